@@ -1,0 +1,199 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from collections.abc import Iterable as _Iterable, Mapping as _Mapping
+from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class Grade(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    pending: _ClassVar[Grade]
+    tainted: _ClassVar[Grade]
+    sampled: _ClassVar[Grade]
+    screened: _ClassVar[Grade]
+    clean: _ClassVar[Grade]
+pending: Grade
+tainted: Grade
+sampled: Grade
+screened: Grade
+clean: Grade
+
+class Evidence(_message.Message):
+    __slots__ = ("run", "sender", "claim", "hearing", "report", "dropped")
+    RUN_FIELD_NUMBER: _ClassVar[int]
+    SENDER_FIELD_NUMBER: _ClassVar[int]
+    CLAIM_FIELD_NUMBER: _ClassVar[int]
+    HEARING_FIELD_NUMBER: _ClassVar[int]
+    REPORT_FIELD_NUMBER: _ClassVar[int]
+    DROPPED_FIELD_NUMBER: _ClassVar[int]
+    run: str
+    sender: Chip
+    claim: Claim
+    hearing: Hearing
+    report: Report
+    dropped: int
+    def __init__(self, run: _Optional[str] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., hearing: _Optional[_Union[Hearing, _Mapping]] = ..., report: _Optional[_Union[Report, _Mapping]] = ..., dropped: _Optional[int] = ...) -> None: ...
+
+class Chip(_message.Message):
+    __slots__ = ("host", "name", "serial")
+    HOST_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    SERIAL_FIELD_NUMBER: _ClassVar[int]
+    host: str
+    name: str
+    serial: str
+    def __init__(self, host: _Optional[str] = ..., name: _Optional[str] = ..., serial: _Optional[str] = ...) -> None: ...
+
+class Work(_message.Message):
+    __slots__ = ("attempt", "step", "kind", "rank", "part", "inputs")
+    class Kind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        unknown: _ClassVar[Work.Kind]
+        micro_batch: _ClassVar[Work.Kind]
+        gradient: _ClassVar[Work.Kind]
+        hop: _ClassVar[Work.Kind]
+        copy: _ClassVar[Work.Kind]
+        update: _ClassVar[Work.Kind]
+        exchange: _ClassVar[Work.Kind]
+    unknown: Work.Kind
+    micro_batch: Work.Kind
+    gradient: Work.Kind
+    hop: Work.Kind
+    copy: Work.Kind
+    update: Work.Kind
+    exchange: Work.Kind
+    ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    STEP_FIELD_NUMBER: _ClassVar[int]
+    KIND_FIELD_NUMBER: _ClassVar[int]
+    RANK_FIELD_NUMBER: _ClassVar[int]
+    PART_FIELD_NUMBER: _ClassVar[int]
+    INPUTS_FIELD_NUMBER: _ClassVar[int]
+    attempt: int
+    step: int
+    kind: Work.Kind
+    rank: int
+    part: int
+    inputs: str
+    def __init__(self, attempt: _Optional[int] = ..., step: _Optional[int] = ..., kind: _Optional[_Union[Work.Kind, str]] = ..., rank: _Optional[int] = ..., part: _Optional[int] = ..., inputs: _Optional[str] = ...) -> None: ...
+
+class Claim(_message.Message):
+    __slots__ = ("work", "chip", "replay", "fingerprint", "result", "checks")
+    class Checks(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+        __slots__ = ()
+        unchecked: _ClassVar[Claim.Checks]
+        passed: _ClassVar[Claim.Checks]
+        within_tolerance: _ClassVar[Claim.Checks]
+        failed: _ClassVar[Claim.Checks]
+    unchecked: Claim.Checks
+    passed: Claim.Checks
+    within_tolerance: Claim.Checks
+    failed: Claim.Checks
+    WORK_FIELD_NUMBER: _ClassVar[int]
+    CHIP_FIELD_NUMBER: _ClassVar[int]
+    REPLAY_FIELD_NUMBER: _ClassVar[int]
+    FINGERPRINT_FIELD_NUMBER: _ClassVar[int]
+    RESULT_FIELD_NUMBER: _ClassVar[int]
+    CHECKS_FIELD_NUMBER: _ClassVar[int]
+    work: Work
+    chip: Chip
+    replay: bool
+    fingerprint: str
+    result: str
+    checks: Claim.Checks
+    def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., chip: _Optional[_Union[Chip, _Mapping]] = ..., replay: _Optional[bool] = ..., fingerprint: _Optional[str] = ..., result: _Optional[str] = ..., checks: _Optional[_Union[Claim.Checks, str]] = ...) -> None: ...
+
+class Hearing(_message.Message):
+    __slots__ = ("work", "claims", "suspects", "note")
+    WORK_FIELD_NUMBER: _ClassVar[int]
+    CLAIMS_FIELD_NUMBER: _ClassVar[int]
+    SUSPECTS_FIELD_NUMBER: _ClassVar[int]
+    NOTE_FIELD_NUMBER: _ClassVar[int]
+    work: Work
+    claims: _containers.RepeatedCompositeFieldContainer[Claim]
+    suspects: _containers.RepeatedCompositeFieldContainer[Chip]
+    note: str
+    def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ..., suspects: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., note: _Optional[str] = ...) -> None: ...
+
+class Report(_message.Message):
+    __slots__ = ("lineage", "hosts", "chips", "chips_counted", "checkpoint")
+    LINEAGE_FIELD_NUMBER: _ClassVar[int]
+    HOSTS_FIELD_NUMBER: _ClassVar[int]
+    CHIPS_FIELD_NUMBER: _ClassVar[int]
+    CHIPS_COUNTED_FIELD_NUMBER: _ClassVar[int]
+    CHECKPOINT_FIELD_NUMBER: _ClassVar[int]
+    lineage: Lineage
+    hosts: int
+    chips: int
+    chips_counted: int
+    checkpoint: Checkpoint
+    def __init__(self, lineage: _Optional[_Union[Lineage, _Mapping]] = ..., hosts: _Optional[int] = ..., chips: _Optional[int] = ..., chips_counted: _Optional[int] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ...) -> None: ...
+
+class Lineage(_message.Message):
+    __slots__ = ("attempt", "step", "state", "digest", "grade", "ancestors", "first_bad", "replay_share", "convicted", "not_deterministic")
+    ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    STEP_FIELD_NUMBER: _ClassVar[int]
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    DIGEST_FIELD_NUMBER: _ClassVar[int]
+    GRADE_FIELD_NUMBER: _ClassVar[int]
+    ANCESTORS_FIELD_NUMBER: _ClassVar[int]
+    FIRST_BAD_FIELD_NUMBER: _ClassVar[int]
+    REPLAY_SHARE_FIELD_NUMBER: _ClassVar[int]
+    CONVICTED_FIELD_NUMBER: _ClassVar[int]
+    NOT_DETERMINISTIC_FIELD_NUMBER: _ClassVar[int]
+    attempt: int
+    step: int
+    state: str
+    digest: str
+    grade: Grade
+    ancestors: _containers.RepeatedCompositeFieldContainer[Point]
+    first_bad: Point
+    replay_share: float
+    convicted: _containers.RepeatedScalarFieldContainer[str]
+    not_deterministic: bool
+    def __init__(self, attempt: _Optional[int] = ..., step: _Optional[int] = ..., state: _Optional[str] = ..., digest: _Optional[str] = ..., grade: _Optional[_Union[Grade, str]] = ..., ancestors: _Optional[_Iterable[_Union[Point, _Mapping]]] = ..., first_bad: _Optional[_Union[Point, _Mapping]] = ..., replay_share: _Optional[float] = ..., convicted: _Optional[_Iterable[str]] = ..., not_deterministic: _Optional[bool] = ...) -> None: ...
+
+class Point(_message.Message):
+    __slots__ = ("attempt", "step")
+    ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    STEP_FIELD_NUMBER: _ClassVar[int]
+    attempt: int
+    step: int
+    def __init__(self, attempt: _Optional[int] = ..., step: _Optional[int] = ...) -> None: ...
+
+class Checkpoint(_message.Message):
+    __slots__ = ("path", "files", "rescue")
+    PATH_FIELD_NUMBER: _ClassVar[int]
+    FILES_FIELD_NUMBER: _ClassVar[int]
+    RESCUE_FIELD_NUMBER: _ClassVar[int]
+    path: str
+    files: _containers.RepeatedCompositeFieldContainer[File]
+    rescue: bool
+    def __init__(self, path: _Optional[str] = ..., files: _Optional[_Iterable[_Union[File, _Mapping]]] = ..., rescue: _Optional[bool] = ...) -> None: ...
+
+class File(_message.Message):
+    __slots__ = ("name", "size_bytes", "digest", "writer_host", "reader_host", "matches")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    SIZE_BYTES_FIELD_NUMBER: _ClassVar[int]
+    DIGEST_FIELD_NUMBER: _ClassVar[int]
+    WRITER_HOST_FIELD_NUMBER: _ClassVar[int]
+    READER_HOST_FIELD_NUMBER: _ClassVar[int]
+    MATCHES_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    size_bytes: int
+    digest: str
+    writer_host: str
+    reader_host: str
+    matches: bool
+    def __init__(self, name: _Optional[str] = ..., size_bytes: _Optional[int] = ..., digest: _Optional[str] = ..., writer_host: _Optional[str] = ..., reader_host: _Optional[str] = ..., matches: _Optional[bool] = ...) -> None: ...
+
+class Feedback(_message.Message):
+    __slots__ = ("pinned", "certified", "named")
+    PINNED_FIELD_NUMBER: _ClassVar[int]
+    CERTIFIED_FIELD_NUMBER: _ClassVar[int]
+    NAMED_FIELD_NUMBER: _ClassVar[int]
+    pinned: _containers.RepeatedScalarFieldContainer[str]
+    certified: Point
+    named: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, pinned: _Optional[_Iterable[str]] = ..., certified: _Optional[_Union[Point, _Mapping]] = ..., named: _Optional[_Iterable[str]] = ...) -> None: ...
