@@ -1,0 +1,114 @@
+"""What the audit needs from a trainer. The protocol is written once, against these interfaces."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+from numpy.typing import NDArray
+
+from replayaudit.evidence_pb2 import Claim
+
+Array = NDArray[Any]
+
+#: Checksums are linear modulo this prime, so the checksum of a sum is the sum of the checksums.
+PRIME = 2**61 - 1
+
+
+@dataclass(frozen=True, slots=True)
+class Outcome:
+    """What came of one piece of work. The same work gives the same outcome on any healthy chip."""
+
+    fingerprint: bytes  #: 16 bytes that cover every intermediate result
+    checksum: int  #: the linear checksum of the output alone
+    checks: Claim.Checks
+
+
+@dataclass(frozen=True, slots=True)
+class Gradient:
+    """One rank's gradient for one step."""
+
+    values: Array
+    parts: Sequence[Outcome]  #: one for each micro-batch
+    whole: Outcome  #: covers the parts and their sum; its checksum is that of `values`
+
+
+class Job(Protocol):
+    """A data-parallel trainer. Nothing changes its state but `commit` and writes to `state()`."""
+
+    micro_batches: int
+
+    def state(self) -> Mapping[str, Array]:
+        """The committed training state, as writable contiguous arrays."""
+
+    def adopt(self) -> bytes:
+        """Accepts what `state()` now holds, reading all of it, and returns its fingerprint."""
+
+    def assignment(self, step: int, rank: int) -> bytes:
+        """Names the data and settings that `rank` is given in `step`."""
+
+    def gradient(self, step: int, rank: int) -> Gradient:
+        """Computes this worker's own gradient. It is the first call of every step."""
+
+    def replay_part(self, step: int, rank: int, part: int) -> Outcome:
+        """Redoes one micro-batch of any rank, leaving this worker's own gradient as it is."""
+
+    def replay_gradient(self, step: int, rank: int) -> Gradient:
+        """Redoes all micro-batches of any rank, into a new buffer."""
+
+    def checksum(self, values: Array) -> int:
+        """The linear checksum of a gradient, a sum of gradients, or any flat slice of either."""
+
+    def add(self, step: int, pieces: Sequence[Array]) -> Array:
+        """Redoes a hop of the exchange."""
+
+    def update(self, step: int, total: Array) -> Outcome:
+        """Computes the next state beside the old one. It may overwrite `total` and the gradient.
+
+        The outcome's fingerprint is what `adopt` would return for the next state.
+        """
+
+    def commit(self) -> None:
+        """Makes the next state the state."""
+
+    def discard(self) -> None:
+        """Drops the next state, so that `state()` is again what it was before `update`."""
+
+
+@dataclass(frozen=True, slots=True)
+class Hop:
+    """A sum that this worker made for everyone in the last exchange."""
+
+    received: Sequence[Array]
+    sent: Array
+
+
+@dataclass(frozen=True, slots=True)
+class Copy:
+    """The elements `start` to `stop` of this worker's total, which it got from rank `source`."""
+
+    source: int
+    start: int
+    stop: int
+
+
+class PeerLostError(ConnectionError):
+    """A peer died, fell silent past the deadline, or is in another phase."""
+
+
+class Group(Protocol):
+    """The job's collectives. Each raises `PeerLostError` and never hangs."""
+
+    rank: int
+    size: int
+
+    def gather(self, item: bytes) -> Sequence[bytes]:
+        """Every rank's item. Used only when the group forms."""
+
+    def tally(self, phase: int, words: Array) -> Array:
+        """Sums a short int64 vector. All ranks must give the same `phase`."""
+
+    def exchange(self, step: int, gradient: Array) -> Array:
+        """Sums the gradients into a flat buffer of its own, leaving `gradient` as it is."""
+
+    def trace(self) -> tuple[Sequence[Hop], Sequence[Copy]] | None:
+        """This worker's part in the last exchange, or None if the exchange does not say."""
