@@ -1,0 +1,50 @@
+// Command replayaudit is the service, the agent, and the operator's command line.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// root is the command that every file of this package adds its own to.
+var root = &cobra.Command{
+	Use:           "replayaudit",
+	Short:         "Audit a training run, name the machine that computed wrong numbers, and know where to resume",
+	SilenceUsage:  true,
+	SilenceErrors: true,
+}
+
+// exitError ends the program with a code of its own, after printing err unless that is nil.
+// Any other error ends it with exitUsage.
+type exitError struct {
+	code int
+	err  error
+}
+
+const exitUsage = 2
+
+func (e exitError) Error() string { return fmt.Sprint(e.err) }
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see '%s --help'", err, cmd.CommandPath())
+	})
+	err := root.ExecuteContext(ctx)
+	stop()
+	if err == nil {
+		return
+	}
+	exit := exitError{code: exitUsage, err: err}
+	errors.As(err, &exit)
+	if exit.err != nil {
+		fmt.Fprintln(os.Stderr, "replayaudit:", exit.err)
+	}
+	os.Exit(exit.code)
+}

@@ -1,0 +1,122 @@
+package checkpoint
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+var (
+	// ErrUnseen means that this machine cannot see the run's folder, so it cannot tell.
+	ErrUnseen = errors.New("the run's folder cannot be seen")
+	// ErrUnfinished means that the check goes on in the background. Ask again.
+	ErrUnfinished = errors.New("its files are still being checked")
+)
+
+const (
+	// A result is reused for this many times as long as the stat calls took. So a small checkpoint
+	// is looked at for nearly every answer, and a huge one cannot keep the file system busy.
+	statRestFactor = 10
+	maxStatRest    = time.Second
+	// Rot changes no stamp, so contents are read again, for at most 1/200 of the time.
+	hashRestFactor = 200
+	minHashRest    = 2 * time.Second
+	// Change times come from a coarse clock: a write this soon after another may not move them.
+	clockTick = 20 * time.Millisecond
+)
+
+// Monitor checks one checkpoint again and again, at little cost while its files do not change.
+type Monitor struct {
+	checkpoint *pb.Checkpoint
+
+	mu         sync.Mutex
+	looking    chan struct{} // closed when the look in progress ends; nil if there is none
+	result     error
+	validUntil time.Time
+	hashed     hashResult
+	rehashing  bool
+}
+
+type hashResult struct {
+	stamps []stamp // nil unless they can vouch for the contents
+	err    error
+	due    time.Time
+}
+
+// NewMonitor touches no file until the first Check.
+func NewMonitor(c *pb.Checkpoint) *Monitor { return &Monitor{checkpoint: c} }
+
+// Check returns nil if the checkpoint is usable, ErrUnseen, ErrUnfinished, or what is wrong with it.
+// It returns when ctx ends, even if the file system hangs.
+func (m *Monitor) Check(ctx context.Context) error {
+	m.mu.Lock()
+	if time.Now().Before(m.validUntil) {
+		defer m.mu.Unlock()
+		return m.result
+	}
+	if m.looking == nil {
+		m.looking = make(chan struct{})
+		go m.look(m.hashed)
+	}
+	looking := m.looking
+	m.mu.Unlock()
+
+	select {
+	case <-looking:
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		return m.result
+	case <-ctx.Done():
+		return ErrUnfinished
+	}
+}
+
+func (m *Monitor) look(hashed hashResult) {
+	start := time.Now()
+	stamps, err := statFiles(m.checkpoint)
+	rest := min(statRestFactor*time.Since(start), maxStatRest)
+	changed := err == nil && !slices.Equal(stamps, hashed.stamps)
+	if changed {
+		hashed = m.hash(stamps)
+	} else if err != nil && !Visible(m.checkpoint) {
+		err = ErrUnseen
+	}
+
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if changed {
+		m.hashed = hashed
+	}
+	if err == nil {
+		err = m.hashed.err
+		if !m.rehashing && time.Now().After(m.hashed.due) {
+			m.rehashing = true
+			go m.rehash(stamps)
+		}
+	}
+	m.result, m.validUntil = err, start.Add(rest)
+	close(m.looking)
+	m.looking = nil
+}
+
+// rehash looks for rot. Answers do not wait for it, since nothing suggests that the files changed.
+func (m *Monitor) rehash(stamps []stamp) {
+	hashed := m.hash(stamps)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.hashed, m.rehashing = hashed, false
+}
+
+func (m *Monitor) hash(stamps []stamp) hashResult {
+	start := time.Now()
+	err := hashFiles(m.checkpoint)
+	rest := max(hashRestFactor*time.Since(start), minHashRest)
+	if slices.ContainsFunc(stamps, func(s stamp) bool { return start.Sub(time.Unix(0, s.changedNs)).Abs() < clockTick }) {
+		stamps = nil
+	}
+	return hashResult{stamps: stamps, err: err, due: time.Now().Add(rest)}
+}

@@ -1,0 +1,140 @@
+// Package client calls the service through whichever of its nodes can answer.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+)
+
+// A paused node neither answers nor refuses. After this long the next node is asked as well.
+const patience = 800 * time.Millisecond
+
+// Node returns a client of the one node at HOST:PORT, with connections of its own.
+func Node(address string) apiconnect.AuditClient {
+	transport := &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+		MaxIdleConnsPerHost: 64,
+		IdleConnTimeout:     time.Minute,
+	}
+	return apiconnect.NewAuditClient(&http.Client{Transport: transport}, "http://"+address,
+		connect.WithAcceptCompression("gzip", nil, nil))
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	addresses []string
+	nodes     []apiconnect.AuditClient
+	preferred atomic.Int64
+}
+
+// New takes the nodes' addresses as HOST:PORT,HOST:PORT,...
+func New(service string) (*Client, error) {
+	c := &Client{}
+	for address := range strings.SplitSeq(service, ",") {
+		address = strings.TrimPrefix(strings.TrimSpace(address), "http://")
+		if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
+			return nil, fmt.Errorf("the service's address %q is not HOST:PORT; give the nodes as A:7300,B:7300,C:7300", address)
+		}
+		c.addresses = append(c.addresses, address)
+		c.nodes = append(c.nodes, Node(address))
+	}
+	c.preferred.Store(rand.Int64N(int64(len(c.nodes))))
+	return c, nil
+}
+
+// Call makes one call, such as apiconnect.AuditClient.Verdicts, asking each node at most once.
+// It returns a stale answer only if no node gave a better one. Every call is safe to repeat.
+func Call[Request, Response any](ctx context.Context, c *Client,
+	method func(apiconnect.AuditClient, context.Context, *Request) (*Response, error), request *Request,
+) (*Response, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		node     int
+		response *Response
+		err      error
+	}
+	results := make(chan result, len(c.nodes))
+	first, asked := int(c.preferred.Load()), 0
+	askNext := func() {
+		if asked == len(c.nodes) {
+			return
+		}
+		node := (first + asked) % len(c.nodes)
+		asked++
+		go func() {
+			response, err := method(c.nodes[node], ctx, request)
+			results <- result{node, response, err}
+		}()
+	}
+
+	var stale *Response
+	var failures []string
+	impatient := time.NewTicker(patience)
+	defer impatient.Stop()
+	askNext()
+	for answered := 0; answered < len(c.nodes); {
+		select {
+		case <-impatient.C:
+		case r := <-results:
+			answered++
+			switch code := connect.CodeOf(r.err); {
+			case r.err == nil && isStale(r.response):
+				stale = r.response
+			case r.err == nil, code == connect.CodeNotFound, code == connect.CodeInvalidArgument:
+				c.preferred.Store(int64(r.node))
+				return r.response, r.err
+			default:
+				failures = append(failures, c.addresses[r.node]+": "+Message(r.err))
+			}
+		}
+		askNext()
+	}
+	if stale != nil {
+		return stale, nil
+	}
+	return nil, connect.NewError(connect.CodeUnavailable, errors.New(strings.Join(failures, "; ")))
+}
+
+func isStale(response any) bool {
+	r, ok := response.(interface{ GetStale() bool })
+	return ok && r.GetStale()
+}
+
+// Message returns an error's text without Connect's code.
+func Message(err error) string {
+	if e, ok := err.(*connect.Error); ok {
+		return e.Message()
+	}
+	return err.Error()
+}
+
+// AllVerdicts joins the pages that fetch returns, such as a Node's Verdicts. The list only grows,
+// and in the same order on every node, so it is as fresh as its last page.
+func AllVerdicts(ctx context.Context, run string,
+	fetch func(context.Context, *api.VerdictsRequest) (*api.VerdictsResponse, error),
+) (*api.VerdictsResponse, error) {
+	all := &api.VerdictsResponse{}
+	for token := ""; ; {
+		page, err := fetch(ctx, &api.VerdictsRequest{Run: run, PageToken: token})
+		if err != nil {
+			return nil, err
+		}
+		all.Verdicts, all.Stale = append(all.Verdicts, page.Verdicts...), page.Stale
+		if token = page.NextPageToken; token == "" {
+			return all, nil
+		}
+	}
+}
