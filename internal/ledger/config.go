@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"strings"
+)
+
+// Config describes one node. It is the same at every start, whatever state the disk is in.
+type Config struct {
+	Dir        string       // the ledger's own directory; made if missing
+	Name       string       // this node's name in Cluster; "n0" for a node on its own
+	PeerListen string       // HOST:PORT for traffic between nodes; empty for a node on its own
+	Cluster    []Peer       // every node, this one included; empty for a node on its own
+	QuotaBytes int64        // appends fail with ErrFull beyond this; 8 GiB by default
+	Log        *slog.Logger // slog.Default() by default
+}
+
+// Peer is a node, and the HOST:PORT at which the others reach its peer port.
+type Peer struct {
+	Name string `json:"name"`
+	Addr string `json:"addr"`
+}
+
+// ParseCluster reads "n0=HOST:PORT,n1=HOST:PORT,...". The empty string is a node on its own.
+func ParseCluster(list string) ([]Peer, error) {
+	if list == "" {
+		return nil, nil
+	}
+	var peers []Peer
+	for item := range strings.SplitSeq(list, ",") {
+		name, addr, _ := strings.Cut(strings.TrimSpace(item), "=")
+		peers = append(peers, Peer{Name: name, Addr: strings.TrimPrefix(addr, "http://")})
+	}
+	return peers, checkPeers(peers)
+}
+
+func checkPeers(peers []Peer) error {
+	for i, p := range peers {
+		if host, port, err := net.SplitHostPort(p.Addr); err != nil || host == "" || port == "" || p.Name == "" {
+			return fmt.Errorf("%w: write each node as NAME=HOST:PORT, not %q", ErrInvalid, p.Name+"="+p.Addr)
+		}
+		if slices.ContainsFunc(peers[:i], func(q Peer) bool { return q.Name == p.Name || q.Addr == p.Addr }) {
+			return fmt.Errorf("%w: %s=%s repeats another node's name or address", ErrInvalid, p.Name, p.Addr)
+		}
+	}
+	return nil
+}
+
+// aloneAddr stands in for the address of a node that has no peer port. Nobody dials it.
+const aloneAddr = "localhost:0"
+
+func (c Config) withDefaults() (Config, error) {
+	c.QuotaBytes = cmp.Or(c.QuotaBytes, 8<<30)
+	c.Log = cmp.Or(c.Log, slog.Default())
+	if c.Dir == "" {
+		return c, errors.New("ledger: give a data directory with --data")
+	}
+	if (len(c.Cluster) == 0) != (c.PeerListen == "") {
+		return c, errors.New("ledger: give both --cluster and --peer-listen, or neither")
+	}
+	if len(c.Cluster) == 0 {
+		c.Name = cmp.Or(c.Name, "n0")
+		c.Cluster = []Peer{{Name: c.Name, Addr: aloneAddr}}
+	}
+	if c.self() == (Peer{}) {
+		return c, fmt.Errorf("ledger: --name %q is not one of the nodes in --cluster", c.Name)
+	}
+	return c, checkPeers(c.Cluster)
+}
+
+func (c Config) self() Peer {
+	for _, p := range c.Cluster {
+		if p.Name == c.Name {
+			return p
+		}
+	}
+	return Peer{}
+}
