@@ -67,11 +67,20 @@ class Job(Protocol):
         The outcome's fingerprint is what `adopt` would return for the next state.
         """
 
+    def proposed(self) -> Mapping[str, Array]:
+        """The next state, between `update` and `commit`, laid out like `state()`."""
+
     def commit(self) -> None:
         """Makes the next state the state."""
 
     def discard(self) -> None:
-        """Drops the next state, so that `state()` is again what it was before `update`."""
+        """Drops the next state, so that `state()` is again what it was before `update`.
+
+        It does nothing if there is no next state.
+        """
+
+    def export(self, step: int, piece: Array) -> Array:
+        """Brings a slice of the state to host memory, for checkpoint `step`."""
 
 
 @dataclass(frozen=True, slots=True)
