@@ -1,0 +1,25 @@
+"""Audits a live training run. docs/protocol.md says how, and docs/integration.md how to adopt it."""
+
+from replayaudit.audit import Audit
+from replayaudit.evidence_pb2 import Chip, Claim, Lineage
+from replayaudit.folder import RunFolder
+from replayaudit.job import Copy, Gradient, Group, Hop, Job, Outcome, PeerLostError
+from replayaudit.settings import Settings
+from replayaudit.stepping import StoppedError
+
+__all__ = [
+    "Audit",
+    "Chip",
+    "Claim",
+    "Copy",
+    "Gradient",
+    "Group",
+    "Hop",
+    "Job",
+    "Lineage",
+    "Outcome",
+    "PeerLostError",
+    "RunFolder",
+    "Settings",
+    "StoppedError",
+]

@@ -1,0 +1,134 @@
+"""The audit as a trainer sees it: `join` a group, then `step` until done, then `finish`."""
+
+from pathlib import Path
+
+from replayaudit import checkpoint, joining, saving
+from replayaudit.board import Board
+from replayaudit.crew import Crew, Observer
+from replayaudit.digest import digest
+from replayaudit.evidence_pb2 import Chip, Claim, Grade, Lineage
+from replayaudit.folder import RunFolder
+from replayaudit.job import Group, Job, PeerLostError
+from replayaudit.roster import Roster
+from replayaudit.sampling import MAX_WINDOW_STEPS, Sampling
+from replayaudit.settings import Settings
+from replayaudit.spool import Spool
+from replayaudit.stepping import Stepper, StoppedError
+from replayaudit.tally import Tally
+
+_NEW, _LOADED, _TRAINED = range(3)
+
+
+class Audit:
+    """Runs a job's steps under audit. Every worker makes the same calls in the same order.
+
+    Any call may raise `PeerLostError`. The job's committed state is then intact: form the group
+    again and `join` it, and workers that were replaced get the state from their peers.
+    """
+
+    def __init__(
+        self,
+        job: Job,
+        chip: Chip,
+        settings: Settings,
+        resume: Path | None = None,
+        observer: Observer = lambda _kind, _fields: None,
+    ) -> None:
+        self._job, self._chip, self._settings, self._observer = job, chip, settings, observer
+        self._folder = RunFolder(settings.folder)
+        self._key = self._folder.key()
+        self._spool = Spool(settings.spool, settings.run, chip, settings.service)
+        self._sampling = Sampling(
+            self._key, job.micro_batches, settings.replay_share, settings.checkpoint_every
+        )
+        self._origin = _LOADED if resume else _NEW
+        self._start = (
+            checkpoint.load(resume, job)
+            if resume
+            else Lineage(state=job.adopt().hex(), grade=Grade.clean)
+        )
+        if not self._start.state:
+            raise ValueError(f"{resume} was written without the audit, so nothing vouches for it")
+        self._board: Board | None = None
+        self._stepper: Stepper | None = None
+
+    @property
+    def lineage(self) -> Lineage:
+        """The committed state: its attempt and step, and the best grade that it can get."""
+        return self._stepper.crew.lineage if self._stepper else self._start
+
+    def join(self, group: Group) -> None:
+        """Agrees with the group on the state to go on from, and begins a new attempt."""
+        self.leave()
+        self._spool.ensure_agent()
+        job, chip, settings, held = self._job, self._chip, self._settings, self.lineage
+        self._board = board = Board(settings.listen_host, self._key, settings.deadline_s)
+        job.discard()
+        intact = job.adopt().hex() == held.state
+        holds = (self._origin, held.attempt, held.step, held.digest, held.state) if intact else None
+        # Each host has heard the same from the service, or will; a few of them may speak for all.
+        named = list(self._spool.feedback().named) if group.rank < 64 else []
+        mine = joining.Greeting(chip.host, chip.name, chip.serial, board.address, holds, named)
+        everyone = joining.greet(group, mine)
+        board.introduce(group.rank, [(each.board[0], each.board[1]) for each in everyone])
+        crew = Crew(
+            job=job,
+            group=group,
+            board=board,
+            tally=Tally(group, board, digest(self._key, str(everyone[0].board))),
+            roster=Roster([Chip(host=e.host, name=e.name, serial=e.serial) for e in everyone]),
+            spool=self._spool,
+            folder=self._folder,
+            observer=self._observer,
+            lineage=held,
+            named={serial for each in everyone for serial in each.named},
+        )
+        joining.share_state(crew, everyone)
+        crew.named.update(crew.lineage.convicted)
+        crew.lineage.replay_share = self._sampling.share
+        on_disk = max(each.holds[0] for each in everyone if each.holds) == _LOADED
+        reopened: list[Claim] = joining.open_claims(crew)
+        self._stepper = Stepper(crew, settings, self._sampling, reopened, on_disk)
+        self._origin = _TRAINED
+        joining.begin_attempt(crew)
+        self._checkpoint_if_due()  # the start, or one that the loss of a peer cut short
+
+    def step(self) -> None:
+        """Trains one step, and checkpoints if that is due.
+
+        Raises `StoppedError` on every worker if the step is wrong and is not to be applied.
+        """
+        stepper = self._joined()
+        try:
+            stepper.step()
+        except StoppedError:
+            self.finish()
+            raise
+        if not self._checkpoint_if_due() and self.lineage.step % MAX_WINDOW_STEPS == 0:
+            saving.report(stepper.crew, stepper.chips_counted)
+
+    def finish(self) -> None:
+        """Reports the last step, and waits until no peer needs this worker any more."""
+        crew = self._joined().crew
+        saving.report(crew, crew.tally.take(chips=1)["chips"])
+        # A peer with a damaged tally may still be asking for ours, so part by the group alone.
+        crew.group.gather(b"")
+        self.leave()
+
+    def leave(self) -> None:
+        """Hangs up, so that peers who wait for this worker learn that the group is broken."""
+        if self._board:
+            self._board.close()
+            self._board = None
+
+    def _joined(self) -> Stepper:
+        if not (self._stepper and self._board):
+            raise PeerLostError("this worker is in no group; call join first")
+        return self._stepper
+
+    def _checkpoint_if_due(self) -> bool:
+        stepper, step = self._joined(), self.lineage.step
+        due = step % self._settings.checkpoint_every == 0 and step != stepper.saved_step
+        if due:
+            stepper.save(stepper.crew.roster.spread, rescue=False)
+        return due

@@ -1,0 +1,140 @@
+"""The side channel: each worker posts values on its own board, and any peer can fetch them.
+
+It runs over the hosts' ordinary network, away from the chips and the job's collectives. Posting
+costs a dictionary entry, so a sound step pays nothing. Inquests are held here, which lets
+witnesses work at their own pace, and keeps a damaged tally from deciding who meets whom.
+"""
+
+import contextlib
+import hmac
+import socket
+import struct
+import threading
+from collections.abc import Callable, Sequence
+
+from replayaudit.digest import raw_bytes
+from replayaudit.job import Array, PeerLostError
+
+FAN_OUT = 8
+MAX_CONNECTIONS = 64
+
+_REQUEST = struct.Struct("<16s96sqq")  # secret, key, first byte, end or -1
+_LENGTH = struct.Struct("<Q")
+
+Address = tuple[str, int]
+
+
+class Board:
+    def __init__(self, listen_host: str, secret: bytes, deadline_s: float) -> None:
+        self._secret = secret
+        self._deadline_s = deadline_s
+        self._posts: dict[str, bytes | Array] = {}
+        self._older_posts: dict[str, bytes | Array] = {}
+        self._changed = threading.Condition()
+        self._closed = False
+        self._served: set[socket.socket] = set()
+        self._dialled: dict[int, socket.socket] = {}
+        self._meetings = 0
+        self._listener = socket.create_server((listen_host, 0), backlog=1024)
+        self.address: Address = self._listener.getsockname()[:2]
+        self.rank = 0
+        self._peers: Sequence[Address] = [self.address]
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def introduce(self, rank: int, peers: Sequence[Address]) -> None:
+        self.rank, self._peers = rank, peers
+
+    @property
+    def parent(self) -> int:
+        """This rank's parent in the tree whose root is rank 0."""
+        return (self.rank - 1) // FAN_OUT
+
+    def post(self, key: str, value: bytes | Array) -> None:
+        """Offers a value. An array is not copied, so it must not change while peers may read it."""
+        with self._changed:
+            self._posts[key] = value
+            self._changed.notify_all()
+
+    def turn_page(self) -> None:
+        """Forgets all but the last step's posts. No peer can be further behind than that."""
+        with self._changed:
+            self._older_posts, self._posts = self._posts, {}
+
+    def fetch(self, rank: int, key: str, start: int = 0, stop: int = -1) -> bytes:
+        """Waits until `rank` has posted `key`, and returns those bytes of it."""
+        try:
+            if rank not in self._dialled:
+                if len(self._dialled) >= MAX_CONNECTIONS:
+                    self._dialled.pop(next(iter(self._dialled))).close()
+                self._dialled[rank] = socket.create_connection(self._peers[rank], self._deadline_s)
+            peer = self._dialled[rank]
+            peer.sendall(_REQUEST.pack(self._secret, key.encode(), start, stop))
+            return _receive(peer, *_LENGTH.unpack(_receive(peer, _LENGTH.size)))
+        except OSError as error:
+            raise PeerLostError(f"rank {rank} did not give {key}: {error}") from error
+
+    def meet(self, item: bytes, merge: Callable[[list[bytes]], bytes] = b"".join) -> bytes:
+        """Merges every rank's item up the tree, and gives all ranks the same result."""
+        self._meetings += 1
+        up, down = f"meeting/{self._meetings}/up", f"meeting/{self._meetings}/down"
+        first = self.rank * FAN_OUT + 1
+        children = range(first, min(first + FAN_OUT, len(self._peers)))
+        merged = merge([item, *(self.fetch(child, up) for child in children)])
+        if self.rank > 0:
+            self.post(up, merged)
+            merged = self.fetch(self.parent, down)
+        self.post(down, merged)
+        return merged
+
+    def close(self) -> None:
+        """Hangs up on everyone, so that peers who wait for this worker fail at once."""
+        with self._changed:
+            self._closed = True
+            self._changed.notify_all()
+            sockets = [self._listener, *self._served, *self._dialled.values()]
+        for each in sockets:
+            with contextlib.suppress(OSError):
+                each.shutdown(socket.SHUT_RDWR)
+            each.close()
+
+    def _accept(self) -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                peer, _ = self._listener.accept()
+                threading.Thread(target=self._serve, args=(peer,), daemon=True).start()
+
+    def _serve(self, peer: socket.socket) -> None:
+        with self._changed:
+            self._served.add(peer)
+        with peer, contextlib.suppress(OSError):
+            peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while not self._closed:
+                secret, key, start, stop = _REQUEST.unpack(_receive(peer, _REQUEST.size))
+                if not hmac.compare_digest(secret, self._secret):
+                    break
+                value = self._await(key.rstrip(b"\0").decode(errors="replace"))
+                wanted = value[start:] if stop < 0 else value[start:stop]
+                peer.sendall(_LENGTH.pack(len(wanted)))
+                peer.sendall(wanted)
+        with self._changed:
+            self._served.discard(peer)
+
+    def _await(self, key: str) -> memoryview:
+        def posted() -> bool:
+            return key in self._posts or key in self._older_posts
+
+        with self._changed:
+            self._changed.wait_for(lambda: self._closed or posted(), self._deadline_s)
+            if not posted():
+                raise TimeoutError(key)
+            return raw_bytes(self._posts[key] if key in self._posts else self._older_posts[key])
+
+
+def _receive(peer: socket.socket, size_bytes: int) -> bytes:
+    chunks = []
+    while size_bytes > 0:
+        chunks.append(peer.recv(min(size_bytes, 1 << 20)))
+        if not chunks[-1]:
+            raise ConnectionResetError("the peer hung up")
+        size_bytes -= len(chunks[-1])
+    return b"".join(chunks)

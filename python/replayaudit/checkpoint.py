@@ -1,0 +1,113 @@
+"""A checkpoint on disk: a manifest, and shards that each hold a slice of every array of the state."""
+
+import json
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import xxhash
+from google.protobuf import json_format
+
+from replayaudit.digest import digest, raw_bytes
+from replayaudit.evidence_pb2 import File, Lineage
+from replayaudit.files import sync_folder, write_file
+from replayaudit.job import Array, Job
+
+MANIFEST = "manifest.json"
+MAX_SHARDS = 64
+_READ_BYTES = 1 << 18
+
+
+def contents(state: Mapping[str, Array], lineage: Lineage, shard: int, shards: int) -> dict[str, list[Array]]:
+    """The files that the writer of `shard` is to write, each as a list of pieces."""
+    files = {_shard_name(shard): _pieces(state, shard, shards)}
+    if shard == 0:
+        manifest = {
+            "lineage": json_format.MessageToDict(lineage, preserving_proto_field_name=True),
+            "arrays": _layout(state),
+            "shards": shards,
+        }
+        text = json.dumps({**manifest, "digest": _seal(manifest)}, indent=1, sort_keys=True)
+        files[MANIFEST] = [np.frombuffer(text.encode(), np.uint8)]
+    return files
+
+
+def write_shard(path: Path, job: Job, lineage: Lineage, shard: int, shards: int) -> None:
+    path.mkdir(exist_ok=True)
+    for name, pieces in contents(job.state(), lineage, shard, shards).items():
+        exported = pieces if name == MANIFEST else [job.export(lineage.step, p) for p in pieces]
+        write_file(path / name, *map(raw_bytes, exported))
+    sync_folder(path.parent)
+
+
+def read_back(path: Path, pieces: list[Array]) -> File:
+    """Reads a file that another host wrote, and compares it with this replica's own pieces."""
+    seen, size_bytes, matches = xxhash.xxh3_128(), 0, True
+    try:
+        with open(path, "rb") as file:
+            for piece in map(raw_bytes, pieces):
+                for start in range(0, len(piece), _READ_BYTES):
+                    expected = piece[start : start + _READ_BYTES].tobytes()
+                    chunk = file.read(len(expected))
+                    seen.update(chunk)
+                    size_bytes += len(chunk)
+                    matches &= chunk == expected
+            matches &= not file.read(1)
+    except OSError:
+        matches = False
+    return File(name=path.name, size_bytes=size_bytes, digest=seen.hexdigest(), matches=matches)
+
+
+def read_lineage(path: Path) -> Lineage:
+    return json_format.ParseDict(_read_manifest(path)["lineage"], Lineage())
+
+
+def load(path: Path, job: Job) -> Lineage:
+    """Loads a checkpoint into the job. Raises ValueError unless it is the state that was voted."""
+    manifest, state = _read_manifest(path), job.state()
+    if manifest["arrays"] != _layout(state):
+        raise ValueError(f"{path} is a checkpoint of another model")
+    for shard in range(manifest["shards"]):
+        try:
+            with open(path / _shard_name(shard), "rb") as file:
+                pieces = map(raw_bytes, _pieces(state, shard, manifest["shards"]))
+                if any(file.readinto(piece) != len(piece) for piece in pieces):
+                    raise OSError("a shard is cut short")
+        except OSError as error:
+            raise _unusable(path, error) from error
+    lineage, fingerprint = read_lineage(path), job.adopt().hex()
+    if lineage.state and lineage.state != fingerprint:  # an unaudited job records none
+        raise _unusable(path, "its contents are not the state that was voted")
+    return lineage
+
+
+def _read_manifest(path: Path) -> dict[str, Any]:
+    try:
+        manifest = dict(json.loads((path / MANIFEST).read_bytes()))
+    except (OSError, ValueError, TypeError) as error:
+        raise _unusable(path, error) from error
+    if manifest.pop("digest", None) != _seal(manifest):
+        raise _unusable(path, "its manifest is damaged")
+    return manifest
+
+
+def _unusable(path: Path, reason: object) -> ValueError:
+    return ValueError(f"cannot resume from {path}: {reason}; ask `replayaudit resume` for another")
+
+
+def _seal(manifest: dict[str, Any]) -> str:
+    return digest(json.dumps(manifest, sort_keys=True)).hex()
+
+
+def _layout(state: Mapping[str, Array]) -> list[list[object]]:
+    return [[name, array.dtype.str, list(array.shape)] for name, array in state.items()]
+
+
+def _pieces(state: Mapping[str, Array], shard: int, shards: int) -> list[Array]:
+    flat = (array.reshape(-1) for array in state.values())
+    return [a[a.size * shard // shards : a.size * (shard + 1) // shards] for a in flat]
+
+
+def _shard_name(shard: int) -> str:
+    return f"shard-{shard}.bin"

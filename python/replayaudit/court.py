@@ -1,0 +1,158 @@
+"""Hearings: witnesses replay disputed work, and everyone gets the same claims to rule on."""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from replayaudit.crew import Crew
+from replayaudit.digest import digest, draw
+from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
+from replayaudit.job import PRIME, Array, Outcome
+from replayaudit.ruling import Ruling, rule
+
+#: Two would do. But the whole job is waiting anyway, so more cost no time, and a witness that dies,
+#: stalls or errs has been replaced before anyone notices.
+WITNESSES = 4
+MAX_ROUNDS = 3
+CANDIDATES = 64
+#: Hosts that spool each hearing. The judge needs two of them.
+RELAYS = 5
+MAX_MEETING_BYTES = 256 << 10
+
+
+class Court:
+    """Sits for one inquest. Every worker makes the same calls, in the same order."""
+
+    def __init__(self, crew: Crew) -> None:
+        self._crew = crew
+        self._accused: set[str] = set()
+        self._load: Counter[int] = Counter()
+        #: So many workers spoke that some went unheard.
+        self.overflowed = False
+
+    def collect(self, mine: Iterable[Claim]) -> list[Claim]:
+        """Everyone's claims. Only those who have one speak, and it travels along the tree."""
+        merged = self._crew.board.meet(Hearing(claims=mine).SerializeToString(), _merge)
+        meeting = Hearing.FromString(merged)
+        self.overflowed |= bool(meeting.note)
+        return list(meeting.claims)
+
+    def hear(self, cases: Sequence[Hearing], on_record: bool = True) -> list[Ruling]:
+        """Has the cases replayed until each is decided or no witness is left."""
+        crew = self._crew
+        self._accused |= {claim.chip.serial for case in cases for claim in case.claims}
+        by_work = {case.work.SerializeToString(): case for case in cases}
+        for round_ in range(MAX_ROUNDS):
+            undecided = [case for case in cases if not rule(case.claims, crew.named).complete]
+            summons = [(case, self._witnesses(case, round_)) for case in undecided]
+            if not undecided:
+                break
+            mine = [self._replay(case, on_record) for case, ranks in summons if crew.rank in ranks]
+            for claim in self.collect(mine):
+                by_work[claim.work.SerializeToString()].claims.append(claim)
+        return [rule(case.claims, crew.named) for case in cases]
+
+    def close(self, case: Hearing) -> None:
+        crew = self._crew
+        if crew.rank in crew.roster.reporters[:RELAYS]:
+            crew.spool.hearing(case)
+        if crew.rank == 0:
+            for claim in case.claims:
+                crew.folder.close_claim(claim)
+
+    def offer_hop(self, part: int, received: Sequence[Array]) -> bytes:
+        """Lets witnesses fetch what a hop of this worker received. Returns its digest."""
+        pieces = np.stack(received)
+        shape = f"{pieces.dtype.str} {len(pieces)}"
+        self._crew.board.post(f"hop/{self._crew.step}/{part}/shape", shape.encode())
+        self._crew.board.post(f"hop/{self._crew.step}/{part}", pieces)
+        return digest(pieces)
+
+    def _witnesses(self, case: Hearing, round_: int) -> list[int]:
+        crew, chips, spread = self._crew, self._crew.roster.chips, self._crew.roster.spread
+        start = draw(case.work.inputs, case.work.part, round_)
+        nearby = (spread[(start + i) % len(spread)] for i in range(min(CANDIDATES, len(spread))))
+        own_hosts = {claim.chip.host for claim in case.claims if not claim.replay}
+        barred = crew.named | {claim.chip.serial for claim in case.claims if claim.replay}
+        # The worker's own host is called only later: its replays count against a bad auditor alone.
+        candidates = [
+            rank
+            for rank in nearby
+            if chips[rank].serial not in barred and (round_ or chips[rank].host not in own_hosts)
+        ]
+        ranks_named = (crew.roster.rank_of.get(serial) for serial in crew.named)
+        troubled = {chips[rank].host for rank in ranks_named if rank is not None}
+        called: Counter[str] = Counter()
+
+        def objections(rank: int) -> tuple[int, ...]:
+            chip = chips[rank]
+            accused = chip.serial in self._accused
+            return called[chip.host], accused, chip.host in troubled, self._load[rank]
+
+        chosen = []
+        for _ in range(min(WITNESSES, len(candidates))):
+            chosen.append(min(candidates, key=objections))
+            candidates.remove(chosen[-1])
+            called[chips[chosen[-1]].host] += 1
+        self._load.update(chosen)
+        return chosen
+
+    def _replay(self, case: Hearing, on_record: bool) -> Claim:
+        crew, job, work = self._crew, self._crew.job, case.work
+        pieces = self._fetch_hop(work) if work.kind == Work.hop else None
+        disputed = [claim.chip for claim in case.claims] or [crew.roster.chips[work.rank]]
+        crew.tell("replay_started", attempt=work.attempt, of=disputed[0].name)
+        if pieces is not None:
+            # A witness that was handed other inputs than the work names proves nothing.
+            intact = digest(pieces).hex() == work.inputs
+            outcome = hop_outcome(crew, list(pieces), job.add(work.step, list(pieces)))
+            if not intact:
+                outcome = Outcome(outcome.fingerprint, outcome.checksum, Claim.failed)
+        elif work.kind == Work.micro_batch:
+            outcome = job.replay_part(work.step, work.rank, work.part)
+        else:
+            gradient = job.replay_gradient(work.step, work.rank)
+            crew.board.post(f"gradient/{work.step}/{work.rank}", gradient.values)
+            outcome = gradient.whole
+        claim = crew.claim(work, outcome, replay=True)
+        announce_replay(crew, work, disputed)
+        if on_record:
+            crew.spool.claim(claim)
+        return claim
+
+    def _fetch_hop(self, work: Work) -> Array:
+        name = f"hop/{work.step}/{work.part}"
+        dtype, count = self._crew.board.fetch(work.rank, f"{name}/shape").decode().split()
+        pieces = np.frombuffer(self._crew.board.fetch(work.rank, name), dtype)
+        return pieces.reshape(int(count), -1)
+
+
+def announce_replay(crew: Crew, work: Work, disputed: Iterable[Chip]) -> None:
+    for chip in disputed:
+        crew.tell("replayed", attempt=work.attempt, of=chip.name)
+
+
+def hop_outcome(crew: Crew, received: Sequence[Array], sent: Array) -> Outcome:
+    checksum = crew.job.checksum(sent)
+    adds_up = (checksum - sum(map(crew.job.checksum, received))) % PRIME == 0
+    return Outcome(digest(sent), checksum, Claim.passed if adds_up else Claim.failed)
+
+
+def cases_of(claims: Iterable[Claim]) -> list[Hearing]:
+    """Groups claims by their work, with the claim made for training first, and each claim once."""
+    cases: dict[bytes, Hearing] = {}
+    for claim in sorted(claims, key=lambda claim: claim.replay):
+        case = cases.setdefault(claim.work.SerializeToString(), Hearing(work=claim.work))
+        if claim not in case.claims:
+            case.claims.append(claim)
+    return list(cases.values())
+
+
+def _merge(items: list[bytes]) -> bytes:
+    """Joining encoded messages joins their lists of claims."""
+    merged = b""
+    for item in items:
+        fits = len(merged) + len(item) <= MAX_MEETING_BYTES
+        merged += item if fits else Hearing(note="overflow").SerializeToString()
+    return merged

@@ -1,0 +1,80 @@
+"""The workers of one job as one of them sees them, from when they form a group until it breaks."""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from replayaudit.board import Board
+from replayaudit.digest import digest
+from replayaudit.evidence_pb2 import Chip, Claim, Lineage, Work
+from replayaudit.folder import RunFolder
+from replayaudit.job import Array, Group, Job, Outcome
+from replayaudit.roster import Roster
+from replayaudit.spool import Spool
+from replayaudit.tally import Tally
+
+#: Told of events as they happen, with the kinds and fields that docs/standin.md lists.
+Observer = Callable[[str, dict[str, Any]], None]
+
+
+@dataclass(slots=True)
+class Crew:
+    job: Job
+    group: Group
+    board: Board
+    tally: Tally
+    roster: Roster
+    spool: Spool
+    folder: RunFolder
+    observer: Observer
+    #: The committed state. It is the same on every worker, like `named`.
+    lineage: Lineage
+    #: Serials of chips that were named before this group formed, or convicted since.
+    named: set[str]
+
+    @property
+    def rank(self) -> int:
+        return self.group.rank
+
+    @property
+    def chip(self) -> Chip:
+        return self.roster.chips[self.rank]
+
+    @property
+    def step(self) -> int:
+        """The step in progress."""
+        return self.lineage.step + 1
+
+    def tell(self, kind: str, **fields: Any) -> None:
+        self.observer(kind, {"attempt": self.lineage.attempt, "step": self.step, **fields})
+
+    def work(self, kind: Work.Kind, inputs: bytes, rank: int = 0, part: int = 0) -> Work:
+        attempt, step = self.lineage.attempt, self.step
+        return Work(attempt=attempt, step=step, kind=kind, rank=rank, part=part, inputs=inputs.hex())
+
+    def gradient_work(self, rank: int, part: int | None = None) -> Work:
+        """One micro-batch of `rank` in this step, or all of them."""
+        inputs = digest(self.lineage.state, self.job.assignment(self.step, rank))
+        return self.work(Work.gradient if part is None else Work.micro_batch, inputs, rank, part or 0)
+
+    def claim(self, work: Work, outcome: Outcome, replay: bool = False) -> Claim:
+        return Claim(
+            work=work,
+            chip=self.chip,
+            replay=replay,
+            fingerprint=outcome.fingerprint.hex(),
+            result=f"{outcome.checksum:016x}",
+            checks=outcome.checks,
+        )
+
+    def offer(self, name: str, arrays: Mapping[str, Array]) -> None:
+        for index, array in enumerate(arrays.values()):
+            self.board.post(f"{name}/{index}", array)
+
+    def take(self, rank: int, name: str, arrays: Mapping[str, Array]) -> None:
+        """Overwrites `arrays` with those that `rank` offers."""
+        for index, array in enumerate(arrays.values()):
+            raw = self.board.fetch(rank, f"{name}/{index}")
+            array[...] = np.frombuffer(raw, array.dtype).reshape(array.shape)

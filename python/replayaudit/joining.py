@@ -1,0 +1,72 @@
+"""Forming a crew: who is here, and which state do we all go on from?"""
+
+import json
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import asdict, dataclass
+
+from replayaudit.crew import Crew
+from replayaudit.evidence_pb2 import Claim, Hearing, Lineage, Point
+from replayaudit.job import Group, PeerLostError
+
+MAX_ANCESTORS = 64
+
+
+@dataclass(slots=True)
+class Greeting:
+    """What a worker tells the others as the group forms."""
+
+    host: str
+    name: str
+    serial: str
+    board: tuple[str, int]
+    #: (2 if it trained this state itself, 1 if it loaded it, 0 if it is new; attempt; step; the
+    #: lineage's digest; the state's fingerprint), or None if its state is damaged.
+    holds: tuple[int, int, int, str, str] | None
+    named: list[str]
+
+
+def greet(group: Group, mine: Greeting) -> list[Greeting]:
+    return [Greeting(**json.loads(raw)) for raw in group.gather(json.dumps(asdict(mine)).encode())]
+
+
+def share_state(crew: Crew, greetings: Sequence[Greeting]) -> None:
+    """Gives every worker the newest state that one of them holds.
+
+    A state is committed only after all replicas have voted for it, so one intact copy is enough.
+    """
+    offers = Counter(tuple(each.holds) for each in greetings if each.holds)
+    if not offers:
+        raise ValueError("no worker holds an intact state; resume from a checkpoint")
+    best = max(offers, key=lambda offer: (offer[:3], offers[offer]))
+    if best[0] == 0 and offers[best] < len(greetings):
+        raise ValueError("the workers do not start from the same state; give them the same seed")
+    holders = [rank for rank, each in enumerate(greetings) if tuple(each.holds or ()) == best]
+
+    crew.offer("state", crew.job.state())
+    mine = crew.lineage.SerializeToString() if crew.rank == holders[0] else b""
+    lineage = Lineage.FromString(crew.board.meet(mine))
+    if crew.rank not in holders:
+        crew.take(holders[crew.rank % len(holders)], "state", crew.job.state())
+        if crew.job.adopt().hex() != lineage.state:
+            raise PeerLostError("the state that a peer gave is not the one that was voted")
+    crew.lineage = lineage
+    crew.board.meet(b"")  # nobody changes a state that another is still reading
+
+
+def begin_attempt(crew: Crew) -> None:
+    """Starts a new attempt from the committed state, because its next step may run again."""
+    number = str(crew.folder.new_attempt()).encode() if crew.rank == 0 else b""
+    attempt, lineage = int(crew.board.meet(number)), crew.lineage
+    before = lineage.attempt or None
+    if before:
+        lineage.ancestors.append(Point(attempt=before, step=lineage.step))
+        del lineage.ancestors[:-MAX_ANCESTORS]
+    lineage.attempt = attempt
+    crew.tell("attempt", from_attempt=before, from_step=lineage.step)
+
+
+def open_claims(crew: Crew) -> list[Claim]:
+    """Disputed claims that a crash left unheard."""
+    mine = crew.folder.open_claims() if crew.rank == 0 else []
+    return list(Hearing.FromString(crew.board.meet(Hearing(claims=mine).SerializeToString())).claims)

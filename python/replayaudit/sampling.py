@@ -1,0 +1,39 @@
+"""Which micro-batches are replayed as a matter of course.
+
+All workers replay in the same step of each window. If each drew its own, someone would be replaying
+in every step, and the whole job would wait for them.
+"""
+
+import math
+from dataclasses import dataclass
+
+from replayaudit.digest import draw
+
+MAX_WINDOW_STEPS = 50
+
+
+@dataclass(frozen=True, slots=True)
+class Sample:
+    parts: list[int]
+    pairing: int  #: the draw that decides who audits whom
+
+
+class Sampling:
+    def __init__(self, key: bytes, micro_batches: int, share: float, checkpoint_every: int) -> None:
+        self._key, self._micro_batches, self._period = key, micro_batches, checkpoint_every
+        wanted = share * micro_batches  # replays a step
+        self._parts = max(1, math.ceil(wanted - 1e-9))
+        self._window_steps = MAX_WINDOW_STEPS
+        if wanted > 0:
+            self._window_steps = min(MAX_WINDOW_STEPS, round(self._parts / wanted))
+        self.share = self._parts / (self._window_steps * micro_batches)
+
+    def at(self, step: int) -> Sample | None:
+        """The sample of `step`, if it has one. A checkpoint cuts its window short."""
+        into_period = (step - 1) % self._period
+        into_window = into_period % self._window_steps
+        length = min(self._window_steps, self._period - (into_period - into_window))
+        if draw(self._key, "step", step - into_window) % length != into_window:
+            return None
+        order = sorted(range(self._micro_batches), key=lambda part: draw(self._key, step, part))
+        return Sample(order[: self._parts], draw(self._key, "pairing", step))

@@ -1,0 +1,63 @@
+"""Writing a checkpoint that can be certified: what one host writes, another reads back."""
+
+import logging
+from collections.abc import Sequence
+from pathlib import Path
+
+from replayaudit import checkpoint
+from replayaudit.crew import Crew
+from replayaudit.digest import draw
+from replayaudit.evidence_pb2 import Checkpoint, Report
+from replayaudit.job import PeerLostError
+
+log = logging.getLogger("replayaudit")
+
+
+def save(crew: Crew, trusted: Sequence[int], rescue: bool) -> Path | None:
+    """Has the `trusted` ranks, whose state is the voted one, write and verify a checkpoint."""
+    chips, lineage = crew.roster.chips, crew.lineage
+    writers = trusted[: checkpoint.MAX_SHARDS]
+    if len({chips[rank].host for rank in writers}) < 2:
+        return None
+    path = crew.folder.checkpoint_path(lineage.attempt, lineage.step)
+    if crew.rank in writers:
+        try:
+            checkpoint.write_shard(path, crew.job, lineage, writers.index(crew.rank), len(writers))
+        except OSError as error:  # its reader will find it missing, and training goes on
+            log.warning("cannot write %s: %s", path, error)
+    crew.board.meet(b"")
+
+    mine = Checkpoint()
+    for shard, writer in enumerate(writers):
+        after = [*writers[shard:], *writers[:shard]]
+        if crew.rank == next(rank for rank in after if chips[rank].host != chips[writer].host):
+            expected = checkpoint.contents(crew.job.state(), lineage, shard, len(writers))
+            for name, pieces in expected.items():
+                file = checkpoint.read_back(path / name, pieces)
+                file.writer_host, file.reader_host = chips[writer].host, crew.chip.host
+                mine.files.append(file)
+    files = Checkpoint.FromString(crew.board.meet(mine.SerializeToString())).files
+    if crew.rank in writers:
+        crew.tell("checkpoint", step=lineage.step, path=str(path), rescue=rescue)
+
+    saved = Checkpoint(path=str(path), files=files, rescue=rescue)
+    view = draw(lineage.SerializeToString(), saved.SerializeToString())
+    sums = crew.tally.take(chips=1, checkpoint=view)
+    if not crew.tally.unanimous(sums["checkpoint"], view):
+        raise PeerLostError("the workers disagree about what they saved")
+    report(crew, sums["chips"], saved)
+    return path
+
+
+def report(crew: Crew, chips_counted: int, saved: Checkpoint | None = None) -> None:
+    if crew.rank in crew.roster.reporters:
+        hosts, chips = crew.roster.host_count, len(crew.roster.chips)
+        crew.spool.report(
+            Report(
+                lineage=crew.lineage,
+                hosts=hosts,
+                chips=chips,
+                chips_counted=chips_counted,
+                checkpoint=saved,
+            )
+        )

@@ -1,0 +1,112 @@
+"""The host's spool: evidence waits here, on local disk, until the agent has shipped it.
+
+Nothing in it ever stops training. What does not fit is dropped, counted and reported.
+"""
+
+import contextlib
+import fcntl
+import logging
+import os
+import shutil
+import subprocess
+import sys
+import time
+import zlib
+from pathlib import Path
+
+from google.protobuf import json_format
+
+from replayaudit.evidence_pb2 import Chip, Claim, Evidence, Feedback, Hearing, Report
+from replayaudit.files import write_file
+
+MAX_RECORDS = 20_000
+#: Reports stop short of the limit. A later report replaces a lost one, but nothing replaces a claim.
+RESERVED_FOR_CASES = 4_000
+MAX_CLAIM_LOG_BYTES = 1 << 20
+
+log = logging.getLogger("replayaudit")
+
+
+class Spool:
+    def __init__(self, folder: Path, run: str, chip: Chip, service: str) -> None:
+        self._folder, self._run, self._chip, self._service = folder, run, chip, service
+        self._claim_log = folder / "claims" / f"{run}.{chip.name.replace('/', '_')}.log"
+        self._last_progress: Path | None = None
+        self._agent: subprocess.Popen[bytes] | None = None
+        self._dropped = 0
+        for name in ("outbox", "claims"):
+            with contextlib.suppress(OSError):  # every write reports it
+                (folder / name).mkdir(parents=True, exist_ok=True)
+
+    def note(self, line: str) -> None:
+        """Adds to this chip's log of recent claims, which stays on the host."""
+        with contextlib.suppress(OSError):
+            file = os.open(self._claim_log, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
+            try:
+                os.write(file, line.encode())
+                if os.lseek(file, 0, os.SEEK_CUR) > MAX_CLAIM_LOG_BYTES:
+                    self._claim_log.replace(self._claim_log.with_suffix(".old"))
+            finally:
+                os.close(file)
+
+    def claim(self, claim: Claim) -> None:
+        self._write(Evidence(claim=claim), MAX_RECORDS)
+
+    def hearing(self, hearing: Hearing) -> None:
+        self._write(Evidence(hearing=hearing), MAX_RECORDS)
+
+    def report(self, report: Report) -> None:
+        progress = not report.HasField("checkpoint")
+        limit = MAX_RECORDS - RESERVED_FOR_CASES
+        path = self._write(Evidence(report=report), limit, sync=not progress)
+        if path and progress:
+            if self._last_progress:
+                with contextlib.suppress(OSError):
+                    self._last_progress.unlink()
+            self._last_progress = path
+        self.ensure_agent()
+
+    def feedback(self) -> Feedback:
+        """What the agent last heard from the service. It may be old, or empty."""
+        try:
+            text = (self._folder / "runs" / f"{self._run}.json").read_text()
+            return json_format.Parse(text, Feedback(), ignore_unknown_fields=True)
+        except (OSError, ValueError, json_format.ParseError):
+            return Feedback()
+
+    def ensure_agent(self) -> None:
+        """Starts an agent unless one holds the lock. If two start at once, one gives up."""
+        if not self._service or (self._agent and self._agent.poll() is None):
+            return
+        try:
+            with open(self._folder / "agent.lock", "a") as lock:
+                fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            beside_python = shutil.which("replayaudit", path=Path(sys.executable).parent)
+            command = [beside_python or "replayaudit", "agent", "--spool", str(self._folder)]
+            with open(self._folder / "agent.log", "w") as output:
+                self._agent = subprocess.Popen(
+                    [*command, "--service", self._service, "--exit-when-idle", "1m"],
+                    stdin=subprocess.DEVNULL,
+                    stdout=output,
+                    stderr=output,
+                    start_new_session=True,  # so that it outlives a crashed worker
+                )
+        except BlockingIOError:
+            pass
+        except OSError as error:
+            log.warning("no agent ships %s, so nothing new is certified: %s", self._folder, error)
+
+    def _write(self, evidence: Evidence, max_records: int, sync: bool = True) -> Path | None:
+        evidence.MergeFrom(Evidence(run=self._run, sender=self._chip, dropped=self._dropped))
+        body = evidence.SerializeToString()
+        path = self._folder / "outbox" / f"{time.time_ns():020d}-{os.urandom(6).hex()}.ev"
+        try:
+            if len(os.listdir(path.parent)) >= max_records:
+                raise OSError("the spool is full; is the service reachable?")
+            write_file(path, b"RAE1" + zlib.crc32(body).to_bytes(4, "little") + body, sync=sync)
+        except OSError as error:
+            self._dropped += 1
+            if self._dropped.bit_count() == 1:
+                log.warning("%d records of evidence dropped: %s", self._dropped, error)
+            return None
+        return path

@@ -1,0 +1,237 @@
+"""One audited step, and what the job does about an inquest's finding. See docs/protocol.md."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from replayaudit import joining, saving
+from replayaudit.crew import Crew
+from replayaudit.digest import digest, draw
+from replayaudit.evidence_pb2 import Claim, Grade, Point, Work
+from replayaudit.inquest import Finding, Inquest, own_alarm, raise_alarm
+from replayaudit.job import Array, Gradient, PeerLostError
+from replayaudit.sampling import MAX_WINDOW_STEPS, Sampling
+from replayaudit.settings import Settings
+
+MAX_CONVICTED = 1024
+#: After this many unresolved inquests in a row, a tainted job holds them ever more rarely.
+PATIENCE = 3
+MAX_QUIET_STEPS = 1000
+
+
+class StoppedError(RuntimeError):
+    """An inquest found an error, and the job stopped before applying it."""
+
+    def __init__(self, finding: Finding) -> None:
+        #: The chips that the workers found wrong. The service has the last word.
+        self.convicted = sorted(chip.name for chip in finding.convicted.values())
+        found = f"replays went against {', '.join(self.convicted)}" if self.convicted else ""
+        super().__init__(found or finding.unresolved or "the step could not be repaired")
+
+
+class Stepper:
+    def __init__(
+        self, crew: Crew, settings: Settings, sampling: Sampling, unheard: list[Claim], saved: bool
+    ) -> None:
+        self.crew, self._settings, self._sampling = crew, settings, sampling
+        self.saved_step = crew.lineage.step if saved else -1
+        self.chips_counted = 0
+        self._unheard = unheard
+        self._rescued_step = -MAX_WINDOW_STEPS
+        self._unresolved_streak = 0
+        self._quiet_until_step = 0
+
+    def step(self) -> None:
+        crew = self.crew
+        crew.board.turn_page()
+        total, checksum, grade = self._sum_gradients()
+        state, grade = self._update(total, checksum, grade)
+        lineage = crew.lineage
+        if grade == Grade.tainted and lineage.grade != Grade.tainted:
+            lineage.first_bad.CopyFrom(Point(attempt=lineage.attempt, step=crew.step))
+        lineage.digest = digest(lineage.digest, checksum, state).hex()
+        lineage.grade = min(lineage.grade, grade)
+        lineage.state, lineage.step = state.hex(), crew.step
+
+    def save(self, trusted: Sequence[int], rescue: bool) -> None:
+        crew, settings = self.crew, self._settings
+        saving.save(crew, trusted, rescue)
+        self.saved_step = crew.lineage.step
+        if crew.rank == 0 and settings.checkpoint_keep:
+            feedback = crew.spool.feedback() if settings.honour_pin else None
+            crew.folder.prune(settings.checkpoint_keep, feedback)
+
+    @property
+    def _quiet(self) -> bool:
+        """Only ever true once the lineage is tainted, when there is nothing left to certify."""
+        return self.crew.step < self._quiet_until_step
+
+    def _sum_gradients(self) -> tuple[Array, int, Grade]:
+        """Returns the total to apply, the checksum that was claimed for it, and its grade."""
+        crew, job, step = self.crew, self.crew.job, self.crew.step
+        gradient = job.gradient(step, crew.rank)
+        whole, failed = gradient.whole, gradient.whole.checks == Claim.failed
+        crew.spool.note(f"{crew.lineage.attempt} {step} {crew.rank} {whole.fingerprint.hex()}\n")
+        if failed and not self._quiet:
+            raise_alarm(crew, own_alarm(crew, gradient))
+        sampled, mismatch = self._replay_sample(gradient)
+        total = crew.group.exchange(step, gradient.values)
+
+        sums, sum_is_right = self._tally_sum(
+            whole.checksum,
+            total,
+            alarms=failed,
+            mismatch=mismatch,
+            unchecked=whole.checks == Claim.unchecked,
+            tolerant=whole.checks == Claim.within_tolerance,
+        )
+        grade = Grade.screened if sums["tolerant"] else Grade.clean
+        if sums["unchecked"] and self._sampling.share < 1:
+            grade = Grade.sampled
+        reasons = {
+            "a self-check failed": sums["alarms"],
+            "a sampled replay differs": sums["mismatch"],
+            "the sum is not the sum of the claims": not sum_is_right,
+            "a case was left open": (reopened := self._reopened()),
+        }
+        if not any(reasons.values()):
+            if sampled:
+                self._unresolved_streak = 0
+            return total, sums["claimed"], grade
+        if self._quiet:
+            return total, sums["claimed"], Grade.tainted
+
+        inquest = self._open_inquest(next(reason for reason, holds in reasons.items() if holds))
+        inquest.into_gradients(gradient, sampled, reopened, total, sums["claimed"])
+        # Unless the hearings found the error, it was in a checksum, or nobody can be blamed for it.
+        if not inquest.finding.spoiled and not self._tally_sum(whole.checksum, total)[1]:
+            inquest.blame_exchange()
+        self._respond(inquest.finding)
+        if not inquest.finding.spoiled:
+            return total, sums["claimed"], grade
+        if self._settings.on_error == "repair":
+            return total, self._repair_total(inquest, gradient, total), grade
+        self._copy_total(inquest.finding.reference, total)
+        return total, sums["claimed"], Grade.tainted
+
+    def _replay_sample(self, gradient: Gradient) -> tuple[list[Claim], int]:
+        """Returns this worker's replays, and a number that sums to 0 if everyone's match."""
+        crew, sample = self.crew, self._sampling.at(self.crew.step)
+        if sample is None:
+            return [], 0
+        audited, replays, mismatch = crew.roster.audited_by(crew.rank, sample.pairing), [], 0
+        for part in sample.parts:
+            outcome = crew.job.replay_part(crew.step, audited, part)
+            replays.append(crew.claim(crew.gradient_work(audited, part), outcome, replay=True))
+            mismatch += draw(crew.rank, part, gradient.parts[part].fingerprint)
+            mismatch -= draw(audited, part, outcome.fingerprint)
+        return replays, mismatch
+
+    def _tally_sum(self, claimed: int, total: Array, **more: int) -> tuple[dict[str, int], bool]:
+        """Also says whether every copy of the total is the sum of what was claimed."""
+        crew, checksum = self.crew, self.crew.job.checksum(total)
+        copy, lineage = draw(checksum), draw(crew.lineage.SerializeToString())
+        sums = crew.tally.take(lineage=lineage, claimed=claimed, copy=copy, **more)
+        if not crew.tally.unanimous(sums["lineage"], lineage):
+            raise PeerLostError("the workers disagree about the run's history")
+        return sums, crew.tally.unanimous(sums["copy"], draw(sums["claimed"]))
+
+    def _reopened(self) -> list[Claim]:
+        """Claims from before a crash that can be heard now, as this step has the same inputs."""
+        crew = self.crew
+        due = [claim for claim in self._unheard if claim.work.step == crew.step]
+        return [c for c in due if c.work.inputs == crew.gradient_work(c.work.rank).inputs]
+
+    def _repair_total(self, inquest: Inquest, own: Gradient, total: Array) -> int:
+        """Sums the right gradients over the side channel, so that no suspect hop is used again."""
+        crew, right = self.crew, inquest.right_gradient(own)
+        if right is None:
+            raise StoppedError(inquest.finding)
+        values, claimed = right
+
+        def add(items: list[bytes]) -> bytes:
+            return np.sum([np.frombuffer(i, total.dtype) for i in items], 0, total.dtype).tobytes()
+
+        total[...] = np.frombuffer(crew.board.meet(values.tobytes(), add), total.dtype)
+        sums, sum_is_right = self._tally_sum(claimed, total)
+        if not sum_is_right:
+            raise StoppedError(inquest.finding)
+        joining.begin_attempt(crew)
+        return sums["claimed"]
+
+    def _copy_total(self, reference: int, total: Array) -> None:
+        """Gives all the same total, or one that was fed a bad value would be blamed for its update."""
+        crew = self.crew
+        mine = total.tobytes() if crew.rank == reference else b""
+        total[...] = np.frombuffer(crew.board.meet(mine), total.dtype)
+
+    def _update(self, total: Array, checksum: int, grade: Grade) -> tuple[bytes, Grade]:
+        """Commits the next state, and returns its fingerprint and grade."""
+        crew, job = self.crew, self.crew.job
+        outcome = job.update(crew.step, total)
+        vote, failed = draw(outcome.fingerprint), outcome.checks == Claim.failed
+        sums = crew.tally.take(chips=1, state=vote, alarms=failed)
+        self.chips_counted = sums["chips"]
+        if crew.tally.unanimous(sums["state"], vote) and not sums["alarms"]:
+            job.commit()
+            return outcome.fingerprint, grade
+
+        finding = Finding(spoiled=True)
+        if not self._quiet:
+            inquest = self._open_inquest("the replicas' updates differ")
+            work = crew.work(Work.update, digest(crew.lineage.state, checksum))
+            inquest.into_update(crew.claim(work, outcome))
+            finding = inquest.finding
+        # Everyone takes the majority's next state, but the rescue checkpoint needs the old one.
+        voted = crew.board.meet(outcome.fingerprint if crew.rank == finding.reference else b"")
+        next_state = {name: array.copy() for name, array in job.proposed().items()}
+        name = f"next/{crew.step}"
+        crew.offer(name, next_state)
+        if outcome.fingerprint != voted or (failed and crew.rank != finding.reference):
+            crew.take(finding.reference, name, next_state)
+        crew.board.meet(b"")
+        job.discard()
+        if not self._quiet:
+            self._respond(finding)
+        if finding.spoiled and self._settings.on_error == "repair":
+            joining.begin_attempt(crew)
+        elif finding.spoiled:
+            grade = Grade.tainted
+        for key, array in job.state().items():
+            array[...] = next_state[key]
+        state = job.adopt()
+        return (state, grade) if Grade.tainted in (grade, crew.lineage.grade) else (voted, grade)
+
+    def _open_inquest(self, reason: str) -> Inquest:
+        if self.crew.rank == 0:
+            self.crew.tell("alarm", reason=reason)
+        return Inquest(self.crew)
+
+    def _respond(self, finding: Finding) -> None:
+        """Remembers the finding, rescues the last finished step, and stops the job if it should."""
+        crew, lineage, policy = self.crew, self.crew.lineage, self._settings.on_error
+        self._unheard = [claim for claim in self._unheard if claim not in self._reopened()]
+        crew.named.update(finding.convicted)
+        lineage.convicted.extend(sorted(finding.convicted.keys() - set(lineage.convicted)))
+        del lineage.convicted[:-MAX_CONVICTED]
+        self._unresolved_streak = self._unresolved_streak + 1 if finding.unresolved else 0
+        if self._unresolved_streak >= PATIENCE and lineage.grade == Grade.tainted:
+            lineage.not_deterministic |= finding.witnesses_disagree
+            self._quiet_until_step = crew.step + min(2**self._unresolved_streak, MAX_QUIET_STEPS)
+
+        at_fault = finding.spoiled or not crew.roster.rank_of.keys().isdisjoint(finding.convicted)
+        stop = (policy == "stop" and at_fault) or (policy == "repair" and bool(finding.unresolved))
+        if at_fault and (stop or lineage.step >= self._rescued_step + MAX_WINDOW_STEPS):
+            self._rescue()
+        if stop:
+            raise StoppedError(finding)
+
+    def _rescue(self) -> None:
+        crew, lineage = self.crew, self.crew.lineage
+        if not self._settings.rescue or lineage.grade == Grade.tainted:
+            return
+        if self.saved_step != lineage.step:
+            fit = crew.chip.serial not in crew.named and crew.job.adopt().hex() == lineage.state
+            unfit = set(crew.board.meet(b"" if fit else f"{crew.rank} ".encode()).split())
+            self.save([r for r in crew.roster.spread if str(r).encode() not in unfit], rescue=True)
+            self._rescued_step = lineage.step
