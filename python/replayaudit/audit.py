@@ -1,5 +1,7 @@
 """The audit as a trainer sees it: `join` a group, then `step` until done, then `finish`."""
 
+import contextlib
+from dataclasses import replace
 from pathlib import Path
 
 from replayaudit import checkpoint, joining, saving
@@ -68,7 +70,9 @@ class Audit:
         holds = (self._origin, held.attempt, held.step, held.digest, held.state) if intact else None
         # Each host has heard the same from the service, or will; a few of them may speak for all.
         named = list(self._spool.feedback().named) if group.rank < 64 else []
-        mine = joining.Greeting(chip.host, chip.name, chip.serial, board.address, holds, named)
+        shared = replace(settings, spool=Path(), service="", listen_host="")
+        plan = digest(self._key, repr(shared), job.assignment(1, 0)).hex()
+        mine = joining.Greeting(chip.host, chip.name, chip.serial, board.address, holds, named, plan)
         everyone = joining.greet(group, mine)
         board.introduce(group.rank, [(each.board[0], each.board[1]) for each in everyone])
         crew = Crew(
@@ -102,7 +106,8 @@ class Audit:
         try:
             stepper.step()
         except StoppedError:
-            self.finish()
+            with contextlib.suppress(PeerLostError):
+                self.finish()
             raise
         if not self._checkpoint_if_due() and self.lineage.step % MAX_WINDOW_STEPS == 0:
             saving.report(stepper.crew, stepper.chips_counted)
@@ -112,7 +117,8 @@ class Audit:
         crew = self._joined().crew
         saving.report(crew, crew.tally.take(chips=1)["chips"])
         # A peer with a damaged tally may still be asking for ours, so part by the group alone.
-        crew.group.gather(b"")
+        with contextlib.suppress(PeerLostError):
+            crew.group.gather(b"")
         self.leave()
 
     def leave(self) -> None:

@@ -8,7 +8,7 @@ import numpy as np
 from replayaudit.crew import Crew
 from replayaudit.digest import digest, draw
 from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
-from replayaudit.job import PRIME, Array, Outcome
+from replayaudit.job import PRIME, Array, Outcome, PeerLostError
 from replayaudit.ruling import Ruling, rule
 
 #: Two would do. But the whole job is waiting anyway, so more cost no time, and a witness that dies,
@@ -104,11 +104,7 @@ class Court:
         disputed = [claim.chip for claim in case.claims] or [crew.roster.chips[work.rank]]
         crew.tell("replay_started", attempt=work.attempt, of=disputed[0].name)
         if pieces is not None:
-            # A witness that was handed other inputs than the work names proves nothing.
-            intact = digest(pieces).hex() == work.inputs
             outcome = hop_outcome(crew, list(pieces), job.add(work.step, list(pieces)))
-            if not intact:
-                outcome = Outcome(outcome.fingerprint, outcome.checksum, Claim.failed)
         elif work.kind == Work.micro_batch:
             outcome = job.replay_part(work.step, work.rank, work.part)
         else:
@@ -125,6 +121,8 @@ class Court:
         name = f"hop/{work.step}/{work.part}"
         dtype, count = self._crew.board.fetch(work.rank, f"{name}/shape").decode().split()
         pieces = np.frombuffer(self._crew.board.fetch(work.rank, name), dtype)
+        if digest(pieces).hex() != work.inputs:  # replaying these would put the witness in the wrong
+            raise PeerLostError(f"rank {work.rank} gave other inputs than it claimed")
         return pieces.reshape(int(count), -1)
 
 

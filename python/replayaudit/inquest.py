@@ -71,8 +71,8 @@ class Inquest:
     def into_update(self, mine: Claim) -> None:
         panel = self._panel(mine)
         majority = self._majority(panel)
-        dissents = mine.fingerprint != majority.fingerprint and mine not in panel
-        self._vote([*panel, *self._court.collect([mine] if dissents else [])])
+        dissents = mine.fingerprint != majority.fingerprint or mine.checks == Claim.failed
+        self._vote([*panel, *self._court.collect([mine] if dissents and mine not in panel else [])])
 
     def blame_exchange(self) -> None:
         """The sum is wrong, and nothing that was heard explains it."""

@@ -24,10 +24,19 @@ class Greeting:
     #: lineage's digest; the state's fingerprint), or None if its state is damaged.
     holds: tuple[int, int, int, str, str] | None
     named: list[str]
+    #: A digest of the settings and the data order, which must be the same everywhere.
+    plan: str
 
 
 def greet(group: Group, mine: Greeting) -> list[Greeting]:
-    return [Greeting(**json.loads(raw)) for raw in group.gather(json.dumps(asdict(mine)).encode())]
+    greetings = group.gather(json.dumps(asdict(mine)).encode())
+    everyone = [Greeting(**json.loads(raw)) for raw in greetings]
+    if odd := [each.name for each in everyone if each.plan != everyone[0].plan]:
+        raise ValueError(
+            f"{odd[0]} and {everyone[0].name} differ in their audit settings, data or run folder; "
+            "start all workers alike, with a folder that every host sees"
+        )
+    return everyone
 
 
 def share_state(crew: Crew, greetings: Sequence[Greeting]) -> None:

@@ -130,10 +130,11 @@ class Stepper:
     def _tally_sum(self, claimed: int, total: Array, **more: int) -> tuple[dict[str, int], bool]:
         """Also says whether every copy of the total is the sum of what was claimed."""
         crew, checksum = self.crew, self.crew.job.checksum(total)
-        copy, lineage = draw(checksum), draw(crew.lineage.SerializeToString())
-        sums = crew.tally.take(lineage=lineage, claimed=claimed, copy=copy, **more)
-        if not crew.tally.unanimous(sums["lineage"], lineage):
-            raise PeerLostError("the workers disagree about the run's history")
+        # Workers that differ in these would take each other's right answers for wrong ones.
+        premises = draw(crew.lineage.SerializeToString(), crew.job.assignment(crew.step, 0))
+        sums = crew.tally.take(premises=premises, claimed=claimed, copy=draw(checksum), **more)
+        if not crew.tally.unanimous(sums["premises"], premises):
+            raise PeerLostError("the workers disagree about the run's history or this step's data")
         return sums, crew.tally.unanimous(sums["copy"], draw(sums["claimed"]))
 
     def _reopened(self) -> list[Claim]:
@@ -170,6 +171,9 @@ class Stepper:
         crew, job = self.crew, self.crew.job
         outcome = job.update(crew.step, total)
         vote, failed = draw(outcome.fingerprint), outcome.checks == Claim.failed
+        work = crew.work(Work.update, digest(crew.lineage.state, checksum))
+        if failed and not self._quiet:
+            raise_alarm(crew, crew.claim(work, outcome))
         sums = crew.tally.take(chips=1, state=vote, alarms=failed)
         self.chips_counted = sums["chips"]
         if crew.tally.unanimous(sums["state"], vote) and not sums["alarms"]:
@@ -179,7 +183,6 @@ class Stepper:
         finding = Finding(spoiled=True)
         if not self._quiet:
             inquest = self._open_inquest("the replicas' updates differ")
-            work = crew.work(Work.update, digest(crew.lineage.state, checksum))
             inquest.into_update(crew.claim(work, outcome))
             finding = inquest.finding
         # Everyone takes the majority's next state, but the rescue checkpoint needs the old one.

@@ -1,0 +1,78 @@
+"""Starts one host of the stand-in trainer. See docs/standin.md."""
+
+import argparse
+import os
+import resource
+import socket
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from pathlib import Path
+
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # a chip is one core; NumPy reads this on import
+
+from standin.config import Config
+from standin.worker import BAD_INPUT, FINISHED, Host, Worker
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m standin", description=__doc__)
+    add = parser.add_argument
+    add("job", type=Path, help="the job, as JSON")
+    add("--host", required=True, help="this machine's name")
+    add("--slot", type=int, required=True, help="its place among the job's hosts, from 0")
+    add("--coordinator", required=True, metavar="HOST:PORT", help="where slot 0 listens")
+    add("--spool", type=Path, default=Path("spool"), help="a folder on this machine's own disk")
+    add("--service", default="", metavar="A,B,C", help="the service's nodes")
+    add("--resume", type=Path, help="a checkpoint to start from")
+    add("--faults", type=Path, help="the injector's plan")
+    add("--pause-on", default="", metavar="KINDS", help="wait for input after such lines")
+    which = parser.add_mutually_exclusive_group()
+    which.add_argument("--chip", type=int, help="run only this chip")
+    which.add_argument("--pack", action="store_true", help="run the chips as threads")
+    return parser.parse_args()
+
+
+def run(args: argparse.Namespace) -> int:
+    config = Config.load(args.job)
+    name, _, port = args.coordinator.rpartition(":")
+    if not port.isdigit():
+        raise ValueError(f"--coordinator {args.coordinator}: give HOST:PORT")
+    if not (0 <= args.slot < config.hosts and 0 <= (args.chip or 0) < config.workers_per_host):
+        raise ValueError(f"the job has {config.hosts} slots of {config.workers_per_host} chips")
+    host = Host(
+        name=args.host,
+        slot=args.slot,
+        coordinator=(socket.gethostbyname(name), int(port)),
+        spool=args.spool,
+        service=args.service,
+        resume=args.resume,
+        faults=args.faults,
+        pause_on=frozenset(args.pause_on.split(",")),
+    )
+    if args.chip is not None:
+        return Worker(config, host, args.chip).run()
+
+    def chip(index: int) -> int:
+        if args.pack:
+            return Worker(config, host, index).run()
+        command = [sys.executable, "-m", "standin", *sys.argv[1:], "--chip", str(index)]
+        return subprocess.call(command)
+
+    pool = ThreadPoolExecutor(config.workers_per_host)
+    chips = as_completed(pool.submit(chip, index) for index in range(config.workers_per_host))
+    return max((each.result() for each in chips), key=abs, default=FINISHED)
+
+
+def main() -> None:
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    try:
+        code = run(parse())
+    except (ValueError, OSError) as error:
+        print(f"standin: {error}", file=sys.stderr, flush=True)
+        os._exit(BAD_INPUT)  # packed chips would wait for the one that failed
+    sys.exit(code)
+
+
+main()
