@@ -1,0 +1,197 @@
+package judge
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+const (
+	// maxUnheardClaims is how many claims a case takes one by one. The rest come with its hearing.
+	maxUnheardClaims = 128
+	maxSummaryCases  = 64
+)
+
+func (j *Judge) claimSettled(claim *pb.Claim) bool {
+	key := keyOfWork(claim.Work)
+	if agreed, final := j.docket.final(key); final {
+		// A hearing is no excuse for a training result that it left out.
+		return agreed == "" || claim.Replay || claim.Fingerprint == agreed
+	}
+	c := j.docket.cases[key]
+	if c == nil {
+		return j.docket.needless(key)
+	}
+	same := func(other *pb.Claim) bool { return keyOfClaim(other) == keyOfClaim(claim) }
+	return len(c.Unheard) >= maxUnheardClaims || slices.ContainsFunc(c.Heard, same) || slices.ContainsFunc(c.Unheard, same)
+}
+
+func (j *Judge) hearingSettled(h *pb.Hearing) bool {
+	key := keyOfWork(h.Work)
+	if _, final := j.docket.final(key); final {
+		return true
+	}
+	c := j.docket.cases[key]
+	if len(c.GetClosedBy()) == 0 && !j.docket.needless(key) {
+		return false
+	}
+	// The work is spoiled whatever this hearing says, so it matters only if it would name someone.
+	ifClosed := merge(c, &pb.Case{Work: h.Work, Heard: h.Claims})
+	return len(ifClosed.Heard) > 2*maxHearingClaims || len(j.try(ifClosed)) == 0
+}
+
+// try sets a case's outcome. It returns the verdicts, and the halt, that the ledger still lacks.
+func (j *Judge) try(c *pb.Case) (findings []*pb.Entry) {
+	b := newBench(c)
+	namedNow := map[chipKey]bool{}
+	barred := func(chip *pb.Chip) bool { return j.barred(chip) || namedNow[keyOfChip(chip)] }
+	// Where results vary by themselves, two replays can agree by chance.
+	erratic := c.Work.Attempt <= j.facts.GetNotDeterministicAttempt()
+	halted := j.halt != nil
+	for i, claim := range b.claims {
+		witnesses := b.convict(i, barred)
+		if witnesses == nil || erratic && sound(claim) {
+			continue
+		}
+		if !claim.Replay {
+			c.Outcome, c.Reason = pb.Case_convicted, ""
+		}
+		if !halted && checksMissed(claim, witnesses) {
+			halted = true
+			findings = append(findings, &pb.Entry{Body: &pb.Entry_Halt{Halt: &pb.Halt{
+				Reason: fmt.Sprintf("the self-check passed a wrong result of %s at %s", claim.Chip.Name, pointOf(c.Work)),
+				Claims: append([]*pb.Claim{claim}, witnesses...),
+			}}})
+		}
+		if chip := keyOfChip(claim.Chip); !j.named[chip] && !namedNow[chip] {
+			namedNow[chip] = true
+			v := newVerdict(j.run, claim, witnesses, b.claims, c.ClosedBy)
+			findings = append(findings, &pb.Entry{Body: &pb.Entry_Verdict{Verdict: v}})
+		}
+	}
+	// Once spoiled, always spoiled: a certificate may have said so.
+	if len(c.ClosedBy) > 0 && (c.Outcome == pb.Case_open || c.Outcome == pb.Case_harmless) {
+		if agreed, ok := b.acquit(); ok {
+			c.Outcome, c.Agreed = pb.Case_harmless, agreed
+		} else {
+			c.Outcome, c.Reason = pb.Case_unresolved, b.doubt()
+		}
+	}
+	return findings
+}
+
+// review returns the entries that follow from a bundle now, and its case if that is for a summary.
+func (j *Judge) review(b *bundle, hasCredit bool) (entries []*pb.Entry, summary *pb.Case) {
+	key := keyOfWork(b.work)
+	old := j.docket.cases[key]
+	hostsToClose := 2
+	if j.progress.Hosts == 1 && !b.spansHosts() {
+		hostsToClose = 1
+	}
+	news, note := b.admit(hostsToClose)
+	c := merge(old, news)
+	agreed, _ := j.docket.closed.get(key)
+	if agreed != "" {
+		c.Outcome, c.Reason = pb.Case_unresolved, "a different training result came to light after the hearing"
+	}
+	entries = j.try(c)
+	if c.Outcome == pb.Case_unresolved && len(old.GetClosedBy()) == 0 && note != "" {
+		c.Reason += " (the workers say: " + note + ")"
+	}
+	switch {
+	case old == nil && !hasCredit && agreed == "" && len(entries) == 0:
+		if len(c.ClosedBy) > 0 {
+			summary = &pb.Case{Work: c.Work, Outcome: c.Outcome, Agreed: c.Agreed, ClosedBy: c.ClosedBy}
+		}
+	case old == nil || len(news.Unheard) > 0 || len(news.ClosedBy) > 0:
+		// The case goes last, because it settles the records from which the findings follow.
+		news = merge(nil, news)
+		news.Outcome, news.Agreed, news.Reason = c.Outcome, c.Agreed, c.Reason
+		entries = append(entries, &pb.Entry{Body: &pb.Entry_Case{Case: news}})
+	}
+	return entries, summary
+}
+
+func (j *Judge) proposeCases(p *proposal) {
+	var summary []*pb.Case
+	var stillDue []*bundle
+	credit, found := j.docket.credit, false
+	for _, b := range j.inbox.due {
+		// A finding changes who may testify, so other cases wait until it is in the ledger.
+		if found || p.full() || len(summary) == maxSummaryCases {
+			stillDue = append(stillDue, b)
+			continue
+		}
+		b.due = false
+		if j.inbox.release(b, j.Settled); len(b.records) == 0 {
+			continue
+		}
+		entries, brief := j.review(b, credit > 0)
+		if b.due = len(entries) > 0 || brief != nil; b.due {
+			stillDue = append(stillDue, b)
+		}
+		if brief != nil {
+			summary = append(summary, brief)
+		}
+		if len(entries) > 0 && j.docket.cases[keyOfWork(b.work)] == nil {
+			credit--
+		}
+		for _, e := range entries {
+			p.add(e)
+		}
+		found = len(entries) > 1
+	}
+	j.inbox.due = stillDue
+
+	// A summary waits until it is full or its window has ended, so a flood costs few entries.
+	reported := func(c *pb.Case) bool { return pointOf(c.Work).compare(j.progress.point()) <= 0 }
+	if len(summary) == maxSummaryCases || slices.ContainsFunc(summary, reported) ||
+		len(summary) > 0 && j.inbox.weight > maxHeldWeight {
+		p.add(&pb.Entry{Body: &pb.Entry_Summary{Summary: &pb.Summary{Cases: summary}}})
+	}
+}
+
+// proposeGivingUp makes room in a full inbox. To forget an alarm would be to pass its step, so the
+// oldest cases are recorded as unresolved.
+func (j *Judge) proposeGivingUp(p *proposal) {
+	if j.inbox.weight <= maxHeldWeight {
+		return
+	}
+	oldest := slices.SortedFunc(maps.Values(j.inbox.byWork), func(a, b *bundle) int { return cmp.Compare(a.arrival, b.arrival) })
+	summary := &pb.Summary{}
+	for _, b := range oldest[:min(len(oldest), maxSummaryCases)] {
+		summary.Cases = append(summary.Cases, &pb.Case{Work: b.work, Outcome: pb.Case_unresolved})
+	}
+	p.add(&pb.Entry{Body: &pb.Entry_Summary{Summary: summary}})
+}
+
+// spansHosts reports whether more than one host appears in the bundle.
+func (b *bundle) spansHosts() bool {
+	host := b.records[0].Sender.Host
+	foreign := func(c *pb.Claim) bool { return c.Chip.Host != host }
+	return slices.ContainsFunc(b.records, func(r record) bool {
+		return r.Sender.Host != host || slices.ContainsFunc(r.GetHearing().GetClaims(), foreign)
+	})
+}
+
+// firstOpenSteps returns each attempt's first step that has a case with no outcome in the ledger.
+func (j *Judge) firstOpenSteps() map[uint32]uint32 {
+	first := map[uint32]uint32{}
+	note := func(p point) {
+		if step, ok := first[p.attempt]; !ok || p.step < step {
+			first[p.attempt] = p.step
+		}
+	}
+	for key, c := range j.docket.cases {
+		if c.Outcome == pb.Case_open {
+			note(key.point)
+		}
+	}
+	for key := range j.inbox.byWork {
+		note(key.point)
+	}
+	return first
+}

@@ -1,0 +1,201 @@
+package judge
+
+import (
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+const (
+	// matchingReports is how many hosts must say the same of a checkpoint.
+	matchingReports     = 3
+	maxUnmatchedReports = 1 << 14
+	maxDrafts           = 64
+)
+
+// reports holds what follows from reports and is not yet in the ledger.
+type reports struct {
+	// senders lists the hosts that sent each report with a checkpoint.
+	senders *recent[digest, []string]
+	// drafts are certificates that have their reports, but have not been checked against the cases.
+	drafts     []*pb.Certificate
+	overwrites []*pb.Overwrite
+	facts      *pb.Facts
+}
+
+// addsFacts reports whether a report tells more than the known facts, which may be nil.
+func addsFacts(r *pb.Report, known *pb.Facts) bool {
+	return known == nil || r.Lineage.NotDeterministic && r.Lineage.Attempt > known.NotDeterministicAttempt
+}
+
+func (j *Judge) reportSettled(r *pb.Report) bool {
+	return !addsFacts(r, j.facts) && (r.Checkpoint == nil || j.shelf.knows(keyOfReport(r)))
+}
+
+func (j *Judge) holdReport(host string, r *pb.Report) {
+	held := &j.reports
+	if addsFacts(r, j.facts) && addsFacts(r, held.facts) {
+		held.facts = &pb.Facts{Hosts: r.Hosts, Chips: r.Chips}
+		if r.Lineage.NotDeterministic {
+			held.facts.NotDeterministicAttempt = r.Lineage.Attempt
+		}
+	}
+	if r.Checkpoint == nil {
+		return
+	}
+	key := keyOfReport(r)
+	// One host's word is enough to taint a checkpoint, and outweighs any number of others.
+	tainted := r.Lineage.Grade == pb.Grade_tainted
+	if i := slices.IndexFunc(held.drafts, func(c *pb.Certificate) bool { return keyOfCertificate(c) == key }); i >= 0 {
+		if !tainted || held.drafts[i].Grade == pb.Grade_tainted {
+			return
+		}
+		held.drafts = slices.Delete(held.drafts, i, i+1)
+	}
+	d := digestOf(r)
+	senders, _ := held.senders.get(d)
+	if len(senders) < matchingReports && !slices.Contains(senders, host) {
+		senders = append(senders, host)
+		held.senders.put(d, senders)
+	}
+	switch {
+	case tainted || uint32(len(senders)) >= min(matchingReports, r.Hosts):
+		if len(held.drafts) < maxDrafts {
+			held.drafts = append(held.drafts, j.draft(r, d, senders))
+		}
+	case len(held.overwrites) < maxDrafts:
+		// The other reports may never come, but the older files are gone already.
+		by := &pb.Point{Attempt: key.attempt, Step: key.step}
+		held.overwrites = append(held.overwrites, &pb.Overwrite{Path: key.path, By: by, State: key.state})
+	}
+}
+
+// draft grades a checkpoint by its report alone.
+func (j *Judge) draft(r *pb.Report, d digest, senders []string) *pb.Certificate {
+	l := r.Lineage
+	c := &pb.Certificate{
+		Id: id(j.run, l.Attempt, l.Step, r.Checkpoint.Path, l.State), Run: j.run,
+		Attempt: l.Attempt, Step: l.Step, State: l.State, Ancestors: l.Ancestors,
+		Path: r.Checkpoint.Path, Files: r.Checkpoint.Files, Rescue: r.Checkpoint.Rescue,
+		Grade: l.Grade, Earned: l.Grade, LineageDigest: l.Digest,
+		ReportDigest: hex.EncodeToString(d[:]), ReportedBy: slices.Clone(senders),
+		Hosts: r.Hosts, Chips: r.Chips,
+	}
+	if l.Grade == pb.Grade_sampled {
+		c.MissChance = 1 - l.ReplayShare
+	}
+	if c.Reason = flaw(r); c.Reason != "" {
+		c.Grade = pb.Grade_tainted
+	}
+	return c
+}
+
+// flaw says why a report cannot certify its checkpoint, or returns "".
+func flaw(r *pb.Report) string {
+	switch l := r.Lineage; {
+	case l.NotDeterministic:
+		return "the job is not deterministic, so replays prove nothing"
+	case l.FirstBad.GetAttempt() != 0:
+		return fmt.Sprintf("%s was applied though wrong or unresolved", pointOf(l.FirstBad))
+	case l.Grade <= pb.Grade_tainted:
+		return "the workers could not vouch for every step that led here"
+	case r.ChipsCounted != r.Chips:
+		return fmt.Sprintf("its tally counted %d of %d chips", r.ChipsCounted, r.Chips)
+	case r.Hosts == 1:
+		return "a job on one host has no other host to check it"
+	case len(r.Checkpoint.Files) == 0:
+		return "it has no files"
+	}
+	for _, f := range r.Checkpoint.Files {
+		if f.WriterHost == "" || f.ReaderHost == "" || f.ReaderHost == f.WriterHost {
+			return fmt.Sprintf("%.140s was not read back by another host than its writer's", f.Name)
+		}
+		if !f.Matches || f.Digest == "" {
+			return fmt.Sprintf("%.140s does not hold the state that the replicas voted for", f.Name)
+		}
+	}
+	return ""
+}
+
+func (j *Judge) proposeFacts(p *proposal) {
+	if f := j.reports.facts; f != nil && (j.facts == nil || f.NotDeterministicAttempt > j.facts.NotDeterministicAttempt) {
+		p.add(&pb.Entry{Body: &pb.Entry_Facts{Facts: f}})
+	}
+}
+
+func (j *Judge) proposeCertificates(p *proposal) {
+	held := &j.reports
+	held.drafts = slices.DeleteFunc(held.drafts, func(c *pb.Certificate) bool { return j.shelf.knows(keyOfCertificate(c)) })
+	if len(held.drafts) > 0 || len(j.shelf.pending) > 0 {
+		open := j.firstOpenSteps()
+		certify := func(c *pb.Certificate, grade pb.Grade, reason string) {
+			c = proto.CloneOf(c)
+			c.Grade, c.Reason, c.Time = grade, reason, nil
+			p.add(&pb.Entry{Body: &pb.Entry_Certificate{Certificate: c}})
+		}
+		for _, c := range j.shelf.pending {
+			if grade, reason := j.grade(c.Certificate, open); grade != pb.Grade_pending && !p.full() {
+				certify(c.Certificate, grade, reason)
+			}
+		}
+		// New certificates can push pending ones off the shelf, so they go in a proposal of their own.
+		if len(p.entries) > 0 {
+			return
+		}
+		for _, c := range held.drafts {
+			grade, reason := j.grade(c, open)
+			certify(c, grade, reason)
+		}
+	}
+	if len(p.entries) > 0 {
+		return
+	}
+	held.overwrites = slices.DeleteFunc(held.overwrites, func(o *pb.Overwrite) bool { return len(j.shelf.victims(o)) == 0 })
+	if len(held.overwrites) > 0 {
+		p.add(&pb.Entry{Body: &pb.Entry_Overwrite{Overwrite: held.overwrites[0]}})
+	}
+}
+
+// grade checks a draft or a pending certificate against the cases in its ancestry.
+func (j *Judge) grade(c *pb.Certificate, firstOpenSteps map[uint32]uint32) (grade pb.Grade, reason string) {
+	if c.Grade == pb.Grade_tainted {
+		return c.Grade, c.Reason
+	}
+	if j.halt != nil {
+		return pb.Grade_tainted, "the run is certified no more: " + j.halt.Reason
+	}
+	if bad, ok := j.spoiledAncestor(c); ok {
+		return pb.Grade_tainted, fmt.Sprintf("it descends from %s, which was convicted or unresolved", bad)
+	}
+	for _, p := range ancestry(c) {
+		if p.attempt <= j.docket.forgottenAttempt && j.docket.forgottenAttempt > 0 {
+			return pb.Grade_tainted, fmt.Sprintf("it descends from attempt %d, whose cases are too old to look up", p.attempt)
+		}
+		if step, ok := firstOpenSteps[p.attempt]; ok && step <= p.step {
+			return pb.Grade_pending, fmt.Sprintf("a case about %s is still open", point{p.attempt, step})
+		}
+	}
+	return c.Earned, ""
+}
+
+// ancestry returns the last step of each attempt that led to a checkpoint.
+func ancestry(c *pb.Certificate) []point {
+	points := make([]point, 0, len(c.Ancestors)+1)
+	for _, p := range c.Ancestors {
+		points = append(points, pointOf(p))
+	}
+	return append(points, pointOf(c))
+}
+
+func (j *Judge) spoiledAncestor(c *pb.Certificate) (point, bool) {
+	for _, p := range ancestry(c) {
+		if bad, ok := j.docket.spoiledBy(p); ok {
+			return bad, true
+		}
+	}
+	return point{}, false
+}

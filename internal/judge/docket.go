@@ -1,0 +1,127 @@
+package judge
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+const (
+	maxCases           = 1024
+	maxClosedCases     = 1 << 15
+	maxSpoiledAttempts = 1 << 16
+	// maxCredit is how many cases are recorded with their claims while nobody new is named.
+	maxCredit = 256
+)
+
+// docket is what the ledger says about cases. Whatever it forgets errs towards `tainted`.
+type docket struct {
+	// cases are those with their claims. A Case is replaced, never changed, so views can share it.
+	cases map[workKey]*pb.Case
+	order []workKey
+	// closed has the fingerprint that was found right, or "" if the case was not harmless.
+	closed *recent[workKey, string]
+	// spoiled has each attempt's first step that is convicted or unresolved.
+	spoiled *recent[uint32, uint32]
+	// forgottenAttempt is the newest attempt that fell out of spoiled.
+	forgottenAttempt uint32
+	// credit is how many more cases get recorded with their claims. The rest go into summaries.
+	credit int
+}
+
+func newDocket() docket {
+	return docket{
+		cases:   map[workKey]*pb.Case{},
+		closed:  newRecent[workKey, string](maxClosedCases),
+		spoiled: newRecent[uint32, uint32](maxSpoiledAttempts),
+		credit:  maxCredit,
+	}
+}
+
+func (d *docket) earn(credit int) { d.credit = min(d.credit+credit, maxCredit) }
+
+// record applies a Case entry.
+func (d *docket) record(news *pb.Case, at *timestamppb.Timestamp) {
+	key := keyOfWork(news.Work)
+	old, known := d.cases[key]
+	c := merge(old, news)
+	c.Outcome, c.Agreed, c.Reason, c.Time = news.Outcome, news.Agreed, news.Reason, at
+	d.cases[key] = c
+	d.conclude(c)
+	if known {
+		return
+	}
+	d.credit = max(d.credit-1, 0)
+	d.order = append(d.order, key)
+	if len(d.order) > maxCases {
+		i := max(0, slices.IndexFunc(d.order, func(k workKey) bool { return d.cases[k].Outcome != pb.Case_open }))
+		if d.cases[d.order[i]].Outcome == pb.Case_open {
+			d.spoil(d.order[i].point)
+		}
+		delete(d.cases, d.order[i])
+		d.order = slices.Delete(d.order, i, i+1)
+	}
+}
+
+// conclude takes note of a case's outcome.
+func (d *docket) conclude(c *pb.Case) {
+	key := keyOfWork(c.Work)
+	if _, wasClosed := d.closed.get(key); wasClosed || len(c.ClosedBy) > 0 {
+		d.closed.put(key, c.Agreed)
+	}
+	if c.Outcome == pb.Case_convicted || c.Outcome == pb.Case_unresolved {
+		d.spoil(key.point)
+	}
+}
+
+func (d *docket) spoil(p point) {
+	if first, ok := d.spoiled.get(p.attempt); ok && first <= p.step {
+		return
+	}
+	if attempt, full := d.spoiled.put(p.attempt, p.step); full {
+		d.forgottenAttempt = max(d.forgottenAttempt, attempt)
+	}
+}
+
+// spoiledBy returns a convicted or unresolved step of p's attempt that is no later than p.
+func (d *docket) spoiledBy(p point) (point, bool) {
+	first, ok := d.spoiled.get(p.attempt)
+	return point{p.attempt, first}, ok && first <= p.step
+}
+
+// final reports whether a case is over. An unresolved one may be heard again while its claims are
+// kept, and end in a naming.
+func (d *docket) final(key workKey) (agreed string, final bool) {
+	agreed, closed := d.closed.get(key)
+	return agreed, closed && d.cases[key].GetOutcome() != pb.Case_unresolved
+}
+
+// needless reports whether a new case can go unrecorded unless it names someone: there have been
+// many, and all that descends from this one is tainted already.
+func (d *docket) needless(key workKey) bool {
+	_, spoiled := d.spoiledBy(key.point)
+	return d.credit == 0 && spoiled && d.cases[key] == nil
+}
+
+// merge returns a new case with the claims of both, and the outcome of old, which may be nil.
+func merge(old, news *pb.Case) *pb.Case {
+	c := &pb.Case{
+		Work: news.Work, Outcome: old.GetOutcome(), Reason: old.GetReason(),
+		ClosedBy: old.GetClosedBy(), Suspects: old.GetSuspects(),
+	}
+	if len(news.ClosedBy) > 0 {
+		c.ClosedBy, c.Suspects = news.ClosedBy, news.Suspects
+	}
+	seen := map[claimKey]bool{}
+	repeated := func(claim *pb.Claim) bool {
+		key := keyOfClaim(claim)
+		was := seen[key]
+		seen[key] = true
+		return was
+	}
+	c.Heard = slices.DeleteFunc(slices.Concat(old.GetHeard(), news.Heard), repeated)
+	c.Unheard = slices.DeleteFunc(slices.Concat(old.GetUnheard(), news.Unheard), repeated)
+	return c
+}

@@ -1,0 +1,120 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+const (
+	// maxHeldWeight is about how many claims are held. Past it the oldest cases are given up, and
+	// past twice as much new records are left with their agents.
+	maxHeldWeight = 1 << 15
+	// maxBundleRecords bounds what is held about one piece of work.
+	maxBundleRecords = 256
+)
+
+// inbox holds the claims and hearings that are not settled.
+type inbox struct {
+	byWork map[workKey]*bundle
+	// due are the bundles from which an entry may follow.
+	due      []*bundle
+	weight   int
+	arrivals uint64
+}
+
+// bundle is the held records about one piece of work.
+type bundle struct {
+	work    *pb.Work
+	records []record
+	arrival uint64
+	due     bool
+}
+
+type record struct {
+	*pb.Evidence
+	digest digest
+}
+
+func (r record) weight() int {
+	return 1 + len(r.GetHearing().GetClaims()) + len(r.GetHearing().GetSuspects())
+}
+
+func (in *inbox) hold(ev *pb.Evidence) {
+	if in.weight >= 2*maxHeldWeight {
+		return
+	}
+	var work *pb.Work
+	r := record{Evidence: ev}
+	if h := ev.GetHearing(); h != nil {
+		work, r.digest = h.Work, digestOfHearing(h)
+	} else {
+		work, r.digest = ev.GetClaim().Work, digestOf(ev.GetClaim())
+	}
+	key := keyOfWork(work)
+	b := in.byWork[key]
+	if b == nil {
+		in.arrivals++
+		b = &bundle{work: work, arrival: in.arrivals}
+		in.byWork[key] = b
+	}
+	// Claims leave half of the room to the hearings that will settle them.
+	room := maxBundleRecords
+	if ev.GetClaim() != nil {
+		room /= 2
+	}
+	same := func(other record) bool { return other.digest == r.digest && other.Sender.Host == ev.Sender.Host }
+	if len(b.records) < room && !slices.ContainsFunc(b.records, same) {
+		b.records = append(b.records, r)
+		in.weight += r.weight()
+	}
+	in.touch(key)
+}
+
+// touch has the next proposal look at a case again.
+func (in *inbox) touch(key workKey) {
+	if b := in.byWork[key]; b != nil && !b.due {
+		b.due = true
+		in.due = append(in.due, b)
+	}
+}
+
+// release lets go of the records of b for which done is true.
+func (in *inbox) release(b *bundle, done func(*pb.Evidence) bool) {
+	b.records = slices.DeleteFunc(b.records, func(r record) bool {
+		if !done(r.Evidence) {
+			return false
+		}
+		in.weight -= r.weight()
+		return true
+	})
+	if key := keyOfWork(b.work); len(b.records) == 0 && in.byWork[key] == b {
+		delete(in.byWork, key)
+	}
+}
+
+func (in *inbox) drop(key workKey) {
+	if b := in.byWork[key]; b != nil {
+		in.release(b, func(*pb.Evidence) bool { return true })
+	}
+}
+
+// admit returns what the bundle adds to its case: the claims that their own hosts sent, and a
+// hearing that enough hosts sent alike.
+func (b *bundle) admit(hostsToClose int) (news *pb.Case, note string) {
+	news = &pb.Case{Work: b.work}
+	senders := map[digest][]string{}
+	for _, r := range b.records {
+		h := r.GetHearing()
+		if h == nil {
+			news.Unheard = append(news.Unheard, r.GetClaim())
+			continue
+		}
+		senders[r.digest] = append(senders[r.digest], r.Sender.Host)
+		if news.ClosedBy == nil && len(senders[r.digest]) == hostsToClose {
+			news.Heard, news.Suspects, note = h.Claims, h.Suspects, h.Note
+			news.ClosedBy = slices.Clone(senders[r.digest])
+		}
+	}
+	return news, note
+}

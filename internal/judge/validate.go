@@ -1,0 +1,153 @@
+package judge
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"regexp"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// Limits on one record. They keep every entry well below what etcd takes in one request.
+const (
+	maxRecordBytes   = 768 << 10
+	maxClaimBytes    = 1 << 10
+	maxNameBytes     = 128
+	maxTextBytes     = 4096
+	maxHearingClaims = 512
+	maxAncestors     = 64
+)
+
+var runPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
+
+// ValidRun reports whether a run may have this name.
+func ValidRun(name string) bool { return runPattern.MatchString(name) }
+
+func errOtherRun(got, want string) error {
+	return fmt.Errorf("a record of run %q came to the judge of run %q", got, want)
+}
+
+// Validate says what is wrong with a record, if anything.
+func Validate(ev *pb.Evidence) error {
+	if !ValidRun(ev.GetRun()) {
+		return fmt.Errorf("run name %.140q must match %s", ev.GetRun(), runPattern)
+	}
+	if size := proto.Size(ev); size > maxRecordBytes {
+		return fmt.Errorf("the record has %d bytes, and the limit is %d", size, maxRecordBytes)
+	}
+	if err := validateChip(ev.Sender); err != nil {
+		return fmt.Errorf("sender: %w", err)
+	}
+	switch {
+	case ev.GetClaim() != nil:
+		if err := validateClaim(ev.GetClaim()); err != nil {
+			return err
+		}
+		if host := ev.GetClaim().Chip.Host; host != ev.Sender.Host {
+			return fmt.Errorf("%s sent a claim of %s; only a hearing may relay another host's claim", ev.Sender.Host, host)
+		}
+		return nil
+	case ev.GetHearing() != nil:
+		return validateHearing(ev.GetHearing())
+	case ev.GetReport() != nil:
+		return validateReport(ev.GetReport())
+	}
+	return errors.New("the record holds no claim, hearing or report; is the service older than the library?")
+}
+
+func validateChip(c *pb.Chip) error {
+	if c.GetHost() == "" || c.GetName() == "" {
+		return errors.New("a chip needs a host and a name")
+	}
+	return short("a chip's host, name and serial", c.Host, c.Name, c.Serial)
+}
+
+func short(what string, values ...string) error {
+	for _, v := range values {
+		if len(v) > maxNameBytes {
+			return fmt.Errorf("%s may have at most %d bytes", what, maxNameBytes)
+		}
+	}
+	return nil
+}
+
+func validateWork(w *pb.Work) error {
+	switch {
+	case w.GetAttempt() == 0:
+		return errors.New("work needs an attempt, counted from 1")
+	case w.Kind == pb.Work_unknown || pb.Work_Kind_name[int32(w.Kind)] == "":
+		return fmt.Errorf("work has the unknown kind %d", w.Kind)
+	}
+	return short("the digest of the inputs", w.Inputs)
+}
+
+func validateClaim(c *pb.Claim) error {
+	switch {
+	case c.GetFingerprint() == "":
+		return errors.New("a claim needs a fingerprint")
+	case pb.Claim_Checks_name[int32(c.Checks)] == "":
+		return fmt.Errorf("a claim has the unknown checks value %d", c.Checks)
+	case proto.Size(c) > maxClaimBytes:
+		return fmt.Errorf("a claim may have at most %d bytes", maxClaimBytes)
+	}
+	return errors.Join(validateWork(c.Work), validateChip(c.Chip), short("a fingerprint", c.Fingerprint, c.Result))
+}
+
+func validateHearing(h *pb.Hearing) error {
+	if err := validateWork(h.Work); err != nil {
+		return err
+	}
+	if len(h.Claims) > maxHearingClaims || len(h.Suspects) > maxHearingClaims || len(h.Note) > maxTextBytes {
+		return fmt.Errorf("a hearing may have at most %d claims, as many suspects, and a note of %d bytes", maxHearingClaims, maxTextBytes)
+	}
+	for _, c := range h.Claims {
+		if err := validateClaim(c); err != nil {
+			return err
+		}
+		if keyOfWork(c.Work) != keyOfWork(h.Work) {
+			return fmt.Errorf("a hearing holds a claim by %s about other work", c.Chip.Name)
+		}
+	}
+	for _, s := range h.Suspects {
+		if err := validateChip(s); err != nil {
+			return fmt.Errorf("suspect: %w", err)
+		}
+	}
+	return nil
+}
+
+func validateReport(r *pb.Report) error {
+	l := r.Lineage
+	switch {
+	case l.GetAttempt() == 0 || l.State == "":
+		return errors.New("a report needs a lineage with a state and an attempt, counted from 1")
+	case r.Hosts == 0 || r.Chips < r.Hosts:
+		return fmt.Errorf("a job cannot have %d chips in %d hosts", r.Chips, r.Hosts)
+	case pb.Grade_name[int32(l.Grade)] == "":
+		return fmt.Errorf("a lineage has the unknown grade %d", l.Grade)
+	case !(l.ReplayShare >= 0 && l.ReplayShare <= 1):
+		return fmt.Errorf("the replay share is %v, and must be from 0 to 1", l.ReplayShare)
+	case len(l.Ancestors) > maxAncestors:
+		return fmt.Errorf("a lineage may list at most %d ancestors", maxAncestors)
+	}
+	if err := short("a lineage's state and digest", l.State, l.Digest); err != nil || r.Checkpoint == nil {
+		return err
+	}
+	return validateCheckpoint(r.Checkpoint)
+}
+
+func validateCheckpoint(c *pb.Checkpoint) error {
+	if !path.IsAbs(c.Path) || len(c.Path) > maxTextBytes {
+		return fmt.Errorf("a checkpoint's path must be absolute and at most %d bytes, not %.140q", maxTextBytes, c.Path)
+	}
+	for _, f := range c.Files {
+		if name := f.GetName(); name == "" || name == "." || name == ".." || strings.ContainsAny(name, "/\x00") {
+			return fmt.Errorf("a checkpoint's file must have a plain name, not %.140q", name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+package judge
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// maxVerdictClaims keeps a hearing with hundreds of dissenters from being stored hundreds of times.
+const maxVerdictClaims = 32
+
+func newVerdict(run string, accused *pb.Claim, witnesses, all []*pb.Claim, closedBy []string) *pb.Verdict {
+	chip := accused.Chip
+	v := &pb.Verdict{
+		Id: id(run, chip.Host, chip.Name, chip.Serial), Run: run,
+		Attempt: accused.Work.Attempt, Step: accused.Work.Step,
+		Host: chip.Host, Chip: chip.Name, Serial: chip.Serial,
+		Claimed:  accused.Fingerprint,
+		Claims:   append([]*pb.Claim{accused}, witnesses...),
+		ClosedBy: closedBy,
+	}
+	for _, w := range witnesses {
+		v.Witnesses = append(v.Witnesses, &pb.Witness{Host: w.Chip.Host, Chip: w.Chip.Name, Fingerprint: w.Fingerprint})
+	}
+	for _, c := range all {
+		if len(v.Claims) < maxVerdictClaims && !slices.Contains(v.Claims, c) {
+			v.Claims = append(v.Claims, c)
+		}
+	}
+	return v
+}
+
+// Rederive judges a verdict's stored claims again, and says how they fail to give that verdict.
+func Rederive(v *pb.Verdict) error {
+	if len(v.GetClaims()) <= len(v.GetWitnesses()) {
+		return errors.New("it lacks the claims of the accused and the witnesses")
+	}
+	if err := validateHearing(&pb.Hearing{Work: v.Claims[0].GetWork(), Claims: v.Claims}); err != nil {
+		return fmt.Errorf("its claims are malformed: %w", err)
+	}
+	c := &pb.Case{Unheard: v.Claims}
+	if len(v.ClosedBy) == 2 && v.ClosedBy[0] != v.ClosedBy[1] {
+		c = &pb.Case{Heard: v.Claims}
+	}
+	// Any other chip may have been barred at the time.
+	listed := v.Claims[1 : 1+len(v.Witnesses)]
+	witnesses := newBench(c).convict(0, func(chip *pb.Chip) bool {
+		return !slices.ContainsFunc(listed, func(w *pb.Claim) bool { return keyOfChip(w.Chip) == keyOfChip(chip) })
+	})
+	if witnesses == nil {
+		return fmt.Errorf("its claims do not convict %s", v.Claims[0].Chip.Name)
+	}
+	derived := newVerdict(v.Run, v.Claims[0], witnesses, v.Claims, v.ClosedBy)
+	derived.Time = v.Time
+	if !proto.Equal(derived, v) {
+		return errors.New("its claims give a different verdict from the one that is stored")
+	}
+	return nil
+}

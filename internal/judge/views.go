@@ -1,0 +1,124 @@
+package judge
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+const maxHosts = 1 << 17
+
+// Checkpoint is a certificate, and what has come to light since it was written.
+type Checkpoint struct {
+	*pb.Certificate
+	// Overwritten says that another state was later written to its folder.
+	Overwritten bool
+	// Doubted says that a step before it was convicted or left unresolved after it was certified.
+	// That takes a tally that hid an alarm. The certificate stands, but nobody should resume from it.
+	Doubted bool
+}
+
+// Progress is the newest report. It is one host's word, and not in the ledger.
+type Progress struct {
+	Attempt, Step, Hosts, Chips uint32
+	Grade                       pb.Grade
+	FirstBad                    *pb.Point
+}
+
+func (p Progress) point() point { return point{p.Attempt, p.Step} }
+
+// Host is how far one host has reported, and how many records it has had to drop.
+type Host struct {
+	Name                   string
+	Attempt, Step, Dropped uint32
+}
+
+// notice updates the views that do not come from the ledger.
+func (j *Judge) notice(ev *pb.Evidence) {
+	h, _ := j.hosts.get(ev.Sender.Host)
+	h.Name, h.Dropped = ev.Sender.Host, max(h.Dropped, ev.Dropped)
+	if r := ev.GetReport(); r != nil {
+		l := r.Lineage
+		if pointOf(l).compare(point{h.Attempt, h.Step}) > 0 {
+			h.Attempt, h.Step = l.Attempt, l.Step
+		}
+		if pointOf(l).compare(j.progress.point()) > 0 {
+			j.progress = Progress{l.Attempt, l.Step, r.Hosts, r.Chips, l.Grade, l.FirstBad}
+		}
+	}
+	j.hosts.put(h.Name, h)
+}
+
+// Verdicts returns the namings in the order of the ledger.
+func (j *Judge) Verdicts() []*pb.Verdict { return slices.Clip(j.verdicts) }
+
+// Cases returns the latest cases that were recorded with their claims, oldest first.
+func (j *Judge) Cases() []*pb.Case {
+	cases := make([]*pb.Case, len(j.docket.order))
+	for i, key := range j.docket.order {
+		cases[i] = j.docket.cases[key]
+	}
+	return cases
+}
+
+// Checkpoints yields the latest checkpoints of every grade, newest first.
+func (j *Judge) Checkpoints() iter.Seq[Checkpoint] {
+	return j.checkpoints(func(*Checkpoint) bool { return true })
+}
+
+// Resumable yields the checkpoints that are certified as accept or better, newest first. Whether
+// their files are still intact is for the caller to find out.
+func (j *Judge) Resumable(accept pb.Grade) iter.Seq[Checkpoint] {
+	accept = max(accept, pb.Grade_sampled)
+	return func(yield func(Checkpoint) bool) {
+		for c := range j.checkpoints(func(c *Checkpoint) bool { return c.Grade >= accept && !c.Overwritten }) {
+			if !c.Doubted && !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+func (j *Judge) checkpoints(wanted func(*Checkpoint) bool) iter.Seq[Checkpoint] {
+	return func(yield func(Checkpoint) bool) {
+		for _, stored := range slices.Backward(j.shelf.all) {
+			if !wanted(stored) {
+				continue
+			}
+			c := *stored
+			if c.Grade > pb.Grade_tainted {
+				_, c.Doubted = j.spoiledAncestor(c.Certificate)
+			}
+			if !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+// Halt says why the run is certified no more, or is nil.
+func (j *Judge) Halt() *pb.Halt { return j.halt }
+
+// Facts describes the run. It is nil until the first report is in.
+func (j *Judge) Facts() *pb.Facts { return j.facts }
+
+// Progress returns the newest report that was submitted or certified.
+func (j *Judge) Progress() Progress {
+	if n := len(j.shelf.all); n > 0 {
+		if c := j.shelf.all[n-1]; pointOf(c).compare(j.progress.point()) > 0 {
+			return Progress{Attempt: c.Attempt, Step: c.Step, Hosts: c.Hosts, Chips: c.Chips, Grade: c.Earned}
+		}
+	}
+	return j.progress
+}
+
+// Hosts returns the hosts that have submitted to this judge, by name.
+func (j *Judge) Hosts() []Host {
+	return slices.SortedFunc(maps.Values(j.hosts.values), func(a, b Host) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+// Held returns how many cases and certificates are in memory and not wholly in the ledger.
+func (j *Judge) Held() int { return len(j.inbox.byWork) + len(j.reports.drafts) }
