@@ -85,7 +85,9 @@ type SubmitRequest struct {
 	// Tells this agent from the run's others. Only an agent that gives one is asked to check files.
 	Agent string `protobuf:"bytes,3,opt,name=agent,proto3" json:"agent,omitempty"`
 	// Answers to an earlier response's `check`.
-	Checked       []*FileCheck `protobuf:"bytes,4,rep,name=checked,proto3" json:"checked,omitempty"`
+	Checked []*FileCheck `protobuf:"bytes,4,rep,name=checked,proto3" json:"checked,omitempty"`
+	// How many files this agent's spool holds that were corrupt or rejected.
+	SetAside      uint32 `protobuf:"varint,5,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,6 +148,13 @@ func (x *SubmitRequest) GetChecked() []*FileCheck {
 		return x.Checked
 	}
 	return nil
+}
+
+func (x *SubmitRequest) GetSetAside() uint32 {
+	if x != nil {
+		return x.SetAside
+	}
+	return 0
 }
 
 type SubmitResponse struct {
@@ -1397,7 +1406,9 @@ type RunStatus struct {
 	Dropped          uint32 `protobuf:"varint,10,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	NotDeterministic bool   `protobuf:"varint,11,opt,name=not_deterministic,json=notDeterministic,proto3" json:"not_deterministic,omitempty"`
 	// Why the run is certified no more.
-	Halted        string `protobuf:"bytes,12,opt,name=halted,proto3" json:"halted,omitempty"`
+	Halted string `protobuf:"bytes,12,opt,name=halted,proto3" json:"halted,omitempty"`
+	// Corrupt or rejected files in the spools of this run's hosts, likewise.
+	SetAside      uint32 `protobuf:"varint,13,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1514,6 +1525,13 @@ func (x *RunStatus) GetHalted() string {
 		return x.Halted
 	}
 	return ""
+}
+
+func (x *RunStatus) GetSetAside() uint32 {
+	if x != nil {
+		return x.SetAside
+	}
+	return 0
 }
 
 type Case struct {
@@ -1748,12 +1766,13 @@ var File_replayaudit_api_proto protoreflect.FileDescriptor
 
 const file_replayaudit_api_proto_rawDesc = "" +
 	"\n" +
-	"\x15replayaudit/api.proto\x12\x0freplayaudit.api\x1a\x1areplayaudit/evidence.proto\"\x87\x01\n" +
+	"\x15replayaudit/api.proto\x12\x0freplayaudit.api\x1a\x1areplayaudit/evidence.proto\"\xa4\x01\n" +
 	"\rSubmitRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12\x14\n" +
 	"\x05agent\x18\x03 \x01(\tR\x05agent\x124\n" +
-	"\achecked\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\achecked\"\xbe\x01\n" +
+	"\achecked\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\achecked\x12\x1b\n" +
+	"\tset_aside\x18\x05 \x01(\rR\bsetAside\"\xbe\x01\n" +
 	"\x0eSubmitResponse\x124\n" +
 	"\breceipts\x18\x01 \x03(\v2\x18.replayaudit.api.ReceiptR\breceipts\x121\n" +
 	"\bfeedback\x18\x02 \x01(\v2\x15.replayaudit.FeedbackR\bfeedback\x12\x14\n" +
@@ -1854,7 +1873,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x04runs\x18\a \x03(\v2\x1a.replayaudit.api.RunStatusR\x04runs\"2\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05voter\x18\x02 \x01(\bR\x05voter\"\x89\x03\n" +
+	"\x05voter\x18\x02 \x01(\bR\x05voter\"\xa6\x03\n" +
 	"\tRunStatus\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x12\n" +
@@ -1870,7 +1889,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\adropped\x18\n" +
 	" \x01(\rR\adropped\x12+\n" +
 	"\x11not_deterministic\x18\v \x01(\bR\x10notDeterministic\x12\x16\n" +
-	"\x06halted\x18\f \x01(\tR\x06halted\"t\n" +
+	"\x06halted\x18\f \x01(\tR\x06halted\x12\x1b\n" +
+	"\tset_aside\x18\r \x01(\rR\bsetAside\"t\n" +
 	"\x04Case\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12-\n" +

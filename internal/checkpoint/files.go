@@ -95,3 +95,14 @@ func Digest(path string) (string, error) {
 	sum := hash.Sum128().Bytes()
 	return hex.EncodeToString(sum[:]), nil
 }
+
+// ID names a checkpoint's folder together with its contents, since a rollback can use a folder again.
+func ID(c *pb.Checkpoint) string {
+	hash := xxh3.New()
+	fmt.Fprintf(hash, "%q", c.GetPath())
+	for _, f := range c.GetFiles() {
+		fmt.Fprintf(hash, " %q %d %q", f.Name, f.SizeBytes, f.Digest)
+	}
+	sum := hash.Sum128().Bytes()
+	return hex.EncodeToString(sum[:])
+}

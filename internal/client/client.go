@@ -91,7 +91,7 @@ func Call[Request, Response any](ctx context.Context, c *Client,
 		case r := <-results:
 			answered++
 			switch code := connect.CodeOf(r.err); {
-			case r.err == nil && isStale(r.response):
+			case r.err == nil && IsStale(r.response):
 				stale = r.response
 			case r.err == nil, code == connect.CodeNotFound, code == connect.CodeInvalidArgument:
 				c.preferred.Store(int64(r.node))
@@ -108,7 +108,8 @@ func Call[Request, Response any](ctx context.Context, c *Client,
 	return nil, connect.NewError(connect.CodeUnavailable, errors.New(strings.Join(failures, "; ")))
 }
 
-func isStale(response any) bool {
+// IsStale reports whether a response says that it may be out of date.
+func IsStale(response any) bool {
 	r, ok := response.(interface{ GetStale() bool })
 	return ok && r.GetStale()
 }

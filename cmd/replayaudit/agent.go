@@ -1,0 +1,39 @@
+package main
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/replayaudit/replayaudit/internal/agent"
+)
+
+func init() {
+	var config agent.Config
+	cmd := &cobra.Command{
+		Use:   "agent --spool DIR",
+		Short: "Ship this host's evidence to the service",
+		Long: `Ship this host's evidence to the service, and bring back each run's feedback.
+
+The worker library starts an agent if none is running. A second agent on the same spool
+says so and exits with 0.`,
+		Example: "  replayaudit agent --spool /var/spool/replayaudit --service n0:7300,n1:7300,n2:7300",
+		Args:    cobra.NoArgs,
+	}
+	service := serviceFlag(cmd)
+	cmd.Flags().StringVar(&config.Spool, "spool", "", "the folder that this host's workers write evidence to")
+	cmd.Flags().DurationVar(&config.ExitWhenIdle, "exit-when-idle", 0, "exit once there has been nothing to ship for this long, such as 1m")
+	cobra.CheckErr(cmd.MarkFlagRequired("spool"))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if config.Service, err = service(); err != nil {
+			return err
+		}
+		config.Log = slog.Default()
+		if err = agent.Run(cmd.Context(), config); errors.Is(err, agent.ErrRunning) {
+			return exitError{code: 0, err: err}
+		}
+		return err
+	}
+	root.AddCommand(cmd)
+}

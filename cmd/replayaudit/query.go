@@ -1,0 +1,132 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/client"
+)
+
+const defaultAddress = "127.0.0.1:7300"
+
+// Exit codes of the commands that ask the service, besides 0 and exitUsage.
+const (
+	exitFinding     = 1
+	exitUnreachable = 3
+	exitUnknownRun  = 4
+	exitStale       = 5
+)
+
+const exitCodesHelp = `
+  2  bad usage
+  3  no node of the service answered
+  4  the service does not know the run
+  5  the answer was printed, but is stale: no node could reach a majority`
+
+func serviceFlag(cmd *cobra.Command) func() (*client.Client, error) {
+	service := cmd.Flags().String("service", "", "the service's nodes, as HOST:PORT,... (default $REPLAYAUDIT_SERVICE, or "+defaultAddress+")")
+	return func() (*client.Client, error) {
+		return client.New(cmp.Or(*service, os.Getenv("REPLAYAUDIT_SERVICE"), defaultAddress))
+	}
+}
+
+// query is what the commands that ask the service have in common.
+type query struct {
+	service  *client.Client
+	json     bool
+	timeout  time.Duration
+	out, err io.Writer
+}
+
+func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args []string) error) {
+	q, service := &query{}, serviceFlag(cmd)
+	cmd.Long += exitCodesHelp
+	cmd.Flags().BoolVar(&q.json, "json", false, "print the API's JSON")
+	cmd.Flags().DurationVar(&q.timeout, "timeout", 5*time.Second, "how long to wait for an answer that is up to date")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if q.service, err = service(); err != nil {
+			return err
+		}
+		q.out, q.err = cmd.OutOrStdout(), cmd.ErrOrStderr()
+		return run(cmd.Context(), q, args)
+	}
+	root.AddCommand(cmd)
+}
+
+// ask keeps trying until the timeout, so that a script rides out an election.
+func ask[Request, Response any](ctx context.Context, q *query,
+	method func(apiconnect.AuditClient, context.Context, *Request) (*Response, error), request *Request,
+) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, q.timeout)
+	defer cancel()
+	var stale *Response
+	var failure error
+	for {
+		response, err := client.Call(ctx, q.service, method, request)
+		switch code := connect.CodeOf(err); {
+		case err == nil && !client.IsStale(response):
+			return response, nil
+		case err == nil:
+			stale = response
+		case code == connect.CodeNotFound:
+			return nil, exitError{exitUnknownRun, fmt.Errorf("%s; 'replayaudit status' lists the runs", client.Message(err))}
+		case code == connect.CodeInvalidArgument:
+			return nil, exitError{exitUsage, fmt.Errorf("%s", client.Message(err))}
+		case failure == nil || ctx.Err() == nil:
+			failure = err
+		}
+		select {
+		case <-time.After(200 * time.Millisecond):
+		case <-ctx.Done():
+			if stale != nil {
+				return stale, nil
+			}
+			return nil, exitError{exitUnreachable, fmt.Errorf(
+				"the service did not answer (%s); start it with 'replayaudit serve', or give its address with --service", client.Message(failure))}
+		}
+	}
+}
+
+// answer is a response of the service.
+type answer interface {
+	proto.Message
+	GetStale() bool
+}
+
+// print shows an answer, as JSON or through forPeople, and returns the command's exit.
+// finding, if not nil, is the exit for an answer that calls for action.
+func (q *query) print(a answer, forPeople func(), finding error) error {
+	if q.json {
+		data, err := api.JSON(a)
+		var indented bytes.Buffer
+		if err = cmp.Or(err, json.Indent(&indented, data, "", "  ")); err != nil {
+			return err
+		}
+		fmt.Fprintln(q.out, indented.String())
+	} else {
+		forPeople()
+	}
+	if a.GetStale() {
+		return exitError{exitStale, fmt.Errorf("this answer may be out of date; 'replayaudit status' says why")}
+	}
+	return finding
+}
+
+func findingIf(found bool) error {
+	if found {
+		return exitError{code: exitFinding}
+	}
+	return nil
+}

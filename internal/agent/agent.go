@@ -1,0 +1,198 @@
+// Package agent ships a host's spool to the service, at least once, and brings back feedback.
+package agent
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/fsnotify/fsnotify"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/client"
+)
+
+const (
+	// The kernel announces new records. The scan is for those that it misses.
+	scanEvery = time.Second
+	pollEvery = 50 * time.Millisecond
+	// A run's feedback is refreshed for this long after its last record.
+	activeFor = 30 * time.Minute
+	maxRuns   = 256
+)
+
+// ErrRunning means that another agent holds the spool's lock.
+var ErrRunning = errors.New("another agent is shipping this spool")
+
+// Config says what to ship, and where.
+type Config struct {
+	Spool   string
+	Service *client.Client
+	// ExitWhenIdle, if not zero, ends the agent once the outbox has been empty for that long.
+	ExitWhenIdle time.Duration
+	Log          *slog.Logger
+}
+
+type agent struct {
+	Config
+	id       string
+	spool    *spool
+	shippers map[string]*shipper
+	// known holds the records that a shipper has been given and has not finished with.
+	known   sync.Map
+	running sync.WaitGroup
+}
+
+// Run ships until ctx ends, the agent has been idle for long enough, or the spool is deleted.
+func Run(ctx context.Context, config Config) error {
+	spool, err := openSpool(config.Spool, config.Log)
+	if err != nil {
+		return fmt.Errorf("cannot open the spool: %w", err)
+	}
+	defer spool.lock.Close()
+	if err := takeLock(spool); err != nil {
+		return err
+	}
+	host, _ := os.Hostname()
+	a := &agent{Config: config, id: host + "/" + rand.Text()[:8], spool: spool, shippers: map[string]*shipper{}}
+	defer a.running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	changed, interval := make(chan struct{}, 1), scanEvery
+	if err := a.announceChanges(ctx, changed); err != nil {
+		a.Log.Warn("polling the outbox, since it cannot be watched", "error", err)
+		interval = pollEvery
+	}
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	a.resumeFeedback(ctx)
+	for busyAt := time.Now(); ; {
+		names, err := spool.list()
+		if errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("the spool was deleted: %w", err)
+		}
+		if len(names) > 0 || err != nil {
+			busyAt = time.Now()
+		}
+		a.dispatch(ctx, names)
+		if a.ExitWhenIdle > 0 && time.Since(busyAt) > a.ExitWhenIdle && a.mayLeave() {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ticker.C:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// takeLock tries for a moment, because the library takes the lock briefly to see whether it is held.
+func takeLock(s *spool) (err error) {
+	for range 20 {
+		if err = s.flock(syscall.LOCK_EX); !errors.Is(err, syscall.EWOULDBLOCK) {
+			return err
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	return ErrRunning
+}
+
+// mayLeave unlocks before its last look. A worker writes and then tests the lock, so either this
+// agent sees the record, or the worker sees that it must start another agent.
+func (a *agent) mayLeave() bool {
+	if a.spool.flock(syscall.LOCK_UN) != nil {
+		return false
+	}
+	names, _ := a.spool.list()
+	return len(names) == 0 || takeLock(a.spool) != nil
+}
+
+func (a *agent) announceChanges(ctx context.Context, changed chan<- struct{}) error {
+	watcher, err := fsnotify.NewWatcher()
+	if err != nil {
+		return err
+	}
+	if err := watcher.Add(a.spool.outbox); err != nil {
+		watcher.Close()
+		return err
+	}
+	a.running.Go(func() {
+		defer watcher.Close()
+		for {
+			select {
+			case event := <-watcher.Events:
+				if event.Has(fsnotify.Create) && strings.HasSuffix(event.Name, ".ev") {
+					signal(changed)
+				}
+			case <-watcher.Errors:
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+	return nil
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// resumeFeedback takes over the runs that an earlier agent was keeping up to date.
+func (a *agent) resumeFeedback(ctx context.Context) {
+	entries, _ := os.ReadDir(a.spool.runs)
+	for _, entry := range entries {
+		run, ok := strings.CutSuffix(entry.Name(), ".json")
+		if info, err := entry.Info(); ok && err == nil && api.CheckRun(run) == nil && time.Since(info.ModTime()) < activeFor {
+			a.shipperOf(ctx, run)
+		}
+	}
+}
+
+// dispatch gives each new record to its run's shipper, and retires the shippers of ended runs.
+func (a *agent) dispatch(ctx context.Context, names []string) {
+	for _, name := range names {
+		if _, known := a.known.Load(name); known {
+			continue
+		}
+		if run, _, ok := a.spool.read(name); ok {
+			if s := a.shipperOf(ctx, run); s != nil {
+				a.known.Store(name, nil)
+				s.add(name)
+			}
+		}
+	}
+	quietFor := activeFor
+	if len(a.shippers) == maxRuns {
+		quietFor = scanEvery
+	}
+	for run, s := range a.shippers {
+		if s.quietFor() > quietFor {
+			s.stop()
+			delete(a.shippers, run)
+		}
+	}
+}
+
+// shipperOf returns nil if there are too many runs. The record then waits for a later scan.
+func (a *agent) shipperOf(ctx context.Context, run string) *shipper {
+	if a.shippers[run] == nil && len(a.shippers) < maxRuns {
+		ctx, stop := context.WithCancel(ctx)
+		s := &shipper{agent: a, run: run, stop: stop, wake: make(chan struct{}, 1), addedAt: time.Now()}
+		a.shippers[run] = s
+		a.running.Go(func() { s.ship(ctx) })
+	}
+	return a.shippers[run]
+}

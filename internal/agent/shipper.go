@@ -1,0 +1,230 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/checkpoint"
+	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+const (
+	// Calls come soon after a record, when its verdict or certificate is likely, and then less often.
+	minPause = 200 * time.Millisecond
+	maxPause = 10 * time.Second
+	// The longest pause after a failure, while fresh records are held, and while checking files.
+	// It bounds how long a new owner of the run waits for what the old one forgot.
+	urgentPause = 500 * time.Millisecond
+	urgentFor   = 30 * time.Second
+
+	callTimeout      = 3 * time.Second
+	slowestBytesPerS = 256 << 10
+	checkWait        = 20 * time.Millisecond
+)
+
+// shipper ships one run's records, so that no run waits for another.
+type shipper struct {
+	*agent
+	run  string
+	stop context.CancelFunc
+	wake chan struct{}
+
+	mu      sync.Mutex
+	records []*record // oldest first
+	addedAt time.Time
+
+	epoch    string
+	feedback *pb.Feedback
+	monitors map[string]*checkpoint.Monitor
+}
+
+// record's times belong to the shipper's own goroutine.
+type record struct {
+	name      string
+	heldSince time.Time // zero until the service has taken it
+	due       time.Time
+	done      bool
+}
+
+func (s *shipper) add(name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.records, s.addedAt = append(s.records, &record{name: name}), time.Now()
+	signal(s.wake)
+}
+
+func (s *shipper) quietFor() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.records) > 0 {
+		return 0
+	}
+	return time.Since(s.addedAt)
+}
+
+// waiting forgets the records that are done, and returns the others.
+func (s *shipper) waiting() (records []*record, sinceAdded time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.records = slices.DeleteFunc(s.records, func(r *record) bool {
+		if r.done {
+			s.known.Delete(r.name)
+		}
+		return r.done
+	})
+	return slices.Clone(s.records), time.Since(s.addedAt)
+}
+
+func (s *shipper) ship(ctx context.Context) {
+	for failures := 0; ; {
+		err := s.submit(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		var pause time.Duration
+		if err != nil {
+			if failures++; failures == 1 {
+				s.Log.Warn("cannot reach the service; evidence stays in the spool", "run", s.run, "error", client.Message(err))
+			}
+			pause = min(time.Duration(failures)*50*time.Millisecond, urgentPause)
+		} else {
+			if failures > 0 {
+				s.Log.Info("reached the service again", "run", s.run)
+			}
+			failures, pause = 0, s.pause()
+		}
+		// The jitter keeps a job's hosts from calling in step.
+		select {
+		case <-time.After(pause - rand.N(pause/4+1)):
+		case <-s.wake:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *shipper) pause() time.Duration {
+	records, sinceAdded := s.waiting()
+	switch {
+	case slices.ContainsFunc(records, func(r *record) bool { return r.heldSince.IsZero() }):
+		return 0
+	case len(records) > 0 && sinceAdded < urgentFor, len(s.monitors) > 0:
+		return min(max(sinceAdded, minPause), urgentPause)
+	}
+	return min(max(2*sinceAdded, minPause), maxPause)
+}
+
+func (s *shipper) submit(ctx context.Context) error {
+	request := &api.SubmitRequest{Run: s.run, Agent: s.id, SetAside: s.spool.setAsideCount.Load(), Checked: s.checkFiles(ctx)}
+	batch, bytes := s.fill(request)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(bytes)*time.Second/slowestBytesPerS)
+	defer cancel()
+	response, err := client.Call(ctx, s.Service, apiconnect.AuditClient.Submit, request)
+	if err != nil {
+		return err
+	}
+	if len(response.Receipts) != len(batch) {
+		return fmt.Errorf("the service gave %d receipts for %d records", len(response.Receipts), len(batch))
+	}
+	if response.Epoch != s.epoch {
+		s.epoch = response.Epoch
+		records, _ := s.waiting()
+		for _, r := range records {
+			r.heldSince = time.Time{}
+		}
+	}
+	// Feedback first: whoever sees that a record is gone may rely on the feedback that came with it.
+	s.keep(response.Feedback)
+	for i, r := range batch {
+		s.file(r, response.Receipts[i])
+	}
+	s.monitor(response.Check)
+	return nil
+}
+
+// fill takes the records that the service does not have, and then the held ones that are due.
+func (s *shipper) fill(request *api.SubmitRequest) (batch []*record, bytes int) {
+	records, _ := s.waiting()
+	now := time.Now()
+	for _, wantHeld := range []bool{false, true} {
+		for _, r := range records {
+			if len(batch) == api.MaxRecords || bytes >= api.MaxRecordBytes {
+				return batch, bytes
+			}
+			if held := !r.heldSince.IsZero(); held != wantHeld || held && now.Before(r.due) {
+				continue
+			}
+			_, body, ok := s.spool.read(r.name)
+			if r.done = !ok; ok {
+				batch, request.Records, bytes = append(batch, r), append(request.Records, body), bytes+len(body)
+			}
+		}
+	}
+	return batch, bytes
+}
+
+func (s *shipper) file(r *record, receipt *api.Receipt) {
+	switch receipt.Outcome {
+	case api.Receipt_settled:
+		s.spool.remove(r.name)
+		r.done = true
+	case api.Receipt_rejected:
+		s.spool.setAside(r.name, receipt.Reason)
+		r.done = true
+	default:
+		now := time.Now()
+		if r.heldSince.IsZero() {
+			r.heldSince = now
+		}
+		r.due = now.Add(min(now.Sub(r.heldSince)/2+minPause/2, maxPause))
+	}
+}
+
+func (s *shipper) keep(feedback *pb.Feedback) {
+	if feedback == nil || proto.Equal(feedback, s.feedback) {
+		return
+	}
+	if err := s.spool.writeFeedback(s.run, feedback); err != nil {
+		s.Log.Warn("cannot write feedback", "run", s.run, "error", err)
+		return
+	}
+	s.feedback = feedback
+}
+
+// monitor takes the list of checkpoints that the service wants looked at.
+func (s *shipper) monitor(checkpoints []*pb.Checkpoint) {
+	monitors := make(map[string]*checkpoint.Monitor, len(checkpoints))
+	for _, c := range checkpoints {
+		id := checkpoint.ID(c)
+		if monitors[id] = s.monitors[id]; monitors[id] == nil {
+			monitors[id] = checkpoint.NewMonitor(c)
+			signal(s.wake)
+		}
+	}
+	s.monitors = monitors
+}
+
+// checkFiles reports the checks that end at once. Slower ones go with a later call.
+func (s *shipper) checkFiles(ctx context.Context) (checked []*api.FileCheck) {
+	ctx, cancel := context.WithTimeout(ctx, checkWait)
+	defer cancel()
+	for id, monitor := range s.monitors {
+		// Every host of a run sees its folder, so here an unseen folder is a lost one.
+		if err := monitor.Check(ctx); err == nil {
+			checked = append(checked, &api.FileCheck{Id: id})
+		} else if !errors.Is(err, checkpoint.ErrUnfinished) {
+			checked = append(checked, &api.FileCheck{Id: id, Problem: err.Error()})
+		}
+	}
+	return checked
+}

@@ -1,0 +1,159 @@
+package agent
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+const (
+	magic       = "RAE1"
+	headerBytes = len(magic) + 4
+	maxSetAside = 1000
+)
+
+var errCorrupt = errors.New("corrupt record")
+
+// Encode returns the contents of a spool file that holds e.
+func Encode(e *pb.Evidence) ([]byte, error) {
+	body, err := proto.Marshal(e)
+	if err != nil {
+		return nil, err
+	}
+	return append(binary.LittleEndian.AppendUint32([]byte(magic), crc32.ChecksumIEEE(body)), body...), nil
+}
+
+// decode checks a spool file's contents, and returns its run and the encoded Evidence.
+// The bytes are shipped as they are, so an old agent can serve a newer library.
+func decode(data []byte) (run string, body []byte, err error) {
+	if len(data) < headerBytes || string(data[:len(magic)]) != magic {
+		return "", nil, fmt.Errorf("%w: it does not start with %s and a checksum", errCorrupt, magic)
+	}
+	body = data[headerBytes:]
+	if len(body) > api.MaxRecordBytes {
+		return "", nil, fmt.Errorf("%w: it is longer than %d bytes", errCorrupt, api.MaxRecordBytes)
+	}
+	if crc32.ChecksumIEEE(body) != binary.LittleEndian.Uint32(data[len(magic):]) {
+		return "", nil, fmt.Errorf("%w: its checksum is wrong", errCorrupt)
+	}
+	var e pb.Evidence
+	if err = proto.Unmarshal(body, &e); err == nil {
+		err = api.CheckRun(e.Run)
+	}
+	if err != nil {
+		return "", nil, fmt.Errorf("%w: %w", errCorrupt, err)
+	}
+	return e.Run, body, nil
+}
+
+// spool is the folder that a host's workers share with its agent; see docs/protocol.md.
+type spool struct {
+	outbox, runs, aside string
+	lock                *os.File
+	setAsideCount       atomic.Uint32
+	log                 *slog.Logger
+}
+
+func openSpool(dir string, log *slog.Logger) (*spool, error) {
+	s := &spool{outbox: filepath.Join(dir, "outbox"), runs: filepath.Join(dir, "runs"), aside: filepath.Join(dir, "set-aside"), log: log}
+	for _, folder := range []string{s.outbox, s.runs, s.aside} {
+		if err := os.MkdirAll(folder, 0o777); err != nil {
+			return nil, err
+		}
+	}
+	s.countSetAside()
+	var err error
+	s.lock, err = os.OpenFile(filepath.Join(dir, "agent.lock"), os.O_CREATE|os.O_RDWR, 0o666)
+	return s, err
+}
+
+func (s *spool) flock(how int) error { return syscall.Flock(int(s.lock.Fd()), how|syscall.LOCK_NB) }
+
+// list returns the names of the records, oldest first.
+func (s *spool) list() ([]string, error) {
+	entries, err := os.ReadDir(s.outbox)
+	var names []string
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), ".ev") && entry.Type().IsRegular() {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+// read returns a record, or false if it is gone, corrupt, or cannot be read for now.
+func (s *spool) read(name string) (run string, body []byte, ok bool) {
+	data, err := readAtMost(filepath.Join(s.outbox, name), int64(headerBytes+api.MaxRecordBytes+1))
+	if err == nil {
+		run, body, err = decode(data)
+	}
+	switch {
+	case errors.Is(err, errCorrupt):
+		s.setAside(name, err.Error())
+	case err != nil && !errors.Is(err, fs.ErrNotExist): // A worker may withdraw its report.
+		s.log.Warn("cannot read a record", "error", err)
+	}
+	return run, body, err == nil
+}
+
+func readAtMost(path string, limitBytes int64) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, limitBytes))
+}
+
+func (s *spool) remove(name string) {
+	if err := os.Remove(filepath.Join(s.outbox, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.log.Warn("cannot delete a record", "error", err)
+	}
+}
+
+// setAside keeps a useless record where a person can look at it.
+func (s *spool) setAside(name, reason string) {
+	if s.countSetAside() >= maxSetAside {
+		s.log.Error("deleting a record, since too many are set aside", "record", name, "reason", reason, "folder", s.aside)
+		s.remove(name)
+		return
+	}
+	s.log.Error("setting a record aside", "record", name, "reason", reason, "folder", s.aside)
+	if err := os.Rename(filepath.Join(s.outbox, name), filepath.Join(s.aside, name)); err != nil {
+		s.log.Warn("cannot set a record aside", "error", err)
+	}
+	s.countSetAside()
+}
+
+func (s *spool) countSetAside() int {
+	entries, _ := os.ReadDir(s.aside)
+	s.setAsideCount.Store(uint32(len(entries)))
+	return len(entries)
+}
+
+// writeFeedback is not synced: after a power cut the agent fetches it again.
+func (s *spool) writeFeedback(run string, feedback *pb.Feedback) error {
+	data, err := api.JSON(feedback)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(s.runs, run)
+	if err := os.WriteFile(path+".tmp", data, 0o666); err != nil {
+		return err
+	}
+	return os.Rename(path+".tmp", path+".json")
+}
