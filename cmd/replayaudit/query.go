@@ -130,3 +130,24 @@ func findingIf(found bool) error {
 	}
 	return nil
 }
+
+func oneRun(cmd *cobra.Command, args []string) error {
+	if len(args) != 1 {
+		return fmt.Errorf("%s takes the name of one run; 'replayaudit status' lists them", cmd.Name())
+	}
+	return nil
+}
+
+func at(point interface {
+	GetAttempt() uint32
+	GetStep() uint32
+}) string {
+	return fmt.Sprintf("step %d of attempt %d", point.GetStep(), point.GetAttempt())
+}
+
+func count(n int, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return fmt.Sprint(n, " ", noun)
+}

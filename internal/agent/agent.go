@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -27,6 +28,9 @@ const (
 	// A run's feedback is refreshed for this long after its last record.
 	activeFor = 30 * time.Minute
 	maxRuns   = 256
+	// A job that died may leave records that never settle. The agent stays longer for those, in
+	// case the other hosts' come late, and then leaves them in the spool.
+	heldIdleFactor = 10
 )
 
 // ErrRunning means that another agent holds the spool's lock.
@@ -37,6 +41,7 @@ type Config struct {
 	Spool   string
 	Service *client.Client
 	// ExitWhenIdle, if not zero, ends the agent once the outbox has been empty for that long.
+	// It never ends while the service has yet to see a record.
 	ExitWhenIdle time.Duration
 	Log          *slog.Logger
 }
@@ -80,11 +85,14 @@ func Run(ctx context.Context, config Config) error {
 		if errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("the spool was deleted: %w", err)
 		}
-		if len(names) > 0 || err != nil {
+		if a.dispatch(ctx, names) || err != nil {
 			busyAt = time.Now()
 		}
-		a.dispatch(ctx, names)
-		if a.ExitWhenIdle > 0 && time.Since(busyAt) > a.ExitWhenIdle && a.mayLeave() {
+		idleFor := a.ExitWhenIdle
+		if len(names) > 0 {
+			idleFor *= heldIdleFactor
+		}
+		if idleFor > 0 && time.Since(busyAt) > idleFor && a.mayLeave(names) {
 			return nil
 		}
 		select {
@@ -109,12 +117,12 @@ func takeLock(s *spool) (err error) {
 
 // mayLeave unlocks before its last look. A worker writes and then tests the lock, so either this
 // agent sees the record, or the worker sees that it must start another agent.
-func (a *agent) mayLeave() bool {
+func (a *agent) mayLeave(held []string) bool {
 	if a.spool.flock(syscall.LOCK_UN) != nil {
 		return false
 	}
 	names, _ := a.spool.list()
-	return len(names) == 0 || takeLock(a.spool) != nil
+	return slices.Equal(names, held) || takeLock(a.spool) != nil
 }
 
 func (a *agent) announceChanges(ctx context.Context, changed chan<- struct{}) error {
@@ -162,12 +170,14 @@ func (a *agent) resumeFeedback(ctx context.Context) {
 }
 
 // dispatch gives each new record to its run's shipper, and retires the shippers of ended runs.
-func (a *agent) dispatch(ctx context.Context, names []string) {
+// It reports whether there was a record that the service had yet to see.
+func (a *agent) dispatch(ctx context.Context, names []string) (busy bool) {
 	for _, name := range names {
 		if _, known := a.known.Load(name); known {
 			continue
 		}
 		if run, _, ok := a.spool.read(name); ok {
+			busy = true
 			if s := a.shipperOf(ctx, run); s != nil {
 				a.known.Store(name, nil)
 				s.add(name)
@@ -179,11 +189,13 @@ func (a *agent) dispatch(ctx context.Context, names []string) {
 		quietFor = scanEvery
 	}
 	for run, s := range a.shippers {
+		busy = busy || s.behind.Load()
 		if s.quietFor() > quietFor {
 			s.stop()
 			delete(a.shippers, run)
 		}
 	}
+	return busy
 }
 
 // shipperOf returns nil if there are too many runs. The record then waits for a later scan.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -38,6 +39,8 @@ type shipper struct {
 	run  string
 	stop context.CancelFunc
 	wake chan struct{}
+	// behind is set while there are records that the service may not have.
+	behind atomic.Bool
 
 	mu      sync.Mutex
 	records []*record // oldest first
@@ -60,6 +63,7 @@ func (s *shipper) add(name string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.records, s.addedAt = append(s.records, &record{name: name}), time.Now()
+	s.behind.Store(true)
 	signal(s.wake)
 }
 
@@ -91,6 +95,7 @@ func (s *shipper) ship(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
+		s.behind.Store(err != nil && s.quietFor() == 0)
 		var pause time.Duration
 		if err != nil {
 			if failures++; failures == 1 {

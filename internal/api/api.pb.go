@@ -13,6 +13,7 @@ import (
 	pb "github.com/replayaudit/replayaudit/internal/pb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -342,7 +343,9 @@ type NewestCleanRequest struct {
 	// The lowest grade to take: `clean` (the default), `screened` or `sampled`.
 	Accept pb.Grade `protobuf:"varint,2,opt,name=accept,proto3,enum=replayaudit.Grade" json:"accept,omitempty"`
 	// Also list the files, so that the caller can check them.
-	WithFiles     bool `protobuf:"varint,3,opt,name=with_files,json=withFiles,proto3" json:"with_files,omitempty"`
+	WithFiles bool `protobuf:"varint,3,opt,name=with_files,json=withFiles,proto3" json:"with_files,omitempty"`
+	// Checkpoints that the caller found spoilt, at most 4,096. They are passed over in this answer alone.
+	Unusable      []*FileCheck `protobuf:"bytes,4,rep,name=unusable,proto3" json:"unusable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +399,13 @@ func (x *NewestCleanRequest) GetWithFiles() bool {
 		return x.WithFiles
 	}
 	return false
+}
+
+func (x *NewestCleanRequest) GetUnusable() []*FileCheck {
+	if x != nil {
+		return x.Unusable
+	}
+	return nil
 }
 
 // The checkpoint with the highest (attempt, step) that has the grade asked for and usable files.
@@ -778,8 +788,10 @@ type Verdict struct {
 	Serial    string     `protobuf:"bytes,9,opt,name=serial,proto3" json:"serial,omitempty"`
 	Work      *pb.Work   `protobuf:"bytes,10,opt,name=work,proto3" json:"work,omitempty"`
 	// The chip was wrong while checking another, so training was not harmed.
-	Replay        bool            `protobuf:"varint,11,opt,name=replay,proto3" json:"replay,omitempty"`
-	Checks        pb.Claim_Checks `protobuf:"varint,12,opt,name=checks,proto3,enum=replayaudit.Claim_Checks" json:"checks,omitempty"`
+	Replay bool            `protobuf:"varint,11,opt,name=replay,proto3" json:"replay,omitempty"`
+	Checks pb.Claim_Checks `protobuf:"varint,12,opt,name=checks,proto3,enum=replayaudit.Claim_Checks" json:"checks,omitempty"`
+	// By the clock of the node that wrote it.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -896,6 +908,13 @@ func (x *Verdict) GetChecks() pb.Claim_Checks {
 		return x.Checks
 	}
 	return pb.Claim_Checks(0)
+}
+
+func (x *Verdict) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
 }
 
 type Witness struct {
@@ -1252,6 +1271,7 @@ type StatusResponse struct {
 	Problem       string       `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
 	Members       []*Member    `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	Runs          []*RunStatus `protobuf:"bytes,7,rep,name=runs,proto3" json:"runs,omitempty"`
+	LedgerMib     float64      `protobuf:"fixed64,8,opt,name=ledger_mib,json=ledgerMib,proto3" json:"ledger_mib,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1335,10 +1355,18 @@ func (x *StatusResponse) GetRuns() []*RunStatus {
 	return nil
 }
 
+func (x *StatusResponse) GetLedgerMib() float64 {
+	if x != nil {
+		return x.LedgerMib
+	}
+	return 0
+}
+
 type Member struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Voter         bool                   `protobuf:"varint,2,opt,name=voter,proto3" json:"voter,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Where the other nodes reach it.
+	PeerAddress   string `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1380,11 +1408,11 @@ func (x *Member) GetName() string {
 	return ""
 }
 
-func (x *Member) GetVoter() bool {
+func (x *Member) GetPeerAddress() string {
 	if x != nil {
-		return x.Voter
+		return x.PeerAddress
 	}
-	return false
+	return ""
 }
 
 type RunStatus struct {
@@ -1408,7 +1436,9 @@ type RunStatus struct {
 	// Why the run is certified no more.
 	Halted string `protobuf:"bytes,12,opt,name=halted,proto3" json:"halted,omitempty"`
 	// Corrupt or rejected files in the spools of this run's hosts, likewise.
-	SetAside      uint32 `protobuf:"varint,13,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	SetAside uint32 `protobuf:"varint,13,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	// The first step that the job applied though it was wrong or unresolved.
+	FirstBad      *pb.Point `protobuf:"bytes,14,opt,name=first_bad,json=firstBad,proto3" json:"first_bad,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1532,6 +1562,13 @@ func (x *RunStatus) GetSetAside() uint32 {
 		return x.SetAside
 	}
 	return 0
+}
+
+func (x *RunStatus) GetFirstBad() *pb.Point {
+	if x != nil {
+		return x.FirstBad
+	}
+	return nil
 }
 
 type Case struct {
@@ -1766,7 +1803,7 @@ var File_replayaudit_api_proto protoreflect.FileDescriptor
 
 const file_replayaudit_api_proto_rawDesc = "" +
 	"\n" +
-	"\x15replayaudit/api.proto\x12\x0freplayaudit.api\x1a\x1areplayaudit/evidence.proto\"\xa4\x01\n" +
+	"\x15replayaudit/api.proto\x12\x0freplayaudit.api\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\xa4\x01\n" +
 	"\rSubmitRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12\x14\n" +
@@ -1787,12 +1824,13 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\brejected\x10\x02\"5\n" +
 	"\tFileCheck\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\"q\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\"\xa9\x01\n" +
 	"\x12NewestCleanRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12*\n" +
 	"\x06accept\x18\x02 \x01(\x0e2\x12.replayaudit.GradeR\x06accept\x12\x1d\n" +
 	"\n" +
-	"with_files\x18\x03 \x01(\bR\twithFiles\"\xe6\x02\n" +
+	"with_files\x18\x03 \x01(\bR\twithFiles\x126\n" +
+	"\bunusable\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\bunusable\"\xe6\x02\n" +
 	"\x13NewestCleanResponse\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -1826,7 +1864,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x10VerdictsResponse\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x124\n" +
 	"\bverdicts\x18\x02 \x03(\v2\x18.replayaudit.api.VerdictR\bverdicts\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xdd\x02\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x8d\x03\n" +
 	"\aVerdict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x12\n" +
@@ -1840,7 +1878,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x04work\x18\n" +
 	" \x01(\v2\x11.replayaudit.WorkR\x04work\x12\x16\n" +
 	"\x06replay\x18\v \x01(\bR\x06replay\x121\n" +
-	"\x06checks\x18\f \x01(\x0e2\x19.replayaudit.Claim.ChecksR\x06checks\"S\n" +
+	"\x06checks\x18\f \x01(\x0e2\x19.replayaudit.Claim.ChecksR\x06checks\x12.\n" +
+	"\x04time\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"S\n" +
 	"\aWitness\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04chip\x18\x02 \x01(\tR\x04chip\x12 \n" +
@@ -1862,7 +1901,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x05named\x18\x02 \x01(\bR\x05named\x124\n" +
 	"\bverdicts\x18\x03 \x03(\v2\x18.replayaudit.api.VerdictR\bverdicts\"!\n" +
 	"\rStatusRequest\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\tR\x03run\"\xe5\x01\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\"\x84\x02\n" +
 	"\x0eStatusResponse\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
@@ -1870,10 +1909,12 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x05ready\x18\x04 \x01(\bR\x05ready\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x121\n" +
 	"\amembers\x18\x06 \x03(\v2\x17.replayaudit.api.MemberR\amembers\x12.\n" +
-	"\x04runs\x18\a \x03(\v2\x1a.replayaudit.api.RunStatusR\x04runs\"2\n" +
+	"\x04runs\x18\a \x03(\v2\x1a.replayaudit.api.RunStatusR\x04runs\x12\x1d\n" +
+	"\n" +
+	"ledger_mib\x18\b \x01(\x01R\tledgerMib\"?\n" +
 	"\x06Member\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05voter\x18\x02 \x01(\bR\x05voter\"\xa6\x03\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xd7\x03\n" +
 	"\tRunStatus\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x12\n" +
@@ -1890,7 +1931,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	" \x01(\rR\adropped\x12+\n" +
 	"\x11not_deterministic\x18\v \x01(\bR\x10notDeterministic\x12\x16\n" +
 	"\x06halted\x18\f \x01(\tR\x06halted\x12\x1b\n" +
-	"\tset_aside\x18\r \x01(\rR\bsetAside\"t\n" +
+	"\tset_aside\x18\r \x01(\rR\bsetAside\x12/\n" +
+	"\tfirst_bad\x18\x0e \x01(\v2\x12.replayaudit.PointR\bfirstBad\"t\n" +
 	"\x04Case\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12-\n" +
@@ -1933,36 +1975,38 @@ func file_replayaudit_api_proto_rawDescGZIP() []byte {
 var file_replayaudit_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_replayaudit_api_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_replayaudit_api_proto_goTypes = []any{
-	(Receipt_Outcome)(0),        // 0: replayaudit.api.Receipt.Outcome
-	(*SubmitRequest)(nil),       // 1: replayaudit.api.SubmitRequest
-	(*SubmitResponse)(nil),      // 2: replayaudit.api.SubmitResponse
-	(*Receipt)(nil),             // 3: replayaudit.api.Receipt
-	(*FileCheck)(nil),           // 4: replayaudit.api.FileCheck
-	(*NewestCleanRequest)(nil),  // 5: replayaudit.api.NewestCleanRequest
-	(*NewestCleanResponse)(nil), // 6: replayaudit.api.NewestCleanResponse
-	(*CheckpointStatus)(nil),    // 7: replayaudit.api.CheckpointStatus
-	(*VerdictsRequest)(nil),     // 8: replayaudit.api.VerdictsRequest
-	(*VerdictsResponse)(nil),    // 9: replayaudit.api.VerdictsResponse
-	(*Verdict)(nil),             // 10: replayaudit.api.Verdict
-	(*Witness)(nil),             // 11: replayaudit.api.Witness
-	(*CheckpointsRequest)(nil),  // 12: replayaudit.api.CheckpointsRequest
-	(*CheckpointsResponse)(nil), // 13: replayaudit.api.CheckpointsResponse
-	(*MachineRequest)(nil),      // 14: replayaudit.api.MachineRequest
-	(*MachineResponse)(nil),     // 15: replayaudit.api.MachineResponse
-	(*StatusRequest)(nil),       // 16: replayaudit.api.StatusRequest
-	(*StatusResponse)(nil),      // 17: replayaudit.api.StatusResponse
-	(*Member)(nil),              // 18: replayaudit.api.Member
-	(*RunStatus)(nil),           // 19: replayaudit.api.RunStatus
-	(*Case)(nil),                // 20: replayaudit.api.Case
-	(*WatchRequest)(nil),        // 21: replayaudit.api.WatchRequest
-	(*WatchResponse)(nil),       // 22: replayaudit.api.WatchResponse
-	(*pb.Feedback)(nil),         // 23: replayaudit.Feedback
-	(*pb.Checkpoint)(nil),       // 24: replayaudit.Checkpoint
-	(pb.Grade)(0),               // 25: replayaudit.Grade
-	(*pb.File)(nil),             // 26: replayaudit.File
-	(*pb.Work)(nil),             // 27: replayaudit.Work
-	(pb.Claim_Checks)(0),        // 28: replayaudit.Claim.Checks
-	(*pb.Chip)(nil),             // 29: replayaudit.Chip
+	(Receipt_Outcome)(0),          // 0: replayaudit.api.Receipt.Outcome
+	(*SubmitRequest)(nil),         // 1: replayaudit.api.SubmitRequest
+	(*SubmitResponse)(nil),        // 2: replayaudit.api.SubmitResponse
+	(*Receipt)(nil),               // 3: replayaudit.api.Receipt
+	(*FileCheck)(nil),             // 4: replayaudit.api.FileCheck
+	(*NewestCleanRequest)(nil),    // 5: replayaudit.api.NewestCleanRequest
+	(*NewestCleanResponse)(nil),   // 6: replayaudit.api.NewestCleanResponse
+	(*CheckpointStatus)(nil),      // 7: replayaudit.api.CheckpointStatus
+	(*VerdictsRequest)(nil),       // 8: replayaudit.api.VerdictsRequest
+	(*VerdictsResponse)(nil),      // 9: replayaudit.api.VerdictsResponse
+	(*Verdict)(nil),               // 10: replayaudit.api.Verdict
+	(*Witness)(nil),               // 11: replayaudit.api.Witness
+	(*CheckpointsRequest)(nil),    // 12: replayaudit.api.CheckpointsRequest
+	(*CheckpointsResponse)(nil),   // 13: replayaudit.api.CheckpointsResponse
+	(*MachineRequest)(nil),        // 14: replayaudit.api.MachineRequest
+	(*MachineResponse)(nil),       // 15: replayaudit.api.MachineResponse
+	(*StatusRequest)(nil),         // 16: replayaudit.api.StatusRequest
+	(*StatusResponse)(nil),        // 17: replayaudit.api.StatusResponse
+	(*Member)(nil),                // 18: replayaudit.api.Member
+	(*RunStatus)(nil),             // 19: replayaudit.api.RunStatus
+	(*Case)(nil),                  // 20: replayaudit.api.Case
+	(*WatchRequest)(nil),          // 21: replayaudit.api.WatchRequest
+	(*WatchResponse)(nil),         // 22: replayaudit.api.WatchResponse
+	(*pb.Feedback)(nil),           // 23: replayaudit.Feedback
+	(*pb.Checkpoint)(nil),         // 24: replayaudit.Checkpoint
+	(pb.Grade)(0),                 // 25: replayaudit.Grade
+	(*pb.File)(nil),               // 26: replayaudit.File
+	(*pb.Work)(nil),               // 27: replayaudit.Work
+	(pb.Claim_Checks)(0),          // 28: replayaudit.Claim.Checks
+	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
+	(*pb.Point)(nil),              // 30: replayaudit.Point
+	(*pb.Chip)(nil),               // 31: replayaudit.Chip
 }
 var file_replayaudit_api_proto_depIdxs = []int32{
 	4,  // 0: replayaudit.api.SubmitRequest.checked:type_name -> replayaudit.api.FileCheck
@@ -1971,45 +2015,48 @@ var file_replayaudit_api_proto_depIdxs = []int32{
 	24, // 3: replayaudit.api.SubmitResponse.check:type_name -> replayaudit.Checkpoint
 	0,  // 4: replayaudit.api.Receipt.outcome:type_name -> replayaudit.api.Receipt.Outcome
 	25, // 5: replayaudit.api.NewestCleanRequest.accept:type_name -> replayaudit.Grade
-	25, // 6: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
-	7,  // 7: replayaudit.api.NewestCleanResponse.lost:type_name -> replayaudit.api.CheckpointStatus
-	26, // 8: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
-	25, // 9: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
-	10, // 10: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
-	11, // 11: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
-	27, // 12: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
-	28, // 13: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
-	7,  // 14: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
-	10, // 15: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
-	18, // 16: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
-	19, // 17: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
-	7,  // 18: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
-	20, // 19: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
-	20, // 20: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
-	27, // 21: replayaudit.api.Case.work:type_name -> replayaudit.Work
-	29, // 22: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
-	10, // 23: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
-	7,  // 24: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	20, // 25: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
-	1,  // 26: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
-	5,  // 27: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
-	8,  // 28: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
-	12, // 29: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
-	14, // 30: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
-	16, // 31: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
-	21, // 32: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
-	2,  // 33: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
-	6,  // 34: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
-	9,  // 35: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
-	13, // 36: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
-	15, // 37: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
-	17, // 38: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
-	22, // 39: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
-	33, // [33:40] is the sub-list for method output_type
-	26, // [26:33] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	4,  // 6: replayaudit.api.NewestCleanRequest.unusable:type_name -> replayaudit.api.FileCheck
+	25, // 7: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
+	7,  // 8: replayaudit.api.NewestCleanResponse.lost:type_name -> replayaudit.api.CheckpointStatus
+	26, // 9: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
+	25, // 10: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
+	10, // 11: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
+	11, // 12: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
+	27, // 13: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
+	28, // 14: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
+	29, // 15: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
+	7,  // 16: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
+	10, // 17: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
+	18, // 18: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
+	19, // 19: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
+	7,  // 20: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
+	20, // 21: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
+	20, // 22: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
+	30, // 23: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
+	27, // 24: replayaudit.api.Case.work:type_name -> replayaudit.Work
+	31, // 25: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
+	10, // 26: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
+	7,  // 27: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	20, // 28: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
+	1,  // 29: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
+	5,  // 30: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
+	8,  // 31: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
+	12, // 32: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
+	14, // 33: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
+	16, // 34: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
+	21, // 35: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
+	2,  // 36: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
+	6,  // 37: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
+	9,  // 38: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
+	13, // 39: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
+	15, // 40: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
+	17, // 41: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
+	22, // 42: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
+	36, // [36:43] is the sub-list for method output_type
+	29, // [29:36] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_api_proto_init() }

@@ -16,6 +16,9 @@ const (
 	MaxMessageBytes = 3 * MaxRecordBytes
 )
 
+// MaxUnusable bounds NewestCleanRequest.Unusable.
+const MaxUnusable = 4096
+
 // JSON encodes m as the service does: fields keep their names, and zero values are shown.
 func JSON(m proto.Message) ([]byte, error) {
 	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(m)

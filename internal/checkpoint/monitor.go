@@ -32,6 +32,8 @@ const (
 // Monitor checks one checkpoint again and again, at little cost while its files do not change.
 type Monitor struct {
 	checkpoint *pb.Checkpoint
+	// seen belongs to the look in progress. A folder that was there once and is not now is lost.
+	seen bool
 
 	mu         sync.Mutex
 	looking    chan struct{} // closed when the look in progress ends; nil if there is none
@@ -82,7 +84,8 @@ func (m *Monitor) look(hashed hashResult) {
 	changed := err == nil && !slices.Equal(stamps, hashed.stamps)
 	if changed {
 		hashed = m.hash(stamps)
-	} else if err != nil && !Visible(m.checkpoint) {
+	}
+	if m.seen = m.seen || err == nil || Visible(m.checkpoint); !m.seen {
 		err = ErrUnseen
 	}
 

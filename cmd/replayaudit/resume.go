@@ -1,0 +1,64 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "resume RUN",
+		Short: "Print the path of the newest clean checkpoint",
+		Long: `Print the path of the newest clean checkpoint whose files are intact, and nothing else.
+Explanations go to standard error. If this machine can see the files, it reads them once more.
+
+Exit codes:
+  0  a path was printed
+  1  there is no usable checkpoint of that grade`,
+		Example: `  train.py --resume "$(replayaudit resume my-run)"
+  replayaudit resume my-run --accept sampled --json`,
+		Args: oneRun,
+	}
+	accept := cmd.Flags().String("accept", "clean", "the lowest grade to take: clean, screened or sampled")
+	addQuery(cmd, func(ctx context.Context, q *query, args []string) error {
+		grade := pb.Grade(pb.Grade_value[*accept])
+		if grade < pb.Grade_sampled {
+			return fmt.Errorf("--accept takes clean, screened or sampled, not %q", *accept)
+		}
+		answer, verified, err := client.Resume(args[0], grade, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
+			return ask(ctx, q, apiconnect.AuditClient.NewestClean, request)
+		})
+		if err != nil {
+			return err
+		}
+		for _, lost := range answer.Lost {
+			fmt.Fprintf(q.err, "The %s checkpoint at %s cannot be used: %s (%s).\n", lost.Grade, at(lost), lost.Problem, lost.Path)
+		}
+		if !answer.Available {
+			return q.print(answer, func() {}, exitError{exitFinding, fmt.Errorf(
+				"%s; 'replayaudit checkpoints %s' lists them all", answer.Problem, args[0])})
+		}
+		fmt.Fprintf(q.err, "Resume from %s: %s.\n", at(answer), explainGrade(answer.Grade, answer.MissChance))
+		if !verified {
+			fmt.Fprintln(q.err, "This machine cannot see the run's folder, so the files were not checked here.")
+		}
+		return q.print(answer, func() { fmt.Fprintln(q.out, answer.Path) }, nil)
+	})
+}
+
+func explainGrade(grade pb.Grade, missChance float64) string {
+	switch grade {
+	case pb.Grade_sampled:
+		return fmt.Sprintf("sampled, with a %.3g%% chance that a corrupted micro-batch went unseen", 100*missChance)
+	case pb.Grade_screened:
+		return "screened, so errors within the checks' tolerance would have gone unseen"
+	}
+	return grade.String()
+}

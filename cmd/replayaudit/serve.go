@@ -1,0 +1,69 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/replayaudit/replayaudit/internal/ledger"
+	"github.com/replayaudit/replayaudit/internal/server"
+)
+
+func init() {
+	var node ledger.Config
+	var config server.Config
+	var data, listen, cluster string
+	var quotaGiB float64
+	var logJSON bool
+	cmd := &cobra.Command{
+		Use:   "serve --data DIR",
+		Short: "Run one node of the service",
+		Long: `Run one node of the service. Alone it needs nothing else; 3 or 5 make a cluster.
+
+Start a node with the same flags every time, whatever state its disk is in.`,
+		Example: `  replayaudit serve --data /var/lib/replayaudit
+
+  replayaudit serve --data /var/lib/replayaudit --listen n0:7300 \
+      --name n0 --peer-listen n0:7301 --cluster n0=n0:7301,n1=n1:7301,n2=n2:7301`,
+		Args: cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&data, "data", "", "the folder for this node's copy of the ledger")
+	flags.StringVar(&listen, "listen", defaultAddress, "HOST:PORT for agents and clients")
+	flags.StringVar(&node.Name, "name", "", "this node's name in --cluster")
+	flags.StringVar(&node.PeerListen, "peer-listen", "", "HOST:PORT for the other nodes")
+	flags.StringVar(&cluster, "cluster", "", "every node, as NAME=HOST:PORT,... with the address at which the others reach its peer port")
+	flags.Float64Var(&quotaGiB, "quota-gib", 8, "the most that the ledger may grow to")
+	flags.BoolVar(&config.NoFileChecks, "no-file-checks", false, "never read checkpoints on this machine; go by what agents report")
+	flags.BoolVar(&logJSON, "log-json", false, "log one JSON object a line")
+	cobra.CheckErr(cmd.MarkFlagRequired("data"))
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if node.Cluster, err = ledger.ParseCluster(cluster); err != nil {
+			return err
+		}
+		if logJSON {
+			slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, nil)))
+		}
+		node.Dir, node.QuotaBytes, config.Log = filepath.Join(data, "ledger"), int64(quotaGiB*(1<<30)), slog.Default()
+		listener, err := net.Listen("tcp", listen)
+		if err != nil {
+			return fmt.Errorf("%w; choose another address with --listen", err)
+		}
+		defer listener.Close()
+		l, err := ledger.Open(cmd.Context(), node)
+		if err != nil {
+			return err
+		}
+		defer l.Close()
+		slog.Info("listening", "address", listener.Addr().String())
+		if err := server.Serve(cmd.Context(), listener, l, config); err != nil {
+			return exitError{code: 1, err: err}
+		}
+		return nil
+	}
+	root.AddCommand(cmd)
+}

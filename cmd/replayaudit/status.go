@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+)
+
+const casesShown = 5
+
+func init() {
+	addQuery(&cobra.Command{
+		Use:   "status [RUN]",
+		Short: "Show the runs, their troubles, and the ledger's health",
+		Long: `Show the runs, their troubles, and the ledger's health.
+
+Exit codes:
+  0  nothing needs attention
+  1  a run has a named chip, an unresolved case, a bad step, or evidence that was lost`,
+		Example: "  replayaudit status --service n0:7300,n1:7300,n2:7300",
+		Args:    cobra.MaximumNArgs(1),
+	}, func(ctx context.Context, q *query, args []string) error {
+		status, err := ask(ctx, q, apiconnect.AuditClient.Status, &api.StatusRequest{Run: strings.Join(args, "")})
+		if err != nil {
+			return err
+		}
+		troubled := slices.ContainsFunc(status.Runs, func(r *api.RunStatus) bool { return len(troubles(r)) > 0 })
+		return q.print(status, func() { printStatus(q.out, status) }, findingIf(troubled))
+	})
+}
+
+func printStatus(out io.Writer, status *api.StatusResponse) {
+	if status.Problem != "" {
+		fmt.Fprintf(out, "Ledger: NOT HEALTHY as %s sees it: %s\n", status.Node, status.Problem)
+	} else {
+		fmt.Fprintf(out, "Ledger: %s, led by %s, %.1f MiB\n", count(len(status.Members), "node"), status.Leader, status.LedgerMib)
+	}
+	if len(status.Runs) == 0 && !status.Stale {
+		fmt.Fprintln(out, "No run has sent evidence yet.")
+	}
+	for _, r := range status.Runs {
+		fmt.Fprintf(out, "\n%s: %s, %s on %s\n", r.Run, at(r), count(int(r.Chips), "chip"), count(int(r.Hosts), "host"))
+		if c := r.Resume; c != nil {
+			fmt.Fprintf(out, "  resume from %s: %s\n    %s\n", at(c), explainGrade(c.Grade, c.MissChance), c.Path)
+		} else {
+			fmt.Fprintln(out, "  no certified checkpoint is usable")
+		}
+		if len(r.Open) > 0 {
+			fmt.Fprintf(out, "  waiting for evidence in %s, the newest at %s\n", count(len(r.Open), "case"), at(r.Open[0].Work))
+		}
+		for _, trouble := range troubles(r) {
+			fmt.Fprintln(out, "  !", trouble)
+		}
+	}
+}
+
+func troubles(r *api.RunStatus) (lines []string) {
+	say := func(when bool, format string, args ...any) {
+		if when {
+			lines = append(lines, fmt.Sprintf(format, args...))
+		}
+	}
+	say(r.Halted != "", "CERTIFIED NO MORE: %s", r.Halted)
+	say(r.NotDeterministic, "the job is not deterministic: replays disagree with each other, so nobody can be named")
+	say(r.Named > 0, "%s named; see 'replayaudit verdicts %s'", count(int(r.Named), "chip"), r.Run)
+	say(r.FirstBad != nil, "training is tainted from %s", at(r.FirstBad))
+	for _, c := range r.Unresolved[:min(len(r.Unresolved), casesShown)] {
+		suspects := ""
+		for _, chip := range c.Suspects[:min(len(c.Suspects), 16)] {
+			suspects += " " + chip.Name
+		}
+		if suspects != "" {
+			suspects = fmt.Sprintf(" (%s:%s)", count(len(c.Suspects), "suspect"), suspects)
+		}
+		say(true, "unresolved at %s: %s%s", at(c.Work), c.Reason, suspects)
+	}
+	say(len(r.Unresolved) > casesShown, "more cases are unresolved; see --json")
+	say(r.Dropped > 0, "workers dropped %s because a spool or disk was full", count(int(r.Dropped), "record"))
+	say(r.SetAside > 0, "agents set aside %s as corrupt or invalid; see their logs", count(int(r.SetAside), "record"))
+	return lines
+}

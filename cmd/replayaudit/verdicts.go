@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+func init() {
+	addQuery(&cobra.Command{
+		Use:   "verdicts RUN",
+		Short: "List the chips named in a run, with the evidence against each",
+		Long: `List the chips named in a run, with the evidence against each.
+
+Exit codes:
+  0  nobody is named
+  1  a chip is named`,
+		Example: "  replayaudit verdicts my-run --json | jq -r '.verdicts[].host'",
+		Args:    oneRun,
+	}, func(ctx context.Context, q *query, args []string) error {
+		all, err := client.AllVerdicts(ctx, args[0], func(ctx context.Context, page *api.VerdictsRequest) (*api.VerdictsResponse, error) {
+			return ask(ctx, q, apiconnect.AuditClient.Verdicts, page)
+		})
+		if err != nil {
+			return err
+		}
+		return q.print(all, func() { printVerdicts(q.out, all.Verdicts) }, findingIf(len(all.Verdicts) > 0))
+	})
+}
+
+func printVerdicts(out io.Writer, verdicts []*api.Verdict) {
+	if len(verdicts) == 0 {
+		fmt.Fprintln(out, "Nobody is named.")
+	}
+	for i, v := range verdicts {
+		if i > 0 {
+			fmt.Fprintln(out)
+		}
+		doing := "training"
+		if v.Replay {
+			doing = "checking another chip"
+		}
+		if v.Checks == pb.Claim_failed {
+			doing += "; its own checks failed too"
+		}
+		fmt.Fprintf(out, "%s on host %s computed a wrong %s at %s, while %s.\n", v.Chip, v.Host, v.Work.GetKind(), at(v), doing)
+		table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+		fmt.Fprintf(table, "  claimed\t%s on %s\t%s\n", v.Chip, v.Host, v.Claimed)
+		for _, w := range v.Witnesses {
+			fmt.Fprintf(table, "  witness\t%s on %s\t%s\n", w.Chip, w.Host, w.Fingerprint)
+		}
+		table.Flush()
+		fmt.Fprintf(out, "  serial %s, verdict %s\n", v.Serial, v.Id)
+	}
+}

@@ -1,0 +1,34 @@
+package client
+
+import (
+	"fmt"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/checkpoint"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// Resume finds where to resume. The service may only have an old report on the files, so if this
+// machine can see them it reads them too, says so in verified, and passes over any that are spoilt.
+func Resume(run string, accept pb.Grade, ask func(*api.NewestCleanRequest) (*api.NewestCleanResponse, error),
+) (answer *api.NewestCleanResponse, verified bool, err error) {
+	request := &api.NewestCleanRequest{Run: run, Accept: accept, WithFiles: true}
+	for {
+		if answer, err = ask(request); err != nil {
+			return nil, false, err
+		}
+		files := &pb.Checkpoint{Path: answer.Path, Files: answer.Files}
+		answer.Files = nil
+		if !answer.Available || !checkpoint.Visible(files) {
+			return answer, false, nil
+		}
+		problem := checkpoint.Verify(files)
+		if problem == nil {
+			return answer, true, nil
+		}
+		if len(request.Unusable) == api.MaxUnusable {
+			return nil, false, fmt.Errorf("the newest %d checkpoints cannot be used on this machine; in the last, %w", api.MaxUnusable, problem)
+		}
+		request.Unusable = append(request.Unusable, &api.FileCheck{Id: checkpoint.ID(files), Problem: problem.Error()})
+	}
+}

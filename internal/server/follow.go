@@ -1,0 +1,116 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/replayaudit/replayaudit/internal/ledger"
+)
+
+const (
+	// How long a read waits to be sure that it is up to date, before it answers as stale.
+	barrierTimeout = time.Second
+	ledgerTimeout  = 2 * time.Second
+	retryPause     = 50 * time.Millisecond
+)
+
+// errAstray ends the node, since its memory can no longer be trusted or completed.
+var errAstray = errors.New("this node cannot follow the ledger")
+
+// followed says how much of the ledger is in memory.
+type followed struct {
+	revision ledger.Revision
+	// caughtUp is false until the node has been admitted and has read everything once.
+	caughtUp bool
+	replaced chan struct{}
+}
+
+// follow keeps memory up to date with the ledger.
+func (s *server) follow(ctx context.Context) error {
+	for {
+		changed := s.ledger.Changed()
+		var retry <-chan time.Time
+		if err := s.catchUp(ctx); errors.Is(err, errAstray) {
+			return err
+		} else if err != nil {
+			retry = time.After(retryPause)
+		}
+		select {
+		case <-changed:
+		case <-s.lagging:
+		case <-retry:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (s *server) catchUp(ctx context.Context) error {
+	old := s.followed.Load()
+	listing, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	streams, revision, err := s.ledger.Streams(listing, old.revision)
+	if err != nil {
+		return err
+	}
+	// Each read waits for a majority, and reads made together share the wait.
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(64)
+	for _, grown := range streams {
+		if name, ok := strings.CutPrefix(grown.Name, runPrefix); ok {
+			group.Go(func() error { return s.recordedRun(name).entries.readUpTo(ctx, grown.Head) })
+		} else if name, ok := strings.CutPrefix(grown.Name, filesPrefix); ok {
+			group.Go(func() error { return s.recordedRun(name).files.checks.readUpTo(ctx, grown.Head) })
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if !old.caughtUp {
+		s.Log.Info("caught up with the ledger; answering")
+	}
+	s.followed.Store(&followed{revision: revision, caughtUp: true, replaced: make(chan struct{})})
+	close(old.replaced)
+	return nil
+}
+
+// barrier waits until memory holds all that was acknowledged before the call, or says that it may not.
+func (s *server) barrier(ctx context.Context) (stale bool, err error) {
+	if err := s.mustBeCaughtUp(); err != nil {
+		return true, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	revision, err := s.ledger.Barrier(ctx)
+	if err != nil {
+		return true, nil
+	}
+	for f := s.followed.Load(); f.revision < revision; f = s.followed.Load() {
+		select {
+		case s.lagging <- struct{}{}:
+		default:
+		}
+		select {
+		case <-f.replaced:
+		case <-ctx.Done():
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func (s *server) mustBeCaughtUp() error {
+	if !s.followed.Load().caughtUp {
+		return unavailable("this node is not ready: %s", s.problem())
+	}
+	return nil
+}
+
+func astray(stream string, seq uint64, why any) error {
+	return fmt.Errorf("%w at entry %d of %s: %v; start it again, and if that fails run 'replayaudit ledger verify'", errAstray, seq, stream, why)
+}

@@ -1,0 +1,93 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/ledger"
+)
+
+// A submission waits this long for an owner, so that it lands the moment that an election ends.
+const forwardTimeout = 10 * time.Second
+
+// owner is the node that judges, as far as this node knows.
+type owner struct {
+	ledger.Peer
+	here bool
+	// client is nil if the owner is this node, or if there is none.
+	client apiconnect.AuditClient
+	// reign ends when this node learns of another owner.
+	reign context.Context
+	end   context.CancelFunc
+}
+
+func (s *server) trackOwner(ctx context.Context) {
+	for {
+		changed := s.ledger.Changed()
+		if leader := s.ledger.Status().Leader; leader != s.owner.Load().Peer {
+			s.Log.Info("the judging node has changed", "node", leader.Name)
+			s.setOwner(leader)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *server) setOwner(peer ledger.Peer) {
+	o := &owner{Peer: peer, here: peer.Name == s.ledger.Status().Name}
+	o.reign, o.end = context.WithCancel(s.alive)
+	if peer.Name != "" && !o.here {
+		o.client = apiconnect.NewAuditClient(s.ledger.PeerClient(), s.ledger.PeerURL(peer), connect.WithAcceptCompression("gzip", nil, nil))
+	}
+	if old := s.owner.Swap(o); old != nil {
+		old.end()
+	}
+}
+
+// Submit brings evidence to the owner, wherever that is.
+func (s *server) Submit(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+	if err := s.mustBeCaughtUp(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
+	defer cancel()
+	for pause := retryPause; ; pause = min(2*pause, time.Second) {
+		o := s.owner.Load()
+		response, err := s.submitTo(ctx, o, request)
+		if code := connect.CodeOf(err); err == nil || code == connect.CodeInvalidArgument || code == connect.CodeResourceExhausted {
+			return response, err
+		}
+		select {
+		case <-o.reign.Done():
+			if s.alive.Err() != nil {
+				return nil, unavailable("this node is stopping")
+			}
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return nil, unavailable("nobody can judge now: %s", client.Message(err))
+		}
+	}
+}
+
+// submitTo gives up on an owner once it is deposed: a paused one would never answer.
+func (s *server) submitTo(ctx context.Context, o *owner, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(o.reign, cancel)()
+	switch {
+	case o.here:
+		return s.submitHere(ctx, request)
+	case o.client == nil:
+		return nil, errors.New(s.problem())
+	}
+	return o.client.Submit(ctx, request)
+}

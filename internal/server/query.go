@@ -1,0 +1,151 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/checkpoint"
+	"github.com/replayaudit/replayaudit/internal/judge"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+const (
+	maxPageSize        = 1000
+	checkpointPageSize = 100
+	maxLostListed      = 16
+)
+
+var errPageToken = invalid(errors.New("page_token must be a next_page_token that this call returned"))
+
+// NewestClean implements the API.
+func (s *server) NewestClean(ctx context.Context, request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
+	accept := cmp.Or(request.Accept, pb.Grade_clean)
+	if accept < pb.Grade_sampled || accept > pb.Grade_clean {
+		return nil, invalid(fmt.Errorf("accept must be clean, screened or sampled, not %s", accept))
+	}
+	if len(request.Unusable) > api.MaxUnusable {
+		return nil, invalid(fmt.Errorf("list at most %d checkpoints as unusable", api.MaxUnusable))
+	}
+	unusable := map[string]error{}
+	for _, check := range request.Unusable {
+		unusable[check.Id] = errors.New(check.Problem)
+	}
+	r, stale, err := s.runForReading(ctx, request.Run)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	response := r.newest(ctx, accept, unusable)
+	response.Stale = response.Stale || stale
+	if !request.WithFiles {
+		response.Files = nil
+	}
+	return response, nil
+}
+
+func (r *run) newest(ctx context.Context, accept pb.Grade, unusable map[string]error) *api.NewestCleanResponse {
+	response := &api.NewestCleanResponse{}
+	for c := range r.resumable(accept) {
+		err := cmp.Or(unusable[r.files.of(c).id], r.files.check(ctx, c))
+		if err == nil || response.Path == "" {
+			response.Attempt, response.Step, response.Grade, response.Path = c.Attempt, c.Step, c.Grade, c.Path
+			response.State, response.MissChance, response.Files = c.State, c.MissChance, c.Files
+		}
+		if response.Available = err == nil; response.Available {
+			return response
+		}
+		// One that has not been checked yet is passed over, and may be the right answer in a moment.
+		response.Stale = response.Stale || errors.Is(err, checkpoint.ErrUnfinished)
+		if len(response.Lost) < maxLostListed {
+			response.Lost = append(response.Lost, showCheckpoint(c.Certificate, err))
+		}
+	}
+	if response.Path != "" {
+		response.Problem = fmt.Sprintf("no checkpoint of grade %s or better is usable; in the newest, %s", accept, response.Lost[0].Problem)
+		return response
+	}
+	response.Problem = fmt.Sprintf("no checkpoint has grade %s or better", accept)
+	for c := range r.resumable(pb.Grade_sampled) {
+		response.Problem += fmt.Sprintf("; the newest certified one, at step %d, is only %s", c.Step, c.Grade)
+		break
+	}
+	return response
+}
+
+// Verdicts implements the API. A page's token is the number of verdicts before it.
+func (s *server) Verdicts(ctx context.Context, request *api.VerdictsRequest) (*api.VerdictsResponse, error) {
+	from, err := strconv.Atoi(cmp.Or(request.PageToken, "0"))
+	if err != nil || from < 0 {
+		return nil, errPageToken
+	}
+	r, stale, err := s.runForReading(ctx, request.Run)
+	if err != nil {
+		return nil, err
+	}
+	r.entries.RLock()
+	verdicts := r.verdicts[min(from, len(r.verdicts)):]
+	r.entries.RUnlock()
+	response := &api.VerdictsResponse{Stale: stale, Verdicts: verdicts}
+	if size := pageSize(request.PageSize, maxPageSize); len(verdicts) > size {
+		response.Verdicts, response.NextPageToken = verdicts[:size], strconv.Itoa(from+size)
+	}
+	return response, nil
+}
+
+func pageSize(asked, otherwise uint32) int { return int(min(cmp.Or(asked, otherwise), maxPageSize)) }
+
+// Checkpoints implements the API. A page's token is the id of its first checkpoint.
+func (s *server) Checkpoints(ctx context.Context, request *api.CheckpointsRequest) (*api.CheckpointsResponse, error) {
+	r, stale, err := s.runForReading(ctx, request.Run)
+	if err != nil {
+		return nil, err
+	}
+	r.entries.RLock()
+	page := slices.Collect(r.judge.Checkpoints())
+	r.entries.RUnlock()
+	if request.PageToken != "" {
+		from := slices.IndexFunc(page, func(c judge.Checkpoint) bool { return c.Id == request.PageToken })
+		if from < 0 { // It has aged out of memory, and so have all that were to follow it.
+			from = len(page)
+		}
+		page = page[from:]
+	}
+	response := &api.CheckpointsResponse{Stale: stale}
+	if size := pageSize(request.PageSize, checkpointPageSize); len(page) > size {
+		page, response.NextPageToken = page[:size], page[size].Id
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	watched := r.watched()
+	for _, c := range page {
+		status := showCheckpoint(c.Certificate, r.whyNotResume(ctx, c, watched))
+		status.Available = status.Problem == ""
+		response.Checkpoints = append(response.Checkpoints, status)
+	}
+	return response, nil
+}
+
+func (r *run) whyNotResume(ctx context.Context, c judge.Checkpoint, watched []*monitored) error {
+	switch {
+	case c.Grade < pb.Grade_sampled:
+		return errors.New(cmp.Or(c.Reason, "it is not certified"))
+	case c.Doubted:
+		return errors.New("a bad step in its ancestry came to light after it was certified")
+	case c.Overwritten:
+		return errors.New("another state was written to its folder")
+	}
+	m := r.files.of(c)
+	if err := r.files.look(ctx, m); !errors.Is(err, checkpoint.ErrUnseen) {
+		return err
+	}
+	if err := r.files.reported(m); err != nil || slices.Contains(watched, m) {
+		return err
+	}
+	return errors.New("not checked: it is old, and this node cannot see the run's folder")
+}

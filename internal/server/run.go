@@ -1,0 +1,131 @@
+package server
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/judge"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+const (
+	// Runs that have sent evidence but have nothing in the ledger yet. Their agents keep that
+	// evidence, so forgetting such a run loses nothing.
+	maxUnrecordedRuns = 1024
+	forgetAfter       = 10 * time.Minute
+)
+
+// run is what this node knows of one run. Runs share no lock and no queue.
+type run struct {
+	name string
+	// epoch tells agents when the judge that held their records is gone.
+	epoch     string
+	createdAt time.Time
+	recorded  bool // guarded by server.mu
+
+	entries  stream[*pb.Entry]
+	judge    *judge.Judge      // guarded by entries
+	verdicts []*api.Verdict    // guarded by entries; only ever appended to
+	setAside map[string]uint32 // guarded by entries; by agent
+
+	committing  chan struct{} // holds one token, so that one append at a time is in flight
+	queuedBytes atomic.Int64
+	files       files
+}
+
+func (s *server) newRun(name string) *run {
+	r := &run{
+		name: name, epoch: rand.Text(), createdAt: time.Now(), judge: judge.New(name, s.machines.isNamed),
+		setAside: map[string]uint32{}, committing: make(chan struct{}, 1),
+	}
+	r.entries.ledger, r.entries.name = s.ledger, runPrefix+name
+	r.entries.apply = func(entry *pb.Entry) {
+		r.judge.Apply(entry)
+		for _, v := range r.judge.Verdicts()[len(r.verdicts):] {
+			verdict := showVerdict(v, v.Time)
+			r.verdicts = append(r.verdicts, verdict)
+			s.machines.add(verdict)
+		}
+	}
+	r.files.init(s, name)
+	s.runs[name] = r
+	return r
+}
+
+func (s *server) findRun(name string) *run {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.runs[name]
+}
+
+// recordedRun returns a run that has entries in the ledger.
+func (s *server) recordedRun(name string) *run {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := s.runs[name]
+	if r == nil {
+		r = s.newRun(name)
+	}
+	r.recorded = true
+	return r
+}
+
+// runForEvidence returns the run, and begins it if it is new.
+func (s *server) runForEvidence(name string) (*run, error) {
+	if r := s.findRun(name); r != nil {
+		return r, nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r := s.runs[name]; r != nil {
+		return r, nil
+	}
+	unrecorded := 0
+	for _, r := range s.runs {
+		if !r.recorded && time.Since(r.createdAt) > forgetAfter {
+			delete(s.runs, r.name)
+		} else if !r.recorded {
+			unrecorded++
+		}
+	}
+	if unrecorded >= maxUnrecordedRuns {
+		return nil, connect.NewError(connect.CodeResourceExhausted, errors.New("too many runs are starting at once"))
+	}
+	return s.newRun(name), nil
+}
+
+// runForReading returns a run that the ledger knows, after the barrier.
+func (s *server) runForReading(ctx context.Context, name string) (r *run, stale bool, err error) {
+	if err := api.CheckRun(name); err != nil {
+		return nil, false, invalid(err)
+	}
+	if stale, err = s.barrier(ctx); err != nil {
+		return nil, false, err
+	}
+	if r = s.findRun(name); r != nil && r.entries.end().Seq > 0 {
+		return r, stale, nil
+	}
+	if stale {
+		return nil, false, unavailable("this node does not know run %q, but may be out of date: %s", name, s.problem())
+	}
+	return nil, false, connect.NewError(connect.CodeNotFound, fmt.Errorf("no evidence of a run named %q has been recorded", name))
+}
+
+// recordedRuns lists the runs that the ledger knows, by name.
+func (s *server) recordedRuns() (runs []*run) {
+	s.mu.RLock()
+	for _, name := range slices.Sorted(maps.Keys(s.runs)) {
+		runs = append(runs, s.runs[name])
+	}
+	s.mu.RUnlock()
+	return slices.DeleteFunc(runs, func(r *run) bool { return r.entries.end().Seq == 0 })
+}

@@ -1,0 +1,113 @@
+// Package server is one node of the service. It follows the ledger in memory and answers from
+// there. The node that leads the ledger also judges; the others pass evidence on to it.
+//
+// Who judges matters only for speed. Every append is fenced on the head that its judge had seen,
+// so two nodes that both think they lead cannot contradict each other.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/ledger"
+)
+
+// Config describes what a node does besides keeping the ledger.
+type Config struct {
+	// NoFileChecks is for a node that must not look at checkpoints, because they are too large or
+	// because their paths mean something else on its machine. It goes by what agents report.
+	NoFileChecks bool
+	Log          *slog.Logger
+}
+
+type server struct {
+	Config
+	ledger *ledger.Ledger
+	// alive ends when the node stops. Work that outlasts a request runs under it.
+	alive    context.Context
+	owner    atomic.Pointer[owner]
+	followed atomic.Pointer[followed]
+	lagging  chan struct{}
+	watchers atomic.Int32
+	machines machines
+
+	mu   sync.RWMutex
+	runs map[string]*run
+}
+
+// Serve answers on listener until ctx ends. The caller closes the ledger afterwards.
+func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config Config) error {
+	group, ctx := errgroup.WithContext(ctx)
+	s := &server{Config: config, ledger: l, alive: ctx, lagging: make(chan struct{}, 1), runs: map[string]*run{}}
+	s.followed.Store(&followed{replaced: make(chan struct{})})
+	s.setOwner(ledger.Peer{})
+
+	options := connect.WithHandlerOptions(
+		connect.WithCodec(api.JSONCodec("json")), connect.WithCodec(api.JSONCodec("json; charset=utf-8")),
+		connect.WithReadMaxBytes(api.MaxMessageBytes), connect.WithCompressMinBytes(64<<10))
+	l.Handle(apiconnect.AuditSubmitProcedure, connect.NewUnaryHandlerSimple(apiconnect.AuditSubmitProcedure, s.submitHere, options))
+	l.Handle(apiconnect.AuditStatusProcedure, connect.NewUnaryHandlerSimple(apiconnect.AuditStatusProcedure, s.statusHere, options))
+
+	mux := http.NewServeMux()
+	path, handler := apiconnect.NewAuditHandler(s, options)
+	mux.Handle(path, handler)
+	mux.Handle(apiconnect.AuditWatchProcedure, dropSlowReaders(handler))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", s.readyz)
+	web := &http.Server{
+		Handler: mux, Protocols: new(http.Protocols), MaxHeaderBytes: 64 << 10,
+		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute,
+		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
+	}
+	web.Protocols.SetHTTP1(true)
+	web.Protocols.SetUnencryptedHTTP2(true) // gRPC needs it.
+
+	group.Go(func() error { return s.follow(ctx) })
+	group.Go(func() error { s.trackOwner(ctx); return nil })
+	group.Go(func() error { <-ctx.Done(); return web.Close() })
+	group.Go(func() error {
+		if err := web.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			return err
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// readyz passes when this node can give answers that are not stale.
+func (s *server) readyz(w http.ResponseWriter, r *http.Request) {
+	if stale, err := s.barrier(r.Context()); stale || err != nil {
+		http.Error(w, s.problem(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "ok")
+}
+
+// problem says why this node cannot give fresh answers, given that it cannot.
+func (s *server) problem() string {
+	if status := s.ledger.Status(); !status.Ready {
+		return status.Reason
+	}
+	if !s.followed.Load().caughtUp {
+		return "this node is still reading the ledger"
+	}
+	return "a majority of the nodes did not answer in time"
+}
+
+func unavailable(format string, args ...any) error {
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf(format, args...))
+}
+
+func invalid(err error) error { return connect.NewError(connect.CodeInvalidArgument, err) }

@@ -1,0 +1,40 @@
+package server
+
+import (
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// The API has messages of its own, so that it and the ledger's entries can change separately.
+
+func showVerdict(v *pb.Verdict, time *timestamppb.Timestamp) *api.Verdict {
+	shown := &api.Verdict{
+		Id: v.Id, Run: v.Run, Attempt: v.Attempt, Step: v.Step, Host: v.Host, Chip: v.Chip, Serial: v.Serial,
+		Claimed: v.Claimed, Time: time,
+	}
+	if len(v.Claims) > 0 {
+		own := v.Claims[0]
+		shown.Work, shown.Replay, shown.Checks = own.Work, own.Replay, own.Checks
+	}
+	for _, w := range v.Witnesses {
+		shown.Witnesses = append(shown.Witnesses, &api.Witness{Host: w.Host, Chip: w.Chip, Fingerprint: w.Fingerprint})
+	}
+	return shown
+}
+
+func showCheckpoint(c *pb.Certificate, problem error) *api.CheckpointStatus {
+	shown := &api.CheckpointStatus{
+		Attempt: c.Attempt, Step: c.Step, Grade: c.Grade, Path: c.Path, State: c.State, Rescue: c.Rescue,
+		MissChance: c.MissChance, Problem: c.Reason,
+	}
+	if problem != nil {
+		shown.Problem = problem.Error()
+	}
+	return shown
+}
+
+func showCase(c *pb.Case) *api.Case {
+	return &api.Case{Work: c.Work, Reason: c.Reason, Suspects: c.Suspects}
+}

@@ -1,0 +1,113 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+const (
+	ownerStatusTimeout = 700 * time.Millisecond
+	maxCasesListed     = 100
+)
+
+// Status implements the API. It takes the runs from the owner if it can, because only the owner
+// hears of progress between checkpoints and of dropped evidence.
+func (s *server) Status(ctx context.Context, request *api.StatusRequest) (*api.StatusResponse, error) {
+	if o := s.owner.Load(); o.client != nil && s.mustBeCaughtUp() == nil {
+		ctx, cancel := context.WithTimeout(ctx, ownerStatusTimeout)
+		defer cancel()
+		if theirs, err := o.client.Status(ctx, request); err == nil && !theirs.Stale {
+			response := s.nodeStatus(false)
+			response.Runs = theirs.Runs
+			return response, nil
+		}
+	}
+	return s.statusHere(ctx, request)
+}
+
+// statusHere answers even on a node that is not ready, since that is when people ask.
+func (s *server) statusHere(ctx context.Context, request *api.StatusRequest) (*api.StatusResponse, error) {
+	var runs []*run
+	var stale bool
+	var err error
+	if request.Run != "" {
+		runs = make([]*run, 1)
+		runs[0], stale, err = s.runForReading(ctx, request.Run)
+	} else if stale, err = s.barrier(ctx); err == nil {
+		runs = s.recordedRuns()
+	}
+	if connect.CodeOf(err) == connect.CodeUnavailable {
+		return s.nodeStatus(true), nil
+	} else if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	response := s.nodeStatus(stale)
+	for _, r := range runs {
+		status := r.status()
+		status.Resume = r.bestResume(ctx)
+		response.Runs = append(response.Runs, status)
+	}
+	return response, nil
+}
+
+func (s *server) nodeStatus(stale bool) *api.StatusResponse {
+	status := s.ledger.Status()
+	response := &api.StatusResponse{
+		Stale: stale, Node: status.Name, Leader: status.Leader.Name, Ready: s.followed.Load().caughtUp,
+		LedgerMib: float64(status.SizeBytes) / (1 << 20),
+	}
+	if stale {
+		response.Problem = s.problem()
+	}
+	for _, member := range status.Members {
+		response.Members = append(response.Members, &api.Member{Name: member.Name, PeerAddress: member.Addr})
+	}
+	return response
+}
+
+func (r *run) status() *api.RunStatus {
+	r.entries.RLock()
+	defer r.entries.RUnlock()
+	p := r.judge.Progress()
+	status := &api.RunStatus{
+		Run: r.name, Attempt: p.Attempt, Step: p.Step, Hosts: p.Hosts, Chips: p.Chips, FirstBad: p.FirstBad,
+		Named: uint32(len(r.verdicts)), Halted: r.judge.Halt().GetReason(),
+	}
+	attempt := r.judge.Facts().GetNotDeterministicAttempt()
+	status.NotDeterministic = attempt > 0 && attempt >= p.Attempt
+	for _, host := range r.judge.Hosts() {
+		status.Dropped += host.Dropped
+	}
+	for _, count := range r.setAside {
+		status.SetAside += count
+	}
+	for _, c := range slices.Backward(r.judge.Cases()) {
+		if c.Outcome == pb.Case_unresolved && len(status.Unresolved) < maxCasesListed {
+			status.Unresolved = append(status.Unresolved, showCase(c))
+		} else if c.Outcome == pb.Case_open && len(status.Open) < maxCasesListed {
+			status.Open = append(status.Open, showCase(c))
+		}
+	}
+	return status
+}
+
+func (r *run) bestResume(ctx context.Context) *api.CheckpointStatus {
+	for _, grade := range []pb.Grade{pb.Grade_clean, pb.Grade_screened, pb.Grade_sampled} {
+		for c := range r.resumable(grade) {
+			if c.Grade == grade && r.files.check(ctx, c) == nil {
+				status := showCheckpoint(c.Certificate, nil)
+				status.Available = true
+				return status
+			}
+		}
+	}
+	return nil
+}

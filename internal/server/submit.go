@@ -1,0 +1,179 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/judge"
+	"github.com/replayaudit/replayaudit/internal/ledger"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+const (
+	// What may wait for one run's judge. A request counts for its bytes and a fixed part.
+	maxQueuedBytes   = 128 << 20
+	requestCostBytes = 4 << 10
+	// One request makes at most this many appends. What is left is held, and comes again.
+	maxAppends = 16
+
+	maxAgentNameBytes = 256
+	maxAgentsSetAside = 1024
+)
+
+// submitHere judges evidence on this node. It never forwards, so requests cannot go in circles.
+func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+	if err := api.CheckRun(request.Run); err != nil {
+		return nil, invalid(err)
+	}
+	if len(request.Records) > api.MaxRecords || len(request.Agent) > maxAgentNameBytes {
+		return nil, invalid(fmt.Errorf("send at most %d records, and an agent's name of at most %d bytes", api.MaxRecords, maxAgentNameBytes))
+	}
+	if err := s.mustBeCaughtUp(); err != nil {
+		return nil, err
+	}
+	o := s.owner.Load()
+	if !o.here {
+		return nil, unavailable("this node no longer judges")
+	}
+
+	response := &api.SubmitResponse{Receipts: make([]*api.Receipt, len(request.Records))}
+	evidence := map[*api.Receipt]*pb.Evidence{}
+	for i, record := range request.Records {
+		response.Receipts[i] = &api.Receipt{}
+		if e, err := decodeEvidence(request.Run, record); err != nil {
+			reject(response.Receipts[i], err)
+		} else {
+			evidence[response.Receipts[i]] = e
+		}
+	}
+	r := s.findRun(request.Run)
+	if len(evidence) > 0 {
+		var err error
+		if r, err = s.runForEvidence(request.Run); err != nil {
+			return nil, err
+		}
+		costBytes := int64(proto.Size(request) + requestCostBytes)
+		defer r.queuedBytes.Add(-costBytes)
+		if r.queuedBytes.Add(costBytes) > maxQueuedBytes {
+			return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("too much of run %q's evidence is waiting", r.name))
+		}
+		r.hear(response.Receipts, evidence)
+		if err := s.commit(ctx, o, r); err != nil {
+			return nil, err
+		}
+		r.settle(evidence)
+	}
+	if r != nil {
+		r.noteSetAside(request.Agent, request.SetAside)
+		response.Epoch = r.epoch
+		response.Feedback, response.Check = s.feedback(o, r, request)
+	}
+	return response, nil
+}
+
+func decodeEvidence(run string, record []byte) (*pb.Evidence, error) {
+	if len(record) > api.MaxRecordBytes {
+		return nil, fmt.Errorf("the record is longer than %d bytes", api.MaxRecordBytes)
+	}
+	e := &pb.Evidence{}
+	if err := proto.Unmarshal(record, e); err != nil {
+		return nil, err
+	}
+	if e.Run != run {
+		return nil, fmt.Errorf("the record is of run %.140q, not %q", e.Run, run)
+	}
+	return e, judge.Validate(e)
+}
+
+func reject(receipt *api.Receipt, why error) {
+	receipt.Outcome, receipt.Reason = api.Receipt_rejected, why.Error()
+}
+
+// hear gives the judge the evidence in the order of its receipts.
+func (r *run) hear(receipts []*api.Receipt, evidence map[*api.Receipt]*pb.Evidence) {
+	r.entries.Lock()
+	defer r.entries.Unlock()
+	for _, receipt := range receipts {
+		if e := evidence[receipt]; e != nil {
+			if err := r.judge.Submit(e); err != nil {
+				reject(receipt, err)
+				delete(evidence, receipt)
+			}
+		}
+	}
+}
+
+// settle lets go of the records whose consequences are all in the ledger.
+func (r *run) settle(evidence map[*api.Receipt]*pb.Evidence) {
+	r.entries.RLock()
+	defer r.entries.RUnlock()
+	for receipt, e := range evidence {
+		if r.judge.Settled(e) {
+			receipt.Outcome = api.Receipt_settled
+		}
+	}
+}
+
+// commit writes what follows from the evidence heard so far. Requests that arrive during an append
+// are all served by the next one.
+func (s *server) commit(ctx context.Context, o *owner, r *run) error {
+	select {
+	case r.committing <- struct{}{}:
+		defer func() { <-r.committing }()
+	case <-ctx.Done():
+		return unavailable("the ledger is slow: %w", ctx.Err())
+	}
+	for range maxAppends {
+		r.entries.Lock()
+		entries, after := r.judge.Propose(), r.entries.head
+		r.entries.Unlock()
+		if len(entries) == 0 {
+			break
+		}
+		now := timestamppb.Now()
+		for _, entry := range entries {
+			entry.Time = now
+		}
+		// Under the reign, not ctx: the append is for everyone who waits, not only for this caller.
+		if err := r.entries.append(o.reign, after, entries); err == nil {
+			s.logEntries(r, entries)
+		} else if errors.Is(err, ledger.ErrFull) {
+			return connect.NewError(connect.CodeResourceExhausted, err)
+		} else if !errors.Is(err, ledger.ErrConflict) {
+			s.Log.Warn("cannot write to the ledger", "run", r.name, "error", err)
+			return unavailable("%w", err)
+		}
+	}
+	return nil
+}
+
+func (s *server) logEntries(r *run, entries []*pb.Entry) {
+	for _, entry := range entries {
+		if v := entry.GetVerdict(); v != nil {
+			s.Log.Warn("chip named", "run", r.name, "host", v.Host, "chip", v.Chip, "attempt", v.Attempt, "step", v.Step, "verdict", v.Id)
+		} else if c := entry.GetCertificate(); c != nil {
+			s.Log.Info("checkpoint graded", "run", r.name, "attempt", c.Attempt, "step", c.Step, "grade", c.Grade.String(), "path", c.Path)
+		} else if c := entry.GetCase(); c.GetOutcome() == pb.Case_unresolved {
+			s.Log.Warn("case unresolved", "run", r.name, "attempt", c.Work.GetAttempt(), "step", c.Work.GetStep(), "reason", c.Reason)
+		} else if h := entry.GetHalt(); h != nil {
+			s.Log.Error("this run is certified no more", "run", r.name, "reason", h.Reason)
+		}
+	}
+}
+
+func (r *run) noteSetAside(agent string, count uint32) {
+	if count == 0 {
+		return
+	}
+	r.entries.Lock()
+	defer r.entries.Unlock()
+	if r.setAside[agent] > 0 || len(r.setAside) < maxAgentsSetAside {
+		r.setAside[agent] = count
+	}
+}

@@ -1,0 +1,111 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+const (
+	maxWatchers       = 4096
+	watchPageEntries  = 16
+	watchBeat         = 2 * time.Second
+	watchWriteTimeout = 10 * time.Second
+)
+
+// Watch implements the API. Each watcher reads the ledger at its own pace, so a slow one costs a
+// page of memory and delays nobody.
+func (s *server) Watch(ctx context.Context, request *api.WatchRequest, out *connect.ServerStream[api.WatchResponse]) error {
+	if err := api.CheckRun(request.Run); err != nil {
+		return invalid(err)
+	}
+	defer s.watchers.Add(-1)
+	if s.watchers.Add(1) > maxWatchers {
+		return connect.NewError(connect.CodeResourceExhausted, errors.New("this node has too many watchers; try another"))
+	}
+	if err := s.mustBeCaughtUp(); err != nil {
+		return err
+	}
+	beat := time.NewTimer(0)
+	defer beat.Stop()
+	for cursor := request.After; ; {
+		followed := s.followed.Load()
+		if r := s.findRun(request.Run); r != nil && r.entries.end().Seq > uint64(cursor) {
+			// If the ledger cannot be read now, the next beat says that this node is stale.
+			page, _ := r.entries.read(ctx, uint64(cursor)+1, watchPageEntries)
+			for _, stored := range page {
+				entry, err := r.entries.decode(stored)
+				if err == nil {
+					err = sendEvents(out, entry, uint32(stored.Seq))
+				}
+				if err != nil {
+					return err
+				}
+				cursor = uint32(stored.Seq)
+			}
+			if len(page) > 0 {
+				continue
+			}
+		}
+		select {
+		case <-followed.replaced:
+		case <-beat.C:
+			stale, _ := s.barrier(ctx)
+			if err := out.Send(&api.WatchResponse{Cursor: cursor, Stale: stale}); err != nil {
+				return err
+			}
+			beat.Reset(watchBeat)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func sendEvents(out *connect.ServerStream[api.WatchResponse], entry *pb.Entry, seq uint32) error {
+	if v := entry.GetVerdict(); v != nil {
+		return out.Send(&api.WatchResponse{Cursor: seq, Event: &api.WatchResponse_Verdict{Verdict: showVerdict(v, entry.Time)}})
+	}
+	if c := entry.GetCertificate(); c != nil {
+		return out.Send(&api.WatchResponse{Cursor: seq, Event: &api.WatchResponse_Checkpoint{Checkpoint: showCheckpoint(c, nil)}})
+	}
+	// An entry may hold several cases, so their cursor stays before it: a watcher that comes back
+	// may see a case twice, but misses none.
+	for _, c := range append(entry.GetSummary().GetCases(), entry.GetCase()) {
+		if c.GetOutcome() == pb.Case_unresolved {
+			if err := out.Send(&api.WatchResponse{Cursor: seq - 1, Event: &api.WatchResponse_Unresolved{Unresolved: showCase(c)}}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// dropSlowReaders replaces the server's limits on a whole call with one on each write.
+func dropSlowReaders(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		control := http.NewResponseController(w)
+		_ = control.SetReadDeadline(time.Time{}) // Both of the server's protocols support deadlines.
+		next.ServeHTTP(&deadlineWriter{w, control}, r)
+	})
+}
+
+type deadlineWriter struct {
+	http.ResponseWriter
+	control *http.ResponseController
+}
+
+func (w *deadlineWriter) Write(data []byte) (int, error) {
+	if err := w.control.SetWriteDeadline(time.Now().Add(watchWriteTimeout)); err != nil {
+		return 0, err
+	}
+	return w.ResponseWriter.Write(data)
+}
+
+// Flush has no way to fail. The next Write does.
+func (w *deadlineWriter) Flush() { _ = w.control.Flush() }
