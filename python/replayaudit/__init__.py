@@ -1,4 +1,4 @@
-"""Audits a live training run. docs/protocol.md says how, and docs/integration.md how to adopt it."""
+"""Audits a live training run. See docs/protocol.md, and docs/integration.md to adopt it."""
 
 from replayaudit.audit import Audit
 from replayaudit.evidence_pb2 import Chip, Claim, Lineage

@@ -72,7 +72,9 @@ class Audit:
         named = list(self._spool.feedback().named) if group.rank < 64 else []
         shared = replace(settings, spool=Path(), service="", listen_host="")
         plan = digest(self._key, repr(shared), job.assignment(1, 0)).hex()
-        mine = joining.Greeting(chip.host, chip.name, chip.serial, board.address, holds, named, plan)
+        mine = joining.Greeting(
+            chip.host, chip.name, chip.serial, board.address, holds, named, plan
+        )
         everyone = joining.greet(group, mine)
         board.introduce(group.rank, [(each.board[0], each.board[1]) for each in everyone])
         crew = Crew(

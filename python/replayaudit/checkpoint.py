@@ -1,4 +1,4 @@
-"""A checkpoint on disk: a manifest, and shards that each hold a slice of every array of the state."""
+"""A checkpoint on disk: a manifest, and shards that each hold a slice of every array."""
 
 import json
 from collections.abc import Mapping
@@ -19,7 +19,9 @@ MAX_SHARDS = 64
 _READ_BYTES = 1 << 18
 
 
-def contents(state: Mapping[str, Array], lineage: Lineage, shard: int, shards: int) -> dict[str, list[Array]]:
+def contents(
+    state: Mapping[str, Array], lineage: Lineage, shard: int, shards: int
+) -> dict[str, list[Array]]:
     """The files that the writer of `shard` is to write, each as a list of pieces."""
     files = {_shard_name(shard): _pieces(state, shard, shards)}
     if shard == 0:

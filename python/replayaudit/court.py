@@ -121,7 +121,9 @@ class Court:
         name = f"hop/{work.step}/{work.part}"
         dtype, count = self._crew.board.fetch(work.rank, f"{name}/shape").decode().split()
         pieces = np.frombuffer(self._crew.board.fetch(work.rank, name), dtype)
-        if digest(pieces).hex() != work.inputs:  # replaying these would put the witness in the wrong
+        if (
+            digest(pieces).hex() != work.inputs
+        ):  # replaying these would put the witness in the wrong
             raise PeerLostError(f"rank {work.rank} gave other inputs than it claimed")
         return pieces.reshape(int(count), -1)
 

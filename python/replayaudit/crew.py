@@ -52,12 +52,16 @@ class Crew:
 
     def work(self, kind: Work.Kind, inputs: bytes, rank: int = 0, part: int = 0) -> Work:
         attempt, step = self.lineage.attempt, self.step
-        return Work(attempt=attempt, step=step, kind=kind, rank=rank, part=part, inputs=inputs.hex())
+        return Work(
+            attempt=attempt, step=step, kind=kind, rank=rank, part=part, inputs=inputs.hex()
+        )
 
     def gradient_work(self, rank: int, part: int | None = None) -> Work:
         """One micro-batch of `rank` in this step, or all of them."""
         inputs = digest(self.lineage.state, self.job.assignment(self.step, rank))
-        return self.work(Work.gradient if part is None else Work.micro_batch, inputs, rank, part or 0)
+        return self.work(
+            Work.gradient if part is None else Work.micro_batch, inputs, rank, part or 0
+        )
 
     def claim(self, work: Work, outcome: Outcome, replay: bool = False) -> Claim:
         return Claim(

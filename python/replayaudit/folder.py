@@ -27,7 +27,7 @@ class RunFolder:
             each.mkdir(parents=True, exist_ok=True)
 
     def key(self) -> bytes:
-        """The run's random key, made by whoever asks first. Checks and samples are drawn from it."""
+        """The run's random key, made by whoever asks first. Checks and samples come from it."""
         path = self.path / "key"
         if not path.exists():
             with contextlib.suppress(FileExistsError):

@@ -187,7 +187,9 @@ class Inquest:
     def _vote(self, claims: Sequence[Claim]) -> None:
         """Hears work that every replica did. The replays have been made already."""
         crew, ruling = self._crew, rule(claims, self._crew.named)
-        if ruling.right and _is_old_news(crew, [c.chip for c in ruling.convicted + ruling.unproven]):
+        if ruling.right and _is_old_news(
+            crew, [c.chip for c in ruling.convicted + ruling.unproven]
+        ):
             self.finding.spoiled = True
             return
         for claim in claims:

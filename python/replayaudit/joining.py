@@ -78,4 +78,6 @@ def begin_attempt(crew: Crew) -> None:
 def open_claims(crew: Crew) -> list[Claim]:
     """Disputed claims that a crash left unheard."""
     mine = crew.folder.open_claims() if crew.rank == 0 else []
-    return list(Hearing.FromString(crew.board.meet(Hearing(claims=mine).SerializeToString())).claims)
+    return list(
+        Hearing.FromString(crew.board.meet(Hearing(claims=mine).SerializeToString())).claims
+    )

@@ -20,7 +20,7 @@ from replayaudit.evidence_pb2 import Chip, Claim, Evidence, Feedback, Hearing, R
 from replayaudit.files import write_file
 
 MAX_RECORDS = 20_000
-#: Reports stop short of the limit. A later report replaces a lost one, but nothing replaces a claim.
+#: Reports stop short of the limit. A later report replaces a lost one, but not a lost claim.
 RESERVED_FOR_CASES = 4_000
 MAX_CLAIM_LOG_BYTES = 1 << 20
 

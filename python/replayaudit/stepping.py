@@ -161,7 +161,7 @@ class Stepper:
         return sums["claimed"]
 
     def _copy_total(self, reference: int, total: Array) -> None:
-        """Gives all the same total, or one that was fed a bad value would be blamed for its update."""
+        """Gives all one total. Otherwise a chip fed a bad value would be blamed for its update."""
         crew = self.crew
         mine = total.tobytes() if crew.rank == reference else b""
         total[...] = np.frombuffer(crew.board.meet(mine), total.dtype)

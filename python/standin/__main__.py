@@ -1,18 +1,21 @@
 """Starts one host of the stand-in trainer. See docs/standin.md."""
 
 import argparse
+import json
 import os
 import resource
 import socket
 import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # a chip is one core; NumPy reads this on import
 
 from standin.config import Config
-from standin.worker import BAD_INPUT, FINISHED, Host, Worker
+
+from standin.worker import BAD_INPUT, FINISHED, Host, Line, Worker
 
 
 def parse() -> argparse.Namespace:
@@ -48,14 +51,22 @@ def run(args: argparse.Namespace) -> int:
         service=args.service,
         resume=args.resume,
         faults=args.faults,
-        pause_on=frozenset(args.pause_on.split(",")),
     )
+    printing = threading.Lock()
+
+    def output(line: Line) -> None:
+        with printing:
+            sys.stdout.write(json.dumps(line) + "\n")
+            sys.stdout.flush()
+            if line["kind"] in args.pause_on.split(","):
+                sys.stdin.readline()
+
     if args.chip is not None:
-        return Worker(config, host, args.chip).run()
+        return Worker(config, host, args.chip, output).run()
 
     def chip(index: int) -> int:
         if args.pack:
-            return Worker(config, host, index).run()
+            return Worker(config, host, index, output).run()
         command = [sys.executable, "-m", "standin", *sys.argv[1:], "--chip", str(index)]
         return subprocess.call(command)
 

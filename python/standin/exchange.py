@@ -1,18 +1,18 @@
 """The stand-in's collectives: a butterfly all-reduce over sockets.
 
-Ranks meet in stages, in teams of up to eight. On the way in, each member of a team sums one share of
-what the team holds, so every chip sums something for everyone. On the way out they swap the shares.
+Ranks meet in stages, in teams of up to eight. On the way in, each member of a team sums one share
+of what the team holds, so every chip sums something for everyone. On the way out they swap shares.
 A worker's cost grows only with the number of stages.
 """
 
 from collections.abc import Sequence
 
 import numpy as np
+from standin.injector import Injector
 
 from replayaudit import Copy, Hop
 from replayaudit.job import Array
 from standin import links
-from standin.injector import Injector
 
 MAX_TEAM = 8
 _GATHER_PHASE = 2**63
@@ -120,7 +120,7 @@ class Butterfly:
             self._sums.append(mine if team is self._teams[-1] else np.empty_like(mine))
 
     def _sum_by_tree(self, phase: int, values: Array) -> Array:
-        """For short vectors: each team's first member sums for it, and goes on to the next stage."""
+        """For short vectors: each team's first member sums for it, and goes up a stage."""
         led = []
         for leader, *others in self._teams:
             if self.rank != leader:

@@ -1,20 +1,20 @@
 """One chip of the stand-in: it builds the model, joins the others, and trains to the last step."""
 
 import hashlib
-import json
 import sys
-import threading
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal
 
-from replayaudit import Audit, Chip, PeerLostError, RunFolder, Settings, StoppedError
-from standin import links
 from standin.config import Config
-from standin.exchange import Butterfly
 from standin.injector import Injector
 from standin.model import Model
+
+from replayaudit import Audit, Chip, PeerLostError, RunFolder, Settings, StoppedError
+from standin import links
+from standin.exchange import Butterfly
 from standin.unaudited import Unaudited
 
 FINISHED, BAD_INPUT, STOPPED, PEER_LOST = 0, 2, 3, 4
@@ -26,7 +26,9 @@ _ON_ERROR: dict[str, Literal["stop", "continue", "repair"]] = {
     "continue": "continue",
     "repair": "repair",
 }
-_output_lock = threading.Lock()
+
+#: One line of what a worker prints; see docs/standin.md.
+Line = dict[str, Any]
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -40,12 +42,11 @@ class Host:
     service: str = ""
     resume: Path | None = None
     faults: Path | None = None
-    pause_on: frozenset[str] = frozenset()
 
 
 class Worker:
-    def __init__(self, config: Config, host: Host, index: int) -> None:
-        self._config, self._host = config, host
+    def __init__(self, config: Config, host: Host, index: int, output: Callable[[Line], None]) -> None:
+        self._config, self._host, self._output = config, host, output
         self._name = f"{host.name}w{index}"
         self._rank = host.slot * config.workers_per_host + index
         self._attempt = 0
@@ -78,7 +79,7 @@ class Worker:
                 return FINISHED
             except StoppedError as stop:
                 step = self._trainer.lineage.step + 1
-                self.tell("stopped", dict(step=step, convicted=stop.convicted, reason=str(stop)))
+                self.tell("stopped", {"step": step, "convicted": stop.convicted, "reason": str(stop)})
                 return STOPPED
             except PeerLostError as error:
                 print(f"{self._name}: {error}", file=sys.stderr)
@@ -94,11 +95,7 @@ class Worker:
         if kind == "attempt":
             self._attempt = fields["attempt"]
         line = {"kind": kind, "run": self._config.id, "attempt": self._attempt, "chip": self._name}
-        with _output_lock:
-            sys.stdout.write(json.dumps({**line, "time": time.time(), **fields}) + "\n")
-            sys.stdout.flush()
-            if kind in self._host.pause_on:
-                sys.stdin.readline()
+        self._output({**line, "time": time.time(), **fields})
 
     def _train(self) -> None:
         config, trainer = self._config, self._trainer
@@ -110,14 +107,14 @@ class Worker:
             due = max(due, time.monotonic() - 0.002) + 1 / config.max_steps_per_s
             trainer.step()
             if self._rank == 0:
-                self.tell("step", dict(step=trainer.lineage.step, loss=self._model.loss))
+                self.tell("step", {"step": trainer.lineage.step, "loss": self._model.loss})
         if self._rank == 0:
             wall_s, cpu_s = time.monotonic() - self._began[0], time.process_time() - self._began[1]
             state = hashlib.sha256()
             for array in self._model.state().values():
                 state.update(array.data)
-            times = {"wall_s": wall_s, "cpu_s": cpu_s}
-            self.tell("finished", dict(step=config.steps, sha256=state.hexdigest(), **times))
+            result = {"sha256": state.hexdigest(), "wall_s": wall_s, "cpu_s": cpu_s}
+            self.tell("finished", {"step": config.steps, **result})
         trainer.finish()
 
     def _settings(self) -> Settings:

@@ -1,0 +1,202 @@
+"""The protocol from end to end, on the stand-in, as far as the spool."""
+
+import zlib
+from pathlib import Path
+
+import pytest
+
+from replayaudit import PeerLostError
+from replayaudit.evidence_pb2 import Evidence, Grade, Work
+from replayaudit.ruling import rule
+from standin.local import train
+from standin.worker import FINISHED, STOPPED
+
+TRAINING = [
+    "input",
+    "activation",
+    "nonlinearity",
+    "weight_grad",
+    "bias_grad",
+    "grad_after_evidence",
+    "reduction_sum",
+    "reduced_grad",
+    "optimizer_state",
+    "weights",
+]
+
+
+def fault(output, chips=("h2w1",), **more):
+    return {
+        "id": output,
+        "chips": list(chips),
+        "output": output,
+        "op": "flip",
+        "bits": [0],
+        "elements": 1,
+        "pick": "random",
+        "steps": [6],
+        "during": ["train"],
+        "on_recompute": "correct",
+        **more,
+    }
+
+
+class Run:
+    def __init__(self, tmp: Path, *faults, resume=None, watch=lambda _: None, **job):
+        self.spools = tmp / "spools"
+        defaults = {"hosts": 4, "workers_per_host": 2, "steps": 8, "checkpoint_every": 4}
+        job = {"id": "r", "folder": str(tmp / "r"), "features": ["momentum"], **defaults, **job}
+        self.record = train(job, self.spools, faults, resume=resume, watch=watch)
+        self.evidence = []
+        for path in sorted(self.spools.glob("*/outbox/*.ev"), key=lambda path: path.name):
+            raw = path.read_bytes()
+            assert raw[:8] == b"RAE1" + zlib.crc32(raw[8:]).to_bytes(4, "little")
+            self.evidence.append(Evidence.FromString(raw[8:]))
+        self.hearings = [e.hearing for e in self.evidence if e.HasField("hearing")]
+
+    @property
+    def convicted(self):
+        return {c.chip.name for h in self.hearings for c in rule(h.claims, ()).convicted}
+
+    @property
+    def grades(self):
+        """By the checkpoint's step."""
+        reports = [e.report for e in self.evidence if e.report.HasField("checkpoint")]
+        return {
+            r.lineage.step: Grade.Name(r.lineage.grade)
+            if all(file.matches for file in r.checkpoint.files)
+            else "spoiled"
+            for r in reports
+        }
+
+    @property
+    def sha256(self):
+        return self.record.of("finished")[-1]["sha256"]
+
+
+@pytest.fixture(scope="module")
+def fault_free(tmp_path_factory):
+    return Run(tmp_path_factory.mktemp("off"), audit="off").sha256
+
+
+@pytest.mark.parametrize(
+    ("settings", "grade"),
+    [({}, "clean"), ({"audit": "replay", "replay_share": 1}, "clean"), ({"audit": "replay"}, "sampled")],
+)
+def test_a_healthy_job_gets_the_grade_it_earns(tmp_path, fault_free, settings, grade):
+    run = Run(tmp_path, **settings)
+    assert run.grades == {0: "clean", 4: grade, 8: grade}
+    assert run.sha256 == fault_free
+    assert not run.record.of("alarm")
+
+
+@pytest.mark.parametrize("audit", [{}, {"audit": "replay", "replay_share": 1}])
+@pytest.mark.parametrize("output", TRAINING)
+def test_the_job_stops_and_rescues_the_step_before(tmp_path, fault_free, output, audit):
+    run = Run(tmp_path, fault(output), on_named="replace_and_resume", **audit)
+    assert run.record.codes == {STOPPED}
+    assert run.convicted == {"h2w1"}
+    assert run.grades == {0: "clean", 4: "clean", 5: "clean"}
+    rescue = Path(run.record.of("checkpoint")[-1]["path"])
+    assert Run(tmp_path, resume=rescue, **audit).sha256 == fault_free
+
+
+@pytest.mark.parametrize("output", TRAINING)
+def test_repair_outlasts_a_chip_that_is_always_wrong(tmp_path, fault_free, output):
+    always = fault(output, steps=[5, 6, 7, 8], on_recompute="identical")
+    run = Run(tmp_path, always, on_named="repair")
+    assert run.convicted == {"h2w1"}
+    assert run.grades[8] == "clean"
+    assert run.sha256 == fault_free
+
+
+@pytest.mark.parametrize("output", TRAINING)
+def test_continuing_taints_what_follows_and_blames_nobody_else(tmp_path, output):
+    run = Run(tmp_path, fault(output, bits=[30], elements=50), on_named="continue")
+    assert run.record.codes == {FINISHED}
+    assert run.convicted == {"h2w1"}
+    assert run.grades == {0: "clean", 4: "clean", 5: "clean", 8: "tainted"}
+
+
+def test_several_chips_wrong_in_one_step(tmp_path, fault_free):
+    faults = [
+        fault("weight_grad", ["h0w0", "h0w1"]),
+        fault("reduction_sum", ["h1w0"]),
+        fault("reduced_grad", ["h3w1"], elements=40),
+    ]
+    run = Run(tmp_path, *faults, on_named="repair")
+    assert run.convicted == {"h0w0", "h0w1", "h1w0", "h3w1"}
+    assert run.sha256 == fault_free
+
+
+@pytest.mark.parametrize(("hosts", "chips"), [(4, 2), (3, 2), (3, 1)])
+@pytest.mark.parametrize("audit", [{}, {"audit": "replay", "replay_share": 1}])
+def test_a_bad_auditor_is_convicted_and_taints_nothing(tmp_path, hosts, chips, audit):
+    bad = fault("weight_grad", ["h2w0"], during=["replay"], steps=list(range(1, 9)))
+    run = Run(tmp_path, bad, hosts=hosts, workers_per_host=chips, on_named="continue", **audit)
+    assert run.convicted == {"h2w0"}
+    assert run.grades[8] == "clean"
+
+
+def test_two_hosts_convict_nobody(tmp_path):
+    run = Run(tmp_path, fault("weight_grad", ["h1w0"]), hosts=2, on_named="continue")
+    assert not run.convicted
+    assert run.hearings[0].note == "too few hosts to be witnesses"
+    assert run.grades[8] == "tainted"
+
+
+def test_two_chips_wrong_alike_do_not_outvote_healthy_ones(tmp_path):
+    alike = fault("optimizer_state", ["h0w0", "h1w0"], pick="fixed")
+    run = Run(tmp_path, alike, workers_per_host=1, hosts=5, audit="replay", on_named="continue")
+    assert run.convicted <= {"h0w0", "h1w0"}
+    assert run.grades[8] == "tainted"
+
+
+@pytest.mark.parametrize("step", [5, 6])
+@pytest.mark.parametrize("op", ["flip", "zero", "stale"])
+@pytest.mark.parametrize("chip", ["h0w0", "h2w1"])
+def test_a_damaged_tally_hides_no_alarm(tmp_path, step, op, chip):
+    tally = fault("tally", [chip], op=op, elements=64, steps=[3, 4, step])
+    run = Run(tmp_path, tally, fault("activation", steps=[step]), on_named="continue")
+    assert {line["step"] for line in run.record.of("injected") if line["output"] == "tally"} >= {step}
+    assert run.convicted == {"h2w1"}
+    assert (run.grades[4], run.grades[8]) == ("clean", "tainted")
+
+
+def test_a_bad_copy_spoils_its_checkpoint_alone(tmp_path):
+    run = Run(tmp_path, fault("checkpoint", steps=[4]))
+    assert run.grades == {0: "clean", 4: "spoiled", 8: "clean"}
+    with pytest.raises(ValueError, match="not the state that was voted"):
+        Run(tmp_path, resume=tmp_path / "r" / "attempt-1-step-4")
+
+
+def test_a_job_that_is_not_deterministic_says_so_and_quiets_down(tmp_path):
+    everyone = [f"h{h}w{w}" for h in range(4) for w in range(2)]
+    noise = fault("weight_grad", everyone, steps=list(range(1, 101)), during=["train", "replay"])
+    noise |= {"on_recompute": "different", "bits": [20]}
+    run = Run(tmp_path, noise, steps=100, checkpoint_every=100, on_named="continue")
+    assert not run.convicted
+    assert run.evidence[-1].report.lineage.not_deterministic
+    assert len(run.record.of("alarm")) < 15
+
+
+@pytest.mark.parametrize("kind", ["alarm", "replay_started", "replayed", "checkpoint"])
+def test_a_case_survives_the_group_breaking(tmp_path, fault_free, kind):
+    broken = []
+
+    def break_once(line):
+        if line["kind"] == kind and line["step"] > 4 and not broken:
+            broken.append(line)
+            raise PeerLostError("as if this worker had been cut off")
+
+    run = Run(tmp_path, fault("weight_grad"), on_named="repair", watch=break_once)
+    assert broken
+    assert run.convicted == {"h2w1"}
+    assert {(h.work.attempt, h.work.kind) for h in run.hearings} == {(1, Work.micro_batch)}
+    assert run.grades[8] == "clean"
+    assert run.sha256 == fault_free
+
+
+def test_one_host_is_refused(tmp_path):
+    with pytest.raises(ValueError, match="at least two equal hosts"):
+        Run(tmp_path, hosts=1)

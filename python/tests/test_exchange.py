@@ -1,0 +1,68 @@
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from replayaudit import PeerLostError
+from replayaudit.board import Board
+from replayaudit.tally import Tally
+from standin.exchange import Butterfly
+from standin.local import free_address
+
+
+def on_all(size, work):
+    coordinator = free_address()
+
+    def member(rank):
+        group = Butterfly(coordinator, "run", rank, size, None)
+        group.form()
+        try:
+            return work(group)
+        finally:
+            group.close()
+
+    with ThreadPoolExecutor(size) as pool:
+        return list(pool.map(member, range(size)))
+
+
+@pytest.mark.parametrize("size", [1, 2, 3, 11, 12, 18])
+@pytest.mark.parametrize("length", [5, 400_001])
+def test_every_rank_gets_the_sum(size, length):
+    gradients = np.random.default_rng(size).integers(-(2**20), 2**20, (size, length), np.int32)
+
+    def work(group):
+        assert group.gather(b"x" * group.rank) == [b"x" * rank for rank in range(size)]
+        return group.exchange(1, gradients[group.rank])
+
+    assert all((total == gradients.sum(0)).all() for total in on_all(size, work))
+
+
+def test_a_rank_in_another_phase_fails_everyone():
+    def work(group):
+        with pytest.raises(PeerLostError):
+            group.tally(7 if group.rank == 9 else 8, np.zeros(2, np.int64))
+
+    on_all(12, work)
+
+
+@pytest.mark.parametrize("damaged", [{0}, {1}, {1, 9}, set(range(12))])
+def test_any_damage_to_a_tally_is_put_right(damaged):
+    def work(group):
+        board = Board("127.0.0.1", b"s" * 16, 30)
+        ports = group.gather(str(board.address[1]).encode())
+        board.introduce(group.rank, [("127.0.0.1", int(port)) for port in ports])
+        tally, honest = Tally(group, board, b"key"), group.tally
+        for word in range(6):
+            for bit in (0, 30, 31, 61, 63):
+
+                def faulty(phase, words, word=word, bit=bit):
+                    total = honest(phase, words).copy()
+                    total.view(np.uint64)[word] ^= np.uint64((group.rank in damaged) << bit)
+                    return total
+
+                group.tally = faulty
+                assert tally.take(alarms=group.rank == 5, debt=-1) == {"alarms": 1, "debt": 2**61 - 13}
+        group.gather(b"")
+        board.close()
+
+    on_all(12, work)

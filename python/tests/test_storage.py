@@ -1,0 +1,63 @@
+"""The spool's bounds, and retention."""
+
+import numpy as np
+import pytest
+
+from replayaudit import Chip, Claim, Lineage, RunFolder, checkpoint, spool
+from replayaudit.evidence_pb2 import Checkpoint, Evidence, Feedback, Grade, Point, Report
+
+
+def records(folder):
+    return [Evidence.FromString(p.read_bytes()[8:]) for p in sorted(folder.glob("outbox/*"))]
+
+
+def test_a_full_spool_drops_reports_first_and_says_so(tmp_path, monkeypatch):
+    monkeypatch.setattr(spool, "MAX_RECORDS", 5)
+    monkeypatch.setattr(spool, "RESERVED_FOR_CASES", 2)
+    mine = spool.Spool(tmp_path, "run", Chip(name="c"), "")
+    for _ in range(10):
+        mine.report(Report(checkpoint=Checkpoint(path="/x")))
+    for _ in range(10):
+        mine.claim(Claim(fingerprint="f"))
+    assert [e.WhichOneof("body") for e in records(tmp_path)] == ["report"] * 3 + ["claim"] * 2
+    assert records(tmp_path)[-1].dropped == 7
+
+
+def test_a_newer_progress_report_replaces_the_last(tmp_path):
+    mine = spool.Spool(tmp_path, "run", Chip(name="c"), "")
+    for step in range(5):
+        mine.report(Report(lineage=Lineage(step=step)))
+    assert [e.report.lineage.step for e in records(tmp_path)] == [4]
+
+
+def test_a_broken_disk_is_logged_and_never_raised(tmp_path, caplog):
+    (tmp_path / "file").touch()
+    mine = spool.Spool(tmp_path / "file", "run", Chip(name="c"), "host:1")
+    mine.note("claim\n")
+    mine.report(Report())
+    assert mine.feedback() == Feedback()
+    assert "evidence dropped" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("pinned", "kept"),
+    [
+        (None, [7, 8]),  # a blind job
+        ([], [1, 2, 3, 4, 5, 7, 8]),  # nothing is certified yet, so any good one may be next
+        ([3], [3, 4, 5, 7, 8]),
+        ([1, 5], [1, 5, 7, 8]),  # the newest clean one is older than the newest sampled one
+    ],
+)
+def test_retention_spares_what_may_be_the_resume_point(tmp_path, pinned, kept):
+    folder = RunFolder(tmp_path)
+    for step in range(1, 9):
+        lineage = Lineage(grade=Grade.clean if step <= 5 else Grade.tainted)
+        folder.checkpoint_path(1, step).mkdir()
+        for name, pieces in checkpoint.contents({"w": np.zeros(1)}, lineage, 0, 1).items():
+            (folder.checkpoint_path(1, step) / name).write_bytes(pieces[0].tobytes())
+    feedback = pinned and Feedback(
+        pinned=[str(folder.checkpoint_path(1, step)) for step in pinned],
+        certified=Point(attempt=1, step=pinned[-1]),
+    )
+    folder.prune(2, Feedback() if pinned == [] else feedback)
+    assert [step for step in range(1, 9) if folder.checkpoint_path(1, step).exists()] == kept
