@@ -45,7 +45,9 @@ class Host:
 
 
 class Worker:
-    def __init__(self, config: Config, host: Host, index: int, output: Callable[[Line], None]) -> None:
+    def __init__(
+        self, config: Config, host: Host, index: int, output: Callable[[Line], None]
+    ) -> None:
         self._config, self._host, self._output = config, host, output
         self._name = f"{host.name}w{index}"
         self._rank = host.slot * config.workers_per_host + index
@@ -79,7 +81,9 @@ class Worker:
                 return FINISHED
             except StoppedError as stop:
                 step = self._trainer.lineage.step + 1
-                self.tell("stopped", {"step": step, "convicted": stop.convicted, "reason": str(stop)})
+                self.tell(
+                    "stopped", {"step": step, "convicted": stop.convicted, "reason": str(stop)}
+                )
                 return STOPPED
             except PeerLostError as error:
                 print(f"{self._name}: {error}", file=sys.stderr)

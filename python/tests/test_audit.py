@@ -81,7 +81,11 @@ def fault_free(tmp_path_factory):
 
 @pytest.mark.parametrize(
     ("settings", "grade"),
-    [({}, "clean"), ({"audit": "replay", "replay_share": 1}, "clean"), ({"audit": "replay"}, "sampled")],
+    [
+        ({}, "clean"),
+        ({"audit": "replay", "replay_share": 1}, "clean"),
+        ({"audit": "replay"}, "sampled"),
+    ],
 )
 def test_a_healthy_job_gets_the_grade_it_earns(tmp_path, fault_free, settings, grade):
     run = Run(tmp_path, **settings)
@@ -158,7 +162,9 @@ def test_two_chips_wrong_alike_do_not_outvote_healthy_ones(tmp_path):
 def test_a_damaged_tally_hides_no_alarm(tmp_path, step, op, chip):
     tally = fault("tally", [chip], op=op, elements=64, steps=[3, 4, step])
     run = Run(tmp_path, tally, fault("activation", steps=[step]), on_named="continue")
-    assert {line["step"] for line in run.record.of("injected") if line["output"] == "tally"} >= {step}
+    assert {line["step"] for line in run.record.of("injected") if line["output"] == "tally"} >= {
+        step
+    }
     assert run.convicted == {"h2w1"}
     assert (run.grades[4], run.grades[8]) == ("clean", "tainted")
 

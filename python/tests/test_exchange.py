@@ -61,7 +61,10 @@ def test_any_damage_to_a_tally_is_put_right(damaged):
                     return total
 
                 group.tally = faulty
-                assert tally.take(alarms=group.rank == 5, debt=-1) == {"alarms": 1, "debt": 2**61 - 13}
+                assert tally.take(alarms=group.rank == 5, debt=-1) == {
+                    "alarms": 1,
+                    "debt": 2**61 - 13,
+                }
         group.gather(b"")
         board.close()
 
