@@ -1,0 +1,232 @@
+"""Building blocks for checking exact arithmetic. docs/self-check.md has the method and the proof.
+
+A trainer makes one `Check` for each piece of work, and a reader for each buffer. It shows the
+readers each tile of rows just after writing it, while the tile is in cache, and then states what
+must hold between them:
+
+    check = Check(Kernels())
+    a, b = check.operand(x, rows, inner), check.operand(w, inner, columns)
+    c = check.sketch(x @ w, rows, columns)
+    for reader in a, b, c:
+        reader.read(ALL)
+    check.product(c, a.left, b.right)
+    outcome = check.outcome(c.value)
+"""
+
+import hashlib
+import struct
+from collections.abc import Callable
+from functools import cache
+from typing import Any, Protocol
+
+import numpy as np
+import xxhash
+
+from replayaudit.evidence_pb2 import Claim
+from replayaudit.job import PRIME, Array, Outcome
+from replayaudit.kernels import (
+    INSTRUCTION_SETS,
+    KEY_BITS,
+    MALFORMED,
+    Descent,
+    Kernels,
+    Key,
+    Requantise,
+    instruction_set,
+)
+
+__all__ = [
+    "ALL",
+    "INSTRUCTION_SETS",
+    "MAX_OPERAND_SIDE",
+    "Check",
+    "Descent",
+    "Kernels",
+    "Key",
+    "Operand",
+    "Reader",
+    "Relation",
+    "Requantise",
+    "Sketch",
+    "checksum",
+    "draw_key",
+    "instruction_set",
+    "tiles",
+]
+
+#: The tile that is the whole matrix.
+ALL = slice(0, None)
+
+#: An operand's projections are exact in 64 bits up to this many rows and columns.
+MAX_OPERAND_SIDE = 8192
+
+#: Three or four tiles of this size fit in a core's second-level cache.
+TILE_ELEMENTS = 1 << 16
+
+_WORDS = (np.dtype(np.float32), np.dtype(np.int32))
+
+
+def draw_key(run_key: bytes, name: str, length: int) -> Key:
+    """Keys of different names are independent. A matrix needs independent keys on its two sides."""
+    stream = hashlib.shake_128(run_key + name.encode()).digest(8 * length)
+    return Key(np.frombuffer(stream, "<i8") >> (64 - KEY_BITS))
+
+
+@cache
+def tiles(rows: int, columns: int) -> tuple[slice, ...]:
+    """Cuts a matrix into runs of rows that stay in cache between being written and being read."""
+    height = max(1, TILE_ELEMENTS // columns)
+    return tuple(slice(top, min(top + height, rows)) for top in range(0, rows, height))
+
+
+def checksum(kernels: Kernels, values: Array, rows: Key, columns: Key) -> int:
+    """The sketch of a flat array, laid out in rows as long as `columns` and padded with zeros."""
+    values, width = np.ascontiguousarray(values).reshape(-1), len(columns)
+    whole, rest = divmod(len(values), width)
+    if values.dtype != np.int32 or whole + (rest > 0) > len(rows):
+        raise ValueError(f"a checksum takes up to {len(rows) * width} int32 values")
+    total = kernels.sketch(values[: whole * width].reshape(whole, width), rows.values, columns)
+    if rest:
+        total += kernels.sketch(values[None, -rest:], rows.values[whole:], columns)
+    return total % PRIME
+
+
+class Reader(Protocol):
+    def read(self, tile: slice) -> None:
+        """Takes in these rows. Each row must be read exactly once."""
+
+
+class Sketch:
+    """`rows @ matrix @ columns` modulo the prime: one number that any error changes."""
+
+    __slots__ = ("_check", "columns", "matrix", "rows", "value")
+
+    def __init__(self, check: "Check", matrix: Array, rows: Key, columns: Key) -> None:
+        height, width = matrix.shape
+        self.rows = rows.values[:height]
+        if matrix.dtype not in _WORDS or height != len(self.rows) or width != len(columns.values):
+            raise ValueError("a sketch takes a float32 or int32 matrix that its keys cover")
+        self._check, self.matrix, self.columns, self.value = check, matrix, columns, 0
+
+    def read(self, tile: slice) -> None:
+        found = self._check.kernels.sketch(self.matrix[tile], self.rows[tile], self.columns)
+        self._add(found, tile)
+
+    def _add(self, found: int, tile: slice) -> None:
+        if found & MALFORMED:
+            # The sketch cannot tell such values apart, and two faulty chips must not seem to agree.
+            self._check.record(xxhash.xxh3_64_intdigest(self.matrix[tile].data))
+            self._check.require(False)
+        self.value = (self.value + found) % PRIME
+
+
+class Operand(Sketch):
+    """A float32 matrix of 8-bit integers that enters products: its sketch and both projections."""
+
+    __slots__ = ("left", "right")
+
+    def __init__(self, check: "Check", matrix: Array, rows: Key, columns: Key) -> None:
+        super().__init__(check, matrix, rows, columns)
+        if matrix.dtype.kind != "f" or max(matrix.shape) > MAX_OPERAND_SIDE:
+            raise ValueError(f"an operand is float32, with sides of at most {MAX_OPERAND_SIDE}")
+        self.right = np.zeros(matrix.shape[0], np.int64)  #: `matrix @ columns`
+        self.left = np.zeros(matrix.shape[1], np.int64)  #: `rows @ matrix`
+
+    def read(self, tile: slice) -> None:
+        if not self._check.relations:
+            return super().read(tile)
+        found = self._check.kernels.project(
+            self.matrix[tile], self.rows[tile], self.columns, self.right[tile], self.left
+        )
+        return self._add(found, tile)
+
+
+class Relation:
+    """Checks an elementwise operation. Read its result's sketch before, and its inputs' after."""
+
+    __slots__ = ("_check", "_kernel", "_op", "energy")
+
+    def __init__(self, check: "Check", kernel: Callable[[Any, slice], int], op: object) -> None:
+        self._check, self._kernel, self._op = check, kernel, op
+        self.energy = 0  #: the sum of the squares of a `Requantise`'s result
+
+    def read(self, tile: slice) -> None:
+        if self._check.relations:
+            found = self._kernel(self._op, tile)
+            self._check.require(found >= 0)
+            self.energy += found
+
+
+class Check:
+    """The self-check and the fingerprint of one piece of work.
+
+    Without `relations` it gives the same fingerprint, and checks nothing.
+    """
+
+    def __init__(self, kernels: Kernels, relations: bool = True) -> None:
+        self.kernels, self.relations = kernels, relations
+        self.failed = False
+        self._sketches: list[Sketch] = []
+        self._recorded: list[int] = []
+
+    def sketch(self, matrix: Array, rows: Key, columns: Key) -> Sketch:
+        self._sketches.append(sketch := Sketch(self, matrix, rows, columns))
+        return sketch
+
+    def operand(self, matrix: Array, rows: Key, columns: Key) -> Operand:
+        self._sketches.append(operand := Operand(self, matrix, rows, columns))
+        return operand
+
+    def requantise(self, op: Requantise) -> Relation:
+        _same_shape(op.result, op.source, op.target, op.gate)
+        _same_shape(op.result[0], op.bias)
+        return Relation(self, self.kernels.requantised, op)
+
+    def descent(self, op: Descent) -> Relation:
+        """Leaves `weights = next_weights + next_momentum` to the caller, as sketches are linear."""
+        _same_shape(op.gradient, op.momentum, op.next_momentum, op.next_weights)
+        return Relation(self, self.kernels.descended, op)
+
+    def dot(self, a: Array, b: Array) -> int:
+        """The sketch that a product must have, from a projection of each factor."""
+        if len(a) != len(b):
+            raise ValueError(f"projections of {len(a)} and {len(b)} numbers make no product")
+        return self.kernels.dot(a, b)
+
+    def product(self, result: Sketch, a: Array, b: Array) -> None:
+        """Freivalds' check."""
+        if self.relations:
+            self.equal(result.value, self.dot(a, b))
+
+    def equal(self, a: int, b: int) -> None:
+        self.require((a - b) % PRIME == 0)
+
+    def require(self, holds: bool) -> None:
+        if self.relations and not holds:
+            self.failed = True
+
+    def record(self, *words: int) -> None:
+        """Adds unsigned 64-bit numbers to the fingerprint."""
+        self._recorded += words
+
+    def include(self, other: Outcome) -> None:
+        """Makes this outcome cover work that was checked apart."""
+        self.record(*struct.unpack("<2Q", other.fingerprint))
+        self.failed |= other.checks == Claim.failed
+
+    def outcome(self, checksum: int) -> Outcome:
+        for sketch in self._sketches:
+            if isinstance(sketch, Operand):
+                # A projection that went wrong must not pass for a right one in a later product.
+                self.product(sketch, sketch.rows, sketch.right)
+                self.product(sketch, sketch.left, sketch.columns.values)
+        words = [sketch.value for sketch in self._sketches] + self._recorded
+        fingerprint = self.kernels.digest(struct.pack(f"<{len(words)}Q", *words))
+        passed = Claim.passed if self.relations else Claim.unchecked
+        return Outcome(fingerprint, checksum % PRIME, Claim.failed if self.failed else passed)
+
+
+def _same_shape(first: Array, *others: Array | None) -> None:
+    for other in others:
+        if other is not None and (other.shape != first.shape or other.itemsize != 4):
+            raise ValueError(f"expected 32-bit values of shape {first.shape}, got {other.shape}")

@@ -1,0 +1,216 @@
+"""What must hold between the stand-in's buffers, said with `replayaudit.exact`.
+
+Each method that returns readers is called before the trainer writes a buffer, and the trainer shows
+them every tile as it goes. Their order matters: the result, the relation, then the stored inputs.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+import xxhash
+
+from replayaudit.exact import (
+    ALL,
+    Check,
+    Descent,
+    Key,
+    Operand,
+    Reader,
+    Relation,
+    Requantise,
+    Sketch,
+    draw_key,
+    tiles,
+)
+from replayaudit.job import PRIME, Array, Outcome
+from standin.config import Config
+from standin.data import Dataset, Rows
+from standin.layout import Layout
+from standin.scales import Scales
+
+Readers = Sequence[Reader]
+
+
+class Keys:
+    """One key runs down all the parameters' rows, so a gradient's sketch is also its checksum."""
+
+    def __init__(self, config: Config, layout: Layout, run_key: bytes) -> None:
+        self.examples = draw_key(run_key, "examples", config.rows)
+        self.outputs = draw_key(run_key, "outputs", config.width)
+        self.parameters = draw_key(run_key, "parameters", layout.rows)
+        self.inputs = [self.parameters[rows] for rows in layout.weights]
+        self.biases = [self.parameters[row] for row in layout.biases]
+        self.statistics = self.parameters[layout.parameter_rows :]
+
+
+class DataSums:
+    """A checksum of each row of the dataset, taken once, against which every batch is checked."""
+
+    def __init__(self, data: Dataset, columns: Key) -> None:
+        self._sums = {
+            name: np.concatenate([table[tile] @ columns.values for tile in tiles(*table.shape)])
+            for name, table in data.tables.items()
+        }
+        #: Goes into the state's fingerprint, so that replicas also vote on their data.
+        self.digest = xxhash.xxh3_64_intdigest(self._sums["plain"].data)
+
+    def of(self, rows: Rows) -> Array:
+        return self._sums[rows.table][rows.span]
+
+
+@dataclass(frozen=True, slots=True)
+class StateSketch:
+    """What a state held when it was accepted. Its buffers are held to this at every use."""
+
+    weights: int
+    momentum: int
+    exponents: list[int]
+
+    def outcome(self, check: Check, data: DataSums) -> Outcome:
+        summary = Check(check.kernels, check.relations)
+        summary.record(self.weights, self.momentum, data.digest)
+        summary.record(*(exponent % 2**64 for exponent in self.exponents))
+        summary.failed = check.failed
+        return summary.outcome(self.weights + self.momentum)
+
+
+class WeightsCheck:
+    """The weights and biases as used are the accepted state's, rounded."""
+
+    def __init__(self, check: Check, keys: Keys) -> None:
+        self._check, self._keys = check, keys
+        self._masters: list[Sketch] = []
+        self.weights: list[Operand] = []
+        self.biases: list[Sketch] = []
+
+    def cast(self, layer: int, bias: bool, op: Requantise) -> Readers:
+        check, columns = self._check, self._keys.outputs
+        if bias:
+            rows = self._keys.biases[layer]
+            self.biases.append(result := check.sketch(op.result, rows, columns))
+        else:
+            rows = self._keys.inputs[layer]
+            self.weights.append(result := check.operand(op.result, rows, columns))
+        self._masters.append(master := check.sketch(op.source, rows, columns))
+        return result, check.requantise(op), master
+
+    def finish(self, config: Config, state: StateSketch, scales: Scales) -> None:
+        check = self._check
+        check.equal(sum(master.value for master in self._masters), state.weights)
+        check.require(scales.shifts() == Scales(config, state.exponents).shifts())
+        check.record(*scales.shifts())
+        self.outcome = check.outcome(0)
+
+
+class PartCheck:
+    """One micro-batch, from its rows in the dataset to its gradient."""
+
+    def __init__(self, check: Check, keys: Keys, data: DataSums, weights: WeightsCheck) -> None:
+        self._check, self._keys, self._data, self._weights = check, keys, data, weights
+        self._inputs: list[Operand] = []
+        self._errors: dict[int, Operand] = {}
+        self._energies: dict[int, Relation] = {}
+        self._products: list[tuple[Sketch, Array, Array]] = []
+        self._unchanged: list[tuple[Sketch, Sketch]] = []
+        self._layers = len(keys.inputs)
+
+    def batch(self, rows: Rows, buffer: Array) -> Readers:
+        batch = self._check.operand(buffer, self._keys.examples, self._keys.inputs[0])
+        self._inputs.append(batch)
+        self._products.append((batch, batch.rows, self._data.of(rows)))
+        return (batch,)
+
+    def activation(self, layer: int, op: Requantise, mask: Rows | None) -> Readers:
+        check, keys = self._check, self._keys
+        self._inputs.append(
+            result := check.operand(op.result, keys.examples, keys.inputs[layer + 1])
+        )
+        self._energies[layer + 1] = relation = check.requantise(op)
+        readers: list[Reader] = [result, relation, self._forward(layer, op.source)]
+        if mask is not None and op.gate is not None:
+            readers.append(gate := check.sketch(op.gate, keys.examples, keys.inputs[0]))
+            self._products.append((gate, gate.rows, self._data.of(mask)))
+        return readers
+
+    def error(self, layer: int, op: Requantise) -> Readers:
+        check, keys = self._check, self._keys
+        self._errors[layer] = result = check.operand(op.result, keys.examples, keys.outputs)
+        self._energies[self._layers + layer] = relation = check.requantise(op)
+        if op.target is not None:
+            target = check.sketch(op.target, keys.examples, keys.inputs[0])
+            self._unchanged.append((target, self._inputs[0]))
+            return result, relation, self._forward(layer, op.source), target
+        # The gate needs no reading: it is a factor of a product that is made and checked later.
+        source = check.sketch(op.source, keys.examples, keys.inputs[layer + 1])
+        above = self._errors[layer + 1].left, self._weights.weights[layer + 1].left
+        self._products.append((source, *above))
+        return result, relation, source
+
+    def gradient(self, buffer: Array) -> Readers:
+        self._gradient = self._check.sketch(buffer, self._keys.parameters, self._keys.outputs)
+        return (self._gradient,)
+
+    def outcome(self) -> Outcome:
+        check = self._check
+        for bias, key in zip(self._weights.biases, self._keys.biases, strict=True):
+            self._unchanged.append((again := check.sketch(bias.matrix, key, bias.columns), bias))
+            again.read(ALL)
+        if check.relations:
+            for product in self._products:
+                check.product(*product)
+            for now, before in self._unchanged:
+                check.equal(now.value, before.value)
+            check.equal(self._gradient.value, self._expected_gradient())
+        check.include(self._weights.outcome)
+        return check.outcome(self._gradient.value)
+
+    def _forward(self, layer: int, product: Array) -> Sketch:
+        sketch = self._check.sketch(product, self._keys.examples, self._keys.outputs)
+        self._products.append(
+            (sketch, self._inputs[layer].left, self._weights.weights[layer].right)
+        )
+        return sketch
+
+    def _expected_gradient(self) -> int:
+        check, keys = self._check, self._keys
+        rows, width = self._inputs[0].matrix.shape
+        ones, expected = np.ones(rows, np.int64), 0
+        for layer, error in self._errors.items():
+            expected += check.dot(self._inputs[layer].right, error.right)
+            expected += check.dot(ones, error.right) * keys.biases[layer].values.item()
+        statistics = {at: relation.energy // width for at, relation in self._energies.items()}
+        for at, value in (statistics | {2 * self._layers: rows}).items():
+            row, column = divmod(at, width)
+            expected += value * keys.statistics.values.item(row) * keys.outputs.values.item(column)
+        return expected
+
+
+class UpdateCheck:
+    """The next state follows from the accepted one and the total."""
+
+    def __init__(self, check: Check, keys: Keys) -> None:
+        self._check, self._keys = check, keys
+        self._sketches: list[list[Sketch]] = []
+
+    def descent(self, layer: int, bias: bool, op: Descent) -> Readers:
+        check, keys = self._check, self._keys
+        rows = keys.biases[layer] if bias else keys.inputs[layer]
+        buffers = op.next_weights, op.next_momentum, op.momentum
+        self._sketches.append([check.sketch(buffer, rows, keys.outputs) for buffer in buffers])
+        weights, momentum, before = self._sketches[-1]
+        return (weights, momentum, check.descent(op), before)[: 4 if check.relations else 2]
+
+    def finish(
+        self, state: StateSketch, data: DataSums, exponents: Array, expected: Scales
+    ) -> tuple[StateSketch, Outcome]:
+        check = self._check
+        weights, momentum, before = (
+            sum(sketch.value for sketch in column) % PRIME
+            for column in zip(*self._sketches, strict=True)
+        )
+        after = StateSketch(weights, momentum, exponents.tolist())
+        check.equal(weights + momentum, state.weights)
+        check.equal(before, state.momentum)
+        check.require(after.exponents == expected.exponents())
+        return after, after.outcome(check, data)

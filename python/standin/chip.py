@@ -1,0 +1,111 @@
+"""The trainer's arithmetic. Every value that a step stores is stored by a method of `Chip`."""
+
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Any
+
+import cffi
+import numpy as np
+
+from replayaudit.exact import ALL, INSTRUCTION_SETS, Descent, Requantise, instruction_set
+from replayaudit.job import Array
+
+_ffi = cffi.FFI()
+_ffi.cdef(
+    "".join(
+        f"""
+        int64_t requantise_{name}(void *, int, void *, int64_t, int64_t, int, int32_t, int32_t,
+                                  void *, void *, int, void *, void *);
+        void widen_{name}(void *, void *, int64_t);
+        void accumulate_{name}(void *, void *, int64_t, int);
+        void descend_{name}(void *, void *, void *, void *, void *, int64_t, int32_t, int, int,
+                            int, int32_t);"""
+        for name in INSTRUCTION_SETS
+    )
+)
+_library: Any = _ffi.dlopen(str(Path(__file__).with_name("libchip.so")))
+_at: Any = _ffi.from_buffer
+
+#: Told of each write, before anything reads it: the buffer's name, the buffer, and the rows.
+Wrote = Callable[[str, Array, slice], None]
+
+
+def allocate(rows: int, columns: int, dtype: type) -> Array:
+    """Zeros that start on a cache line, with their pages already faulted in."""
+    memory: Array = np.empty(rows * columns + 16, dtype)
+    memory.fill(0)
+    start = -memory.ctypes.data % 64 // memory.itemsize
+    return memory[start : start + rows * columns].reshape(rows, columns)
+
+
+class Chip:
+    def __init__(self, wrote: Wrote | None = None, isa: str | None = None) -> None:
+        isa = isa or instruction_set()
+        self.wrote: Wrote = wrote or (lambda name, buffer, tile: None)
+        self._requantise = getattr(_library, f"requantise_{isa}")
+        self._widen = getattr(_library, f"widen_{isa}")
+        self._accumulate = getattr(_library, f"accumulate_{isa}")
+        self._descend = getattr(_library, f"descend_{isa}")
+        self._signs_zero = False
+
+    def probe(self, a: Array, b: Array, result: Array) -> None:
+        """Learns whether the BLAS can give -0.0 for this shape, which a check would reject."""
+        a.fill(0)
+        b.fill(-1)
+        self._signs_zero |= bool(np.matmul(a, b, out=result).view(np.int32).any())
+
+    def product(self, name: str, a: Array, b: Array, result: Array) -> None:
+        np.matmul(a, b, out=result)
+        if self._signs_zero:
+            result += 0.0
+        self.wrote(name, result, ALL)
+
+    def load(self, name: str, source: Array, result: Array, tile: slice) -> None:
+        rows = result[tile]
+        self._widen(_at(source[tile]), _at(rows), rows.size)
+        self.wrote(name, result, tile)
+
+    def requantise(self, name: str, op: Requantise, tile: slice, sums: Array | None) -> int:
+        """Returns the sum of the result's squares. `sums` gathers its column sums."""
+        if sums is not None and tile.start == 0:
+            sums.fill(0)
+        energy: int = self._requantise(
+            *op.arguments(tile), _ffi.NULL if sums is None else _at(sums)
+        )
+        self.wrote(name, op.result, tile)
+        return energy
+
+    def store(self, name: str, values: Sequence[int], result: Array) -> None:
+        result[:] = values
+        self.wrote(name, result, ALL)
+
+    def accumulate(self, name: str, part: Array, total: Array, tile: slice, first: bool) -> None:
+        rows = part[tile]
+        self._accumulate(_at(rows), _at(total[tile]), rows.size, first)
+        self.wrote(name, total, tile)
+
+    def descend(self, names: tuple[str, str], op: Descent, tile: slice) -> None:
+        buffers = op.gradient, op.weights, op.momentum, op.next_weights, op.next_momentum
+        pointers = [_at(buffer[tile]) for buffer in buffers]
+        self._descend(*pointers, op.gradient[tile].size, *op.settings())
+        self.wrote(names[0], op.next_weights, tile)
+        self.wrote(names[1], op.next_momentum, tile)
+
+
+class IdleChip(Chip):
+    """Computes nothing. Running the trainer on it shows the checks the stored buffers again."""
+
+    def product(self, name: str, a: Array, b: Array, result: Array) -> None:
+        pass
+
+    def load(self, name: str, source: Array, result: Array, tile: slice) -> None:
+        pass
+
+    def requantise(self, name: str, op: Requantise, tile: slice, sums: Array | None) -> int:
+        return 0
+
+    def store(self, name: str, values: Sequence[int], result: Array) -> None:
+        pass
+
+    def descend(self, names: tuple[str, str], op: Descent, tile: slice) -> None:
+        pass

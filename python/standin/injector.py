@@ -1,0 +1,271 @@
+"""Makes a chip faulty. It changes values as they are stored, and knows nothing of the checks."""
+
+import json
+import os
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from replayaudit.exact import ALL, Descent, Kernels, Key, Requantise
+from replayaudit.job import Array
+from standin.buffers import Buffer
+from standin.config import Config
+from standin.plan import Corruption, load_plan, seeded
+
+#: The stages that each kind of replay goes through.
+_REPLAYED = {"part": {"part"}, "gradient": {"part", "gradient"}, "hop": {"hop"}}
+
+#: About as many values as the checks compute between one write and the next fingerprint.
+_CHECK_VALUES = 24
+
+#: Each of a step's two tallies is written going out and coming back.
+_TALLY_WRITES = 4
+
+
+@dataclass(slots=True)
+class _Fault:
+    """A corruption that is waiting for a write."""
+
+    corruption: Corruption
+    rng: np.random.Generator
+    candidates: set[str]
+    buffer: str
+    part: int
+    depth: float  #: how far down the buffer, from 0 to 1
+    evidence: bool  #: it hits one of the check values that follow the write
+    skip: int  #: writes or check values to let by
+    reached: bool = False  #: its place has come, so it takes the next chance that it gets
+
+
+class Injector:
+    def __init__(
+        self, plan_path: str | os.PathLike[str], chip: str, host: str, emit: Callable[..., object]
+    ) -> None:
+        self._seed, self._corruptions = load_plan(plan_path, chip)
+        self._host, self._emit = host, emit
+        self._history = Path(f"{plan_path}.fired") / chip
+        self._fired: Counter[str] = Counter()
+        with suppress(FileNotFoundError):
+            self._fired.update(self._history.read_text().splitlines())
+        self._step, self._rank, self._during = 0, 0, "train"
+        self._work = "own"
+        self._faults: list[_Fault] = []
+        self._replays = 0
+        self._remembering = False
+        self._before: dict[object, Array] = {}
+        self._now: dict[object, Array] = {}
+        self.part = 0  #: the micro-batch that is being computed
+
+    def attach(self, config: Config, buffers: Sequence[Buffer]) -> None:
+        self._config, self._buffers = config, {buffer.name: buffer for buffer in buffers}
+
+    def begin_step(self, step: int, rank: int) -> None:
+        self._step, self._rank, self._replays = step, rank, 0
+        self._before, self._now = self._now, {}
+        self._remembering = any(
+            corruption.damage.op == "stale"
+            and (self._due(corruption, step + 1) or corruption.replay_rate)
+            for corruption in self._corruptions
+        )
+        due = [c for c in self._corruptions if "train" in c.during and self._due(c, step)]
+        stages = {"cast", "part", "gradient", "hop", "exchange", "update"}
+        every = self._config.checkpoint_every
+        if every and step % every == 0:
+            stages.add("checkpoint")
+        self._faults = self._arm(due, stages, range(self._config.micro_batches))
+
+    @contextmanager
+    def replay(
+        self, step: int, rank: int | None, work: str, parts: Sequence[int]
+    ) -> Iterator[None]:
+        """Writes within this are work done to check others."""
+        training = self._faults, self._step, self.part
+        self._step, self._during, self._replays = step, "replay", self._replays + 1
+        self._work = "own" if rank == self._rank else f"{work} {rank} {list(parts)}"
+        due = [c for c in self._corruptions if self._due_in_replay(c, rank)]
+        self._faults = self._arm(due, _REPLAYED[work], parts)
+        try:
+            yield
+        finally:
+            self._faults, self._step, self.part = training
+            self._during, self._work = "train", "own"
+
+    def hit(self, output: str, step: int, array: Array) -> None:
+        """Offers a buffer that was written outside the model. It may be changed in place."""
+        if step == self._step and output in self._buffers:
+            self.wrote(output, array, ALL)
+
+    def exported(self, step: int, piece: Array) -> Array:
+        """The copy of a slice of the state that goes into checkpoint `step`."""
+        waiting, current = self._faults, self._step
+        if step != current:  # A rescue checkpoint holds the step before.
+            self._step = step
+            mine = [c for c in self._corruptions if c.output == "checkpoint"]
+            unfired = [c for c in mine if self._due(c, step) and not self._fired[self._record(c)]]
+            self._faults = self._arm(unfired, {"checkpoint"}, [0])
+        if self._faults or self._remembering:
+            self.wrote("checkpoint", piece := piece.copy(), ALL)
+        if step != current:
+            self._faults, self._step = waiting, current
+        return piece
+
+    def wrote(self, name: str, buffer: Array, tile: slice) -> None:
+        if not (self._faults or self._remembering):
+            return
+        known, values = self._buffers[name], buffer[tile]
+        part = self.part if known.stage in ("part", "gradient") else None
+        place = name, part, tile.start
+        for fault in list(self._faults):
+            if not fault.reached:
+                here = name == fault.buffer and part in (None, fault.part)
+                fault.reached = here and fault.depth * len(buffer) <= tile.start + len(values)
+            if fault.reached and not fault.evidence and name in fault.candidates:
+                if fault.skip:
+                    fault.skip -= 1
+                else:
+                    self._strike(fault, known.output, name, values, place)
+        self._remember(place, values)
+
+    @property
+    def watches_checks(self) -> bool:
+        return bool(self._faults) or self._remembering
+
+    def computed(self, name: str, values: Array) -> None:
+        """Offers a check value or a fingerprint. It may be changed in place."""
+        for fault in list(self._faults):
+            if fault.reached and fault.evidence:
+                if fault.skip and name != "fingerprint":
+                    fault.skip -= 1
+                else:
+                    self._strike(fault, "evidence", name, values, name)
+        self._remember(name, values)
+
+    def _due(self, corruption: Corruption, step: int) -> bool:
+        return corruption.due(step, seeded(self._seed, corruption.id, self._host))
+
+    def _due_in_replay(self, corruption: Corruption, rank: int | None) -> bool:
+        if self._fired[self._record(corruption)] and self._work == "own":
+            return True  # Its own faulty work again, so `on_recompute` decides.
+        if "replay" not in corruption.during:
+            return False
+        if corruption.replay_rate is None:
+            return self._due(corruption, self._step)
+        draw = seeded(self._seed, corruption.id, self._host, self._step, rank, self._replays)
+        return corruption.active(self._step) and draw < corruption.replay_rate * 2**64
+
+    def _record(self, corruption: Corruption) -> str:
+        return json.dumps([corruption.id, self._step, self._work])
+
+    def _arm(self, due: list[Corruption], stages: set[str], parts: Sequence[int]) -> list[_Fault]:
+        faults = (self._draw(corruption, stages, parts) for corruption in due)
+        return [fault for fault in faults if fault]
+
+    def _draw(
+        self, corruption: Corruption, stages: set[str], parts: Sequence[int]
+    ) -> _Fault | None:
+        repeats = self._fired[self._record(corruption)]
+        # A stated replay_rate holds for every replay of another's work, repeated or not.
+        rated = self._work != "own" and corruption.replay_rate is not None
+        if repeats and corruption.on_recompute == "correct" and not rated:
+            return None
+        # Neither the chip nor the rank is in the seed, so the chips of a host go wrong alike.
+        where = () if corruption.damage.pick == "fixed" else (self._host, self._step)
+        again = repeats if corruption.on_recompute == "different" else 0
+        rng = np.random.default_rng(seeded(self._seed, corruption.id, where, again))
+        if corruption.output == "checkpoint" and self._during == "train":
+            stages = {"checkpoint"}  # It may be a rescue checkpoint, which comes at any step.
+        written = [buffer for buffer in self._buffers.values() if buffer.stage in stages]
+        checked = [b for b in written if b.stage in ("cast", "part", "gradient", "update")]
+        if self._config.audit == "off":
+            checked = []
+        evidence = corruption.output == "evidence"
+        if corruption.output == "any" and checked and not corruption.buffer:
+            evidence = rng.random() < 1 / 12
+        if corruption.buffer:
+            written = [buffer for buffer in written if buffer.name == corruption.buffer]
+        elif evidence:
+            written = checked
+        elif corruption.output != "any":
+            written = [b for b in written if b.output == corruption.output and b.typical]
+        if not written:
+            return None
+        name = written[rng.integers(len(written))].name
+        part, depth = parts[int(rng.random() * len(parts))], rng.random()
+        skip = int(
+            rng.integers(_CHECK_VALUES if evidence else _TALLY_WRITES if name == "tally" else 1)
+        )
+        return _Fault(corruption, rng, {b.name for b in written}, name, part, depth, evidence, skip)
+
+    def _strike(self, fault: _Fault, output: str, name: str, values: Array, place: object) -> None:
+        before = np.zeros(values.size, values.dtype)
+        kept = self._before.get(place, before)[: values.size]
+        before[: len(kept)] = kept
+        corruption = fault.corruption
+        drawn = corruption.damage.draw(fault.rng, values, before)
+        if drawn is None:
+            return
+        self._faults = [other for other in self._faults if other is not fault]
+        record = self._record(corruption)
+        self._fired[record] += 1
+        self._history.parent.mkdir(exist_ok=True)
+        with self._history.open("a") as history:
+            history.write(record + "\n")
+        self._emit(
+            step=self._step,
+            id=corruption.id,
+            output=output,
+            during=self._during,
+            buffer=name,
+            op=corruption.damage.op,
+            bits=drawn[1],
+        )
+        values[...] = drawn[0]
+
+    def _remember(self, place: object, values: Array) -> None:
+        if self._remembering and self._during == "train":
+            self._now[place] = values.flatten()
+
+
+class FaultyKernels(Kernels):
+    """The checks' arithmetic runs on the same chip, so the injector gets at all that it returns."""
+
+    def __init__(self, injector: Injector) -> None:
+        super().__init__()
+        self._injector = injector
+
+    def sketch(self, tile: Array, rows: Array, columns: Key) -> int:
+        return self._offer("sketch", super().sketch(tile, rows, columns), np.uint64)
+
+    def project(self, tile: Array, rows: Array, columns: Key, right: Array, left: Array) -> int:
+        value = super().project(tile, rows, columns, right, left)
+        if self._injector.watches_checks:
+            self._injector.computed("right_projection", right)
+            self._injector.computed("left_projection", left)
+        return self._offer("sketch", value, np.uint64)
+
+    def dot(self, a: Array, b: Array) -> int:
+        return self._offer("dot", super().dot(a, b), np.uint64)
+
+    def requantised(self, op: Requantise, tile: slice) -> int:
+        return self._offer("relation", super().requantised(op, tile), np.int64)
+
+    def descended(self, op: Descent, tile: slice) -> int:
+        return self._offer("relation", super().descended(op, tile), np.int64)
+
+    def digest(self, record: bytes) -> bytes:
+        if not self._injector.watches_checks:
+            return super().digest(record)
+        words = np.frombuffer(super().digest(record), np.uint32).copy()
+        self._injector.computed("fingerprint", words)
+        return words.tobytes()
+
+    def _offer(self, name: str, value: int, dtype: type) -> int:
+        if not self._injector.watches_checks:
+            return value
+        stored: Array = np.array([value], dtype)
+        self._injector.computed(name, stored)
+        return int(stored[0])

@@ -1,0 +1,211 @@
+"""The stand-in as a `Job`: the network, its checks, and the state that they share."""
+
+import hashlib
+from collections.abc import Mapping, Sequence
+from contextlib import AbstractContextManager, nullcontext
+
+import numpy as np
+
+from replayaudit.evidence_pb2 import Claim
+from replayaudit.exact import ALL, Check, Kernels, Sketch, checksum
+from replayaudit.job import PRIME, Array, Gradient, Outcome
+from standin.buffers import catalogue
+from standin.checks import DataSums, Keys, PartCheck, StateSketch, UpdateCheck, WeightsCheck
+from standin.chip import Chip, IdleChip, allocate
+from standin.config import Config
+from standin.data import Batch, Dataset
+from standin.injector import FaultyKernels, Injector
+from standin.layout import Layout
+from standin.network import Network
+from standin.scales import Scales, input_exponent
+from standin.state import State, initial_state
+
+_NO_OUTCOME = Outcome(bytes(16), 0, Claim.unchecked)
+
+
+class Model:
+    """`state()` gives other arrays after each `commit`, so do not keep them.
+
+    A check that fails is run a second time over the stored buffers. If all of it then passes, the
+    work was right and the fault was in the check's own arithmetic, so the second outcome stands.
+    """
+
+    def __init__(self, config: Config, key: bytes, injector: Injector | None = None) -> None:
+        self.micro_batches = config.micro_batches
+        self.loss = 0.0  #: as read from the total in the last update
+        self._config, self._injector = config, injector
+        self._audited = config.audit != "off"
+        self._layout = layout = Layout(config)
+        self._data = Dataset(config, 1 << input_exponent(config))
+        self._keys = Keys(config, layout, key)
+        self._sums = DataSums(self._data, self._keys.inputs[0])
+        self._state = initial_state(config, layout)
+        self._network = Network(config, layout, self._data)
+        self._chip, self._idle = Chip(injector.wrote if injector else None), IdleChip()
+        self._kernels = FaultyKernels(injector) if injector else Kernels()
+        if injector:
+            injector.attach(config, catalogue(config))
+        # The next state is built in these two, which are dead by then, and so takes no memory.
+        self._used, self._gradient = self._buffer(), self._buffer()
+        self._next: tuple[State, StateSketch] | None = None
+        self._scales: Scales | None = None  # None when `_used` is not the state's weights.
+        self._weights_check: WeightsCheck | None = None
+        if self._audited:
+            self._network.probe(self._chip, self._used)
+        self.adopt()
+
+    def state(self) -> Mapping[str, Array]:
+        return self._state.tensors(self._layout)
+
+    def proposed(self) -> Mapping[str, Array]:
+        assert self._next, "there is a next state only between update and commit"
+        return self._next[0].tensors(self._layout)
+
+    def export(self, step: int, piece: Array) -> Array:
+        return self._injector.exported(step, piece) if self._injector else piece
+
+    def adopt(self) -> bytes:
+        self.discard()
+        self._scales = None
+        kernels, keys, state = Kernels(), self._keys, self.state()
+        weights, momentum = (
+            checksum(kernels, state[name], keys.parameters, keys.outputs)
+            for name in ("weights", "momentum")
+        )
+        self._accepted = StateSketch(weights, momentum, state["scales"].tolist())
+        return self._accepted.outcome(Check(kernels), self._sums).fingerprint
+
+    def assignment(self, step: int, rank: int) -> bytes:
+        config = self._config
+        shape = config.width, config.layers, config.rows, config.micro_batches, config.chips
+        data = config.model_seed, config.data_seed, config.anomalies.get(step), step, rank
+        described = repr((shape, sorted(config.features), data))
+        return hashlib.blake2b(described.encode(), digest_size=16).digest()
+
+    def gradient(self, step: int, rank: int) -> Gradient:
+        self.discard()
+        if self._injector:
+            self._injector.begin_step(step, rank)
+        self._cast()
+        return self._all_parts(step, rank, self._gradient)
+
+    def replay_part(self, step: int, rank: int, part: int) -> Outcome:
+        self._cast_for_replay()
+        with self._replaying(step, rank, "part", [part]):
+            return self._part(step, rank, part, None, ())
+
+    def replay_gradient(self, step: int, rank: int) -> Gradient:
+        self._cast_for_replay()
+        with self._replaying(step, rank, "gradient", range(self.micro_batches)):
+            return self._all_parts(step, rank, self._buffer())
+
+    def checksum(self, values: Array) -> int:
+        return checksum(self._kernels, values, self._keys.parameters, self._keys.outputs)
+
+    def add(self, step: int, pieces: Sequence[Array]) -> Array:
+        with self._replaying(step, None, "hop", [0]):
+            total: Array = np.array(pieces[0], np.int32)
+            for piece in pieces[1:]:
+                total += piece
+            self._chip.wrote("reduction_sum", total, ALL)
+            return total
+
+    def update(self, step: int, total: Array) -> Outcome:
+        total, old = total.reshape(self._gradient.shape), self._state
+        self._scales = None
+        scales = Scales(self._config, old.exponents.tolist())
+        self.loss = scales.loss(self._network.statistics(total))
+        if not self._audited:  # Nothing is ever discarded, so in place is faster.
+            self._network.descend(self._chip, None, total, old, old)
+            return _NO_OUTCOME
+        new = State(self._used, self._gradient, np.empty_like(old.exponents))
+        for chip in self._chip, self._idle:
+            check = UpdateCheck(self._check(), self._keys)
+            self._network.descend(chip, check, total, old, new)
+            accepted = Scales(self._config, self._accepted.exponents)
+            expected = accepted.adapted(self._network.statistics(total))
+            sketch, outcome = check.finish(self._accepted, self._sums, new.exponents, expected)
+            if outcome.checks != Claim.failed:
+                break
+        self._next = new, sketch
+        return outcome
+
+    def commit(self) -> None:
+        if self._next:
+            self._used, self._gradient = self._state.weights, self._state.momentum
+            (self._state, self._accepted), self._next, self._scales = self._next, None, None
+
+    def discard(self) -> None:
+        self._next = None
+
+    def _buffer(self) -> Array:
+        return allocate(self._layout.rows, self._config.width, np.int32)
+
+    def _check(self) -> Check:
+        return Check(self._kernels, relations=self._config.audit == "full")
+
+    def _replaying(
+        self, step: int, rank: int | None, work: str, parts: Sequence[int]
+    ) -> AbstractContextManager[None]:
+        return self._injector.replay(step, rank, work, parts) if self._injector else nullcontext()
+
+    def _cast(self) -> None:
+        self._scales = Scales(self._config, self._state.exponents.tolist())
+        for chip in self._chip, self._idle:
+            if self._cast_on(chip, self._scales):
+                break
+
+    def _cast_on(self, chip: Chip, scales: Scales) -> bool:
+        check = WeightsCheck(self._check(), self._keys) if self._audited else None
+        self._network.cast(chip, check, self._state.weights, scales, self._used.view(np.float32))
+        self._weights_check = check
+        if check:
+            check.finish(self._config, self._accepted, scales)
+        return not check or check.outcome.checks != Claim.failed
+
+    def _cast_for_replay(self) -> None:
+        if self._next and self._used is self._next[0].weights:
+            self._used = self._buffer()
+        check = self._weights_check
+        if not self._scales or (check and check.outcome.checks == Claim.failed):
+            self._cast()
+
+    def _all_parts(self, step: int, rank: int, into: Array) -> Gradient:
+        parts, keys, last = [], self._keys, self.micro_batches - 1
+        check = self._check()
+        summed = Sketch(check, into, keys.parameters, keys.outputs)
+        for part in range(self.micro_batches):
+            parts.append(self._part(step, rank, part, into, [summed] * (part == last)))
+        if not self._audited:
+            return Gradient(into.reshape(-1), parts, _NO_OUTCOME)
+        claimed, expected = summed.value, sum(part.checksum for part in parts) % PRIME
+        if claimed != expected:
+            claimed = self.checksum(into)
+        check.failed = claimed != expected
+        for outcome in parts:
+            check.include(outcome)
+        check.record(claimed)
+        return Gradient(into.reshape(-1), parts, check.outcome(claimed))
+
+    def _part(
+        self, step: int, rank: int, part: int, into: Array | None, more: Sequence[Sketch]
+    ) -> Outcome:
+        assert self._scales
+        if self._injector:
+            self._injector.part = part
+        batch = self._data.batch(step, rank, part)
+        check = self._differentiate(self._chip, batch, self._scales)
+        self._network.collect(self._chip, check, into, part == 0, more)
+        outcome = check.outcome() if check else _NO_OUTCOME
+        if outcome.checks == Claim.failed and self._cast_on(self._idle, self._scales):
+            check = self._differentiate(self._idle, batch, self._scales)
+            self._network.collect(self._idle, check, None, False, ())
+            if check and (again := check.outcome()).checks != Claim.failed:
+                return again
+        return outcome
+
+    def _differentiate(self, chip: Chip, batch: Batch, scales: Scales) -> PartCheck | None:
+        weights = self._weights_check
+        check = PartCheck(self._check(), self._keys, self._sums, weights) if weights else None
+        self._network.differentiate(chip, check, batch, scales, self._used.view(np.float32))
+        return check

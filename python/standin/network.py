@@ -1,0 +1,164 @@
+"""A ReLU autoencoder in exact arithmetic: small integers, held in float32 for the BLAS.
+
+Each pass runs on a chip, and shows its check every tile as soon as it is written. With no check,
+buffers are not cut into tiles and no audit code runs.
+"""
+
+import numpy as np
+
+from replayaudit.exact import ALL, Descent, Requantise, tiles
+from replayaudit.job import Array
+from standin.checks import PartCheck, Readers, UpdateCheck, WeightsCheck
+from standin.chip import Chip, allocate
+from standin.config import BIAS_LIMIT, Config
+from standin.data import Batch, Dataset
+from standin.layout import Layout
+from standin.scales import MASTER_BITS, Scales
+from standin.state import State
+
+
+def _tiles(buffer: Array, readers: Readers) -> tuple[slice, ...]:
+    return tiles(*buffer.shape) if readers else (ALL,)
+
+
+def _load(chip: Chip, name: str, source: Array, result: Array, readers: Readers) -> None:
+    for tile in _tiles(result, readers):
+        chip.load(name, source, result, tile)
+        for reader in readers:
+            reader.read(tile)
+
+
+def _requantise(
+    chip: Chip, name: str, op: Requantise, readers: Readers, sums: Array | None = None
+) -> int:
+    energy = 0
+    for tile in _tiles(op.result, readers):
+        energy += chip.requantise(name, op, tile, sums)
+        for reader in readers:
+            reader.read(tile)
+    return energy
+
+
+class Network:
+    def __init__(self, config: Config, layout: Layout, data: Dataset) -> None:
+        self._config, self._layout, self._data, self._limit = config, layout, data, config.limit
+
+        def activations(count: int) -> list[Array]:
+            return [allocate(config.rows, config.width, np.float32) for _ in range(count)]
+
+        layers = config.layers
+        self._inputs, self._products = activations(layers), activations(layers)
+        self._errors, self._back_products = activations(layers), activations(layers - 1)
+        self._masks = activations(layers - 1 if "masks" in data.tables else 0)
+        self._part = allocate(layout.rows, config.width, np.float32)
+
+    def probe(self, chip: Chip, scratch: Array) -> None:
+        """Shows the chip each shape of product that it will be asked for."""
+        square = scratch.view(np.float32)[self._layout.weights[0]]
+        for rows in set(self._data.sizes()):
+            inputs, errors = self._inputs[0][:rows], self._errors[0][:rows]
+            chip.probe(inputs, square, errors)
+            chip.probe(inputs, square.T, errors)
+            chip.probe(inputs.T, errors, square)
+
+    def cast(
+        self, chip: Chip, check: WeightsCheck | None, master: Array, scales: Scales, used: Array
+    ) -> None:
+        """Rounds the master weights to the weights as used."""
+        for layer, bias, rows in self._layout.tensors:
+            shift, limit = (scales.bias[layer], BIAS_LIMIT) if bias else (MASTER_BITS, self._limit)
+            op = Requantise(master[rows], used[rows], shift, -limit, limit)
+            name = f"{'bias' if bias else 'weights'}_as_used{layer}"
+            _requantise(chip, name, op, check.cast(layer, bias, op) if check else ())
+
+    def differentiate(
+        self, chip: Chip, check: PartCheck | None, batch: Batch, scales: Scales, used: Array
+    ) -> None:
+        """Leaves one micro-batch's gradient for `collect`."""
+        layout, limit, last = self._layout, self._limit, self._config.layers - 1
+        source = self._data.read(batch.inputs)
+        rows, width = source.shape
+        inputs = [buffer[:rows] for buffer in self._inputs]
+        errors = [buffer[:rows] for buffer in self._errors]
+        weights = [used[span] for span in layout.weights]
+        energies = [0] * (2 * last + 2)
+
+        readers = check.batch(batch.inputs, inputs[0]) if check else ()
+        _load(chip, "batch", source, inputs[0], readers)
+        for layer in range(last + 1):
+            product, bias = self._products[layer][:rows], used[layout.biases[layer].start]
+            chip.product(f"product{layer}", inputs[layer], weights[layer], product)
+            if layer == last:
+                break
+            op = Requantise(product, inputs[layer + 1], scales.forward[layer], 0, limit, bias)
+            mask = batch.masks[layer] if batch.masks else None
+            if mask:
+                op.gate = self._masks[layer][:rows]
+                _load(chip, f"mask{layer}", self._data.read(mask), op.gate, ())
+            readers = check.activation(layer, op, mask) if check else ()
+            energies[layer + 1] = _requantise(chip, f"relu{layer}", op, readers)
+
+        for layer in range(last, -1, -1):
+            reach = 0 if batch.weightless else limit
+            op = Requantise(product, errors[layer], scales.backward[layer], -reach, reach)
+            if layer == last:
+                op.bias, op.target, op.target_shift = bias, inputs[0], scales.target
+            else:
+                op.source, op.gate = self._back_products[layer][:rows], inputs[layer + 1]
+                chip.product(
+                    f"back_product{layer}", errors[layer + 1], weights[layer + 1].T, op.source
+                )
+            sums = self._part[layout.biases[layer]]
+            readers = check.error(layer, op) if check else ()
+            energies[last + 1 + layer] = _requantise(chip, f"error{layer}", op, readers, sums)
+            chip.wrote(f"bias_gradient{layer}", sums, ALL)
+
+        for layer, span in enumerate(layout.weights):
+            chip.product(
+                f"weight_gradient{layer}", inputs[layer].T, errors[layer], self._part[span]
+            )
+        tail = self._part[layout.parameter_rows :].reshape(-1)
+        statistics = [energy // width for energy in energies] + [rows]
+        chip.store("statistics", statistics + [0] * (len(tail) - len(statistics)), tail)
+
+    def collect(
+        self, chip: Chip, check: PartCheck | None, into: Array | None, first: bool, more: Readers
+    ) -> None:
+        """Adds the micro-batch's gradient to `into`, if given. `more` also reads every tile."""
+        readers = (*check.gradient(self._part), *more) if check else ()
+        for tile in _tiles(self._part, readers):
+            if into is not None:
+                chip.accumulate("gradient", self._part, into, tile, first)
+            for reader in readers:
+                reader.read(tile)
+
+    def descend(
+        self, chip: Chip, check: UpdateCheck | None, total: Array, old: State, new: State
+    ) -> None:
+        """Computes the next state. `new` may be `old`."""
+        features, scales = self._config.features, Scales(self._config, old.exponents.tolist())
+        largest_step = 1 << (MASTER_BITS - 3 if "grad_clip" in features else 24)
+        decay = 3 if "momentum" in features else 0
+        for layer, bias, rows in self._layout.tensors:
+            shift = scales.step_shift(layer, bias)
+            up, down = min(max(-shift, 0), 24), min(max(shift, 0), 28)
+            cap = max(1, min(largest_step << down >> up, 1 << 29))
+            buffers = total, old.weights, old.momentum, new.weights, new.momentum
+            gradient, weights, momentum, next_weights, next_momentum = (b[rows] for b in buffers)
+            op = Descent(
+                gradient, weights, momentum, next_weights, next_momentum,
+                cap, up, down, decay, self._limit << MASTER_BITS,
+            )  # fmt: skip
+            kind = "bias" if bias else "weights"
+            names = f"{kind}{layer}", f"{kind}_momentum{layer}"
+            readers = check.descent(layer, bias, op) if check else ()
+            for tile in _tiles(gradient, readers):
+                chip.descend(names, op, tile)
+                for reader in readers:
+                    reader.read(tile)
+        chip.store("scales", scales.adapted(self.statistics(total)).exponents(), new.exponents)
+
+    def statistics(self, total: Array) -> list[int]:
+        tail = total[self._layout.parameter_rows :].reshape(-1)
+        found: list[int] = tail[: self._layout.statistics].tolist()
+        return found
