@@ -20,10 +20,11 @@ INLINE int32_t integer(int32_t word, int is_float, int32_t *malformed) {
     float value, back;
     int32_t again;
     memcpy(&value, &word, 4);
-    int32_t whole = (int32_t)value;
+    int32_t whole = (word & INT32_MAX) < 0x4f000000 ? (int32_t)value : INT32_MIN;  // As x86 converts.
     back = (float)whole;
     memcpy(&again, &back, 4);
-    *malformed |= again ^ word;
+    // A compiler may turn the two conversions into one rounding, which keeps the sign of -0.0.
+    *malformed |= (again ^ word) | (word == INT32_MIN);
     return whole;
 }
 

@@ -47,6 +47,7 @@ class Injector:
     ) -> None:
         self._seed, self._corruptions = load_plan(plan_path, chip)
         self._host, self._emit = host, emit
+        np.seterr(all="ignore")  # Faulty hardware gives no warning when it makes a NaN.
         self._history = Path(f"{plan_path}.fired") / chip
         self._fired: Counter[str] = Counter()
         with suppress(FileNotFoundError):

@@ -172,8 +172,7 @@ class Model:
 
     def _all_parts(self, step: int, rank: int, into: Array) -> Gradient:
         parts, keys, last = [], self._keys, self.micro_batches - 1
-        check = self._check()
-        summed = Sketch(check, into, keys.parameters, keys.outputs)
+        summed = self._check().sketch(into, keys.parameters, keys.outputs)
         for part in range(self.micro_batches):
             parts.append(self._part(step, rank, part, into, [summed] * (part == last)))
         if not self._audited:
@@ -181,6 +180,7 @@ class Model:
         claimed, expected = summed.value, sum(part.checksum for part in parts) % PRIME
         if claimed != expected:
             claimed = self.checksum(into)
+        check = self._check()
         check.failed = claimed != expected
         for outcome in parts:
             check.include(outcome)
