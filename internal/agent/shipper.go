@@ -101,6 +101,7 @@ func (s *shipper) ship(ctx context.Context) {
 			if failures++; failures == 1 {
 				s.Log.Warn("cannot reach the service; evidence stays in the spool", "run", s.run, "error", client.Message(err))
 			}
+			s.resendAll()
 			pause = min(time.Duration(failures)*50*time.Millisecond, urgentPause)
 		} else {
 			if failures > 0 {
@@ -143,10 +144,7 @@ func (s *shipper) submit(ctx context.Context) error {
 	}
 	if response.Epoch != s.epoch {
 		s.epoch = response.Epoch
-		records, _ := s.waiting()
-		for _, r := range records {
-			r.heldSince = time.Time{}
-		}
+		s.resendAll()
 	}
 	// Feedback first: whoever sees that a record is gone may rely on the feedback that came with it.
 	s.keep(response.Feedback)
@@ -155,6 +153,14 @@ func (s *shipper) submit(ctx context.Context) error {
 	}
 	s.monitor(response.Check)
 	return nil
+}
+
+// resendAll is for when the service may have forgotten what it held.
+func (s *shipper) resendAll() {
+	records, _ := s.waiting()
+	for _, r := range records {
+		r.heldSince = time.Time{}
+	}
 }
 
 // fill takes the records that the service does not have, and then the held ones that are due.

@@ -1,0 +1,161 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// TestMain lets the test binary stand in for the command, so that each node is a real process.
+func TestMain(m *testing.M) {
+	if os.Getenv("REPLAYAUDIT_TEST_MAIN") != "" {
+		main()
+		return
+	}
+	os.Exit(m.Run())
+}
+
+func command(args ...string) *exec.Cmd {
+	cmd := exec.Command(os.Args[0], args...)
+	cmd.Env = append(os.Environ(), "REPLAYAUDIT_TEST_MAIN=1", "GORACE=halt_on_error=1 atexit_sleep_ms=0")
+	return cmd
+}
+
+func background(t testing.TB, args ...string) *exec.Cmd {
+	cmd := command(args...)
+	log := &bytes.Buffer{}
+	cmd.Stderr = log
+	fixture.Must(t, cmd.Start())
+	t.Cleanup(func() {
+		if kill(cmd); t.Failed() || strings.Contains(log.String(), "DATA RACE") {
+			t.Errorf("%s:\n%s", args, log)
+		}
+	})
+	return cmd
+}
+
+// kill may be repeated.
+func kill(cmd *exec.Cmd) {
+	_ = cmd.Process.Kill()
+	_ = cmd.Wait()
+}
+
+// expect runs the command, and checks its exit code and that what it said includes each text.
+func expect(t *testing.T, args string, code int, texts ...string) (stdout string) {
+	t.Helper()
+	var out, errs strings.Builder
+	cmd := command(strings.Fields(args)...)
+	cmd.Stdout, cmd.Stderr = &out, &errs
+	_ = cmd.Run()
+	missing := slices.IndexFunc(texts, func(text string) bool { return !strings.Contains(out.String()+errs.String(), text) })
+	if got := cmd.ProcessState.ExitCode(); got != code || missing >= 0 {
+		t.Errorf("%s: want exit %d and %q, got %d and\n%s%s", args, code, texts, got, &out, &errs)
+	}
+	return out.String()
+}
+
+// cluster is some nodes, and an agent for each host of a job.
+type cluster struct {
+	t         testing.TB
+	dir       string
+	addresses []string
+	args      [][]string
+	nodes     []*exec.Cmd
+	service   string // the flag, with a space before it
+}
+
+func startCluster(t testing.TB, size int) *cluster {
+	c := &cluster{t: t, dir: t.TempDir(), nodes: make([]*exec.Cmd, size)}
+	addresses := freeAddresses(t, 2*size)
+	c.addresses, c.service = addresses[:size], " --service="+strings.Join(addresses[:size], ",")
+	var peers []string
+	for i := range size {
+		peers = append(peers, fmt.Sprintf("n%d=%s", i, addresses[size+i]))
+	}
+	for i := range size {
+		args := []string{"serve", "--data", c.data(i), "--listen", addresses[i]}
+		if size > 1 {
+			args = append(args, "--name", fmt.Sprint("n", i), "--peer-listen", addresses[size+i], "--cluster", strings.Join(peers, ","))
+		}
+		c.args = append(c.args, args)
+		c.start(i)
+	}
+	for host := range fixture.Hosts {
+		background(t, "agent", "--spool", c.spool(fmt.Sprint("h", host)), c.service[1:])
+	}
+	for i := range size {
+		c.leader(i)
+	}
+	return c
+}
+
+func freeAddresses(t testing.TB, n int) (addresses []string) {
+	for range n {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		fixture.Must(t, err)
+		defer listener.Close()
+		addresses = append(addresses, listener.Addr().String())
+	}
+	return addresses
+}
+
+func (c *cluster) data(node int) string     { return filepath.Join(c.dir, fmt.Sprint("n", node)) }
+func (c *cluster) spool(host string) string { return filepath.Join(c.dir, host) }
+func (c *cluster) start(node int)           { c.nodes[node] = background(c.t, c.args[node]...) }
+
+// leader waits until a node gives fresh answers, and returns whom it follows.
+func (c *cluster) leader(node int) (leader int) {
+	ask := client.Node(c.addresses[node])
+	fixture.Eventually(c.t, fmt.Sprintf("n%d is up to date", node), func() bool {
+		status, err := ask.Status(c.t.Context(), &api.StatusRequest{})
+		_, unnamed := fmt.Sscanf(status.GetLeader(), "n%d", &leader)
+		return err == nil && unnamed == nil && !status.Stale
+	})
+	return leader
+}
+
+func (c *cluster) write(evidence ...*pb.Evidence) {
+	for _, e := range evidence {
+		fixture.Spool(c.t, c.spool(e.Sender.Host), e)
+	}
+}
+
+func (c *cluster) drain() {
+	c.t.Helper()
+	fixture.Eventually(c.t, "every record is settled", func() bool {
+		records, _ := filepath.Glob(filepath.Join(c.dir, "h*", "outbox", "*"))
+		return len(records) == 0
+	})
+}
+
+func (c *cluster) certify(run string, step uint32, grade pb.Grade) *pb.Checkpoint {
+	checkpoint := fixture.Checkpoint(c.t, filepath.Join(c.dir, "checkpoints", run), step)
+	c.write(fixture.Reports(run, step, grade, checkpoint)...)
+	c.drain()
+	return checkpoint
+}
+
+func (c *cluster) signal(node int, signal syscall.Signal) {
+	fixture.Must(c.t, c.nodes[node].Process.Signal(signal))
+}
+
+// awaitVerdict waits until a node says that a chip of the run is named.
+func (c *cluster) awaitVerdict(node int, run string) {
+	ask := client.Node(c.addresses[node])
+	fixture.Eventually(c.t, "a chip is named", func() bool {
+		verdicts, _ := ask.Verdicts(c.t.Context(), &api.VerdictsRequest{Run: run})
+		return len(verdicts.GetVerdicts()) > 0
+	})
+}

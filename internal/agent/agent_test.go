@@ -1,0 +1,139 @@
+package agent_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/replayaudit/replayaudit/internal/agent"
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+type submit = func(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error)
+
+// scripted returns the configuration of an agent whose service answers as the test says.
+func scripted(t *testing.T, answer submit) agent.Config {
+	node := httptest.NewServer(connect.NewUnaryHandlerSimple(apiconnect.AuditSubmitProcedure, answer))
+	t.Cleanup(node.Close)
+	service, err := client.New(node.URL)
+	fixture.Must(t, err)
+	return agent.Config{Spool: t.TempDir(), Service: service, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}
+}
+
+func start(t *testing.T, config agent.Config) <-chan struct{} {
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		if err := agent.Run(t.Context(), config); err != nil {
+			t.Error(err)
+		}
+	}()
+	t.Cleanup(func() { <-ended })
+	return ended
+}
+
+func all(outcome api.Receipt_Outcome, request *api.SubmitRequest) *api.SubmitResponse {
+	response := &api.SubmitResponse{}
+	for range request.Records {
+		response.Receipts = append(response.Receipts, &api.Receipt{Outcome: outcome})
+	}
+	return response
+}
+
+func TestNothingBlocksAnotherRecord(t *testing.T) {
+	var reportedAside atomic.Uint32
+	config := scripted(t, func(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+		switch request.Run {
+		case "hung":
+			<-ctx.Done()
+			return nil, ctx.Err()
+		case "invalid":
+			return all(api.Receipt_rejected, request), nil
+		}
+		reportedAside.Store(request.SetAside)
+		response := all(api.Receipt_settled, request)
+		for i, record := range request.Records {
+			if strings.Contains(string(record), "wrong") {
+				response.Receipts[i].Outcome = api.Receipt_held
+			}
+		}
+		return response, nil
+	})
+	const held = api.MaxRecords + 10
+	fixture.SpoolBytes(t, config.Spool, nil)
+	fixture.SpoolBytes(t, config.Spool, []byte("RAE1 and then nonsense"))
+	fixture.Spool(t, config.Spool, fixture.Inquest("hung", 1, 2)[0], fixture.Inquest("invalid", 1, 2)[0])
+	for step := range uint32(held) {
+		fixture.Spool(t, config.Spool, fixture.Inquest("run", step, 2)[0])
+	}
+	start(t, config)
+	fixture.Spool(t, config.Spool, fixture.Reports("run", 1, pb.Grade_clean, nil)...)
+	fixture.Eventually(t, "only the held and the unanswered records are left, and three are reported as set aside", func() bool {
+		return fixture.Count(config.Spool, "outbox") == held+1 && fixture.Count(config.Spool, "set-aside") == 3 && reportedAside.Load() == 3
+	})
+}
+
+func TestRecordsOutlastAnOutageAndThenTheAgentLeaves(t *testing.T) {
+	var calls atomic.Int32
+	config := scripted(t, func(_ context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+		switch n := calls.Add(1); {
+		case n < 8:
+			return nil, errors.New("down")
+		case n == 8:
+			return &api.SubmitResponse{}, nil // no receipts
+		}
+		return all(api.Receipt_settled, request), nil
+	})
+	config.ExitWhenIdle = time.Millisecond
+	fixture.Spool(t, config.Spool, fixture.Inquest("run", 1, 2)...)
+	<-start(t, config)
+	if left := fixture.Count(config.Spool, "outbox"); left > 0 || calls.Load() < 9 {
+		t.Errorf("left after %d calls, with %d records in the spool", calls.Load(), left)
+	}
+}
+
+func TestAnIdleAgentLeavesHeldRecordsInTheSpool(t *testing.T) {
+	config := scripted(t, func(_ context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+		return all(api.Receipt_held, request), nil
+	})
+	config.ExitWhenIdle = time.Millisecond
+	fixture.Spool(t, config.Spool, fixture.Inquest("run", 1, 2)[0])
+	<-start(t, config)
+	if left := fixture.Count(config.Spool, "outbox"); left != 1 {
+		t.Errorf("%d records are left", left)
+	}
+}
+
+func TestOneAgentKeepsFeedbackFreshWithoutNewRecords(t *testing.T) {
+	var pinned atomic.Value
+	config := scripted(t, func(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error) {
+		return &api.SubmitResponse{Feedback: &pb.Feedback{Pinned: []string{pinned.Load().(string)}}}, nil
+	})
+	path := filepath.Join(config.Spool, "runs", "run.json")
+	fixture.Must(t, errors.Join(os.Mkdir(filepath.Dir(path), 0o777), os.WriteFile(path, []byte("{}"), 0o666)))
+	pinned.Store("/first")
+	start(t, config)
+	for _, want := range []string{"/first", "/second"} {
+		pinned.Store(want)
+		fixture.Eventually(t, want+" is pinned", func() bool {
+			data, _ := os.ReadFile(path)
+			return strings.Contains(string(data), want)
+		})
+	}
+	if err := agent.Run(t.Context(), config); !errors.Is(err, agent.ErrRunning) {
+		t.Errorf("a second agent: %v", err)
+	}
+}

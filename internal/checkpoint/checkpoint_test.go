@@ -1,0 +1,74 @@
+package checkpoint_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/checkpoint"
+	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// The values are those of Python's xxhash.xxh3_128_hexdigest, which the workers use.
+func TestDigestIsCanonicalXXH3(t *testing.T) {
+	for contents, want := range map[string]string{
+		"":                             "99aa06d3014798d86001c324468d497f",
+		strings.Repeat("abc", 100_000): "76d02498dde50e9c645f5aaf34277221",
+	} {
+		path := filepath.Join(t.TempDir(), "file")
+		fixture.Must(t, os.WriteFile(path, []byte(contents), 0o666))
+		if got, err := checkpoint.Digest(path); got != want {
+			t.Errorf("%d bytes: got %s, %v, want %s", len(contents), got, err, want)
+		}
+	}
+}
+
+func TestDamageIsFound(t *testing.T) {
+	file := func(c *pb.Checkpoint) string { return filepath.Join(c.Path, "state") }
+	for _, damage := range []struct {
+		name, want string
+		do         func(*pb.Checkpoint) error
+	}{
+		{"deleted", "missing", func(c *pb.Checkpoint) error { return os.RemoveAll(c.Path) }},
+		{"the run's folder deleted", "missing", func(c *pb.Checkpoint) error { return os.RemoveAll(filepath.Dir(c.Path)) }},
+		{"torn", "has 3 bytes", func(c *pb.Checkpoint) error { return os.Truncate(file(c), 3) }},
+		{"altered with its time put back", "has changed", func(c *pb.Checkpoint) error { fixture.Rot(t, c); return nil }},
+		{"made a link", "not a regular file", func(c *pb.Checkpoint) error {
+			return errors.Join(os.Rename(file(c), file(c)+"2"), os.Symlink(file(c)+"2", file(c)))
+		}},
+	} {
+		t.Run(damage.name, func(t *testing.T) {
+			c := fixture.Checkpoint(t, t.TempDir(), 1)
+			time.Sleep(50 * time.Millisecond) // Old enough for its stamps to be trusted.
+			monitor := checkpoint.NewMonitor(c)
+			fixture.Must(t, errors.Join(checkpoint.Verify(c), monitor.Check(t.Context()), damage.do(c)))
+			if err := checkpoint.Verify(c); err == nil || !strings.Contains(err.Error(), damage.want) {
+				t.Errorf("Verify says %v, want %q", err, damage.want)
+			}
+			fixture.Eventually(t, "the monitor sees it", func() bool {
+				err := monitor.Check(t.Context())
+				return err != nil && strings.Contains(err.Error(), damage.want)
+			})
+		})
+	}
+}
+
+func TestAFolderThatWasNeverSeenIsNotCalledLost(t *testing.T) {
+	c := fixture.Checkpoint(t, t.TempDir(), 1)
+	c.Path = "/no/such/mount/step-1"
+	if err := checkpoint.NewMonitor(c).Check(t.Context()); !errors.Is(err, checkpoint.ErrUnseen) {
+		t.Error(err)
+	}
+}
+
+func TestNamesCannotLeaveTheFolder(t *testing.T) {
+	c := fixture.Checkpoint(t, t.TempDir(), 1)
+	c.Files[0].Name = "../step-1/state"
+	if checkpoint.Verify(c) == nil {
+		t.Error("followed a path")
+	}
+}
