@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"strings"
+	"unicode/utf8"
 )
 
 // Head is the end of a stream. The zero Head is the end of an empty one.
@@ -38,14 +39,15 @@ func (h Head) Next(stream string, data []byte) Head {
 // so that any page of a stream can be checked without reading the rest.
 const (
 	headPrefix  = "h/" // h/STREAM -> seq, hash
+	headsEnd    = "h0" // the first key after all heads
 	entryPrefix = "e/" // e/STREAM\0SEQ -> previous hash, hash, data
 
 	maxNameBytes = 512
 )
 
 func checkName(stream string) error {
-	if stream == "" || len(stream) > maxNameBytes || strings.ContainsRune(stream, 0) {
-		return fmt.Errorf("%w: a stream's name has 1 to %d bytes and no NUL, unlike %q", ErrInvalid, maxNameBytes, stream)
+	if stream == "" || stream[0] == '.' || !utf8.ValidString(stream) || len(stream) > maxNameBytes || strings.ContainsRune(stream, 0) {
+		return fmt.Errorf("%w: a stream's name has 1 to %d bytes of UTF-8, no NUL and no leading dot, unlike %q", ErrInvalid, maxNameBytes, stream)
 	}
 	return nil
 }
@@ -56,6 +58,14 @@ func entryKey(stream string, seq uint64) []byte {
 
 func (h Head) encode() []byte {
 	return append(binary.BigEndian.AppendUint64(nil, h.Seq), h.Hash[:]...)
+}
+
+// fence is the value of a stream's head key while the stream ends at h. An empty stream has none.
+func (h Head) fence() []byte {
+	if h == (Head{}) {
+		return nil
+	}
+	return h.encode()
 }
 
 func decodeHead(value []byte) (Head, error) {
@@ -72,8 +82,8 @@ func encodeEntry(before Head, e Entry) []byte {
 
 // decodeEntry checks an entry against its own hash, and returns the head that it claims to follow.
 func decodeEntry(key, value []byte) (stream string, before Head, e Entry, err error) {
-	if len(key) < len(entryPrefix)+1+8 || len(value) < 64 {
-		return "", Head{}, Entry{}, fmt.Errorf("%w: entry %q is cut short", ErrDamaged, key)
+	if len(key) < len(entryPrefix)+1+8 || len(value) < 64 || string(key[:len(entryPrefix)]) != entryPrefix || key[len(key)-9] != 0 {
+		return "", Head{}, Entry{}, fmt.Errorf("%w: entry %q is malformed", ErrDamaged, key)
 	}
 	stream = string(key[len(entryPrefix) : len(key)-9])
 	seq := binary.BigEndian.Uint64(key[len(key)-8:])

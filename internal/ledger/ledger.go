@@ -1,34 +1,38 @@
 // Package ledger stores opaque entries in named, append-only, hash-chained streams, replicated by an
 // embedded etcd. docs/ledger.md says how to operate it and why it is safe.
+//
+// To read the code: streams.go is the API, and chain.go its encoding. admission.go is a node's life,
+// with roster.go for joining a live quorum and coldstart.go for when there is none. member.go runs
+// etcd, disk.go writes its files, and scan.go reads them back without trusting them.
 package ledger
 
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"sync"
 	"time"
-
-	"go.etcd.io/etcd/client/pkg/v3/types"
-	"go.etcd.io/etcd/server/v3/config"
-	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
-	"go.etcd.io/etcd/server/v3/features"
-	"go.uber.org/zap"
 )
 
 // Ledger is one node's share of the ledger. Its methods are safe for concurrent use.
 type Ledger struct {
 	cfg    Config
+	disk   *disk
 	net    peerNet
 	mux    *http.ServeMux
 	client *http.Client
 	stop   context.CancelFunc
 	done   chan struct{}
 
-	mu      sync.Mutex
-	member  *member
-	changed chan struct{}
+	mu            sync.Mutex
+	changed       chan struct{}
+	status        Status
+	ticket        ticket
+	phase         phase
+	holding       *holding
+	member        *member
+	overrideUntil time.Time
 }
 
 // Status is what this node believes. It involves no other node, and may be stale.
@@ -41,11 +45,6 @@ type Status struct {
 	SizeBytes int64  `json:"size_bytes"`
 }
 
-type member struct {
-	etcd          *etcdserver.EtcdServer
-	firstRevision Revision
-}
-
 // Open returns at once and joins the cluster in the background. Until it has, calls fail with
 // ErrUnavailable. The node stops when ctx ends or on Close.
 func Open(ctx context.Context, cfg Config) (*Ledger, error) {
@@ -53,52 +52,35 @@ func Open(ctx context.Context, cfg Config) (*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Ledger{cfg: cfg, mux: http.NewServeMux(), done: make(chan struct{}), changed: make(chan struct{})}
+	l := &Ledger{
+		cfg: cfg, mux: http.NewServeMux(), done: make(chan struct{}), changed: make(chan struct{}),
+		status: Status{Name: cfg.Name, Reason: "starting", Members: cfg.Cluster}, phase: busy,
+	}
 	if l.client, err = l.net.client(cfg.Name); err != nil {
 		return nil, err
 	}
-	urls := types.URLsMap{}
-	for _, p := range cfg.Cluster {
-		urls[p.Name] = types.MustNewURLs([]string{l.PeerURL(p)})
-	}
-	etcd, err := etcdserver.NewServer(config.ServerConfig{
-		Name: cfg.Name, DataDir: cfg.Dir, PeerURLs: urls[cfg.Name], InitialPeerURLsMap: urls, NewCluster: true,
-		TickMs: 100, ElectionTicks: 10, PreVote: true, InitialElectionTickAdvance: true, BootstrapTimeout: 100 * time.Millisecond,
-		SnapshotCount: 10000, SnapshotCatchUpEntries: 5000, MaxRequestBytes: 2 * MaxAppendBytes, QuotaBackendBytes: -1,
-		WarningApplyDuration: time.Second, Logger: zap.NewNop(), MaxLearners: 1,
-		ServerFeatureGate: features.NewDefaultServerFeatureGate(cfg.Name, zap.NewNop()),
-	})
-	if err != nil {
+	if l.disk, err = openDisk(cfg.Dir, l.net, etcdLogger(cfg.Log)); err != nil {
 		return nil, err
 	}
-	etcd.Start()
-	l.mux.Handle("/", etcdhttp.NewPeerHandler(zap.NewNop(), etcd))
-	server := &http.Server{Handler: l.mux}
+	l.routePeerPort()
+	server := &http.Server{
+		Handler: l.mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
+	}
 	if cfg.PeerListen != "" {
 		listener, err := l.net.listen(cfg.PeerListen)
 		if err != nil {
-			etcd.HardStop()
-			return nil, err
+			l.disk.close()
+			return nil, fmt.Errorf("ledger: cannot use --peer-listen: %w", err)
 		}
 		go server.Serve(listener)
 	}
-	l.member = &member{etcd: etcd}
 	ctx, l.stop = context.WithCancel(ctx)
 	go func() {
 		defer close(l.done)
-		defer server.Close()
-		defer etcd.HardStop()
-		var seen [2]int64
-		for ctx.Err() == nil {
-			time.Sleep(2 * time.Millisecond)
-			if now := [2]int64{int64(etcd.Leader()), etcd.KV().Rev()}; now != seen {
-				seen = now
-				l.mu.Lock()
-				close(l.changed)
-				l.changed = make(chan struct{})
-				l.mu.Unlock()
-			}
-		}
+		l.live(ctx)
+		server.Close()
+		l.disk.close()
 	}()
 	return l, nil
 }
@@ -109,28 +91,51 @@ func (l *Ledger) Close() {
 	<-l.done
 }
 
-// Status is cheap enough to call on every request.
+// Status is cheap enough to call on every request. Do not modify its Members.
 func (l *Ledger) Status() Status {
-	s := Status{Name: l.cfg.Name, Members: l.cfg.Cluster, Reason: "no leader"}
-	if lead := l.member.etcd.Cluster().Member(l.member.etcd.Leader()); lead != nil {
-		for _, p := range s.Members {
-			if p.Name == lead.Name {
-				s.Leader, s.Ready, s.Reason = p, true, ""
-			}
-		}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.status
+}
+
+// update changes the node's state and wakes whoever waits on Changed.
+func (l *Ledger) update(change func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	change()
+	close(l.changed)
+	l.changed = make(chan struct{})
+}
+
+func (l *Ledger) notReady(reason string) { l.setLeader(Peer{}, reason) }
+
+// setLeader makes the node ready unless there is a reason why not.
+func (l *Ledger) setLeader(leader Peer, reason string) {
+	if reason == context.Canceled.Error() {
+		reason = "shutting down"
 	}
-	return s
+	if s := l.Status(); s.Leader == leader && s.Reason == reason {
+		return
+	}
+	l.update(func() { l.status.Ready, l.status.Leader, l.status.Reason = reason == "", leader, reason })
+	if reason == "" {
+		l.cfg.Log.Info("ledger: ready", "leader", leader.Name)
+	} else {
+		l.cfg.Log.Info("ledger: not ready", "reason", reason)
+	}
+}
+
+func (l *Ledger) runningMember() *member {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.member
 }
 
 func (l *Ledger) serving() (*member, error) {
-	if s := l.Status(); !s.Ready {
-		return nil, fmt.Errorf("%w: %s", ErrUnavailable, s.Reason)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.status.Ready {
+		return nil, fmt.Errorf("%w: %s: %s", ErrUnavailable, l.cfg.Name, l.status.Reason)
 	}
 	return l.member, nil
 }
-
-func (m *member) bound(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, 5*time.Second)
-}
-
-func (m *member) fail(err error) error { return err }

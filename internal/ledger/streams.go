@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
 var (
@@ -33,7 +31,8 @@ const (
 	MaxPageEntries = 1024
 )
 
-// Revision is a point in the history of the whole ledger. It grows with every append.
+// Revision is a point in the history of the whole ledger. It grows with every append, and
+// sometimes without one.
 type Revision int64
 
 // Append adds entries to the stream, all or none, if the stream still ends at after. It returns the
@@ -42,12 +41,9 @@ func (l *Ledger) Append(ctx context.Context, stream string, after Head, entries 
 	if err := checkName(stream); err != nil {
 		return Head{}, err
 	}
-	head, size := after, 0
-	var puts []*pb.RequestOp
+	size := 0
 	for _, data := range entries {
-		e := Entry{Head: head.Next(stream, data), Data: data}
-		puts = append(puts, put(entryKey(stream, e.Seq), encodeEntry(head, e)))
-		head, size = e.Head, size+len(data)
+		size += len(data)
 	}
 	if len(entries) == 0 || len(entries) > MaxAppendEntries || size > MaxAppendBytes {
 		return Head{}, fmt.Errorf("%w: an append takes 1 to %d entries and at most %d bytes, not %d and %d",
@@ -61,14 +57,10 @@ func (l *Ledger) Append(ctx context.Context, stream string, after Head, entries 
 		return Head{}, fmt.Errorf("%w: %d of %d bytes are used; restart the nodes one at a time with a larger quota",
 			ErrFull, used, l.cfg.QuotaBytes)
 	}
-	var old []byte
-	if after != (Head{}) {
-		old = after.encode()
-	}
-	if err := m.swap(ctx, headPrefix+stream, old, head.encode(), puts...); err != nil {
+	if err := l.disk.checkRoom(int64(size)); err != nil {
 		return Head{}, err
 	}
-	return head, nil
+	return m.append(ctx, stream, after, entries...)
 }
 
 // Read returns up to limit entries of the stream, beginning with number from (the first is 1). It is
@@ -84,20 +76,7 @@ func (l *Ledger) Read(ctx context.Context, stream string, from uint64, limit int
 	if err != nil {
 		return nil, err
 	}
-	from = max(from, 1)
-	kvs, err := m.get(ctx, &pb.RangeRequest{
-		Key: entryKey(stream, from), RangeEnd: entryKey(stream, from+min(uint64(limit), math.MaxUint64-from)),
-	})
-	if err != nil {
-		return nil, err
-	}
-	page := make([]Entry, len(kvs))
-	for i, kv := range kvs {
-		if _, _, page[i], err = decodeEntry(kv.Key, kv.Value); err != nil {
-			return nil, m.fail(err)
-		}
-	}
-	return page, nil
+	return m.read(ctx, stream, max(from, 1), limit)
 }
 
 // Head returns the end of the stream. It is linearizable.
@@ -109,11 +88,7 @@ func (l *Ledger) Head(ctx context.Context, stream string) (Head, error) {
 	if err != nil {
 		return Head{}, err
 	}
-	kvs, err := m.get(ctx, &pb.RangeRequest{Key: []byte(headPrefix + stream)})
-	if err != nil || len(kvs) == 0 {
-		return Head{}, err
-	}
-	return decodeHead(kvs[0].Value)
+	return m.head(ctx, stream)
 }
 
 // Streams lists, by name, at least the streams that grew after since (0 for all), and the revision
@@ -125,16 +100,19 @@ func (l *Ledger) Streams(ctx context.Context, since Revision) ([]Stream, Revisio
 	}
 	now := m.revision()
 	kvs, err := m.get(ctx, &pb.RangeRequest{
-		Key: []byte(headPrefix), RangeEnd: []byte("h0"), MinModRevision: max(int64(since-m.firstRevision)+1, 0),
+		Key: []byte(headPrefix), RangeEnd: []byte(headsEnd), MinModRevision: max(int64(since-m.firstRevision)+1, 0),
 	})
 	if err != nil {
 		return nil, 0, err
 	}
-	streams := make([]Stream, len(kvs))
-	for i, kv := range kvs {
-		streams[i].Name = string(kv.Key[len(headPrefix):])
-		if streams[i].Head, err = decodeHead(kv.Value); err != nil {
+	var streams []Stream
+	for _, kv := range kvs {
+		s := Stream{Name: string(kv.Key[len(headPrefix):])}
+		if s.Head, err = decodeHead(kv.Value); err != nil {
 			return nil, 0, m.fail(err)
+		}
+		if s.Name != rosterStream {
+			streams = append(streams, s)
 		}
 	}
 	return streams, now, nil
@@ -165,54 +143,4 @@ func (l *Ledger) current(ctx context.Context) (*member, error) {
 		return nil, err
 	}
 	return m, m.barrier(ctx)
-}
-
-func (m *member) barrier(ctx context.Context) error {
-	ctx, cancel := m.bound(ctx)
-	defer cancel()
-	return unavailable(m.etcd.LinearizableReadNotify(ctx))
-}
-
-func (m *member) revision() Revision {
-	return m.firstRevision + Revision(m.etcd.KV().Rev())
-}
-
-// get reads local state; a barrier before it makes the read linearizable.
-func (m *member) get(ctx context.Context, r *pb.RangeRequest) ([]*mvccpb.KeyValue, error) {
-	r.Serializable = true
-	resp, err := m.etcd.Range(ctx, r)
-	if err != nil {
-		return nil, unavailable(err)
-	}
-	return resp.Kvs, nil
-}
-
-// swap sets key to value, and does also, if key holds old (nil: if it does not exist). It is the
-// only kind of write that the ledger makes.
-func (m *member) swap(ctx context.Context, key string, old, value []byte, also ...*pb.RequestOp) error {
-	fence := &pb.Compare{Key: []byte(key), Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: old}}
-	if old == nil {
-		fence.Target, fence.TargetUnion = pb.Compare_VERSION, &pb.Compare_Version{}
-	}
-	ctx, cancel := m.bound(ctx)
-	defer cancel()
-	resp, err := m.etcd.Txn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{fence}, Success: append(also, put([]byte(key), value))})
-	if err != nil {
-		return unavailable(err)
-	}
-	if !resp.Succeeded {
-		return ErrConflict
-	}
-	return nil
-}
-
-func put(key, value []byte) *pb.RequestOp {
-	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: value}}}
-}
-
-func unavailable(err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("%w: no majority answered: %w", ErrUnavailable, err)
 }

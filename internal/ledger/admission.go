@@ -1,0 +1,213 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	waitingPoll = 100 * time.Millisecond
+	runningPoll = 250 * time.Millisecond
+	retryPause  = time.Second
+	// stuckAfter ends a generation that elects nobody although every node answers.
+	stuckAfter = 15 * time.Second
+)
+
+// live is a node's whole life: draw a ticket, wait until it has a seat and a fresh copy of the
+// ledger, serve until that ends, and begin again. The old disk is never run, only compared.
+func (l *Ledger) live(ctx context.Context) {
+	for ctx.Err() == nil {
+		t := newTicket()
+		l.update(func() { l.ticket, l.phase, l.holding = t, waiting, nil })
+		r, err := l.awaitSeat(ctx, t)
+		if err == nil {
+			err = l.serve(ctx, r)
+		}
+		l.notReady(err.Error())
+		if !errors.Is(err, errLeft) {
+			sleep(ctx, retryPause)
+		}
+	}
+}
+
+// awaitSeat returns once the disk holds a checked copy of a ledger in which t votes.
+func (l *Ledger) awaitSeat(ctx context.Context, t ticket) (roster, error) {
+	var known []Peer // the command line may be older than the roster
+	for ; ctx.Err() == nil; sleep(ctx, waitingPoll) {
+		rs := l.survey(ctx, known)
+		asked := slices.Concat(known, l.cfg.Cluster)
+		known = nil
+		var donors, live []report
+		for _, r := range rs {
+			known = append(known, r.Status.Members...)
+			if r.Holding != nil {
+				known = append(known, r.Holding.Roster.peers()...)
+			}
+			if r.Name != l.cfg.Name && r.Ticket.clashes(t) ||
+				slices.ContainsFunc(r.Voters, func(s seat) bool { return s.Ticket != t && s.Ticket.clashes(t) }) {
+				return roster{}, errors.New("drawing another ticket")
+			}
+			if r.counts(t) {
+				donors = append(donors, r)
+			} else if r.Phase == running {
+				live = append(live, r)
+			}
+		}
+		switch {
+		case len(donors) > 0: // in the random order of a map, so one bad donor cannot hold us up
+			r, err := l.copyFrom(ctx, donors[0].Peer, t)
+			if err == nil {
+				return r, nil
+			}
+			l.notReady(fmt.Sprintf("could not copy the ledger from %s: %v", donors[0].Name, err))
+			sleep(ctx, retryPause)
+		case len(live) > 0:
+			l.notReady(l.whyNotAdmitted(rs, live))
+		case rs[l.cfg.Name].Holding == nil:
+			l.notReady("checking its disk")
+			h := l.disk.inspect()
+			l.update(func() { l.holding = &h })
+		case slices.ContainsFunc(known, func(p Peer) bool { return !slices.Contains(asked, p) }):
+			// Ask the nodes that we have just heard of, before calling them silent.
+		default:
+			plan, err := planFounding(rs, l.cfg.Cluster)
+			if err != nil {
+				l.notReady(err.Error())
+			} else if plan.founder != l.cfg.Name {
+				l.notReady("waiting for " + plan.founder + ", which holds the best log, to start the cluster")
+			} else if l.claimFounding(ctx, rs) {
+				l.notReady("starting the cluster from its own disk, the best of all")
+				return plan.roster, l.disk.found(t, plan.roster, rs[l.cfg.Name].Holding.End)
+			}
+		}
+	}
+	return roster{}, ctx.Err()
+}
+
+func (l *Ledger) whyNotAdmitted(rs reports, live []report) string {
+	for _, r := range live {
+		if !r.Status.Ready {
+			continue
+		}
+		if slices.ContainsFunc(r.Status.Members, func(p Peer) bool { return p.Name == l.cfg.Name }) {
+			return "waiting for the leader, " + r.Status.Leader.Name + ", to admit it"
+		}
+		return fmt.Sprintf("not a member of the cluster; run `replayaudit ledger add %s=%s`", l.cfg.Name, l.cfg.self().Addr)
+	}
+	if silent := rs.silent(live[0].Status.Members); len(silent) > 0 {
+		return fmt.Sprintf("no quorum can admit it, and no answer from %s; %s", strings.Join(silent, ", "), overrideHint)
+	}
+	return "waiting for the running nodes to elect a leader, or to stop and compare disks"
+}
+
+// claimFounding turns busy and then asks everyone again. If nothing has changed, there was an instant
+// at which all were stopped with the disks that they reported, so no older generation can commit
+// again. And of two would-be founders, at least one sees that the other is busy.
+func (l *Ledger) claimFounding(ctx context.Context, first reports) bool {
+	l.update(func() { l.phase = busy })
+	var peers []Peer
+	for _, r := range first {
+		peers = append(peers, r.Peer)
+	}
+	second := l.survey(ctx, peers)
+	changed := len(second) != len(first) || second.any(func(r report) bool {
+		return r.Name != l.cfg.Name && (r.Phase != waiting || r.Ticket != first[r.Name].Ticket)
+	})
+	if changed {
+		l.update(func() { l.phase = waiting })
+	}
+	return !changed
+}
+
+// copyFrom replaces the disk with the donor's state, which includes our own admission and so
+// everything that was acknowledged before it.
+func (l *Ledger) copyFrom(ctx context.Context, donor Peer, t ticket) (r roster, err error) {
+	l.update(func() { l.phase = busy })
+	l.notReady("copying the ledger from " + donor.Name)
+	defer func() {
+		if err != nil {
+			l.update(func() { l.phase, l.holding = waiting, nil })
+		}
+	}()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stalled := time.AfterFunc(stallTimeout, cancel)
+	defer stalled.Stop()
+	body, err := call(ctx, l.client, http.MethodGet, l.PeerURL(donor)+"/ledger/copy")
+	if err != nil {
+		return roster{}, err
+	}
+	defer body.Close()
+	return l.disk.adopt(t, progressReader{body, func() { stalled.Reset(stallTimeout) }})
+}
+
+var errLeft = errors.New("stopping, to compare disks with the other nodes")
+
+// tend runs beside a member. On the leader it admits waiting nodes; with no leader, it decides
+// whether to give up on this generation.
+func (l *Ledger) tend(m *member) {
+	lastLed := time.Now()
+	for ; m.ctx.Err() == nil; sleep(m.ctx, runningPoll) {
+		r, head, err := m.readRoster(m.ctx)
+		if err != nil {
+			continue // damage has ended the member already
+		}
+		if !slices.Equal(r.peers(), l.Status().Members) {
+			l.update(func() { l.status.Members = r.peers() })
+		}
+		switch m.etcd.Leader() {
+		case m.etcd.MemberID():
+			if err := l.admitWaiting(m, r, head); err != nil {
+				l.cfg.Log.Debug("ledger: admission put off", "err", err)
+			}
+			lastLed = time.Now()
+		case 0:
+			rs := l.survey(m.ctx, r.peers())
+			stuck := time.Since(lastLed) > stuckAfter
+			if len(rs.silent(r.peers())) > 0 || rs.any(func(r report) bool { return r.Phase == busy }) {
+				stuck, lastLed = false, time.Now()
+			}
+			self := rs[l.cfg.Name]
+			led := rs.any(func(r report) bool { return r.Status.Ready && r.counts(self.Ticket) })
+			// The node that was given an override still shows it while it joins what came of it.
+			overridden := rs.any(func(r report) bool { return r.Override && (r.Phase == running || !self.counts(r.Ticket)) })
+			if !led && m.etcd.Leader() == 0 && (stuck || overridden || doomed(self, rs)) {
+				m.fail(errLeft)
+			}
+		default:
+			lastLed = time.Now()
+		}
+	}
+}
+
+// admitWaiting gives each waiting node's new ticket the seat of its old one. The roster was read
+// before the survey, so a stale report loses to any newer admission.
+func (l *Ledger) admitWaiting(m *member, r roster, head Head) error {
+	if err := m.finishChange(m.ctx, r); err != nil {
+		return err
+	}
+	rs := l.survey(m.ctx, r.peers())
+	for _, s := range r.Seats {
+		if asking := rs[s.Name]; asking.Phase == waiting && asking.Ticket != s.Ticket {
+			l.cfg.Log.Info("ledger: admitting a node", "node", s.Name)
+			if err := m.changeSeat(m.ctx, r, head, s.Name, asking.seat); err != nil {
+				return err
+			}
+			r, _ = r.with(s.Name, asking.seat)
+			head = head.Next(rosterStream, r.encode())
+		}
+	}
+	return nil
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

@@ -1,0 +1,300 @@
+package ledger
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// badDisks each take a running node, and return what spoils its disk once it has stopped.
+var badDisks = map[string]func(*cluster, *node) func(){
+	"empty":   func(_ *cluster, n *node) func() { return n.wipe },
+	"old":     (*cluster).snapshotDisk,
+	"damaged": func(_ *cluster, n *node) func() { return func() { n.rot("guilty") } },
+}
+
+func forEachBadDisk(t *testing.T, test func(t *testing.T, prepare func(*cluster, *node) func())) {
+	t.Parallel()
+	for name, prepare := range badDisks {
+		t.Run(name, func(t *testing.T) { t.Parallel(); test(t, prepare) })
+	}
+}
+
+var afterFirst = Head{}.Next("s", []byte("first"))
+
+// The case that stock etcd gets wrong (stock_test.go): a write is on a and b only, a is down, and b
+// is back without it. b and the third node are a majority, and must not act as one.
+func TestForgetfulNodeDoesNotMakeAQuorum(t *testing.T) {
+	forEachBadDisk(t, func(t *testing.T, prepare func(*cluster, *node) func()) {
+		for _, third := range []string{"cut off", "killed"} {
+			t.Run(third, func(t *testing.T) {
+				t.Parallel()
+				c := startCluster(t, 3)
+				roles := c.roles()
+				a, b, lagging := roles[0], roles[1], roles[2]
+				a.write("first")
+				c.expect("first", c.nodes...)
+				spoil := prepare(c, b)
+				c.signal(syscall.SIGSTOP, lagging)
+				if lagging.side.Store(1); third == "killed" {
+					c.kill(lagging)
+				}
+				a.write("guilty")
+				c.kill(a, b)
+				a.side.Store(2) // what a sent stays undelivered
+				lagging.side.Store(0)
+				spoil()
+				c.start(b)
+				if c.signal(syscall.SIGCONT, lagging); third == "killed" {
+					c.start(lagging)
+				}
+				c.refuse(afterFirst, b, lagging)
+				b.awaitReason("no answer from " + a.Peer.Name)
+
+				a.side.Store(0)
+				c.start(a)
+				c.expect("first guilty", c.nodes...)
+			})
+		}
+	})
+}
+
+func TestLiveQuorumReadmitsABadDisk(t *testing.T) {
+	forEachBadDisk(t, func(t *testing.T, prepare func(*cluster, *node) func()) {
+		c := startCluster(t, 3)
+		roles := c.roles()
+		spoil := prepare(c, roles[0])
+		roles[0].write("guilty")
+		c.kill(roles[0])
+		spoil()
+		roles[1].write("later")
+		c.start(roles[0])
+		c.expect("guilty later", roles[0])
+		c.kill(roles[1]) // the readmitted node really votes
+		roles[0].write("last")
+		c.expect("guilty later last", roles[2])
+	})
+}
+
+// With no pause after the last acknowledgement, that entry is in the logs but in no database yet.
+func TestColdStartKeepsTheLastAcknowledgement(t *testing.T) {
+	forEachBadDisk(t, func(t *testing.T, prepare func(*cluster, *node) func()) {
+		c := startCluster(t, 3)
+		var want []string
+		for i, n := range c.nodes {
+			spoil := prepare(c, n)
+			want = append(want, fmt.Sprint("guilty", i))
+			n.write(want[i])
+			c.kill(c.nodes...)
+			spoil()
+			c.start(c.nodes...)
+			c.expect(strings.Join(want, " "), c.nodes...)
+		}
+	})
+}
+
+func TestCrashesDuringReadmission(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	var want []string
+	for round := range 6 {
+		roles := c.roles()
+		want = append(want, fmt.Sprint(round))
+		roles[0].write(want[round])
+		c.kill(roles[1])
+		roles[1].wipe()
+		admissions := strings.Count(c.log.String(), "admitting")
+		c.start(roles[1])
+		for deadline := time.Now().Add(patience); strings.Count(c.log.String(), "admitting") == admissions && time.Now().Before(deadline); {
+			time.Sleep(100 * time.Microsecond)
+		}
+		time.Sleep(time.Duration(round) * time.Millisecond) // so as to land between different steps
+		c.kill(roles[round%3])
+		c.start(roles[round%3])
+		c.expect(strings.Join(want, " "), c.nodes...)
+	}
+}
+
+func TestTwoOfFiveReturnAtOnce(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	roles := c.roles()
+	rollBack := c.snapshotDisk(roles[1])
+	roles[0].write("first")
+	c.kill(roles[0], roles[1])
+	roles[0].wipe()
+	rollBack()
+	c.start(roles[0], roles[1])
+	c.expect("first", c.nodes...)
+
+	// One returns while another stays down.
+	c.kill(roles[2], roles[3])
+	c.start(roles[2])
+	c.expect("first", roles[2])
+
+	// However many seats have changed hands, two of five are no majority.
+	c.kill(roles[4], roles[0])
+	c.refuse(afterFirst, roles[1], roles[2])
+}
+
+func TestTwoEmptyDisksWaitForAnOverride(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	kept, lost := c.nodes[2], c.nodes[:2]
+	kept.write("first")
+	if kept.remote().Override(t.Context()) == nil {
+		t.Error("a healthy cluster took an override")
+	}
+	c.kill(lost...)
+	kept.side.Store(1)
+	for _, n := range lost {
+		n.wipe()
+	}
+	c.start(lost...)
+	c.refuse(Head{}, lost...) // no new history beside the one that they cannot see
+	kept.side.Store(0)
+	kept.awaitReason("a majority of the disks is lost")
+	c.refuse(afterFirst, c.nodes...)
+
+	must(lost[0].remote().Override(t.Context()))
+	c.expect("first", c.nodes...)
+}
+
+func TestOverrideSetsAsideTheDiskThatItLeftOut(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	absent, restarted, survivor := c.nodes[0], c.nodes[1], c.nodes[2]
+	absent.write("first")
+	c.kill(absent, restarted)
+	c.start(restarted)
+	restarted.awaitReason("ledger override")
+	survivor.awaitReason("without a leader")
+	must(restarted.remote().Override(t.Context()))
+	restarted.write("second")
+	c.start(absent)
+	c.expect("first second", c.nodes...)
+	if aside, _ := filepath.Glob(filepath.Join(absent.Dir, "aside-*")); len(aside) != 1 {
+		t.Errorf("set aside: %v", aside)
+	}
+}
+
+func TestDeposedLeaderNeitherWritesNorAnswers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	roles := c.roles()
+	old := roles[0]
+	old.write("first")
+	c.signal(syscall.SIGSTOP, old)
+	old.side.Store(1)
+	roles[1].write("second")
+	c.signal(syscall.SIGCONT, old) // it still believes that it leads
+	c.refuse(afterFirst, old)
+	old.side.Store(0)
+	c.expect("first second", c.nodes...)
+}
+
+func TestCutOffLeaderAcknowledgesNothing(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	leader := c.roles()[0]
+	leader.write("first")
+	leader.side.Store(1)
+	if resp := leader.do(request{Op: "append", Stream: "s", After: afterFirst, Data: []byte("alone")}); resp.Err == "" {
+		t.Fatal("one node of three acknowledged an append")
+	}
+}
+
+func TestFailingDiskCostsOnlyItsNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	sick, well := c.nodes[0], c.nodes[1]
+	c.kill(sick)
+	sick.MaxFileBytes = 1 << 20 // too little for a log segment
+	c.start(sick)
+	sick.awaitReason("file too large")
+	well.write("first")
+
+	c.kill(sick)
+	sick.MaxFileBytes = 20 << 20 // enough to join, and then to fail while serving
+	c.start(sick)
+	c.awaitReady(sick)
+	var head Head
+	eventually(t, "the node with the failed disk to stop", func() bool {
+		data := make([]byte, 1<<20)
+		if resp := well.do(request{Op: "append", Stream: "bulk", After: head, Data: data}); resp.Err == "" || resp.Conflict {
+			head = head.Next("bulk", data)
+		}
+		return c.diskFails() && sick.do(request{}).Err != ""
+	})
+	c.kill(sick)
+	sick.MaxFileBytes = 0
+	c.start(sick)
+	c.expect("first", c.nodes...)
+	if got := sick.readAll("bulk"); got[len(got)-1].Seq < head.Seq {
+		t.Errorf("holds %d entries of %d", len(got), head.Seq)
+	}
+}
+
+func TestGrowReplaceAndShrink(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, 1), t.Context()
+	c.nodes[0].write("first")
+	for range 3 {
+		n := c.grow()
+		if c.nodes[0].remote().Add(ctx, n.Peer) == nil {
+			t.Fatal("added a node that is not running")
+		}
+		c.start(n)
+		n.awaitReason("replayaudit ledger add")
+		must(c.nodes[0].remote().Add(ctx, n.Peer))
+		c.expect("first", c.nodes...)
+	}
+
+	// Upgrade the four one at a time. Most command lines now name too few nodes.
+	for _, n := range c.nodes {
+		c.signal(syscall.SIGTERM, n)
+		<-n.exited
+		c.start(n)
+		c.expect("first", c.nodes...)
+	}
+
+	c.kill(c.nodes[0])
+	c.awaitReady(c.nodes[1:]...)
+	must(c.nodes[1].remote().Remove(ctx, "n0"))
+	c.kill(c.nodes[3])
+	c.awaitReady(c.nodes[1:3]...)
+	if c.nodes[1].remote().Remove(ctx, "n2") == nil {
+		t.Fatal("removed a node that the quorum needs")
+	}
+
+	// A cold start goes by the roster, and does not wait for the removed node.
+	c.kill(c.nodes...)
+	c.start(c.nodes[1:]...)
+	c.expect("first", c.nodes[1:]...)
+	members, err := c.nodes[1].remote().Members(ctx)
+	if err != nil || len(members) != 3 || slices.ContainsFunc(members, func(m Member) bool { return !m.Answers }) {
+		t.Errorf("members %v, %v", members, err)
+	}
+	c.start(c.nodes[0])
+	c.nodes[0].awaitReason("not a member")
+}
+
+func TestRestoreOneDiskOfThree(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.nodes[0].write("first")
+	c.nodes[0].write("second")
+	backup, err := c.nodes[1].remote().Backup(t.Context())
+	must(err)
+	defer backup.Close()
+
+	fresh := newCluster(t, 3)
+	must(Restore(fresh.nodes[2].Dir, backup))
+	fresh.start(fresh.nodes...)
+	fresh.nodes[0].write("third")
+	fresh.expect("first second third", fresh.nodes...)
+}

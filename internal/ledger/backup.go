@@ -1,0 +1,118 @@
+package ledger
+
+import (
+	"bufio"
+	"crypto/rand"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"go.uber.org/zap"
+)
+
+// A backup is JSON, one line for each entry in the order of appending, and a last line that counts
+// them. It does not depend on etcd's formats, and anyone can check its chains.
+type backupLine struct {
+	Stream string  `json:"stream,omitempty"`
+	Seq    uint64  `json:"seq,omitempty"`
+	Hash   string  `json:"hash,omitempty"`
+	Data   []byte  `json:"data,omitempty"`
+	Total  *uint64 `json:"total,omitempty"`
+}
+
+// writeBackup closes the backup only if walk succeeds, so a failure cannot pass for a shorter ledger.
+func writeBackup(w io.Writer, walk func(visitor) error) error {
+	buffered := bufio.NewWriterSize(w, 64<<10)
+	out, total := json.NewEncoder(buffered), uint64(0)
+	err := walk(func(stream string, e Entry) error {
+		if stream == rosterStream {
+			return nil
+		}
+		total++
+		return out.Encode(backupLine{Stream: stream, Seq: e.Seq, Hash: hex.EncodeToString(e.Hash[:]), Data: e.Data})
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(out.Encode(backupLine{Total: &total}), buffered.Flush())
+}
+
+// ReadBackup visits a backup's entries in order, checking every hash, and that none is missing.
+func ReadBackup(r io.Reader, visit func(stream string, e Entry) error) error {
+	lines := bufio.NewScanner(r)
+	lines.Buffer(nil, 2*MaxAppendBytes)
+	heads := map[string]Head{}
+	for n := uint64(0); lines.Scan(); n++ {
+		var line backupLine
+		if err := json.Unmarshal(lines.Bytes(), &line); err != nil {
+			return fmt.Errorf("%w: line %d of the backup: %w", ErrDamaged, n+1, err)
+		}
+		if line.Total != nil {
+			if *line.Total != n || lines.Scan() {
+				return fmt.Errorf("%w: the backup should end after %d entries", ErrDamaged, *line.Total)
+			}
+			return nil
+		}
+		e := Entry{Head: heads[line.Stream].Next(line.Stream, line.Data), Data: line.Data}
+		if checkName(line.Stream) != nil || line.Seq != e.Seq || line.Hash != hex.EncodeToString(e.Hash[:]) {
+			return fmt.Errorf("%w: the chain of %q breaks at entry %d (line %d of the backup)", ErrDamaged, line.Stream, e.Seq, n+1)
+		}
+		heads[line.Stream] = e.Head
+		if err := visit(line.Stream, e); err != nil {
+			return err
+		}
+	}
+	return errors.Join(fmt.Errorf("%w: the backup is cut short", ErrDamaged), lines.Err())
+}
+
+// BackupStopped backs up what a stopped node holds in dir, which may be less than the cluster has
+// acknowledged. If it meets damage, it still writes a whole backup of the entries before that, and
+// then returns ErrDamaged.
+func BackupStopped(dir string, w io.Writer) error {
+	if _, err := os.Stat(dir); err != nil {
+		return fmt.Errorf("no ledger there: %w", err)
+	}
+	d, err := openDisk(dir, peerNet{}, zap.NewNop())
+	if err != nil {
+		return err
+	}
+	defer d.close()
+	if d.empty() {
+		return fmt.Errorf("%s holds no ledger", dir)
+	}
+	var damage error
+	err = writeBackup(w, func(visit visitor) error {
+		_, err := d.scan(visit)
+		if errors.Is(err, ErrDamaged) {
+			damage, err = err, nil
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return damage
+}
+
+// Restore makes dir, which must hold no ledger, the first disk of a new cluster with the backup's
+// entries. That cluster's nodes are the ones on the command line when it starts.
+func Restore(dir string, backup io.Reader) error {
+	d, err := openDisk(dir, peerNet{}, zap.NewNop())
+	if err != nil {
+		return err
+	}
+	defer d.close()
+	if !d.empty() {
+		return fmt.Errorf("%s already holds a ledger; move it away first", dir)
+	}
+	r := roster{History: rand.Text()[:8]}
+	_, err = d.replace(newTicket(), func(db string) (roster, error) {
+		return r, d.seed(db, r, func(add visitor) (position, error) {
+			return position{Term: seedTerm, Index: 1}, ReadBackup(backup, add)
+		})
+	})
+	return err
+}

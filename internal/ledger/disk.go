@@ -1,0 +1,244 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/pkg/v3/pbutil"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+)
+
+// A new copy is built in partial, renamed to next once it is whole and synced, and only then takes
+// the place of current. A crash at any point leaves the old copy or the new one.
+const (
+	partialDir  = "partial"
+	nextDir     = "next"
+	currentDir  = "current" // an etcd data directory, and historyFile
+	trashDir    = "trash"
+	historyFile = "history"
+
+	// reserveBytes stays free for the appends in flight and for raft's own records.
+	reserveBytes = 128 << 20
+)
+
+// etcd reserves two log segments at every start, and its default is 64 MB each.
+func init() { wal.SegmentSizeBytes = 16 << 20 }
+
+type disk struct {
+	dir  string
+	net  peerNet
+	log  *zap.Logger
+	lock *fileutil.LockedFile
+}
+
+func openDisk(dir string, net peerNet, log *zap.Logger) (*disk, error) {
+	d := &disk{dir: dir, net: net, log: log}
+	err := os.MkdirAll(dir, 0o700)
+	if err == nil {
+		d.lock, err = fileutil.TryLockFile(d.path("lock"), os.O_WRONLY|os.O_CREATE, 0o600)
+	}
+	if errors.Is(err, fileutil.ErrLocked) {
+		return nil, fmt.Errorf("ledger: a running node is using %s; stop it, or give another --data", dir)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("ledger: cannot use the data directory: %w", err)
+	}
+	if err := d.settle(); err != nil {
+		d.close()
+		return nil, fmt.Errorf("ledger: cannot tidy the data directory: %w", err)
+	}
+	return d, nil
+}
+
+func (d *disk) close() { d.lock.Close() }
+
+func (d *disk) path(names ...string) string { return filepath.Join(d.dir, filepath.Join(names...)) }
+
+// checkRoom fails unless the disk can take that many more bytes.
+func (d *disk) checkRoom(bytes int64) error {
+	var s syscall.Statfs_t
+	if err := syscall.Statfs(d.dir, &s); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	if free := int64(s.Bavail) * int64(s.Bsize); free < bytes+reserveBytes {
+		return fmt.Errorf("%w: the disk of %s needs %d MiB free", ErrFull, d.dir, (bytes+reserveBytes)>>20)
+	}
+	return nil
+}
+
+// found makes this disk's entries, those that raft had not yet committed included, the beginning of
+// a new generation. Its log still ends at end: the new copy knows no more than the old one did.
+func (d *disk) found(t ticket, r roster, end position) error {
+	if info, err := os.Stat(datadir.ToBackendFileName(d.path(currentDir))); err == nil {
+		if err := d.checkRoom(info.Size()); err != nil {
+			return err
+		}
+	}
+	_, err := d.replace(t, func(db string) (roster, error) {
+		return r, d.seed(db, r, func(add visitor) (position, error) {
+			if end == (position{}) {
+				return position{Term: seedTerm, Index: 1}, nil
+			}
+			h, err := d.scan(add)
+			if err == nil && h.End != end {
+				err = errors.New("the disk changed after it was compared")
+			}
+			return end, err
+		})
+	})
+	return err
+}
+
+// adopt checks another member's database, and makes it ours.
+func (d *disk) adopt(t ticket, from io.Reader) (roster, error) {
+	return d.replace(t, func(db string) (roster, error) {
+		if err := d.checkRoom(0); err != nil {
+			return roster{}, err
+		}
+		if err := writeFile(db, from); err != nil {
+			return roster{}, err
+		}
+		c := newChains(func(string, Entry) error { return nil })
+		if _, err := c.readDatabase(db); err != nil {
+			return roster{}, err
+		}
+		return decodeRoster(c.roster)
+	})
+}
+
+// replace makes an etcd data directory for t around the database that write provides.
+func (d *disk) replace(t ticket, write func(db string) (roster, error)) (r roster, err error) {
+	dir := d.path(partialDir)
+	defer os.RemoveAll(dir)
+	if err := d.settle(); err != nil {
+		return r, err
+	}
+	if err := os.MkdirAll(datadir.ToSnapDir(dir), 0o700); err != nil {
+		return r, err
+	}
+	if r, err = write(datadir.ToBackendFileName(dir)); err != nil {
+		return r, err
+	}
+	if err := survive(func() error { return d.writeLog(dir, t, r) }); err != nil {
+		return r, err
+	}
+	err = errors.Join(
+		os.WriteFile(filepath.Join(dir, historyFile), []byte(r.History), 0o600),
+		syncPaths(filepath.Join(dir, historyFile), datadir.ToSnapDir(dir), datadir.ToMemberDir(dir), dir))
+	if err == nil {
+		err = d.rename(partialDir, nextDir)
+	}
+	if err == nil {
+		err = d.settle()
+	}
+	return r, err
+}
+
+// writeLog gives the database a raft log that begins with a snapshot at its last applied entry.
+func (d *disk) writeLog(dir string, t ticket, r roster) error {
+	db := backend.NewDefaultBackend(d.log, datadir.ToBackendFileName(dir))
+	defer db.Close()
+	index, term := schema.ReadConsistentIndex(db.ReadTx())
+	cluster := membership.NewCluster(d.log)
+	cluster.SetBackend(schema.NewMembershipBackend(d.log, db))
+	cluster.UnsafeLoad()
+	var voters raftpb.ConfState
+	for _, id := range cluster.MemberIDs() {
+		voters.Voters = append(voters.Voters, uint64(id))
+	}
+	if len(r.Seats) > 0 && !slices.Contains(voters.Voters, uint64(t)) {
+		return errors.New("this node has no seat in the copy")
+	}
+	tx := db.BatchTx()
+	tx.LockOutsideApply()
+	schema.MustUnsafeSaveConfStateToBackend(d.log, tx, &voters)
+	tx.Unlock()
+
+	log, err := wal.Create(d.log, datadir.ToWALDir(dir), pbutil.MustMarshal(&etcdserverpb.Metadata{NodeID: uint64(t), ClusterID: r.ClusterID}))
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		snap.New(d.log, datadir.ToSnapDir(dir)).SaveSnap(raftpb.Snapshot{
+			Data:     etcdserver.GetMembershipInfoInV2Format(d.log, cluster),
+			Metadata: raftpb.SnapshotMetadata{Index: index, Term: term, ConfState: voters},
+		}),
+		log.SaveSnapshot(walpb.Snapshot{Index: index, Term: term, ConfState: &voters}),
+		log.Save(raftpb.HardState{Term: max(term, r.firstTerm()), Commit: index}, nil),
+		log.Close())
+}
+
+// settle finishes a replacement. The new copy contains all that was acknowledged in its own history;
+// a copy of any other history may be the last of its kind, and is set aside.
+func (d *disk) settle() error {
+	if err := errors.Join(os.RemoveAll(d.path(partialDir)), os.RemoveAll(d.path(trashDir))); err != nil {
+		return err
+	}
+	next, err := os.ReadFile(d.path(nextDir, historyFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return os.RemoveAll(d.path(nextDir))
+	} else if err != nil {
+		return err
+	}
+	old := trashDir
+	if current, _ := os.ReadFile(d.path(currentDir, historyFile)); string(current) != string(next) {
+		old = "aside-" + time.Now().UTC().Format("20060102-150405.000")
+	}
+	if err := d.rename(currentDir, old); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := d.rename(nextDir, currentDir); err != nil {
+		return err
+	}
+	return os.RemoveAll(d.path(trashDir))
+}
+
+func (d *disk) rename(from, to string) error {
+	if err := os.Rename(d.path(from), d.path(to)); err != nil {
+		return err
+	}
+	// The directories above may be as new as this one, and a power cut would take it with them.
+	parent := filepath.Dir(d.path())
+	syncPaths(parent, filepath.Dir(parent)) // they need not be ours to open
+	return syncPaths(d.dir)
+}
+
+func writeFile(path string, from io.Reader) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(f, from)
+	return errors.Join(err, f.Sync(), f.Close())
+}
+
+func syncPaths(paths ...string) error {
+	for _, path := range paths {
+		f, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(f.Sync(), f.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,214 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/features"
+)
+
+const (
+	// A follower calls an election after 16 to 32 heartbeats of silence: 0.8 to 1.6 s.
+	heartbeatMs   = 50
+	electionTicks = 16
+
+	requestTimeout = 5 * time.Second
+	leaderPoll     = 25 * time.Millisecond
+	scrubEvery     = 10 * time.Minute
+)
+
+// A member is one run of etcd under one ticket.
+type member struct {
+	etcd          *etcdserver.EtcdServer
+	net           peerNet
+	raftHandler   http.Handler
+	firstRevision Revision // keeps revisions growing across cold starts, which renumber etcd's
+	caughtUp      atomic.Bool
+
+	ctx context.Context // ends with the member, and its cause says why
+	end context.CancelCauseFunc
+	// reign ends when the leader changes. Requests then fail at once: raft has probably dropped them.
+	reign atomic.Pointer[context.Context]
+}
+
+// serve runs etcd on the disk that admission has just written, and returns why it stopped.
+func (l *Ledger) serve(ctx context.Context, r roster) error {
+	urls, err := types.NewURLs([]string{l.PeerURL(l.cfg.self())})
+	if err != nil {
+		return err
+	}
+	etcd, err := etcdserver.NewServer(config.ServerConfig{
+		Name: l.cfg.Name, DataDir: l.disk.path(currentDir), PeerURLs: urls, PeerTLSInfo: l.net.tls,
+		TickMs: heartbeatMs, ElectionTicks: electionTicks, PreVote: true,
+		SnapshotCount: 10_000, SnapshotCatchUpEntries: 2_000, MaxSnapFiles: 2, MaxWALFiles: 2,
+		AutoCompactionMode: "periodic", AutoCompactionRetention: 5 * time.Minute, // drops only old heads
+		// etcd's alarms refuse writes that are already in the log, which a cold start could not
+		// replay, and one node's alarm stops all. Append and scrub do those jobs instead.
+		QuotaBackendBytes: -1,
+		MaxRequestBytes:   MaxAppendBytes + 1<<20, WarningApplyDuration: time.Second,
+		Logger: l.disk.log, ServerFeatureGate: features.NewDefaultServerFeatureGate(l.cfg.Name, l.disk.log),
+	})
+	if err != nil {
+		return fmt.Errorf("could not start etcd: %w", err)
+	}
+	m := &member{etcd: etcd, net: l.net, firstRevision: Revision(r.Generation << 40)}
+	m.raftHandler = etcdhttp.NewPeerHandler(l.disk.log, etcd)
+	m.ctx, m.end = context.WithCancelCause(ctx)
+	m.reign.Store(&m.ctx)
+	etcd.Start()
+	l.update(func() {
+		l.member, l.phase, l.holding, l.overrideUntil, l.status.Members = m, running, nil, time.Time{}, r.peers()
+	})
+
+	var wg sync.WaitGroup
+	wg.Go(func() { m.attached(func() error { l.watch(m); return nil }) })
+	wg.Go(m.catchUp)
+	wg.Go(m.scrub)
+	go l.tend(m) // not awaited: etcd can leave a change of members hanging when it stops
+	select {
+	case <-m.ctx.Done():
+	case <-etcd.StoppingNotify():
+		m.fail(errors.New("its seat was taken away"))
+	}
+	wg.Wait()
+	l.notReady(context.Cause(m.ctx).Error())
+	l.update(func() { l.member, l.phase = nil, busy })
+	if ctx.Err() != nil { // a planned stop hands over, and spares the others an election
+		defer time.AfterFunc(time.Second, etcd.HardStop).Stop()
+		etcd.Stop()
+	}
+	etcd.HardStop()
+	return context.Cause(m.ctx)
+}
+
+// fail ends the member. The node then asks for a seat again, and gets a fresh copy with it.
+func (m *member) fail(err error) error {
+	m.end(err)
+	return fmt.Errorf("%w: %w", ErrUnavailable, err)
+}
+
+// attached runs f while etcd's storage is sure to stay open, or not at all. Reading a damaged
+// database can panic; that ends the member, not the process.
+func (m *member) attached(f func() error) error {
+	done := make(chan error, 1)
+	m.etcd.GoAttach(func() { done <- survive(f) })
+	select {
+	case err := <-done:
+		if errors.Is(err, ErrDamaged) {
+			return m.fail(err)
+		}
+		return err
+	case <-m.etcd.StopNotify():
+		return fmt.Errorf("%w: the node is stopping", ErrUnavailable)
+	}
+}
+
+// bound limits a request to requestTimeout and to the present leader's reign.
+func (m *member) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	stop := context.AfterFunc(*m.reign.Load(), cancel)
+	return ctx, func() { stop(); cancel() }
+}
+
+func (m *member) catchUp() {
+	for m.ctx.Err() == nil && m.barrier(m.ctx) != nil {
+		sleep(m.ctx, leaderPoll)
+	}
+	m.caughtUp.Store(true)
+}
+
+// scrub finds rot in entries that nobody reads, while other copies are still good.
+func (m *member) scrub() {
+	for sleep(m.ctx, scrubEvery); m.ctx.Err() == nil; sleep(m.ctx, scrubEvery) {
+		m.walk(func(string, Entry) error { return nil }) // damage ends the member
+	}
+}
+
+// watch keeps the status current, and wakes whoever waits on Changed.
+func (l *Ledger) watch(m *member) {
+	// The watch only ends the wait early. If etcd drops it, the ticker still sees every change.
+	stream := m.etcd.KV().NewWatchStream()
+	defer stream.Close()
+	stream.Watch(0, []byte(headPrefix), []byte(headsEnd), 0)
+	ticker := time.NewTicker(leaderPoll)
+	defer ticker.Stop()
+
+	var leader types.ID
+	var revision Revision
+	endReign := func() {}
+	defer func() { endReign() }()
+	for first := true; m.ctx.Err() == nil; first = false {
+		if now := m.etcd.Leader(); now != leader || first {
+			reign, cancel := context.WithCancel(m.ctx)
+			m.reign.Store(&reign)
+			endReign()
+			leader, endReign = now, cancel
+		}
+		l.setLeader(m.describe(leader))
+		if now := m.revision(); now != revision {
+			revision = now
+			l.update(func() { l.status.SizeBytes = m.etcd.Backend().SizeInUse() })
+		}
+		select {
+		case <-stream.Chan():
+		case <-ticker.C:
+		case <-m.ctx.Done():
+		}
+	}
+}
+
+// describe returns the leader if this member is ready, and otherwise why it is not.
+func (m *member) describe(leader types.ID) (Peer, string) {
+	if leader == 0 {
+		return Peer{}, "without a leader: an election is under way, or a majority is out of reach"
+	}
+	for _, s := range m.voters() {
+		if s.Ticket == ticket(leader) && m.caughtUp.Load() {
+			return s.Peer, ""
+		}
+	}
+	return Peer{}, "catching up with the leader"
+}
+
+func (m *member) voters() (seats []seat) {
+	for _, v := range m.etcd.Cluster().Members() {
+		_, addr, _ := strings.Cut(v.PeerURLs[0], "://")
+		seats = append(seats, seat{Peer{v.Name, addr}, ticket(v.ID)})
+	}
+	return seats
+}
+
+// serveRaft passes a request to the present member.
+func (l *Ledger) serveRaft(w http.ResponseWriter, r *http.Request) {
+	m := l.runningMember()
+	if m == nil {
+		http.Error(w, l.Status().Reason, http.StatusServiceUnavailable)
+		return
+	}
+	// etcd answers 403 to a message meant for our previous ticket, and a sender that gets a 403
+	// believes that it has been removed itself, and stops.
+	if from, _ := strconv.ParseUint(r.Header.Get("X-Server-From"), 16, 64); r.Method == http.MethodPost && !m.etcd.IsIDRemoved(from) {
+		w = neverForbidden{w}
+	}
+	m.raftHandler.ServeHTTP(w, r)
+}
+
+type neverForbidden struct{ http.ResponseWriter }
+
+func (w neverForbidden) WriteHeader(code int) {
+	if code == http.StatusForbidden {
+		code = http.StatusNotFound
+	}
+	w.ResponseWriter.WriteHeader(code)
+}

@@ -1,0 +1,81 @@
+package ledger
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+)
+
+// Remote is an operator's handle on a running node. Members and Backup work on either of the node's
+// ports; the rest need its peer port.
+type Remote struct {
+	base   string
+	client *http.Client
+}
+
+// NewRemote takes HOST:PORT.
+func NewRemote(addr string) (*Remote, error) {
+	var net peerNet
+	client, err := net.client("operator")
+	return &Remote{base: net.url(strings.TrimPrefix(addr, "http://")) + "/ledger/", client: client}, err
+}
+
+// Members lists the configured nodes, each with its own account of itself.
+func (r *Remote) Members(ctx context.Context) (members []Member, err error) {
+	body, err := call(ctx, r.client, http.MethodGet, r.base+"members")
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return members, json.NewDecoder(body).Decode(&members)
+}
+
+// Backup streams every entry acknowledged before the call, in the form that ReadBackup checks.
+func (r *Remote) Backup(ctx context.Context) (io.ReadCloser, error) {
+	return call(ctx, r.client, http.MethodGet, r.base+"backup")
+}
+
+// Add gives a seat to a node that is up and waiting for one.
+func (r *Remote) Add(ctx context.Context, p Peer) error {
+	return r.post(ctx, "add?"+url.Values{"name": {p.Name}, "addr": {p.Addr}}.Encode())
+}
+
+// Remove takes a node's seat away.
+func (r *Remote) Remove(ctx context.Context, name string) error {
+	return r.post(ctx, "remove?"+url.Values{"name": {name}}.Encode())
+}
+
+// Override lets a cluster without a quorum start from the best disk that answers within the next
+// minute. Entries that were acknowledged only by the other disks are lost.
+func (r *Remote) Override(ctx context.Context) error { return r.post(ctx, "override") }
+
+func (r *Remote) post(ctx context.Context, path string) error {
+	body, err := call(ctx, r.client, http.MethodPost, r.base+path)
+	if err != nil {
+		return err
+	}
+	return body.Close()
+}
+
+// call returns the body of a successful response, or an error with the text of any other.
+func call(ctx context.Context, client *http.Client, method, url string) (io.ReadCloser, error) {
+	req, err := http.NewRequestWithContext(ctx, method, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	resp, err := client.Do(req)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	if resp.StatusCode != http.StatusOK {
+		defer resp.Body.Close()
+		text, _ := io.ReadAll(io.LimitReader(resp.Body, 4096))
+		return nil, errors.New(strings.TrimSpace(string(text)))
+	}
+	return resp.Body, nil
+}

@@ -1,0 +1,131 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"math"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// These are a member's operations on etcd. Reads are local; a barrier before them makes them linearizable.
+
+func (m *member) barrier(ctx context.Context) error {
+	ctx, cancel := m.bound(ctx)
+	defer cancel()
+	return unavailable(m.etcd.LinearizableReadNotify(ctx))
+}
+
+func (m *member) revision() Revision {
+	return m.firstRevision + Revision(m.etcd.KV().Rev())
+}
+
+// append is the only kind of write that the ledger makes. chains.replay mirrors it.
+func (m *member) append(ctx context.Context, stream string, after Head, entries ...[]byte) (Head, error) {
+	if err := m.checkReached(ctx, stream, after); err != nil {
+		return Head{}, err
+	}
+	key := []byte(headPrefix + stream)
+	fence := &pb.Compare{Key: key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: after.fence()}}
+	if after.fence() == nil {
+		fence.Target, fence.TargetUnion = pb.Compare_VERSION, &pb.Compare_Version{}
+	}
+	head := after
+	var puts []*pb.RequestOp
+	for _, data := range entries {
+		e := Entry{Head: head.Next(stream, data), Data: data}
+		puts = append(puts, put(entryKey(stream, e.Seq), encodeEntry(head, e)))
+		head = e.Head
+	}
+	txn := &pb.TxnRequest{Compare: []*pb.Compare{fence}, Success: append(puts, put(key, head.encode()))}
+
+	ctx, cancel := m.bound(ctx)
+	defer cancel()
+	resp, err := m.etcd.Txn(ctx, txn)
+	if err != nil {
+		return Head{}, unavailable(err)
+	}
+	if !resp.Succeeded {
+		return Head{}, ErrConflict
+	}
+	return head, nil
+}
+
+// checkReached keeps a fence on a future head out of the log, where it could not be told from an
+// append that the database has lost.
+func (m *member) checkReached(ctx context.Context, stream string, after Head) error {
+	head, err := m.head(ctx, stream)
+	if err != nil || head.Seq >= after.Seq {
+		return err
+	}
+	if err := m.barrier(ctx); err != nil {
+		return err
+	}
+	if head, err = m.head(ctx, stream); err == nil && head.Seq < after.Seq {
+		return ErrConflict
+	}
+	return err
+}
+
+func (m *member) head(ctx context.Context, stream string) (Head, error) {
+	kvs, err := m.get(ctx, &pb.RangeRequest{Key: []byte(headPrefix + stream)})
+	if err != nil || len(kvs) == 0 {
+		return Head{}, err
+	}
+	head, err := decodeHead(kvs[0].Value)
+	if err != nil {
+		return Head{}, m.fail(err)
+	}
+	return head, nil
+}
+
+// read fetches a few entries at a time, so that a page of large ones stays bounded.
+func (m *member) read(ctx context.Context, stream string, from uint64, limit int) (page []Entry, err error) {
+	const step = 16
+	for size := 0; len(page) < limit && size < MaxAppendBytes; {
+		want := uint64(min(step, limit-len(page)))
+		kvs, err := m.get(ctx, &pb.RangeRequest{Key: entryKey(stream, from), RangeEnd: entryKey(stream, from+min(want, math.MaxUint64-from))})
+		if err != nil {
+			return nil, err
+		}
+		for _, kv := range kvs {
+			name, _, e, err := decodeEntry(kv.Key, kv.Value)
+			if err == nil && (name != stream || e.Seq != from) {
+				err = fmt.Errorf("%w: entry %d of %q is missing", ErrDamaged, from, stream)
+			}
+			if err != nil {
+				return nil, m.fail(err)
+			}
+			page, size, from = append(page, e), size+len(e.Data), from+1
+		}
+		if uint64(len(kvs)) < want {
+			break
+		}
+	}
+	return page, nil
+}
+
+func (m *member) get(ctx context.Context, r *pb.RangeRequest) ([]*mvccpb.KeyValue, error) {
+	r.Serializable = true
+	var resp *pb.RangeResponse
+	err := m.attached(func() (err error) {
+		resp, err = m.etcd.Range(ctx, r)
+		return unavailable(err)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return resp.Kvs, nil
+}
+
+func put(key, value []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: value}}}
+}
+
+func unavailable(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: no majority answered in time (%v)", ErrUnavailable, err)
+}
