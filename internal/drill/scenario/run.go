@@ -1,0 +1,160 @@
+package scenario
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Run is one training job. Its JSON form is the trainer's JOB.json, without the drill's own keys.
+type Run struct {
+	ID              string       `toml:"id" json:"id"`
+	Count           int          `toml:"count" json:"-"`
+	Hosts           int          `toml:"hosts" json:"hosts"`
+	WorkersPerHost  int          `toml:"workers_per_host" json:"workers_per_host"`
+	SpareHosts      int          `toml:"spare_hosts" json:"-"`
+	Pack            bool         `toml:"pack" json:"-"`
+	Steps           int          `toml:"steps" json:"steps"`
+	MicroBatches    int          `toml:"micro_batches" json:"micro_batches,omitempty"`
+	ModelSeed       *int64       `toml:"model_seed" json:"model_seed,omitempty"`
+	MaxStepsPerS    *float64     `toml:"max_steps_per_s" json:"max_steps_per_s,omitempty"`
+	Width           int          `toml:"width" json:"width,omitempty"`
+	Layers          int          `toml:"layers" json:"layers,omitempty"`
+	Rows            int          `toml:"rows" json:"rows,omitempty"`
+	Features        List[string] `toml:"features" json:"features,omitempty"`
+	Workload        string       `toml:"workload" json:"-"`
+	Dtype           string       `toml:"dtype" json:"-"`
+	Parallel        string       `toml:"parallel" json:"-"`
+	Exchange        string       `toml:"exchange" json:"-"`
+	Audit           string       `toml:"audit" json:"audit"`
+	ReplayShare     *float64     `toml:"replay_share" json:"replay_share,omitempty"`
+	Accept          string       `toml:"accept" json:"-"`
+	CheckpointEvery *int         `toml:"checkpoint_every" json:"checkpoint_every,omitempty"`
+	CheckpointKeep  *int         `toml:"checkpoint_keep" json:"checkpoint_keep,omitempty"`
+	Rescue          *bool        `toml:"rescue" json:"rescue,omitempty"`
+	Retention       string       `toml:"retention" json:"retention"`
+	OnNamed         string       `toml:"on_named" json:"on_named"`
+	OnWorkerLoss    string       `toml:"on_worker_loss" json:"on_worker_loss"`
+	Step            Seconds      `toml:"step_s" json:"-"`
+	StartStep       int          `toml:"start_step" json:"-"`
+	ReplayCostSteps float64      `toml:"replay_cost_steps" json:"-"`
+
+	table string // The id as the file has it, which all copies share.
+}
+
+// Exact tells whether every step is verified bit for bit, so that all four promises hold in full.
+func (r Run) Exact() bool {
+	replaysAll := r.ReplayShare != nil && *r.ReplayShare == 1
+	return r.Workload == "standin" && (r.Audit == "full" || r.Audit == "replay" && replaysAll)
+}
+
+// Pace is the most steps that the run takes in a second.
+func (r Run) Pace() float64 {
+	if r.MaxStepsPerS == nil || *r.MaxStepsPerS == 0 {
+		return 100
+	}
+	return *r.MaxStepsPerS
+}
+
+// Chips lists the chips of the hosts first to last.
+func (r Run) Chips(first, last int) []string {
+	var chips []string
+	for host := first; host <= last; host++ {
+		for chip := range r.WorkersPerHost {
+			chips = append(chips, ChipName(host, chip))
+		}
+	}
+	return chips
+}
+
+// HostName is a name such as "h3".
+func HostName(host int) string { return "h" + strconv.Itoa(host) }
+
+// ChipName is a name such as "h3w1".
+func ChipName(host, chip int) string { return HostName(host) + "w" + strconv.Itoa(chip) }
+
+// HostOf is the name of a chip's host.
+func HostOf(chip string) string {
+	host, _, _ := strings.Cut(chip, "w")
+	return host
+}
+
+// RunsOf lists the runs that a `run` key means: one run, all copies of one, or, if it is empty, all.
+func (s *Scenario) RunsOf(id string) []Run {
+	var runs []Run
+	for _, r := range s.Runs {
+		if r.Is(id) {
+			runs = append(runs, r)
+		}
+	}
+	return runs
+}
+
+// Is tells whether a `run` key with this value includes r.
+func (r Run) Is(id string) bool { return id == "" || id == r.ID || id == r.table }
+
+var runID = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,119}$`)
+
+func (s *Scenario) checkRuns(p *problems) {
+	p.require(len(s.Runs) > 0, "there is no [[run]]")
+	tables := s.Runs
+	s.Runs = nil
+	for i, r := range tables {
+		p.table = fmt.Sprintf("run %d: ", i+1)
+		r.check(p)
+		r.table = r.ID
+		for n := range min(max(r.Count, 1), maxCopies) {
+			if r.Count > 0 {
+				r.ID = fmt.Sprintf("%s-%d", r.table, n)
+			}
+			p.require(!slices.ContainsFunc(s.Runs, func(o Run) bool { return o.ID == r.ID }), "the id %q is used twice", r.ID)
+			s.Runs = append(s.Runs, r)
+		}
+	}
+}
+
+const maxCopies = 10_000
+
+func (r *Run) check(p *problems) {
+	setDefault(&r.WorkersPerHost, 1)
+	setDefault(&r.Workload, "standin")
+	setDefault(&r.Exchange, "sockets")
+	setDefault(&r.Audit, "full")
+	setDefault(&r.Accept, "clean")
+	setDefault(&r.Retention, "honour_pin")
+	setDefault(&r.OnNamed, "replace_and_resume")
+	setDefault(&r.OnWorkerLoss, "rejoin")
+	setDefault(&r.Dtype, "float32")
+	setDefault(&r.Parallel, "ddp")
+
+	p.require(runID.MatchString(r.ID), "id %q must be made of letters, digits, '.', '_' and '-'", r.ID)
+	p.within("count", float64(r.Count), 0, maxCopies)
+	p.within("hosts", float64(r.Hosts), 1, 1<<20)
+	p.within("workers_per_host", float64(r.WorkersPerHost), 1, 1024)
+	p.within("spare_hosts", float64(r.SpareHosts), 0, 1<<20)
+	p.within("steps", float64(r.Steps), 1, unbounded)
+	p.within("micro_batches", float64(r.MicroBatches), 0, unbounded)
+	p.within("width", float64(r.Width), 0, unbounded)
+	p.within("layers", float64(r.Layers), 0, unbounded)
+	p.within("rows", float64(r.Rows), 0, unbounded)
+	p.within("max_steps_per_s", r.Pace(), 0, unbounded)
+	p.within("step_s", float64(r.Step), 0, unbounded)
+	p.within("start_step", float64(r.StartStep), 0, unbounded)
+	if r.ReplayShare != nil {
+		p.within("replay_share", *r.ReplayShare, 0, 1)
+	}
+	for _, feature := range r.Features {
+		p.oneOf("feature", feature, "momentum", "dropout", "grad_clip", "uneven_batches")
+	}
+	p.oneOf("workload", r.Workload, "standin", "llama")
+	p.oneOf("dtype", r.Dtype, "float32", "bfloat16", "float16")
+	p.oneOf("parallel", r.Parallel, "ddp", "fsdp", "hsdp", "tp", "pp")
+	p.oneOf("exchange", r.Exchange, "sockets", "torch")
+	p.oneOf("audit", r.Audit, "off", "replay", "full")
+	p.oneOf("accept", r.Accept, "clean", "screened", "sampled")
+	p.oneOf("retention", r.Retention, "honour_pin", "newest")
+	p.oneOf("on_named", r.OnNamed, "continue", "repair", "replace_and_resume")
+	p.oneOf("on_worker_loss", r.OnWorkerLoss, "rejoin", "resume_recommended")
+}
