@@ -1,0 +1,262 @@
+package history
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+)
+
+// Job says what kind of job a run was, which decides what was promised to it.
+type Job struct {
+	ID    string
+	Hosts int
+	// Exact: every step is verified bit for bit. Only then is the resume point sure to come before
+	// the first corruption, and a rare fault sure to be named.
+	Exact bool
+	// Blind: its retention may delete the newest clean checkpoint.
+	Blind bool
+}
+
+// Violation is one way in which a promise was broken.
+type Violation struct {
+	Promise int    `json:"promise"`
+	Run     string `json:"run"`
+	What    string `json:"what"`
+}
+
+const (
+	// Promise 3: a chip that corrupts one step in rareSteps is named within namedWithinSteps.
+	rareSteps        = 5_000
+	namedWithinSteps = 20_000
+
+	maxViolations = 20 // For each promise and run. One bug shows in every answer after it.
+)
+
+// Check holds a history against the four promises.
+func (h *History) Check(jobs []Job) []Violation {
+	violations := []Violation{}
+	for _, job := range jobs {
+		c := checker{Run: h.Run(job.ID), job: job}
+		for _, e := range h.Events {
+			if e.Run == job.ID && e.Kind == "event" && e.Skipped == "" && strings.HasPrefix(e.Event, "checkpoint_") {
+				c.damage = append(c.damage, e)
+			}
+		}
+		for i, promise := range []func(){c.namedOnlyByTwoWitnesses, c.cleanIsClean, c.rareFaultsAreNamed, c.verdictsSurvive} {
+			c.broken = nil
+			promise()
+			for _, what := range c.broken {
+				violations = append(violations, Violation{i + 1, job.ID, what})
+			}
+		}
+	}
+	return violations
+}
+
+type checker struct {
+	*Run
+	job    Job
+	damage []Record
+	broken []string
+}
+
+func (c *checker) fail(format string, args ...any) {
+	if what := fmt.Sprintf(format, args...); len(c.broken) < maxViolations && !slices.Contains(c.broken, what) {
+		c.broken = append(c.broken, what)
+	}
+}
+
+func hostOf(chip string) string {
+	host, _, _ := strings.Cut(chip, "w")
+	return host
+}
+
+// Cause returns the injection that a verdict answers, or nil if the chip was innocent. Work may be
+// redone in a later attempt, and damage to a chip's own state may show only in a later step.
+func (r *Run) Cause(n Naming) *Record {
+	var cause *Record
+	for i, in := range r.Injected {
+		switch {
+		case in.Chip != n.Chip:
+		case in.Point() == n.Point:
+			return &r.Injected[i]
+		case in.Step == n.Step && in.During == "replay", r.Descends(n.Point, in.Point()):
+			cause = &r.Injected[i]
+		}
+	}
+	return cause
+}
+
+func (c *checker) namedOnlyByTwoWitnesses() {
+	for _, n := range c.Namings() {
+		if c.Cause(n) == nil {
+			c.fail("%s was named for %v, but had computed nothing wrong", n.Chip, n.Point)
+		}
+		if n.Host != hostOf(n.Chip) {
+			c.fail("%s was named as a chip of %s", n.Chip, n.Host)
+		}
+		agreeing, most := map[string][]string{}, 0
+		for _, w := range n.Witnesses {
+			replayed := slices.ContainsFunc(c.Replayed, func(r Record) bool {
+				return r.Chip == w.Chip && r.Step == n.Step && r.Attempt >= n.Attempt
+			})
+			host, hosts := hostOf(w.Chip), agreeing[w.Fingerprint]
+			against := w.Fingerprint != "" && w.Fingerprint != n.Claimed
+			if replayed && against && host != hostOf(n.Chip) && !slices.Contains(hosts, host) {
+				agreeing[w.Fingerprint] = append(hosts, host)
+				most = max(most, len(hosts)+1)
+			}
+		}
+		if most < 2 {
+			c.fail("%s was named for %v on %d independent replays; its witnesses are %v", n.Chip, n.Point, most, n.Witnesses)
+		}
+	}
+}
+
+func (c *checker) cleanIsClean() {
+	type offer struct {
+		Point
+		grade, path string
+	}
+	checked := map[offer]bool{}
+	var clean []Answer // Each is newer than those before it.
+	for _, a := range c.Answers {
+		if a.Query != "newest_clean" {
+			continue
+		}
+		if o := (offer{a.Point, a.Grade, a.Path}); !checked[o] {
+			checked[o] = true
+			c.checkOffer(a)
+		}
+		if a.Final && a.Available && !a.Stale {
+			c.checkFiles(a)
+		}
+		if before := lastBefore(clean, a.Sent); before != nil && !a.Stale {
+			mayGoBack := c.job.Blind || len(c.damage) > 0
+			if a.Path == "" || a.Compare(before.Point) < 0 && !mayGoBack {
+				c.fail("%v was reported clean, but later %s went back to %v", before.Point, a.Node, a.Point)
+			}
+		}
+		if a.Grade == "clean" && a.Path != "" && (len(clean) == 0 || a.Compare(clean[len(clean)-1].Point) > 0) {
+			clean = append(clean, a)
+		}
+	}
+}
+
+func lastBefore(answers []Answer, t float64) *Answer {
+	i, _ := slices.BinarySearchFunc(answers, t, func(a Answer, t float64) int {
+		if a.T < t {
+			return -1
+		}
+		return 1
+	})
+	if i == 0 {
+		return nil
+	}
+	return &answers[i-1]
+}
+
+// checkOffer looks at one checkpoint that a node offered as the place to resume.
+func (c *checker) checkOffer(a Answer) {
+	if a.Path == "" || a.Step == 0 {
+		return
+	}
+	if !slices.ContainsFunc(c.Checkpoints, func(r Record) bool { return r.Point() == a.Point && r.Path == a.Path }) {
+		c.fail("%v was offered at %s, where the trainer never wrote it", a.Point, a.Path)
+	}
+	if a.Grade == "clean" && !c.job.Exact {
+		c.fail("%v was reported clean, but this job does not verify every step", a.Point)
+	}
+	if in := c.Corruption(a.Point); in != nil && (a.Grade == "clean" || c.job.Exact) {
+		c.fail("%v was offered as %s, but %s corrupted its %s at %v", a.Point, a.Grade, in.Chip, in.Output, in.Point())
+	}
+}
+
+// checkFiles looks only at final answers, because damage to files takes time to be noticed.
+func (c *checker) checkFiles(a Answer) {
+	for _, e := range c.damage {
+		if e.Point() == a.Point && e.Path == a.Path {
+			c.fail("%v is still offered as usable after %s", a.Point, e.Event)
+		}
+	}
+}
+
+func (c *checker) rareFaultsAreNamed() {
+	if !c.job.Exact {
+		return
+	}
+	corrupted, faultyHosts, reached := map[string][]int{}, map[string]bool{}, 0
+	for _, in := range c.Injected {
+		faultyHosts[hostOf(in.Chip)] = true
+		if in.Taints() {
+			corrupted[in.Chip] = append(corrupted[in.Chip], in.Step)
+		}
+	}
+	for _, r := range slices.Concat(c.Injected, c.Checkpoints) {
+		reached = max(reached, r.Step)
+	}
+	if c.Finished != nil {
+		reached = max(reached, c.Finished.Step)
+	}
+	if c.job.Hosts < 3 || c.job.Hosts-len(faultyHosts) < 2 && c.faultyAsWitnesses() {
+		return // Promise 1 comes first: without two sound witnesses nobody may be named.
+	}
+	namings := c.Namings()
+	for chip, steps := range corrupted {
+		slices.Sort(steps)
+		steps = slices.Compact(steps)
+		const often = namedWithinSteps / rareSteps
+		for i := 0; i+often <= len(steps); i++ {
+			due := steps[i] + namedWithinSteps
+			if steps[i+often-1] < due && due <= reached &&
+				!slices.ContainsFunc(namings, func(n Naming) bool { return n.Chip == chip && n.Step <= due }) {
+				c.fail("%s kept corrupting steps from step %d on, and was not named by step %d", chip, steps[i], due)
+				break
+			}
+		}
+	}
+}
+
+// faultyAsWitnesses tells whether faults reached replays, or work that several hosts did at once.
+func (c *checker) faultyAsWitnesses() bool {
+	hostAt := map[Point]string{}
+	for _, in := range c.Injected {
+		if other, ok := hostAt[in.Point()]; in.During == "replay" || ok && other != hostOf(in.Chip) {
+			return true
+		}
+		hostAt[in.Point()] = hostOf(in.Chip)
+	}
+	return false
+}
+
+func (c *checker) verdictsSurvive() {
+	namings := c.Namings()
+	byID, byChip := map[string]Verdict{}, map[string]bool{}
+	for _, n := range namings {
+		if byChip[n.Chip] {
+			c.fail("%s was named twice, under different ids", n.Chip)
+		}
+		byID[n.ID], byChip[n.Chip] = n.Verdict, true
+	}
+	listed := map[*Body]map[string]bool{}
+	for _, a := range c.Answers {
+		if a.Query != "verdicts" {
+			continue
+		}
+		if listed[a.Body] == nil {
+			listed[a.Body] = map[string]bool{}
+			for _, v := range a.Verdicts {
+				listed[a.Body][v.ID] = true
+				if !reflect.DeepEqual(v, byID[v.ID]) {
+					c.fail("%s contradicted the verdict %+v with %+v", a.Node, byID[v.ID], v)
+				}
+			}
+		}
+		for _, n := range namings {
+			if n.T < a.Sent && !a.Stale && !listed[a.Body][n.ID] {
+				c.fail("the verdict against %s was acknowledged at %.3f s, but later %s left it out and did not say stale", n.Chip, n.T, a.Node)
+			}
+		}
+	}
+}

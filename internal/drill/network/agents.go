@@ -1,0 +1,135 @@
+package network
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/drill/process"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// Uplink is the proxies between one host's agent and the nodes.
+type Uplink struct {
+	// Addresses are where the agent reaches each node.
+	Addresses []string
+
+	network *Network
+	host    string
+	late    chan struct{} // Bounds the requests that are being overtaken.
+
+	mu   sync.Mutex
+	seen map[string]bool
+	sent []string // Records that passed, oldest first.
+}
+
+const (
+	rememberedRecords = 20_000
+	maxLateRequests   = 64
+)
+
+var errLost = connect.NewError(connect.CodeUnavailable, errors.New("connection reset"))
+
+// ProxyAgent starts a proxy from a host to each node.
+func (n *Network) ProxyAgent(host string, names []string, nodes []apiconnect.AuditClient) (*Uplink, error) {
+	u := &Uplink{network: n, host: host, late: make(chan struct{}, maxLateRequests), seen: map[string]bool{}}
+	for i, node := range nodes {
+		listener, err := n.listen()
+		if err != nil {
+			return nil, err
+		}
+		submit := func(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+			return u.submit(ctx, names[i], node, request)
+		}
+		server := &http.Server{Handler: connect.NewUnaryHandlerSimple(apiconnect.AuditSubmitProcedure, submit)}
+		n.closeAtEnd(server)
+		go server.Serve(listener)
+		u.Addresses = append(u.Addresses, listener.Addr().String())
+	}
+	return u, nil
+}
+
+func (u *Uplink) submit(ctx context.Context, name string, node apiconnect.AuditClient, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+	there, ok := u.network.awaitOpen(ctx, u.host, name)
+	if !ok || !process.Sleep(ctx, there.latency) {
+		return nil, errLost
+	}
+	all, dropped := request.Records, make([]bool, len(request.Records))
+	request.Records = nil
+	for i, record := range all {
+		if dropped[i] = matches(record, there.drops); !dropped[i] {
+			request.Records = append(request.Records, record)
+		}
+	}
+	u.remember(request.Records)
+	if there.duplicated || there.overtaken > 0 {
+		u.deliverLate(node, request, there.overtaken)
+	}
+	if there.lost || there.overtaken > 0 {
+		return nil, errLost // The agent tries again, and so overtakes itself.
+	}
+	response, err := node.Submit(ctx, request)
+	back, ok := u.network.awaitOpen(ctx, name, u.host)
+	if err != nil || !ok || back.lost || !process.Sleep(ctx, back.latency) {
+		return nil, errors.Join(err, errLost)
+	}
+	// A network can lose a record, but it cannot forge the service's word that it was settled.
+	for i := range all {
+		if dropped[i] && i <= len(response.Receipts) {
+			response.Receipts = slices.Insert(response.Receipts, i, &api.Receipt{Outcome: api.Receipt_held})
+		}
+	}
+	return response, nil
+}
+
+func matches(record []byte, tests []func(*pb.Evidence) bool) bool {
+	evidence := &pb.Evidence{}
+	return len(tests) > 0 && proto.Unmarshal(record, evidence) == nil &&
+		slices.ContainsFunc(tests, func(test func(*pb.Evidence) bool) bool { return test(evidence) })
+}
+
+func (u *Uplink) deliverLate(node apiconnect.AuditClient, request *api.SubmitRequest, delay time.Duration) {
+	select {
+	case u.late <- struct{}{}:
+	default:
+		return
+	}
+	go func() {
+		defer func() { <-u.late }()
+		ctx, cancel := context.WithTimeout(u.network.ctx, 5*time.Second)
+		defer cancel()
+		process.Sleep(ctx, delay)
+		_, _ = node.Submit(ctx, request) // Nobody waits for this answer.
+	}()
+}
+
+func (u *Uplink) remember(records [][]byte) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, record := range records {
+		if text := string(record); !u.seen[text] && len(u.sent) < rememberedRecords {
+			u.seen[text], u.sent = true, append(u.sent, text)
+		}
+	}
+}
+
+// Sent returns the records that have passed and match, oldest first.
+func (u *Uplink) Sent(match func(*pb.Evidence) bool) [][]byte {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	var records [][]byte
+	for _, text := range u.sent {
+		if record := []byte(text); matches(record, []func(*pb.Evidence) bool{match}) {
+			records = append(records, record)
+		}
+	}
+	return records
+}

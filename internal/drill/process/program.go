@@ -1,0 +1,266 @@
+// Package process starts a drill's programs, and does to them what failing machines do.
+package process
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"os"
+	"os/exec"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// Program is a place for one process at a time. A fault that is put on it lasts across restarts
+// until it is undone, and faults may overlap. The zero value is ready for use.
+type Program struct {
+	mu      sync.Mutex
+	current *Process
+	downs   int
+	freezes int
+	fulls   int
+	skew    time.Duration
+	cpu     time.Duration
+}
+
+// Command says what to start.
+type Command struct {
+	Args []string
+	Env  []string // Added to the drill's own.
+	Log  string   // The file that standard error is appended to.
+	// OnLine gets each line of standard output. If it is nil, they go to the log.
+	OnLine func(p *Process, line []byte)
+}
+
+// Process is one start of a Program.
+type Process struct {
+	Stdin io.Writer
+	// Done is closed once the process has ended and its output has been handled.
+	Done <-chan struct{}
+	// Code, once Done is closed, is the exit code, or -1 after a signal.
+	Code int
+	// Killed, once Done is closed, tells whether the drill ended it.
+	Killed bool
+
+	os    *os.Process
+	ended chan struct{}
+}
+
+// The kernel sends the parent-death signal when the starting thread ends, so one thread that
+// never does starts them all.
+var starter = sync.OnceValue(func() chan<- func() {
+	starts := make(chan func())
+	go func() {
+		runtime.LockOSThread()
+		for start := range starts {
+			start()
+		}
+	}()
+	return starts
+})
+
+// Start returns nil if the program is down or still running.
+func (p *Program) Start(c Command) (*Process, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.downs > 0 || p.current != nil {
+		return nil, nil
+	}
+	log, err := os.OpenFile(c.Log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	cmd := exec.Command(c.Args[0], c.Args[1:]...)
+	cmd.Env, cmd.SysProcAttr, cmd.WaitDelay = append(os.Environ(), c.Env...), attributes(), time.Second
+	cmd.Stderr = struct{ io.Writer }{log} // Through a pipe, so that a full disk does not silence it.
+	cmd.Stdout = cmd.Stderr
+	done := make(chan struct{})
+	process := &Process{Done: done, ended: make(chan struct{})}
+	lines, out, err := os.Pipe()
+	if err != nil {
+		log.Close()
+		return nil, err
+	}
+	defer out.Close()
+	if c.OnLine != nil {
+		cmd.Stdout = out
+	}
+	if process.Stdin, err = cmd.StdinPipe(); err == nil {
+		started := make(chan error)
+		starter() <- func() { started <- cmd.Start() }
+		err = <-started
+	}
+	if err != nil {
+		log.Close()
+		lines.Close()
+		return nil, err
+	}
+	process.os, p.current = cmd.Process, process
+	p.inherit()
+
+	go func() {
+		_ = cmd.Wait() // The exit code says all.
+		log.Close()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.current, process.Code = nil, cmd.ProcessState.ExitCode()
+		p.cpu += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+		close(process.ended)
+	}()
+	go func() {
+		scanner := bufio.NewScanner(lines)
+		scanner.Buffer(nil, 16<<20)
+		for scanner.Scan() {
+			c.OnLine(process, scanner.Bytes())
+		}
+		lines.Close()
+		<-process.ended
+		close(done)
+	}()
+	return process, nil
+}
+
+// inherit puts the lasting faults on a new process. Each has worked on an earlier one.
+func (p *Program) inherit() {
+	if p.fulls > 0 {
+		_ = limitFiles(p.current.os.Pid, true)
+	}
+	if p.skew != 0 {
+		_ = p.applySkew()
+	}
+	if p.freezes > 0 {
+		p.signal(syscall.SIGSTOP)
+	}
+}
+
+func (p *Program) signal(s syscall.Signal) {
+	if p.current != nil {
+		_ = p.current.os.Signal(s) // It may have just ended.
+	}
+}
+
+// Keep runs c until ctx ends, restarting it as an init system would. It calls died when the
+// process ends, or cannot start, through no act of the drill.
+func (p *Program) Keep(ctx context.Context, c Command, died func(code int, err error)) {
+	defer p.Kill()
+	for ctx.Err() == nil {
+		pause := 20 * time.Millisecond
+		process, err := p.Start(c)
+		if err != nil {
+			died(-1, err)
+			pause = time.Second
+		} else if process != nil {
+			select {
+			case <-ctx.Done():
+				return
+			case <-process.Done:
+			}
+			if !process.Killed {
+				died(process.Code, nil)
+				pause = time.Second
+			}
+		}
+		Sleep(ctx, pause)
+	}
+}
+
+// Sleep reports whether the time passed before ctx ended.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
+
+// Kill sends SIGKILL and waits until the process is gone.
+func (p *Program) Kill() {
+	p.mu.Lock()
+	process := p.current
+	if process != nil {
+		process.Killed = true
+		p.signal(syscall.SIGKILL)
+	}
+	p.mu.Unlock()
+	if process != nil {
+		<-process.ended
+	}
+}
+
+// CPU is the processor time of all the program's processes that have ended.
+func (p *Program) CPU() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.cpu
+}
+
+// IsDown tells whether Start would refuse because of a fault.
+func (p *Program) IsDown() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.downs > 0
+}
+
+// change makes a change under the lock, and returns the function that reverses it.
+func (p *Program) change(apply func(sign int) error) (undo func(), err error) {
+	locked := func(sign int) error {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return apply(sign)
+	}
+	undo = sync.OnceFunc(func() { _ = locked(-1) })
+	if err = locked(1); err != nil {
+		undo()
+	}
+	return undo, err
+}
+
+// Down kills the program and keeps it from starting.
+func (p *Program) Down() (undo func()) {
+	undo, _ = p.change(func(sign int) error { p.downs += sign; return nil })
+	p.Kill()
+	return undo
+}
+
+// Freeze stops the program with SIGSTOP.
+func (p *Program) Freeze() (undo func()) {
+	undo, _ = p.change(func(sign int) error {
+		if p.freezes += sign; p.freezes > 0 {
+			p.signal(syscall.SIGSTOP)
+		} else {
+			p.signal(syscall.SIGCONT)
+		}
+		return nil
+	})
+	return undo
+}
+
+// FillDisk makes every write to a file fail.
+func (p *Program) FillDisk() (undo func(), err error) {
+	return p.change(func(sign int) error {
+		if p.fulls += sign; p.current == nil {
+			return nil
+		}
+		return limitFiles(p.current.os.Pid, p.fulls > 0)
+	})
+}
+
+// Skew moves the program's wall clock.
+func (p *Program) Skew(offset time.Duration) (undo func(), err error) {
+	return p.change(func(sign int) error {
+		if p.skew += time.Duration(sign) * offset; p.current == nil {
+			return nil
+		}
+		return p.applySkew()
+	})
+}
+
+func (p *Program) applySkew() error {
+	p.signal(syscall.SIGSTOP)
+	if p.freezes == 0 {
+		defer p.signal(syscall.SIGCONT)
+	}
+	return setClock(p.current.os.Pid, p.skew)
+}
