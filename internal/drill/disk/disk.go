@@ -142,15 +142,34 @@ func damage(dir string, files int, draws *rand.Rand, harm func(string, fs.FileIn
 	return err
 }
 
-// LoseRecentWrites empties or tears every file that the kernel may not have written back yet.
-func LoseRecentWrites(dir string, draws *rand.Rand) error {
-	const writeback = 30 * time.Second
+// LoseUnsynced empties or tears every file that the kernel has not yet written to the disk. It
+// suits only files that are written once: nothing tells what an overwritten page used to hold.
+func LoseUnsynced(dir string, draws *rand.Rand) error {
 	return walk(dir, func(path string, info fs.FileInfo) error {
-		if time.Since(info.ModTime()) > writeback {
+		if !unsynced(path) {
 			return nil
 		}
 		return os.Truncate(path, info.Size()/2*draws.Int64N(2))
 	})
+}
+
+// Jam makes every write under dir fail, even for root, by putting a plain file in its place.
+func Jam(dir string) (undo func(), err error) {
+	aside := dir + ".full"
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return nil, err
+	}
+	if err := os.WriteFile(aside, nil, 0o644); err != nil {
+		return nil, err
+	}
+	if err := swap(dir, aside); err != nil {
+		return nil, errors.Join(err, os.Remove(aside))
+	}
+	return func() {
+		if info, err := os.Stat(dir); err == nil && !info.IsDir() && swap(dir, aside) == nil {
+			os.Remove(aside)
+		}
+	}, nil
 }
 
 // LastWrite is the time of the newest change to a file under dir.

@@ -264,3 +264,13 @@ func (p *Program) applySkew() error {
 	}
 	return setClock(p.current.os.Pid, p.skew)
 }
+
+// Ended tells whether Done is closed.
+func (p *Process) Ended() bool {
+	select {
+	case <-p.Done:
+		return true
+	default:
+		return false
+	}
+}

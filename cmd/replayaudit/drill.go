@@ -1,0 +1,46 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/replayaudit/replayaudit/internal/drill"
+	"github.com/replayaudit/replayaudit/internal/drill/scenario"
+)
+
+func init() {
+	var out string
+	command := &cobra.Command{
+		Use:   "drill SCENARIO.toml",
+		Short: "Start a cluster, train under it, stage faults, and check that the promises held",
+		Long: `Start a cluster on this machine, train under it, stage a scenario's faults, and check
+what happened against the promises. docs/drills.md describes scenarios and histories.
+
+The exit code is 0 if the promises held, 1 if one broke, and 2 if the drill could not run.`,
+		Example: "  replayaudit drill scenarios/demo.toml --out out/demo",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			s, err := scenario.Load(args[0])
+			if err != nil {
+				return err
+			}
+			binary, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			if out == "" {
+				out = filepath.Join("out", filepath.Base(s.Name))
+			}
+			summary, err := drill.Run(cmd.Context(), s, drill.Options{Out: out, Binary: binary, Story: cmd.OutOrStdout()})
+			if err == nil && len(summary.Violations) > 0 {
+				return exitError{1, errors.New("a promise was broken")}
+			}
+			return err
+		},
+	}
+	command.Flags().StringVar(&out, "out", "", "the folder for history.jsonl, summary.json, disks and logs (default out/NAME)")
+	root.AddCommand(command)
+}

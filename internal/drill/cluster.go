@@ -1,0 +1,210 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/drill/process"
+	"github.com/replayaudit/replayaudit/internal/drill/readers"
+	"github.com/replayaudit/replayaudit/internal/drill/scenario"
+)
+
+type node struct {
+	process.Program
+	name, address, dir string
+	args               []string
+	conn               apiconnect.AuditClient
+	// served is when the newest question was sent that the node answered as up to date.
+	served float64
+}
+
+// cluster is the service's nodes, and what the drill knows of their health.
+type cluster struct {
+	drill *drill
+	nodes []*node
+
+	mu       sync.Mutex
+	outages  []*outage
+	upset    float64 // When the newest outage began.
+	leader   *node
+	ledSince float64 // When the question was sent whose answer named the leader.
+}
+
+// outage is the nodes that one event took out. It lasts until they serve again.
+type outage struct {
+	nodes          []*node
+	drawn, forGood bool
+}
+
+func newCluster(d *drill) (*cluster, error) {
+	c := &cluster{drill: d}
+	var peerPorts []string
+	for i := range d.scenario.Service.Nodes() {
+		n := &node{name: fmt.Sprintf("n%d", i)}
+		peerPort, err := d.network.Reserve()
+		if err == nil {
+			n.address, err = d.network.Reserve()
+		}
+		if err != nil {
+			return nil, err
+		}
+		n.dir, n.conn = d.diskPath("nodes", n.name), client.Node(n.address)
+		n.args = []string{"serve", "--data", n.dir, "--listen", n.address}
+		c.nodes, peerPorts = append(c.nodes, n), append(peerPorts, peerPort)
+	}
+	if len(c.nodes) == 1 {
+		return c, nil
+	}
+	peers, err := d.network.ProxyPeers(c.names(), peerPorts, d.spotProposals)
+	if err != nil {
+		return nil, err
+	}
+	var members []string
+	for i, n := range c.nodes {
+		members = append(members, n.name+"="+peers.Addresses[i])
+	}
+	for i, n := range c.nodes {
+		n.args = append(n.args, "--name", n.name, "--peer-listen", peerPorts[i], "--cluster", strings.Join(members, ","))
+	}
+	return c, nil
+}
+
+func each[T, U any](items []T, f func(T) U) []U {
+	results := make([]U, len(items))
+	for i, item := range items {
+		results[i] = f(item)
+	}
+	return results
+}
+
+func (c *cluster) names() []string { return each(c.nodes, func(n *node) string { return n.name }) }
+
+func (c *cluster) addresses() string {
+	return strings.Join(each(c.nodes, func(n *node) string { return n.address }), ",")
+}
+
+func (n *node) status(ctx context.Context, run string) (*api.StatusResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, readers.Timeout)
+	defer cancel()
+	return n.conn.Status(ctx, &api.StatusRequest{Run: run})
+}
+
+func (c *cluster) start(ctx context.Context) error {
+	const patience = 60 * time.Second
+	for _, n := range c.nodes {
+		c.drill.keep(n.name, &n.Program, n.args...)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for _, n := range c.nodes {
+		for {
+			if status, err := n.status(ctx, ""); err == nil && status.Ready && !status.Stale {
+				break
+			}
+			if !process.Sleep(ctx, 50*time.Millisecond) {
+				return fmt.Errorf("node %s did not come up (%w); see %s", n.name, ctx.Err(), c.drill.logPath(n.name))
+			}
+		}
+	}
+	return nil
+}
+
+// watchLeader keeps track of the leader, so that an event that strikes it need not stop to ask.
+func (c *cluster) watchLeader(ctx context.Context, watchers *sync.WaitGroup) {
+	byRole := func(t scenario.Target) bool { return t.Pick == "leader" || t.Pick == "follower" }
+	if !slices.ContainsFunc(c.drill.scenario.Events, func(e scenario.Event) bool { return slices.ContainsFunc(e.Targets(), byRole) }) {
+		return
+	}
+	for _, n := range c.nodes {
+		watchers.Go(func() {
+			for ok := true; ok; ok = process.Sleep(ctx, pollPeriod) {
+				sent := c.drill.history.Now()
+				if status, err := n.status(ctx, ""); err == nil && !status.Stale && status.Leader == n.name {
+					c.mu.Lock()
+					c.leader, c.ledSince = n, sent
+					c.mu.Unlock()
+				}
+			}
+		})
+	}
+}
+
+// lastLeader returns the node that was last seen to lead, and whether it is sure to lead still.
+func (c *cluster) lastLeader() (leader *node, sure bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.leader, c.ledSince > max(c.upset, c.drill.history.Now()-2)
+}
+
+func (c *cluster) markServed(n *node, sent float64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n.served = max(n.served, sent)
+}
+
+func (c *cluster) servedSince(n *node, t float64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return n.served > t
+}
+
+// out returns the nodes that are in an outage, or only those that will not come back.
+func (c *cluster) out(onlyForGood bool) map[*node]bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	out := map[*node]bool{}
+	for _, o := range c.outages {
+		for _, n := range o.nodes {
+			if o.forGood || !onlyForGood {
+				out[n] = true
+			}
+		}
+	}
+	return out
+}
+
+func (c *cluster) isMinority(nodes int) bool { return 2*nodes < len(c.nodes) }
+
+// mayServe tells whether there is any point in waiting for n.
+func (c *cluster) mayServe(n *node) bool {
+	gone := c.out(true)
+	return !gone[n] && c.isMinority(len(gone))
+}
+
+// begin records an outage, unless chance would have it take the majority down along with others.
+func (c *cluster) begin(o *outage) (end func(), ok bool) {
+	if len(o.nodes) == 0 {
+		return func() {}, true
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	out, drawn := map[*node]bool{}, o.drawn
+	for _, other := range c.outages {
+		drawn = drawn || other.drawn
+		for _, n := range other.nodes {
+			out[n] = true
+		}
+	}
+	for _, n := range o.nodes {
+		if out[n] && o.drawn {
+			return nil, false
+		}
+		out[n] = true
+	}
+	if drawn && len(c.outages) > 0 && !c.isMinority(len(out)) {
+		return nil, false
+	}
+	c.outages, c.upset = append(c.outages, o), c.drill.history.Now()
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.outages = slices.DeleteFunc(c.outages, func(other *outage) bool { return other == o })
+	}, true
+}

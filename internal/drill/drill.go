@@ -1,0 +1,240 @@
+// Package drill starts a real cluster, trains under it, stages a scenario's faults, and checks what
+// happened against the promises. The product never sees the scenario or the injector's log.
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/drill/history"
+	"github.com/replayaudit/replayaudit/internal/drill/network"
+	"github.com/replayaudit/replayaudit/internal/drill/process"
+	"github.com/replayaudit/replayaudit/internal/drill/readers"
+	"github.com/replayaudit/replayaudit/internal/drill/scenario"
+)
+
+// Options says where a drill finds its programs and leaves its results.
+type Options struct {
+	Out    string    // The folder for history.jsonl, summary.json and the machines' disks and logs.
+	Binary string    // The replayaudit command. Python is looked for beside it.
+	Story  io.Writer // What happens is told here as it happens.
+}
+
+type drill struct {
+	Options
+	scenario *scenario.Scenario
+	network  *network.Network
+	cluster  *cluster
+	jobs     []*job
+	history  *history.Writer
+	story    story
+	cues     cues
+
+	// powered ends when the machines are to be switched off; machines then waits for them.
+	powered  context.Context
+	machines sync.WaitGroup
+	// trained ends once every job has.
+	trained context.Context
+	// busy counts the events and readers that the drain has to wait for; stirred counts all so far.
+	busy, stirred atomic.Int64
+}
+
+// Run plays a scenario. An error means that the drill could not run, or was interrupted.
+func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Summary, error) {
+	began := time.Now()
+	d := &drill{Options: options, scenario: s, story: story{out: options.Story}}
+	trainers, err := trainersFor(s, options.Binary)
+	if err != nil {
+		return nil, err
+	}
+	lock, err := d.claimFolder()
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+
+	d.network = network.New(s.Draws("network"))
+	defer d.network.Close()
+	powered, switchOff := context.WithCancel(context.Background())
+	d.powered = powered
+	shutDown := func() { switchOff(); d.machines.Wait() }
+	defer shutDown()
+
+	d.story.say("%s: %s", s.Name, s.Purpose)
+	if err := d.build(trainers); err != nil {
+		return nil, err
+	}
+	if err := d.cluster.start(ctx); err != nil {
+		return nil, err
+	}
+	if d.history, err = history.Create(filepath.Join(d.Out, "history.jsonl")); err != nil {
+		return nil, err
+	}
+	d.story.setClock(d.history.Now)
+	d.story.tell("", "the service is up on %s", d.cluster.addresses())
+	timedOut, failure := d.play(ctx)
+	shutDown()
+	if err := d.history.Close(); err != nil {
+		return nil, err
+	}
+	if ctx.Err() != nil {
+		return nil, errors.New("interrupted")
+	}
+	summary, err := d.summarize(time.Since(began), timedOut)
+	if err == nil && len(summary.Violations) == 0 {
+		err = failure
+	}
+	return summary, err
+}
+
+// claimFolder clears what an earlier drill left in the output folder, and nothing else.
+func (d *drill) claimFolder() (lock *os.File, err error) {
+	if d.Out, err = filepath.Abs(d.Out); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(d.Out, 0o755); err != nil {
+		return nil, err
+	}
+	if lock, err = os.OpenFile(filepath.Join(d.Out, "drill.lock"), os.O_CREATE|os.O_RDWR, 0o644); err != nil {
+		return nil, err
+	}
+	if syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil {
+		err = fmt.Errorf("another drill is using %s; give this one another --out", d.Out)
+	}
+	for _, name := range []string{"history.jsonl", "summary.json", "drill-disks", "drill-logs"} {
+		if err == nil {
+			err = os.RemoveAll(filepath.Join(d.Out, name))
+		}
+	}
+	if err == nil {
+		err = os.Mkdir(filepath.Join(d.Out, "drill-logs"), 0o755)
+	}
+	if err != nil {
+		lock.Close()
+	}
+	return lock, err
+}
+
+func (d *drill) diskPath(names ...string) string {
+	return filepath.Join(d.Out, "drill-disks", filepath.Join(names...))
+}
+
+func (d *drill) logPath(name string) string { return filepath.Join(d.Out, "drill-logs", name+".log") }
+
+func (d *drill) build(trainers []trainer) (err error) {
+	if d.cluster, err = newCluster(d); err != nil {
+		return err
+	}
+	for i, run := range d.scenario.Runs {
+		j, err := newJob(d, run, trainers[i])
+		if err != nil {
+			return err
+		}
+		d.jobs = append(d.jobs, j)
+	}
+	return nil
+}
+
+// keep runs a node or an agent until the drill ends.
+func (d *drill) keep(name string, program *process.Program, args ...string) {
+	command := process.Command{Args: append([]string{d.Binary}, args...), Log: d.logPath(name)}
+	d.machines.Go(func() {
+		program.Keep(d.powered, command, func(code int, err error) {
+			if err == nil {
+				err = fmt.Errorf("exit code %d; see %s", code, command.Log)
+			}
+			d.story.note(name, "%s ended by itself and is restarted: %v", name, err)
+		})
+	})
+}
+
+// play trains, stages the events, waits for quiet, and reads the final answers.
+func (d *drill) play(ctx context.Context) (timedOut bool, failure error) {
+	live, end := context.WithTimeout(ctx, d.scenario.TimeLimit.Duration())
+	defer end()
+	trained, endTraining := context.WithCancel(live)
+	defer endTraining()
+	d.trained = trained
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+
+	var watchers, events, jobs sync.WaitGroup
+	watchers.Go(func() { d.showProgress(watching) })
+	d.cluster.watchLeader(watching, &watchers)
+	for i := range d.scenario.Events {
+		events.Go(d.prepareEvent(live, i))
+	}
+	for i := range d.scenario.Reads {
+		done := d.occupy()
+		events.Go(func() { defer done(); d.read(live, i) })
+	}
+	failures := make([]error, len(d.jobs))
+	for i, j := range d.jobs {
+		for _, n := range d.cluster.nodes {
+			watchers.Go(func() { j.poll(watching, n) })
+		}
+		jobs.Go(func() { failures[i] = j.run(live) })
+	}
+	jobs.Wait()
+	endTraining()
+	if failure = errors.Join(failures...); failure != nil {
+		end()
+	}
+
+	for stirred := int64(-1); stirred != d.stirred.Load() && live.Err() == nil; {
+		for d.busy.Load() > 0 && process.Sleep(live, 20*time.Millisecond) {
+		}
+		stirred = d.stirred.Load()
+		process.Sleep(live, d.scenario.Drain.Duration())
+	}
+	timedOut = errors.Is(live.Err(), context.DeadlineExceeded)
+	end()
+	events.Wait()
+	if timedOut {
+		d.story.note("", "the time limit of %v s was reached", d.scenario.TimeLimit)
+		process.Sleep(ctx, d.scenario.Drain.Duration())
+	}
+	stopWatching()
+	watchers.Wait()
+	for _, j := range d.jobs {
+		watchers.Go(func() { j.readFinalAnswers(ctx) })
+	}
+	watchers.Wait()
+	return timedOut, failure
+}
+
+// occupy holds the drain back until done is called.
+func (d *drill) occupy() (done func()) {
+	d.busy.Add(1)
+	d.stirred.Add(1)
+	return sync.OnceFunc(func() { d.busy.Add(-1) })
+}
+
+// sleepUntil waits for a time on the history's clock.
+func (d *drill) sleepUntil(ctx context.Context, t scenario.Seconds) bool {
+	return process.Sleep(ctx, (t - scenario.Seconds(d.history.Now())).Duration())
+}
+
+func (d *drill) read(ctx context.Context, index int) {
+	table := d.scenario.Reads[index]
+	d.sleepUntil(ctx, table.At)
+	ctx, cancel := context.WithTimeout(ctx, table.For.Duration())
+	defer cancel()
+	if table.For == 0 {
+		ctx = d.trained
+	}
+	var nodes []readers.Node
+	for _, n := range d.cluster.nodes {
+		nodes = append(nodes, readers.Node{Name: n.name, Address: n.address})
+	}
+	r := readers.Run(ctx, d.scenario, index, nodes, d.history)
+	d.story.tell("", "%d reads of %s, %d failed; half within %.1f ms, 99%% within %.1f ms", r.Count, r.Query, r.Errors, r.P50Ms, r.P99Ms)
+}

@@ -1,0 +1,250 @@
+package drill
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/drill/history"
+	"github.com/replayaudit/replayaudit/internal/drill/process"
+	"github.com/replayaudit/replayaudit/internal/drill/scenario"
+)
+
+// event is one [[event]] table at work.
+type event struct {
+	scenario.Event
+	drill  *drill
+	index  int
+	jobs   []*job
+	draws  *rand.Rand
+	moment moment // What set it off.
+	heals  sync.WaitGroup
+}
+
+// staged is one occurrence of an event.
+type staged struct {
+	record history.Record
+	undos  []func()
+}
+
+func (s *staged) undo() {
+	for _, undo := range slices.Backward(s.undos) {
+		undo()
+	}
+}
+
+const (
+	// How long an event waits for a leader, or for its turn to take a node out.
+	turnPatience = 60 * time.Second
+	// How long the drill waits for a node to serve again after a heal.
+	rejoinPatience = 45 * time.Second
+)
+
+// prepareEvent sets an event's cue before any job starts, and returns the function that plays it.
+func (d *drill) prepareEvent(ctx context.Context, index int) func() {
+	e := &event{Event: d.scenario.Events[index], drill: d, index: index, draws: d.scenario.Draws(fmt.Sprint("event ", index))}
+	e.jobs = slices.DeleteFunc(slices.Clone(d.jobs), func(j *job) bool { return !j.Is(e.Run) })
+	if e.Kind == "data_anomaly" {
+		done := d.occupy()
+		return func() { defer done(); e.recordAnomalies() }
+	}
+	var trigger *cue
+	done := func() {}
+	switch {
+	case e.On != "":
+		trigger = d.cues.expect(func(m moment) bool { return m.isCueFor(e.Event) })
+	case e.AtStep != nil && *e.AtStep > 0:
+		trigger = d.cues.expect(func(m moment) bool { return m.on == "step" && m.step >= *e.AtStep && m.job.Is(e.Run) })
+	default:
+		done = d.occupy()
+	}
+	return func() {
+		if e.Kind == "disk_old" {
+			e.heals.Go(func() { e.copyDisks(ctx) })
+		}
+		release, happened := func() {}, true
+		if trigger != nil {
+			if e.moment, happened = trigger.wait(ctx); happened {
+				done = d.occupy()
+			}
+			release = trigger.release
+		}
+		if happened {
+			e.play(ctx, release)
+		} else {
+			e.skip(errors.New("what it waits for never happened"))
+		}
+		release()
+		e.heals.Wait()
+		done()
+	}
+}
+
+// play stages each occurrence. release lets go of whoever set the event off.
+func (e *event) play(ctx context.Context, release func()) {
+	if e.At != nil || e.Delay > 0 || e.Every > 0 {
+		release()
+	}
+	if e.At != nil {
+		e.drill.sleepUntil(ctx, *e.At)
+	}
+	if e.Every == 0 {
+		if e.Delay > 0 {
+			process.Sleep(ctx, e.Delay.Duration())
+		}
+		e.occur(ctx, ctx, release)
+		return
+	}
+	process.Sleep(ctx, e.Delay.Duration())
+	period := e.drill.trained
+	if e.Until > 0 {
+		var cancel func()
+		period, cancel = context.WithTimeout(ctx, (e.Until - scenario.Seconds(e.drill.history.Now())).Duration())
+		defer cancel()
+	}
+	passed := func(j *job) bool { return locked(j, func() bool { return j.highest >= e.UntilStep || j.ended != "" }) }
+	gaps, occurred := e.drill.scenario.Draws(fmt.Sprint("gaps ", e.index)), false
+	for process.Sleep(period, (e.Every * scenario.Seconds(gaps.ExpFloat64())).Duration()) {
+		if e.UntilStep > 0 && !slices.ContainsFunc(e.jobs, func(j *job) bool { return !passed(j) }) {
+			break
+		}
+		e.occur(ctx, period, release)
+		occurred = true
+	}
+	if !occurred {
+		e.skip(errors.New("its period ended before the first time that was drawn"))
+	}
+}
+
+func (e *event) skip(why error) {
+	e.drill.history.Add(history.Record{Kind: "event", Run: e.Run, Event: e.Kind, Target: e.Target.Text, Skipped: why.Error()})
+	e.drill.story.tell("skip", "skipped %s %s: %v", e.Kind, e.Target.Text, why)
+}
+
+// occur stages the event once, within period, and sees to its healing.
+func (e *event) occur(ctx, period context.Context, release func()) {
+	d := e.drill
+	if period.Err() != nil {
+		e.skip(errors.New("the drill ended first"))
+		return
+	}
+	if wantsAuditor(e.Event) && e.auditor() == "" {
+		witness := d.cues.expect(func(m moment) bool { return m.on == "replay_started" && m.job.Is(e.Run) })
+		defer witness.release()
+		release()
+		m, _ := witness.wait(d.trained)
+		e.moment.job, e.moment.auditor = cmp.Or(m.job, e.moment.job), m.auditor
+	}
+	v, out, endOutage, err := e.takeTurn(period)
+	if err != nil {
+		e.skip(err)
+		return
+	}
+	s := &staged{record: history.Record{Kind: "event", Run: e.Run, Event: e.Kind, Target: e.Target.Text, Struck: v.names()}}
+	if err := e.stage(period, s, v, release); err != nil {
+		s.undo()
+		endOutage()
+		e.skip(err)
+		return
+	}
+	d.history.Add(s.record)
+	d.story.tell("event "+e.Kind, "event: %s %s %s", e.Kind, strings.Join(s.record.Struck, " "), s.record.Path)
+	release()
+	if len(s.undos) == 0 || out.forGood {
+		return
+	}
+	e.heals.Go(func() {
+		defer endOutage()
+		process.Sleep(ctx, e.duration())
+		s.undo()
+		s.record.Kind = "healed"
+		d.history.Add(s.record)
+		d.story.tell("heal "+e.Kind, "healed: %s %s", e.Kind, strings.Join(s.record.Struck, " "))
+		d.awaitServing(ctx, out.nodes)
+	})
+}
+
+// takeTurn draws the victims, and waits until they can be struck.
+func (e *event) takeTurn(ctx context.Context) (v victims, out *outage, end func(), err error) {
+	ctx, cancel := context.WithTimeout(ctx, turnPatience)
+	defer cancel()
+	for {
+		if v, err = e.aim(); err == nil {
+			out = &outage{nodes: e.disabled(v), drawn: e.Drawn(), forGood: e.isForGood(v)}
+			if end, ok := e.drill.cluster.begin(out); ok {
+				return v, out, end, nil
+			}
+			err = errMajority
+		}
+		if err != errMajority && err != errNoLeader || !process.Sleep(ctx, 50*time.Millisecond) {
+			return v, nil, nil, err
+		}
+	}
+}
+
+var (
+	errMajority = errors.New("it would have taken a majority down along with another event")
+	errNoLeader = errors.New("there was no leader")
+)
+
+// isForGood tells whether the event never heals. Without for_s a lost disk still returns, and a
+// scheduler still does something about a worker that has died or hangs.
+func (e *event) isForGood(v victims) bool {
+	switch e.Kind {
+	case "disk_loss", "disk_old", "disk_rot":
+		return false
+	case "crash", "power_loss", "stall":
+		return e.For == nil && e.Every == 0 && len(v.machines) > 0 && v.machines[0].node != nil
+	}
+	return e.For == nil && e.Every == 0
+}
+
+func (e *event) duration() time.Duration {
+	switch {
+	case e.For != nil:
+		return e.For.Duration()
+	case e.Kind == "stall":
+		return 10 * time.Second
+	}
+	return time.Second
+}
+
+func (e *event) stage(ctx context.Context, s *staged, v victims, release func()) error {
+	switch e.Kind {
+	case "partition", "net_noise", "drop_evidence":
+		s.undos = append(s.undos, e.drill.network.Add(e.networkFault(v)))
+		return nil
+	case "redeliver":
+		return e.redeliver(ctx, v)
+	case "rollback", "remap_ranks":
+		return e.restartJob(s)
+	case "checkpoint_torn", "checkpoint_rot", "checkpoint_delete":
+		return e.damageCheckpoint(s, release)
+	}
+	return e.strikeMachines(s, v.machines)
+}
+
+// awaitServing records how long each node takes to give an up-to-date answer again.
+func (d *drill) awaitServing(ctx context.Context, nodes []*node) {
+	healed := d.history.Now()
+	patient, cancel := context.WithTimeout(ctx, rejoinPatience)
+	defer cancel()
+	for _, n := range nodes {
+		for !d.cluster.servedSince(n, healed) && d.cluster.mayServe(n) && process.Sleep(patient, 20*time.Millisecond) {
+		}
+		r := history.Record{Kind: "serving", Node: n.name, WallS: d.history.Now() - healed}
+		if d.cluster.servedSince(n, healed) {
+			d.history.Add(r)
+		} else if d.cluster.mayServe(n) && ctx.Err() == nil {
+			r.Error = "not yet"
+			d.history.Add(r)
+			d.story.note(n.name+" serving", "%s does not serve %.0f s after a heal", n.name, r.WallS)
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package drill
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/drill/process"
+	"github.com/replayaudit/replayaudit/internal/drill/readers"
+)
+
+const (
+	pollPeriod = 250 * time.Millisecond
+	// For a while after a new fault, verdicts are polled faster, so that the wait is measured finely.
+	hurriedPeriod = 20 * time.Millisecond
+	hurryFor      = 15 * time.Second
+	// How long a node that ought to serve has to give an up-to-date final answer.
+	finalPatience = 15 * time.Second
+)
+
+func (j *job) asker(client string, n *node, repeat time.Duration) *readers.Asker {
+	return &readers.Asker{Client: client, Node: n.name, Conn: n.conn, Run: j.Run, History: j.drill.history, Repeat: repeat}
+}
+
+// upToDate tells whether a node vouched for its answer, which may be that it knows no such run.
+func upToDate(answer interface{ GetStale() bool }, err error) bool {
+	return err == nil && !answer.GetStale() || connect.CodeOf(err) == connect.CodeNotFound
+}
+
+// poll asks one node for the resume point and the verdicts until ctx ends.
+func (j *job) poll(ctx context.Context, n *node) {
+	verdicts, resume := j.asker("poll", n, pollPeriod/2), j.asker("poll", n, 0)
+	for due := time.Now(); ctx.Err() == nil; {
+		hurried := locked(j, func() chan struct{} { return j.hurried })
+		j.askVerdicts(ctx, verdicts)
+		if time.Now().After(due) {
+			due = time.Now().Add(pollPeriod)
+			sent := j.drill.history.Now()
+			if j.askResume(ctx, resume) != nil {
+				j.drill.cluster.markServed(n, sent)
+			}
+		}
+		pause := time.Until(due)
+		if slices.ContainsFunc(j.unnamedFaults(), func(f fault) bool { return time.Since(f.at) < hurryFor }) {
+			pause = hurriedPeriod
+		}
+		select {
+		case <-ctx.Done():
+		case <-hurried:
+		case <-time.After(pause):
+		}
+	}
+}
+
+func (j *job) unnamedFaults() []fault {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(j.faults), func(f fault) bool { return j.named[f.chip] })
+}
+
+// askResume returns nil unless the answer is up to date.
+func (j *job) askResume(ctx context.Context, a *readers.Asker) *api.NewestCleanResponse {
+	answer, err := a.NewestClean(ctx)
+	if !upToDate(answer, err) {
+		return nil
+	}
+	answer = cmp.Or(answer, &api.NewestCleanResponse{})
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.resume = answer
+	return answer
+}
+
+// askVerdicts reports whether the answer is up to date.
+func (j *job) askVerdicts(ctx context.Context, a *readers.Asker) bool {
+	answer, err := a.Verdicts(ctx)
+	for _, v := range answer.GetVerdicts() {
+		j.mu.Lock()
+		known := j.named[v.Chip]
+		if !known {
+			j.named[v.Chip], j.stepAtNaming = true, j.step+1
+		}
+		j.mu.Unlock()
+		if !known {
+			witnesses := each(v.Witnesses, func(w *api.Witness) string { return w.Chip })
+			j.tell("witnesses", "witnesses %s replayed step %d and agree on %.12s; %s claimed %.12s",
+				strings.Join(witnesses, ", "), v.Step, cmp.Or(v.Witnesses...).GetFingerprint(), v.Chip, v.Claimed)
+			j.tell("verdict", "verdict: %s on %s is named, and a majority of the ledger has it", v.Chip, v.Host)
+			j.drill.cues.announce(moment{on: "verdict_acked", job: j, culprit: v.Chip})
+		}
+	}
+	return upToDate(answer, err)
+}
+
+// consult asks the service, as a scheduler would, until enough is true of its resume point. Only
+// time in which the service answers counts against patience. It returns nil if ctx ends first.
+func (j *job) consult(ctx context.Context, patience time.Duration, enough func(*api.NewestCleanResponse) bool) *api.NewestCleanResponse {
+	const period = 50 * time.Millisecond
+	nodes := j.drill.cluster.nodes
+	askers := each(nodes, func(n *node) *readers.Asker { return j.asker("scheduler", n, time.Second) })
+	for i := 0; ctx.Err() == nil; process.Sleep(ctx, period) {
+		quick, cancel := context.WithTimeout(ctx, time.Second)
+		answer := j.askResume(quick, askers[i])
+		cancel()
+		if answer == nil {
+			i = (i + 1) % len(nodes)
+		} else if patience -= period; patience < 0 || enough(answer) {
+			return answer
+		}
+	}
+	return nil
+}
+
+// readFinalAnswers records each node's last word, once it serves or has had its chance to.
+func (j *job) readFinalAnswers(ctx context.Context) {
+	var all sync.WaitGroup
+	for _, n := range j.drill.cluster.nodes {
+		all.Go(func() {
+			waiting, cancel := context.WithTimeout(ctx, finalPatience)
+			defer cancel()
+			a := j.asker("final", n, 0)
+			for j.drill.cluster.mayServe(n) && j.askResume(waiting, a) == nil && process.Sleep(waiting, pollPeriod) {
+			}
+			a.Final = true
+			served := j.askVerdicts(ctx, a)
+			if j.askResume(ctx, a) == nil || !served {
+				if j.drill.cluster.mayServe(n) && ctx.Err() == nil {
+					j.drill.story.note(n.name+" final", "%s gave no up-to-date final answer", n.name)
+				}
+			} else if status, err := n.status(ctx, j.ID); err == nil && len(status.Runs) == 1 {
+				j.mu.Lock()
+				defer j.mu.Unlock()
+				j.status = status.Runs[0]
+			}
+		})
+	}
+	all.Wait()
+}

@@ -1,0 +1,272 @@
+package drill
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/drill/history"
+	"github.com/replayaudit/replayaudit/internal/drill/process"
+)
+
+// outcome is how one start of all of a job's workers ended.
+type outcome int
+
+const (
+	running outcome = iota
+	finished
+	stopped // By an inquest, or because a chip was named.
+	lost    // A worker was, and the others could not wait for it.
+	refused // A worker would not take its input.
+	broken  // A worker hit a bug.
+	ordered // An event restarts the job.
+)
+
+// order is a restart that an event asks for.
+type order struct {
+	from     *history.Record // Nil: as recommended.
+	dataSeed *int64
+	remap    bool
+}
+
+const (
+	// maxFruitless bounds the restarts in a row that get no further and replace no host.
+	maxFruitless = 4
+	// How long a scheduler waits for the other workers to end by themselves once one has.
+	windDown = 10 * time.Second
+	// How long it waits for a service that is up to name a convicted chip, and then to certify
+	// the newest checkpoint.
+	namingPatience = 20 * time.Second
+	rescuePatience = 4 * time.Second
+)
+
+// run is the scheduler: it starts the job, and restarts it as the run's keys say, until it ends.
+func (j *job) run(ctx context.Context) (err error) {
+	why := "the time limit was reached"
+	defer func() {
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		j.ended = why
+	}()
+	if j.Audit != "off" {
+		j.startAgents()
+	}
+	from := history.Record{}
+	for fruitless, furthest := 0, 0; ctx.Err() == nil; {
+		if err := j.trainer.prepare(j); err != nil {
+			return err
+		}
+		result, detail := j.launch(ctx, from.Path)
+		if highest := locked(j, func() int { return j.highest }); highest > furthest {
+			fruitless, furthest = 0, highest
+		}
+		switch result {
+		case finished:
+			why = "finished"
+			return nil
+		case refused, broken:
+			j.drill.story.note(j.ID, "%s", detail)
+			if fruitless++; fruitless > maxFruitless || !locked(j, func() bool { return len(j.told) > 0 }) {
+				why = "the trainer cannot run"
+				return fmt.Errorf("run %s cannot go on: %s", j.ID, detail)
+			}
+			process.Sleep(ctx, 2*time.Second) // The service may not have seen the damage to a checkpoint yet.
+		case stopped:
+			if j.replaceNamed(ctx) {
+				fruitless = 0
+			} else if fruitless++; fruitless > maxFruitless {
+				why = "it keeps being stopped, and no host can be replaced"
+				j.tell("", "the run is given up: %s", why)
+				return nil
+			}
+		}
+		from = j.nextStart(ctx)
+	}
+	return nil
+}
+
+// launch starts all workers, has lost ones rejoin if they may, and leaves none running.
+func (j *job) launch(ctx context.Context, resume string) (result outcome, detail string) {
+	defer j.killWorkers()
+	tick := time.NewTicker(200 * time.Millisecond)
+	defer tick.Stop()
+	var deadline time.Time
+	for ctx.Err() == nil {
+		j.mu.Lock()
+		now, why, alive := j.review(resume, result == running)
+		j.mu.Unlock()
+		if result == running && now != running {
+			deadline = time.Now().Add(windDown)
+		}
+		if result == running || result == lost && now != running || now == finished || now == ordered {
+			result, detail = now, why
+		}
+		if result != running && (alive == 0 || time.Now().After(deadline)) {
+			return result, detail
+		}
+		select {
+		case <-ctx.Done():
+		case <-j.wake:
+		case <-tick.C:
+		}
+	}
+	return running, ""
+}
+
+// review looks at the workers, starts those that are due, and counts those worth waiting for.
+func (j *job) review(resume string, mayStart bool) (result outcome, detail string, alive int) {
+	var missing []*worker
+	exits, holders := map[int]*worker{}, 0
+	for _, h := range j.slots {
+		for _, w := range h.workers {
+			if w.started != nil && !w.started.Ended() {
+				if alive++; w.holdsState {
+					holders++
+				}
+				continue
+			}
+			missing = append(missing, w)
+			if w.started != nil && !w.started.Killed {
+				exits[w.started.Code] = w
+			}
+		}
+	}
+	switch {
+	case j.order != nil:
+		return ordered, "", 0
+	case j.finished:
+		return finished, "", alive
+	case exits[exitStopped] != nil:
+		return stopped, "", alive
+	case exits[exitBadInput] != nil:
+		return refused, j.lastWords(exits[exitBadInput]), 0
+	}
+	for code, w := range exits {
+		if code != exitFinished && code != exitPeerLost {
+			return broken, j.lastWords(w), 0
+		}
+	}
+	mayRejoin := j.OnWorkerLoss == "rejoin" && j.Audit != "off" && holders > 0 && exits[exitFinished] == nil
+	switch {
+	case len(missing) == 0 && j.mustEvict():
+		return stopped, "", 0
+	case j.begun && (holders == 0 || len(missing) > 0 && !mayRejoin):
+		return lost, "", holders
+	case j.begun:
+		resume = ""
+	}
+	for _, w := range missing {
+		if !mayStart {
+			break
+		}
+		if err := j.start(w, resume); err != nil {
+			return broken, err.Error(), 0
+		}
+	}
+	return running, "", alive
+}
+
+// mustEvict tells whether a chip was named that did not stop the job, such as a bad auditor. The
+// job has to take another step first: if it is about to stop, it may be writing its rescue checkpoint.
+func (j *job) mustEvict() bool {
+	return j.OnNamed == "replace_and_resume" && len(j.spares) > 0 && len(j.namedHosts()) > 0 && j.step > j.stepAtNaming
+}
+
+func (j *job) start(w *worker, resume string) error {
+	command := j.trainer.command(j, w, slices.Index(j.slots, w.host), resume)
+	command.Log = j.drill.logPath(j.ID + "." + w.name)
+	command.OnLine = func(p *process.Process, line []byte) { j.hear(w, p, line) }
+	started, err := w.Start(command)
+	if started != nil {
+		w.started, w.holdsState = started, false
+		go func() { <-started.Done; j.nudge() }()
+	}
+	return err
+}
+
+func (j *job) killWorkers() {
+	for _, h := range j.hosts {
+		for _, w := range h.workers {
+			w.Kill()
+		}
+	}
+	for _, h := range j.hosts {
+		for _, w := range h.workers {
+			if w.started != nil {
+				<-w.started.Done
+			}
+		}
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, h := range j.hosts {
+		for _, w := range h.workers {
+			w.started = nil
+		}
+	}
+	j.begun, j.restarts = false, j.restarts+1
+}
+
+func (j *job) lastWords(w *worker) string {
+	path := j.drill.logPath(j.ID + "." + w.name)
+	log, _ := os.ReadFile(path) // Without it there is still the exit code.
+	lines := strings.Split(strings.TrimSpace(string(log)), "\n")
+	return fmt.Sprintf("%s ended with exit code %d: %s (%s)", w.name, w.started.Code, lines[len(lines)-1], path)
+}
+
+// replaceNamed waits for the service's word on the chips that the job convicted, and then swaps
+// every host with a named chip for a spare. It reports whether it swapped any.
+func (j *job) replaceNamed(ctx context.Context) (swapped bool) {
+	j.consult(ctx, namingPatience, func(*api.NewestCleanResponse) bool {
+		return locked(j, func() bool {
+			return !slices.ContainsFunc(j.convicted, func(chip string) bool { return !j.named[chip] })
+		})
+	})
+	j.mu.Lock()
+	j.convicted = nil
+	j.mu.Unlock()
+	for j.OnNamed == "replace_and_resume" {
+		named := locked(j, j.namedHosts)
+		if len(named) == 0 || !j.replace(named[0]) {
+			break
+		}
+		swapped = true
+	}
+	return swapped
+}
+
+// nextStart carries out an event's order, if there is one, and returns the checkpoint to start from.
+func (j *job) nextStart(ctx context.Context) (from history.Record) {
+	j.mu.Lock()
+	o := cmp.Or(j.order, &order{})
+	j.order, j.dataSeed = nil, cmp.Or(o.dataSeed, j.dataSeed)
+	if o.remap {
+		j.slots = append(j.slots[1:], j.slots[0])
+	}
+	j.mu.Unlock()
+
+	newest, _ := j.findCheckpoint(newestWritten)
+	switch {
+	case o.from != nil:
+		from, from.Reason = *o.from, "as ordered"
+	case o.remap || j.Audit == "off":
+		from, from.Reason = newest, "the newest"
+	default:
+		answer := j.consult(ctx, rescuePatience, func(a *api.NewestCleanResponse) bool { return a.Path == newest.Path })
+		if from.Reason = "nothing is certified"; answer.GetAvailable() {
+			from = history.Record{Attempt: int(answer.Attempt), Step: int(answer.Step), Path: answer.Path, Reason: answer.Grade.String()}
+		} else if answer.GetPath() != "" {
+			from.Reason = answer.Problem
+		}
+	}
+	if ctx.Err() == nil {
+		j.drill.history.Add(history.Record{Kind: "resumed", Run: j.ID, Attempt: from.Attempt, Step: from.Step, Path: from.Path, Reason: from.Reason})
+		j.tell("resume", "resume point: checkpoint %d (%s)", from.Step, from.Reason)
+	}
+	return from
+}

@@ -1,0 +1,139 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/drill/disk"
+	"github.com/replayaudit/replayaudit/internal/drill/network"
+	"github.com/replayaudit/replayaudit/internal/drill/process"
+	"github.com/replayaudit/replayaudit/internal/drill/scenario"
+)
+
+// strikeMachines stages the events of processes and disks.
+func (e *event) strikeMachines(s *staged, machines []machine) error {
+	machines = slices.Clone(machines)
+	for i, m := range machines {
+		if m.chip != "" && (e.Kind == "power_loss" || strings.HasPrefix(e.Kind, "disk_")) {
+			machines[i] = m.job.hostMachine(m.host) // A chip has neither its own supply nor its own disk.
+		}
+	}
+	machines = slices.CompactFunc(machines, func(a, b machine) bool { return a.name == b.name })
+	if !slices.ContainsFunc(machines, func(m machine) bool { return m.chip == "" || !m.job.isOver() }) {
+		return errors.New("the run had ended")
+	}
+	// Several machines die in the same instant: none may act on the death of another.
+	var thaws []func()
+	if !slices.Contains([]string{"stall", "clock_skew", "disk_full", "disk_slow"}, e.Kind) {
+		for _, m := range machines {
+			thaws = append(thaws, each(m.programs, (*process.Program).Freeze)...)
+		}
+	}
+	defer (&staged{undos: thaws}).undo()
+	for _, m := range machines {
+		if err := e.strike(s, m); err != nil {
+			return fmt.Errorf("%s: %w", m.name, err)
+		}
+	}
+	return nil
+}
+
+func (e *event) strike(s *staged, m machine) error {
+	add := func(undo func(), err error) error {
+		if err == nil {
+			s.undos = append(s.undos, undo)
+		}
+		return err
+	}
+	switch e.Kind {
+	case "stall":
+		s.undos = append(s.undos, each(m.programs, (*process.Program).Freeze)...)
+		return nil
+	case "clock_skew":
+		return errors.Join(each(m.programs, func(p *process.Program) error { return add(p.Skew(e.Offset.Duration())) })...)
+	case "disk_full":
+		if m.node != nil {
+			return add(m.node.FillDisk())
+		}
+		return add(disk.Jam(filepath.Join(m.dir, "outbox")))
+	case "disk_slow":
+		return add(slowDisk(m, time.Duration(e.LatencyMs*float64(time.Millisecond))), nil)
+	case "disk_old":
+		if _, err := os.Stat(e.copyPath(m)); err != nil {
+			return errors.New("no copy of its disk had been taken; copy_at_s must come first")
+		}
+	case "power_loss": // Its peers hear nothing, not even that their connections are closed.
+		silent := func(from, to string) bool { return from == m.party || to == m.party }
+		s.undos = append(s.undos, e.drill.network.Add(network.Fault{On: silent, Cut: true}))
+	}
+
+	restarts := each(m.programs, (*process.Program).Down)
+	hostIsGone := m.host != nil && m.chip == "" && e.For == nil && e.Every == 0 && (e.Kind == "crash" || e.Kind == "power_loss")
+	if hostIsGone && m.job.replace(m.host) {
+		return nil
+	}
+	s.undos = append(s.undos, restarts...)
+	switch {
+	case e.Kind == "disk_loss" || hostIsGone: // With no spare, a new machine takes its name.
+		return disk.Wipe(m.dir)
+	case e.Kind == "disk_old":
+		return disk.Copy(e.copyPath(m), m.dir)
+	case e.Kind == "disk_rot":
+		return disk.Rot(m.dir, 64, 4, e.draws)
+	case e.Kind == "power_loss" && m.host != nil:
+		return disk.LoseUnsynced(m.dir, e.draws)
+	}
+	return nil
+}
+
+func (e *event) copyPath(m machine) string {
+	return e.drill.diskPath("copies", fmt.Sprint(e.index), m.party)
+}
+
+// copyDisks copies every disk that a disk_old event may come to strike.
+func (e *event) copyDisks(ctx context.Context) {
+	if !e.drill.sleepUntil(ctx, e.CopyAt) {
+		return
+	}
+	for _, m := range e.drill.allMachines() {
+		if (m.node != nil) != (e.Target.Class == scenario.Node) || m.job != nil && !m.job.Is(e.Run) {
+			continue
+		}
+		thaws := each(m.programs, (*process.Program).Freeze)
+		time.Sleep(5 * time.Millisecond) // A write that is under way ends first.
+		partial := e.copyPath(m) + ".partial"
+		err := disk.Copy(m.dir, partial)
+		(&staged{undos: thaws}).undo()
+		if err = errors.Join(err, os.Rename(partial, e.copyPath(m))); err != nil {
+			e.drill.story.note("", "cannot copy the disk of %s: %v", m.name, err)
+		}
+	}
+}
+
+// slowDisk stops the node, or the host's agent, for the latency whenever its disk has been written to.
+func slowDisk(m machine, latency time.Duration) (undo func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan struct{})
+	writer, dir := m.programs[len(m.programs)-1], m.dir
+	if m.host != nil {
+		dir = filepath.Join(dir, "outbox")
+	}
+	go func() {
+		defer close(ended)
+		for last := disk.LastWrite(dir); process.Sleep(ctx, 3*time.Millisecond); {
+			if now := disk.LastWrite(dir); now.After(last) {
+				thaw := writer.Freeze()
+				process.Sleep(ctx, latency)
+				last = disk.LastWrite(dir)
+				thaw()
+			}
+		}
+	}()
+	return func() { cancel(); <-ended }
+}

@@ -1,0 +1,195 @@
+package drill
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/drill/history"
+)
+
+// Summary is the outcome of a drill. It is also written to summary.json.
+type Summary struct {
+	Name       string              `json:"name"`
+	Violations []history.Violation `json:"violations"`
+	Notes      []string            `json:"notes"`
+	TimedOut   bool                `json:"timed_out"`
+	Runs       []RunSummary        `json:"runs"`
+	Staged     map[string]int      `json:"staged"`
+	Skipped    []string            `json:"skipped"`
+	Reads      []history.Record    `json:"reads"`
+
+	// Waits are from a chip's first corruption until a client saw its verdict.
+	Waits history.Spread `json:"verdict_waits"`
+	// CleanMoves and Rejoins are from a heal until a newer checkpoint is clean, and until a node serves.
+	CleanMoves history.Spread `json:"clean_moves"`
+	Rejoins    history.Spread `json:"rejoins"`
+
+	WallS float64 `json:"wall_s"`
+	// CPUS is the processor time of the workers, the agents, the nodes and the drill, and in all.
+	CPUS map[string]float64 `json:"cpu_s"`
+}
+
+// RunSummary is the outcome of one run.
+type RunSummary struct {
+	ID       string `json:"id"`
+	Exact    bool   `json:"exact"`
+	Ended    string `json:"ended"`
+	SHA256   string `json:"sha256"`
+	Attempts int    `json:"attempts"`
+	Injected int    `json:"injected"`
+	// WallS is from the first step to the last, as rank 0 has seen them since it last started.
+	WallS float64 `json:"wall_s"`
+	// Unnamed are the chips that corrupted training and were not named.
+	Named            []string `json:"named"`
+	Unnamed          []string `json:"unnamed"`
+	Unresolved       int      `json:"unresolved"`
+	Open             int      `json:"open"`
+	NotDeterministic bool     `json:"not_deterministic"`
+	Halted           string   `json:"halted,omitempty"`
+	// Resumed lists the checkpoints that the job was restarted from.
+	Resumed []int `json:"resumed"`
+	// NewestClean is the final resume point.
+	NewestClean history.Body `json:"newest_clean"`
+}
+
+// summarize checks the history as it is on disk, so that the verdict rests on nothing else.
+func (d *drill) summarize(wall time.Duration, timedOut bool) (*Summary, error) {
+	h, err := history.Load(filepath.Join(d.Out, "history.jsonl"))
+	if err != nil {
+		return nil, err
+	}
+	s := &Summary{
+		Name: d.scenario.Name, Notes: d.story.notes, TimedOut: timedOut, Staged: map[string]int{}, Reads: h.Reads,
+		Rejoins: history.SpreadOf(h.Rejoins()), WallS: wall.Seconds(), CPUS: d.cpu(),
+	}
+	s.Violations = h.Check(each(d.jobs, func(j *job) history.Job {
+		return history.Job{ID: j.ID, Hosts: j.Hosts, Exact: j.Exact(), Blind: j.Retention == "newest"}
+	}))
+	var waits, moves []float64
+	for _, j := range d.jobs {
+		s.Runs = append(s.Runs, j.summarize(h.Run(j.ID)))
+		if waits = append(waits, h.Run(j.ID).Waits()...); j.Exact() {
+			moves = append(moves, h.CleanMoves(j.ID)...)
+		}
+	}
+	s.Waits, s.CleanMoves = history.SpreadOf(waits), history.SpreadOf(moves)
+	for _, e := range h.Events {
+		if e.Skipped != "" {
+			s.Skipped = append(s.Skipped, fmt.Sprintf("%s %s: %s", e.Event, e.Target, e.Skipped))
+		} else if e.Kind == "event" {
+			s.Staged[e.Event]++
+		}
+	}
+	d.story.say("\n%s  history: %s", s, filepath.Join(d.Out, "history.jsonl"))
+	return s, writeJSON(filepath.Join(d.Out, "summary.json"), s)
+}
+
+func (j *job) summarize(r *history.Run) RunSummary {
+	last := cmp.Or(r.Finished, &history.Record{})
+	s := RunSummary{
+		ID: j.ID, Exact: j.Exact(), Ended: j.ended, SHA256: last.SHA256, WallS: last.WallS,
+		Attempts: len(r.Attempts), Injected: len(r.Injected), Unnamed: r.Unnamed(),
+		Named:      each(r.Namings(), func(n history.Naming) string { return n.Chip }),
+		Resumed:    each(r.Resumed, func(r history.Record) int { return r.Step }),
+		Unresolved: len(j.status.GetUnresolved()), Open: len(j.status.GetOpen()),
+		NotDeterministic: j.status.GetNotDeterministic(), Halted: j.status.GetHalted(),
+	}
+	for _, a := range r.Answers {
+		if a.Final && a.Query == "newest_clean" && (!a.Stale || s.NewestClean.Path == "") {
+			s.NewestClean = *a.Body
+		}
+	}
+	return s
+}
+
+func (d *drill) cpu() map[string]float64 {
+	var own syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &own) // It fails only on bad arguments.
+	cpu := map[string]float64{"drill": time.Duration(own.Utime.Nano() + own.Stime.Nano()).Seconds()}
+	for _, n := range d.cluster.nodes {
+		cpu["nodes"] += n.CPU().Seconds()
+	}
+	for _, j := range d.jobs {
+		for _, h := range j.hosts {
+			cpu["agents"] += h.agent.CPU().Seconds()
+			for _, w := range h.workers {
+				cpu["workers"] += w.CPU().Seconds()
+			}
+		}
+	}
+	cpu["all"] = cpu["drill"] + cpu["nodes"] + cpu["agents"] + cpu["workers"]
+	return cpu
+}
+
+var promises = []string{
+	"a machine is named only when two independent replays agree against it",
+	"a checkpoint is reported clean only if it is",
+	"a chip that corrupts 1 step in 5,000 is named within 20,000 steps",
+	"acknowledged verdicts are never lost or contradicted",
+}
+
+func (s *Summary) String() string {
+	var b strings.Builder
+	line := func(format string, args ...any) { fmt.Fprintf(&b, "  "+format+"\n", args...) }
+	for _, r := range s.Runs {
+		line("%s", r)
+	}
+	for _, times := range []struct {
+		what string
+		history.Spread
+	}{{"corrupted step to verdict", s.Waits}, {"heal to a newer clean checkpoint", s.CleanMoves}, {"heal to a node serving", s.Rejoins}} {
+		if times.Count > 0 {
+			line("%s: median %.2f s, slowest %.2f s, of %d", times.what, times.P50, times.Max, times.Count)
+		}
+	}
+	line("took %.1f s, and %.1f s of CPU: workers %.1f, agents %.1f, nodes %.1f, the drill %.1f",
+		s.WallS, s.CPUS["all"], s.CPUS["workers"], s.CPUS["agents"], s.CPUS["nodes"], s.CPUS["drill"])
+	for _, skipped := range slices.Compact(slices.Sorted(slices.Values(s.Skipped))) {
+		line("skipped: %s", skipped)
+	}
+	for _, note := range s.Notes {
+		line("note: %s", note)
+	}
+	for i, promise := range promises {
+		broken := slices.DeleteFunc(slices.Clone(s.Violations), func(v history.Violation) bool { return v.Promise != i+1 })
+		switch {
+		case len(broken) > 0:
+			line("promise %d BROKEN: %s", i+1, promise)
+		case i+1 == 3 && !slices.ContainsFunc(s.Runs, func(r RunSummary) bool { return r.Exact }):
+			line("promise 3 is not made for this kind of job")
+		default:
+			line("promise %d held: %s", i+1, promise)
+		}
+		for _, v := range broken {
+			line("    %s: %s", v.Run, v.What)
+		}
+	}
+	return b.String()
+}
+
+func (r RunSummary) String() string {
+	parts := []string{"did not finish: " + r.Ended}
+	if r.SHA256 != "" {
+		parts[0] = fmt.Sprintf("finished with state %.16s", r.SHA256)
+	}
+	add := func(when bool, format string, args ...any) {
+		if when {
+			parts = append(parts, fmt.Sprintf(format, args...))
+		}
+	}
+	add(true, "named %s", cmp.Or(strings.Join(r.Named, ", "), "nobody"))
+	add(len(r.Unnamed) > 0, "NOT named: %s", strings.Join(r.Unnamed, ", "))
+	add(r.Unresolved > 0, "unresolved cases: %d", r.Unresolved)
+	add(r.Open > 0, "open cases: %d", r.Open)
+	add(r.NotDeterministic, "not deterministic")
+	add(r.Halted != "", "certified no more: %s", r.Halted)
+	add(r.NewestClean.Path == "", "no checkpoint is certified")
+	add(r.NewestClean.Path != "", "checkpoint %d is %s", r.NewestClean.Step, r.NewestClean.Grade)
+	add(r.NewestClean.Path != "" && !r.NewestClean.Available, "its files are not usable")
+	return r.ID + ": " + strings.Join(parts, "; ")
+}

@@ -1,0 +1,108 @@
+package drill
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/replayaudit/replayaudit/internal/drill/process"
+	"github.com/replayaudit/replayaudit/internal/drill/scenario"
+)
+
+// trainer is a kind of job. Its processes print the lines and end with the exit codes that
+// docs/standin.md lists; the rest of the drill knows nothing else about them.
+type trainer interface {
+	// prepare writes what the workers read as they start.
+	prepare(j *job) error
+	command(j *job, w *worker, slot int, resume string) process.Command
+}
+
+// A trainer's exit codes. Any other is a bug in it.
+const (
+	exitFinished = 0
+	exitBadInput = 2
+	exitStopped  = 3
+	exitPeerLost = 4
+)
+
+// trainersFor returns each run's trainer, or says why this build cannot play the scenario.
+func trainersFor(s *scenario.Scenario, binary string) ([]trainer, error) {
+	if s.Mode != "real" {
+		return nil, fmt.Errorf(`mode = %q cannot be run by this version; use "real"`, s.Mode)
+	}
+	python, err := findPython(binary)
+	if err != nil {
+		return nil, err
+	}
+	var trainers []trainer
+	for _, r := range s.Runs {
+		switch {
+		case r.Workload != "standin":
+			return nil, fmt.Errorf(`run %q: workload = %q cannot be run by this version; use "standin"`, r.ID, r.Workload)
+		case r.Exchange != "sockets":
+			return nil, fmt.Errorf(`run %q: exchange = %q cannot be run by this version; use "sockets"`, r.ID, r.Exchange)
+		}
+		trainers = append(trainers, standin{python})
+	}
+	return trainers, nil
+}
+
+func findPython(binary string) (string, error) {
+	beside := filepath.Dir(binary)
+	for _, name := range []string{filepath.Join(beside, "python"), filepath.Join(beside, "python3"), "python3"} {
+		if path, err := exec.LookPath(name); err == nil {
+			return path, nil
+		}
+	}
+	return "", fmt.Errorf("there is no python beside %s or on PATH; run make, and use .venv/bin/replayaudit", binary)
+}
+
+type standin struct{ python string }
+
+func (standin) prepare(j *job) error {
+	config := struct {
+		scenario.Run
+		Folder    string         `json:"folder"`
+		DataSeed  *int64         `json:"data_seed,omitempty"`
+		Anomalies map[int]string `json:"anomalies,omitempty"`
+	}{j.Run, j.path("checkpoints"), j.dataSeed, j.anomalies}
+	plan := map[string]any{"seed": j.drill.scenario.Draws("injector " + j.ID).Uint32(), "corruptions": j.plan}
+	return errors.Join(writeJSON(j.path("job.json"), config), writeJSON(j.path("faults.json"), plan))
+}
+
+// command gives no --service: with one, the library would start an agent of its own whenever the
+// drill's is down, and that agent would outlive the drill.
+func (s standin) command(j *job, w *worker, slot int, resume string) process.Command {
+	args := []string{
+		s.python, "-m", "standin", j.path("job.json"), "--host", w.host.name, "--slot", strconv.Itoa(slot),
+		"--coordinator", j.coordinator, "--spool", w.host.spool,
+	}
+	if j.Pack {
+		args = append(args, "--pack")
+	} else {
+		args = append(args, "--chip", strconv.Itoa(w.chip))
+	}
+	if resume != "" {
+		args = append(args, "--resume", resume)
+	}
+	if len(j.plan) > 0 {
+		args = append(args, "--faults", j.path("faults.json"))
+	}
+	if len(j.pauseOn) > 0 {
+		args = append(args, "--pause-on", strings.Join(j.pauseOn, ","))
+	}
+	return process.Command{Args: args, Env: []string{"OPENBLAS_NUM_THREADS=1"}}
+}
+
+func writeJSON(path string, value any) error {
+	text, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(text, '\n'), 0o644)
+}
