@@ -130,15 +130,15 @@ func (c Corruption) chips(r Run, draws *rand.Rand) []string {
 func (s *Scenario) checkCorruption(p *problems, index int) {
 	c := &s.Corruptions[index]
 	setDefault(&c.ID, fmt.Sprintf("corruption-%d", index+1))
-	setDefault(&c.Output, "weight_grad")
+	setDefault(&c.Output, "any")
 	setDefault(&c.Op, "flip")
 	setDefault(&c.Elements, 1)
 	setDefault(&c.Pick, "random")
 	setDefault(&c.OnRecompute, "correct")
-	if len(c.During) == 0 {
-		c.During = List[string]{"train"}
-	} else if slices.Equal(c.During, List[string]{"both"}) {
+	if len(c.During) == 0 && c.ReplayRate != nil || slices.Equal(c.During, List[string]{"both"}) {
 		c.During = List[string]{"train", "replay"}
+	} else if len(c.During) == 0 {
+		c.During = List[string]{"train"}
 	}
 
 	p.require(!slices.ContainsFunc(s.Corruptions[:index], func(o Corruption) bool { return o.ID == c.ID }), "the id %q is used twice", c.ID)
