@@ -70,8 +70,7 @@ class Butterfly:
 
     def tally(self, phase: int, words: Array) -> Array:
         words = words.copy()
-        if self._step % 2:  # a fault may strike on the way in or on the way out
-            self._hit("tally", words)
+        self._hit("tally", words)
         total = self._sum_by_tree(phase, words)
         self._hit("tally", total)
         return total
