@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from replayaudit import PeerLostError
-from replayaudit.evidence_pb2 import Evidence, Grade, Work
+from replayaudit.evidence_pb2 import Evidence, Grade
 from replayaudit.ruling import rule
 from standin.local import train
 from standin.worker import FINISHED, STOPPED
@@ -198,7 +198,10 @@ def test_a_case_survives_the_group_breaking(tmp_path, fault_free, kind):
     run = Run(tmp_path, fault("weight_grad"), on_named="repair", watch=break_once)
     assert broken
     assert run.convicted == {"h2w1"}
-    assert {(h.work.attempt, h.work.kind) for h in run.hearings} == {(1, Work.micro_batch)}
+    alarm = next(e.claim for e in run.evidence if e.HasField("claim"))
+    assert (alarm.chip.name, alarm.work.attempt) == ("h2w1", 1)
+    assert run.hearings
+    assert all(hearing.work == alarm.work for hearing in run.hearings)
     assert run.grades[8] == "clean"
     assert run.sha256 == fault_free
 
