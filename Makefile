@@ -49,3 +49,8 @@ lock:
 
 clean:
 	rm -rf .venv bin build dist out python/*/*.so
+
+# Over 10,000 single injections, and a million fault-free worker-steps. About 15 minutes on 8 cores.
+.PHONY: campaign
+campaign: all
+	.venv/bin/python bench/campaign.py

@@ -147,7 +147,9 @@ def print_table(results: list[tuple[Trial, list[str]]]) -> None:
     print("|", " | ".join(["output", *titles, *columns[len(titles) :]]), "|")
     print("|---" * (len(columns) + 1) + "|")
     for output, row in cells.items():
-        print("|", " | ".join([output, *(f"{row[c, False]}/{row[c, 'all']}" for c in columns)]), "|")
+        print(
+            "|", " | ".join([output, *(f"{row[c, False]}/{row[c, 'all']}" for c in columns)]), "|"
+        )
 
 
 def start_service(stack: ExitStack, root: Path) -> str:

@@ -8,7 +8,7 @@ import numpy as np
 from replayaudit.crew import Crew
 from replayaudit.digest import digest, draw
 from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
-from replayaudit.job import PRIME, Array, Outcome, PeerLostError
+from replayaudit.job import Array, Outcome, PeerLostError
 from replayaudit.ruling import Ruling, rule
 
 #: Two would do. But the whole job is waiting anyway, so more cost no time, and a witness that dies,
@@ -134,9 +134,9 @@ def announce_replay(crew: Crew, work: Work, disputed: Iterable[Chip]) -> None:
 
 
 def hop_outcome(crew: Crew, received: Sequence[Array], sent: Array) -> Outcome:
-    checksum = crew.job.checksum(sent)
-    adds_up = (checksum - sum(map(crew.job.checksum, received))) % PRIME == 0
-    return Outcome(digest(sent), checksum, Claim.passed if adds_up else Claim.failed)
+    """Checks a sum in wider arithmetic. A hop that was fed a wild value may rightly wrap around."""
+    adds_up = np.array_equal(sent, np.sum(received, 0, np.int64).astype(sent.dtype))
+    return Outcome(digest(sent), crew.job.checksum(sent), Claim.passed if adds_up else Claim.failed)
 
 
 def cases_of(claims: Iterable[Claim]) -> list[Hearing]:

@@ -26,11 +26,17 @@ class Ruling:
 
     @property
     def spoils_training(self) -> bool:
-        return any(not claim.replay for claim in self.convicted)
+        return any(not claim.replay and not self._misreported(claim) for claim in self.convicted)
 
     @property
     def unresolved(self) -> bool:
         return not self.complete and not self.spoils_training
+
+    def _misreported(self, claim: Claim) -> bool:
+        """It passed its exact checks and witnesses got its result, so only the digest is wrong."""
+        gradient = claim.work.kind in (Work.micro_batch, Work.gradient)
+        confirmed = any(witness.result == claim.result for witness in self.right)
+        return gradient and claim.checks == Claim.passed and confirmed
 
 
 def rule(claims: Sequence[Claim], named: Collection[str]) -> Ruling:

@@ -9,7 +9,7 @@ from replayaudit.crew import Crew
 from replayaudit.digest import digest, draw
 from replayaudit.evidence_pb2 import Claim, Grade, Point, Work
 from replayaudit.inquest import Finding, Inquest, own_alarm, raise_alarm
-from replayaudit.job import Array, Gradient, PeerLostError
+from replayaudit.job import Array, Gradient, Outcome, PeerLostError
 from replayaudit.sampling import MAX_WINDOW_STEPS, Sampling
 from replayaudit.settings import Settings
 
@@ -171,9 +171,14 @@ class Stepper:
         crew, job = self.crew, self.crew.job
         outcome = job.update(crew.step, total)
         vote, failed = draw(outcome.fingerprint), outcome.checks == Claim.failed
-        work = crew.work(Work.update, digest(crew.lineage.state, checksum))
+
+        def claim() -> Claim:
+            # From the bytes themselves, so that a wrong fingerprint of a right state is no dissent.
+            exact = Outcome(digest(*job.proposed().values()), 0, outcome.checks)
+            return crew.claim(crew.work(Work.update, digest(crew.lineage.state, checksum)), exact)
+
         if failed and not self._quiet:
-            raise_alarm(crew, crew.claim(work, outcome))
+            raise_alarm(crew, claim())
         sums = crew.tally.take(chips=1, state=vote, alarms=failed)
         self.chips_counted = sums["chips"]
         if crew.tally.unanimous(sums["state"], vote) and not sums["alarms"]:
@@ -183,14 +188,13 @@ class Stepper:
         finding = Finding(spoiled=True)
         if not self._quiet:
             inquest = self._open_inquest("the replicas' updates differ")
-            inquest.into_update(crew.claim(work, outcome))
+            inquest.into_update(claim())
             finding = inquest.finding
         # Everyone takes the majority's next state, but the rescue checkpoint needs the old one.
-        voted = crew.board.meet(outcome.fingerprint if crew.rank == finding.reference else b"")
         next_state = {name: array.copy() for name, array in job.proposed().items()}
-        name = f"next/{crew.step}"
+        name, mine = f"next/{crew.step}", digest(*next_state.values())
         crew.offer(name, next_state)
-        if outcome.fingerprint != voted or (failed and crew.rank != finding.reference):
+        if mine != crew.board.meet(mine if crew.rank == finding.reference else b""):
             crew.take(finding.reference, name, next_state)
         crew.board.meet(b"")
         job.discard()
@@ -202,8 +206,7 @@ class Stepper:
             grade = Grade.tainted
         for key, array in job.state().items():
             array[...] = next_state[key]
-        state = job.adopt()
-        return (state, grade) if Grade.tainted in (grade, crew.lineage.grade) else (voted, grade)
+        return job.adopt(), grade  # the next tally compares it, as part of the lineage
 
     def _open_inquest(self, reason: str) -> Inquest:
         if self.crew.rank == 0:
