@@ -1,9 +1,7 @@
 package judge
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -17,7 +15,7 @@ const (
 
 func (j *Judge) claimSettled(claim *pb.Claim) bool {
 	key := keyOfWork(claim.Work)
-	if agreed, final := j.docket.final(key); final {
+	if agreed, over := j.docket.over.get(key); over {
 		// A hearing is no excuse for a training result that it left out.
 		return agreed == "" || claim.Replay || claim.Fingerprint == agreed
 	}
@@ -31,7 +29,7 @@ func (j *Judge) claimSettled(claim *pb.Claim) bool {
 
 func (j *Judge) hearingSettled(h *pb.Hearing) bool {
 	key := keyOfWork(h.Work)
-	if _, final := j.docket.final(key); final {
+	if _, over := j.docket.over.get(key); over {
 		return true
 	}
 	c := j.docket.cases[key]
@@ -88,12 +86,12 @@ func (j *Judge) review(b *bundle, hasCredit bool) (entries []*pb.Entry, summary 
 	key := keyOfWork(b.work)
 	old := j.docket.cases[key]
 	hostsToClose := 2
-	if j.progress.Hosts == 1 && !b.spansHosts() {
+	if j.Progress().Hosts == 1 && !b.spansHosts() {
 		hostsToClose = 1
 	}
 	news, note := b.admit(hostsToClose)
 	c := merge(old, news)
-	agreed, _ := j.docket.closed.get(key)
+	agreed, _ := j.docket.over.get(key)
 	if agreed != "" {
 		c.Outcome, c.Reason = pb.Case_unresolved, "a different training result came to light after the hearing"
 	}
@@ -102,7 +100,7 @@ func (j *Judge) review(b *bundle, hasCredit bool) (entries []*pb.Entry, summary 
 		c.Reason += " (the workers say: " + note + ")"
 	}
 	switch {
-	case old == nil && !hasCredit && agreed == "" && len(entries) == 0:
+	case old == nil && (!hasCredit || j.docket.needless(key)) && agreed == "" && len(entries) == 0:
 		if len(c.ClosedBy) > 0 {
 			summary = &pb.Case{Work: c.Work, Outcome: c.Outcome, Agreed: c.Agreed, ClosedBy: c.ClosedBy}
 		}
@@ -147,7 +145,7 @@ func (j *Judge) proposeCases(p *proposal) {
 	j.inbox.due = stillDue
 
 	// A summary waits until it is full or its window has ended, so a flood costs few entries.
-	reported := func(c *pb.Case) bool { return pointOf(c.Work).compare(j.progress.point()) <= 0 }
+	reported := func(c *pb.Case) bool { return pointOf(c.Work).compare(j.Progress().point()) <= 0 }
 	if len(summary) == maxSummaryCases || slices.ContainsFunc(summary, reported) ||
 		len(summary) > 0 && j.inbox.weight > maxHeldWeight {
 		p.add(&pb.Entry{Body: &pb.Entry_Summary{Summary: &pb.Summary{Cases: summary}}})
@@ -160,7 +158,7 @@ func (j *Judge) proposeGivingUp(p *proposal) {
 	if j.inbox.weight <= maxHeldWeight {
 		return
 	}
-	oldest := slices.SortedFunc(maps.Values(j.inbox.byWork), func(a, b *bundle) int { return cmp.Compare(a.arrival, b.arrival) })
+	oldest := j.inbox.oldestFirst()
 	summary := &pb.Summary{}
 	for _, b := range oldest[:min(len(oldest), maxSummaryCases)] {
 		summary.Cases = append(summary.Cases, &pb.Case{Work: b.work, Outcome: pb.Case_unresolved})

@@ -130,30 +130,43 @@ func (j *Judge) proposeFacts(p *proposal) {
 func (j *Judge) proposeCertificates(p *proposal) {
 	held := &j.reports
 	held.drafts = slices.DeleteFunc(held.drafts, func(c *pb.Certificate) bool { return j.shelf.knows(keyOfCertificate(c)) })
-	if len(held.drafts) > 0 || len(j.shelf.pending) > 0 {
-		open := j.firstOpenSteps()
-		certify := func(c *pb.Certificate, grade pb.Grade, reason string) {
-			c = proto.CloneOf(c)
-			c.Grade, c.Reason, c.Time = grade, reason, nil
-			p.add(&pb.Entry{Body: &pb.Entry_Certificate{Certificate: c}})
-		}
-		for _, c := range j.shelf.pending {
-			if grade, reason := j.grade(c.Certificate, open); grade != pb.Grade_pending && !p.full() {
-				certify(c.Certificate, grade, reason)
-			}
-		}
-		// New certificates can push pending ones off the shelf, so they go in a proposal of their own.
-		if len(p.entries) > 0 {
-			return
-		}
-		for _, c := range held.drafts {
-			grade, reason := j.grade(c, open)
-			certify(c, grade, reason)
-		}
-	}
-	if len(p.entries) > 0 {
+	if len(held.drafts)+len(j.shelf.pending) == 0 {
 		return
 	}
+	// Pending ones go first, as a new certificate may push one of them off the shelf.
+	var candidates []*pb.Certificate
+	for _, c := range j.shelf.pending {
+		candidates = append(candidates, c.Certificate)
+	}
+	open, awaited := j.firstOpenSteps(), map[uint32]uint32{}
+	var due []*pb.Entry
+	for i, c := range append(candidates, held.drafts...) {
+		grade, reason := j.grade(c, open)
+		if grade == pb.Grade_pending {
+			for _, ancestor := range ancestry(c) {
+				awaited[ancestor.attempt] = max(awaited[ancestor.attempt], ancestor.step)
+			}
+		}
+		if isDraft := i >= len(candidates); (isDraft || grade != pb.Grade_pending) && len(due) < maxProposalEntries {
+			c = proto.CloneOf(c)
+			c.Grade, c.Reason, c.Time = grade, reason, nil
+			due = append(due, &pb.Entry{Body: &pb.Entry_Certificate{Certificate: c}})
+		}
+	}
+	// A case that holds up a certificate must be in the ledger before it. Or the next node would
+	// find the certificate, see nothing open, and call it clean.
+	for _, b := range j.inbox.oldestFirst() {
+		if step, ok := awaited[b.work.Attempt]; ok && b.work.Step <= step && j.docket.cases[keyOfWork(b.work)] == nil {
+			p.add(&pb.Entry{Body: &pb.Entry_Case{Case: &pb.Case{Work: b.work}}})
+		}
+	}
+	for _, e := range due {
+		p.add(e)
+	}
+}
+
+func (j *Judge) proposeOverwrites(p *proposal) {
+	held := &j.reports
 	held.overwrites = slices.DeleteFunc(held.overwrites, func(o *pb.Overwrite) bool { return len(j.shelf.victims(o)) == 0 })
 	if len(held.overwrites) > 0 {
 		p.add(&pb.Entry{Body: &pb.Entry_Overwrite{Overwrite: held.overwrites[0]}})

@@ -10,7 +10,7 @@ import (
 
 const (
 	maxCases           = 1024
-	maxClosedCases     = 1 << 15
+	maxCasesOver       = 1 << 15
 	maxSpoiledAttempts = 1 << 16
 	// maxCredit is how many cases are recorded with their claims while nobody new is named.
 	maxCredit = 256
@@ -21,26 +21,29 @@ type docket struct {
 	// cases are those with their claims. A Case is replaced, never changed, so views can share it.
 	cases map[workKey]*pb.Case
 	order []workKey
-	// closed has the fingerprint that was found right, or "" if the case was not harmless.
-	closed *recent[workKey, string]
+	// over has the cases on which no hearing is taken any more, each with the fingerprint that was
+	// found right, or "" if it was not harmless.
+	over *recent[workKey, string]
 	// spoiled has each attempt's first step that is convicted or unresolved.
 	spoiled *recent[uint32, uint32]
 	// forgottenAttempt is the newest attempt that fell out of spoiled.
 	forgottenAttempt uint32
 	// credit is how many more cases get recorded with their claims. The rest go into summaries.
-	credit int
+	credit, creditLimit int
+	// floodedAttempt is the newest attempt that had a case while there was no credit.
+	floodedAttempt uint32
 }
 
 func newDocket() docket {
 	return docket{
 		cases:   map[workKey]*pb.Case{},
-		closed:  newRecent[workKey, string](maxClosedCases),
+		over:    newRecent[workKey, string](maxCasesOver),
 		spoiled: newRecent[uint32, uint32](maxSpoiledAttempts),
-		credit:  maxCredit,
+		credit:  maxCredit, creditLimit: maxCredit,
 	}
 }
 
-func (d *docket) earn(credit int) { d.credit = min(d.credit+credit, maxCredit) }
+func (d *docket) earn(credit int) { d.credit = min(d.credit+credit, d.creditLimit) }
 
 // record applies a Case entry.
 func (d *docket) record(news *pb.Case, at *timestamppb.Timestamp) {
@@ -49,18 +52,20 @@ func (d *docket) record(news *pb.Case, at *timestamppb.Timestamp) {
 	c := merge(old, news)
 	c.Outcome, c.Agreed, c.Reason, c.Time = news.Outcome, news.Agreed, news.Reason, at
 	d.cases[key] = c
-	d.conclude(c)
-	if known {
+	if !known {
+		d.credit = max(d.credit-1, 0)
+	}
+	if d.conclude(c); known {
 		return
 	}
-	d.credit = max(d.credit-1, 0)
 	d.order = append(d.order, key)
 	if len(d.order) > maxCases {
 		i := max(0, slices.IndexFunc(d.order, func(k workKey) bool { return d.cases[k].Outcome != pb.Case_open }))
-		if d.cases[d.order[i]].Outcome == pb.Case_open {
+		oldest := d.cases[d.order[i]]
+		delete(d.cases, d.order[i])
+		if d.conclude(oldest); oldest.Outcome == pb.Case_open {
 			d.spoil(d.order[i].point)
 		}
-		delete(d.cases, d.order[i])
 		d.order = slices.Delete(d.order, i, i+1)
 	}
 }
@@ -68,8 +73,13 @@ func (d *docket) record(news *pb.Case, at *timestamppb.Timestamp) {
 // conclude takes note of a case's outcome.
 func (d *docket) conclude(c *pb.Case) {
 	key := keyOfWork(c.Work)
-	if _, wasClosed := d.closed.get(key); wasClosed || len(c.ClosedBy) > 0 {
-		d.closed.put(key, c.Agreed)
+	if d.credit == 0 {
+		d.floodedAttempt = max(d.floodedAttempt, key.attempt)
+	}
+	// An unresolved case may be heard again, and end in a naming, if its claims were kept.
+	mayBeReheard := c.Outcome == pb.Case_unresolved && d.cases[key] != nil
+	if _, wasOver := d.over.get(key); wasOver || len(c.ClosedBy) > 0 && !mayBeReheard {
+		d.over.put(key, c.Agreed)
 	}
 	if c.Outcome == pb.Case_convicted || c.Outcome == pb.Case_unresolved {
 		d.spoil(key.point)
@@ -91,18 +101,12 @@ func (d *docket) spoiledBy(p point) (point, bool) {
 	return point{p.attempt, first}, ok && first <= p.step
 }
 
-// final reports whether a case is over. An unresolved one may be heard again while its claims are
-// kept, and end in a naming.
-func (d *docket) final(key workKey) (agreed string, final bool) {
-	agreed, closed := d.closed.get(key)
-	return agreed, closed && d.cases[key].GetOutcome() != pb.Case_unresolved
-}
-
 // needless reports whether a new case can go unrecorded unless it names someone: there have been
-// many, and all that descends from this one is tainted already.
+// many, and all that descends from this one is tainted already. New credit does not undo this,
+// or one copy of a hearing might be let go and the other wait for it for ever.
 func (d *docket) needless(key workKey) bool {
 	_, spoiled := d.spoiledBy(key.point)
-	return d.credit == 0 && spoiled && d.cases[key] == nil
+	return key.attempt <= d.floodedAttempt && spoiled && d.cases[key] == nil
 }
 
 // merge returns a new case with the claims of both, and the outcome of old, which may be nil.

@@ -1,6 +1,8 @@
 package judge
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -97,6 +99,10 @@ func (in *inbox) drop(key workKey) {
 	if b := in.byWork[key]; b != nil {
 		in.release(b, func(*pb.Evidence) bool { return true })
 	}
+}
+
+func (in *inbox) oldestFirst() []*bundle {
+	return slices.SortedFunc(maps.Values(in.byWork), func(a, b *bundle) int { return cmp.Compare(a.arrival, b.arrival) })
 }
 
 // admit returns what the bundle adds to its case: the claims that their own hosts sent, and a

@@ -100,7 +100,8 @@ func (j *Judge) Settled(ev *pb.Evidence) bool {
 func (j *Judge) Propose() []*pb.Entry {
 	// Each stage waits until those before it are in the ledger, so it never has to reckon with
 	// entries that are only proposed.
-	for _, stage := range []func(*proposal){j.proposeFacts, j.proposeCases, j.proposeGivingUp, j.proposeCertificates} {
+	stages := []func(*proposal){j.proposeFacts, j.proposeCases, j.proposeGivingUp, j.proposeCertificates, j.proposeOverwrites}
+	for _, stage := range stages {
 		p := proposal{}
 		if stage(&p); len(p.entries) > 0 {
 			return p.entries

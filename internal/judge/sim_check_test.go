@@ -1,0 +1,271 @@
+package judge
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// truth is what really happened. The checks use it, and none of the judge's rules.
+type truth struct {
+	disputes    []*dispute
+	checkpoints map[point]*checkpoint
+	saved       []*checkpoint
+	about       map[*pb.Evidence]*dispute
+	lost        map[*pb.Evidence]bool
+	// checksMissed says that the self-check passed a wrong result, which is outside the fault model.
+	checksMissed bool
+	draining     bool
+
+	namedChips map[string]bool
+	// framed says that faulty chips agreed against a healthy one that had nobody to speak for it.
+	framed bool
+}
+
+func newTruth() truth {
+	return truth{
+		checkpoints: map[point]*checkpoint{}, namedChips: map[string]bool{},
+		about: map[*pb.Evidence]*dispute{}, lost: map[*pb.Evidence]bool{},
+	}
+}
+
+type dispute struct {
+	work     *pb.Work
+	claims   []*pb.Claim // every claim that a chip really made
+	hearings map[digest][]*pb.Evidence
+	// known says that the service has answered for it, so it may never act as if it had not heard.
+	known bool
+}
+
+type checkpoint struct {
+	state
+	path       string
+	filesMatch bool
+	reports    []*pb.Evidence
+	grade      pb.Grade // in the ledger
+}
+
+func (d *dispute) corrupts() bool {
+	return slices.ContainsFunc(d.claims, func(c *pb.Claim) bool { return !c.Replay && c.Fingerprint != right })
+}
+
+// hostsWith counts the hosts, other than one, with a claim that passes a test.
+func hostsWith(claims []*pb.Claim, except string, test func(*pb.Claim) bool) int {
+	hosts := map[string]bool{}
+	for _, c := range claims {
+		if c.Chip.Host != except && test(c) {
+			hosts[c.Chip.Host] = true
+		}
+	}
+	return len(hosts)
+}
+
+// confusing reports whether chips on different hosts were wrong alike, unnoticed by some check.
+func (d *dispute) confusing() bool {
+	return hostsWith(d.claims, "", func(c *pb.Claim) bool { return c.Fingerprint == alike }) > 1 &&
+		slices.ContainsFunc(d.claims, func(c *pb.Claim) bool { return c.Fingerprint == alike && c.Checks != pb.Claim_failed })
+}
+
+func senders(records []*pb.Evidence) int {
+	hosts := map[string]bool{}
+	for _, ev := range records {
+		hosts[ev.Sender.Host] = true
+	}
+	return len(hosts)
+}
+
+// surviving counts the hosts that did not lose their copy of a record.
+func (w *world) surviving(records []*pb.Evidence) int {
+	return senders(slices.DeleteFunc(slices.Clone(records), func(ev *pb.Evidence) bool { return w.lost[ev] }))
+}
+
+// onlyHearing returns the dispute's claims as they were heard, if there was just one hearing and
+// two hosts' copies of it have survived.
+func (w *world) onlyHearing(d *dispute) (claims []*pb.Claim) {
+	pairs := 0
+	for _, copies := range d.hearings {
+		if senders(copies) > 1 {
+			pairs++
+		}
+		if w.surviving(copies) > 1 {
+			claims = copies[0].GetHearing().Claims
+		}
+	}
+	if pairs > 1 {
+		return nil
+	}
+	return claims
+}
+
+// checkEntry holds each entry to the promises as it is appended. told lists the disputes that its
+// proposer had been told of.
+func (w *world) checkEntry(e *pb.Entry, told []*dispute) {
+	w.tally["entry: "+kindOf(e)]++
+	switch body := e.Body.(type) {
+	case *pb.Entry_Verdict:
+		w.checkVerdict(body.Verdict)
+	case *pb.Entry_Certificate:
+		w.checkCertificate(body.Certificate, told)
+	case *pb.Entry_Case:
+		w.tally["case: "+body.Case.Outcome.String()]++
+	case *pb.Entry_Halt:
+		w.require(w.checksMissed, "liveness: halted, though the self-check missed nothing")
+	}
+}
+
+func (w *world) checkVerdict(v *pb.Verdict) {
+	i := slices.IndexFunc(w.disputes, func(d *dispute) bool { return proto.Equal(d.work, v.Claims[0].Work) })
+	d := w.disputes[i]
+	made := func(chip, fingerprint string, asWitness bool) bool {
+		return slices.ContainsFunc(d.claims, func(c *pb.Claim) bool {
+			return c.Chip.Name == chip && c.Fingerprint == fingerprint &&
+				(!asWitness || c.Checks != pb.Claim_failed && (c.Replay || d.work.Kind == pb.Work_update))
+		})
+	}
+	w.require(made(v.Chip, v.Claimed, false), "promise 1: %s is named for a claim that it never made", v.Chip)
+	hosts := map[string]bool{v.Host: true}
+	for _, witness := range v.Witnesses {
+		w.require(made(witness.Chip, witness.Fingerprint, true), "promise 1: %s made no such sound replay", witness.Chip)
+		w.require(witness.Fingerprint == v.Witnesses[0].Fingerprint && witness.Fingerprint != v.Claimed,
+			"promise 1: the witnesses do not agree against %s", v.Chip)
+		w.require(!w.namedChips[witness.Chip] && w.chipOf(witness.Chip).Serial != w.barredSerial,
+			"promise 1: the witness %s had been named", witness.Chip)
+		hosts[witness.Host] = true
+	}
+	w.require(len(hosts) >= 3, "promise 1: %s is named without replays from two other hosts", v.Chip)
+	if !w.chipOf(v.Chip).faulty() {
+		// No rule can save a chip if, in some hearing, all other hosts' sound replays were wrong.
+		alone := false
+		for _, copies := range d.hearings {
+			backs := func(c *pb.Claim) bool { return c.Fingerprint == right && c.Checks != pb.Claim_failed }
+			alone = alone || senders(copies) > 1 && hostsWith(copies[0].GetHearing().Claims, v.Host, backs) == 0
+		}
+		w.require(alone, "promise 1: the healthy %s is named, though another host spoke for it", v.Chip)
+		w.tally["healthy chip named: no other host's replay was right"]++
+		w.framed = true
+	}
+	w.require(!w.namedChips[v.Chip], "promise 4: %s is named twice", v.Chip)
+	w.namedChips[v.Chip] = true
+	err := Rederive(v)
+	w.require(err == nil, "promise 4: the verdict on %s cannot be derived again: %v", v.Chip, err)
+}
+
+func (w *world) checkCertificate(cert *pb.Certificate, told []*dispute) {
+	w.tally["certificate: "+cert.Grade.String()]++
+	c := w.checkpoints[pointOf(cert)]
+	w.require(c.grade == pb.Grade_pending, "promise 4: the checkpoint at %s is certified twice", pointOf(cert))
+	c.grade = cert.Grade
+	vouchedFor := c.filesMatch && c.lineage.Grade == pb.Grade_clean
+	if cert.Grade == pb.Grade_tainted {
+		if vouchedFor {
+			w.tally["judge alone tainted a checkpoint"]++
+		}
+		return
+	}
+	w.require(vouchedFor, "promise 2: the checkpoint at %s is %s against its own reports", pointOf(cert), cert.Grade)
+	w.require(len(c.reports) >= min(3, len(w.hosts)), "promise 2: the checkpoint at %s has too few reports", pointOf(cert))
+	for _, d := range c.applied {
+		d.known = d.known || slices.Contains(told, d)
+		// Only a tally that hid the error gets this far, and then the judge is the last defence.
+		w.require(cert.Grade != pb.Grade_clean || !d.corrupts() || !d.known || d.confusing(),
+			"promise 2: the checkpoint at %s is clean, but the service knew of the alarm at %s", pointOf(cert), pointOf(d.work))
+	}
+}
+
+// decidable reports whether healthy chips on two other hosts were heard against a claim.
+func (w *world) decidable(d *dispute, wrong *pb.Claim) bool {
+	healthyReplay := func(c *pb.Claim) bool {
+		return !w.chipOf(c.Chip.Name).faulty() && (c.Replay || d.work.Kind == pb.Work_update)
+	}
+	return !w.framed && !d.confusing() && hostsWith(w.onlyHearing(d), wrong.Chip.Host, healthyReplay) >= 2
+}
+
+// plainlyHarmless reports whether the evidence that survived shows that training was right.
+func (w *world) plainlyHarmless(d *dispute) bool {
+	return !d.corrupts() && w.decidable(d, d.claims[0]) &&
+		!slices.ContainsFunc(d.claims, func(c *pb.Claim) bool { return c.Fingerprint != right && !w.decidable(d, c) })
+}
+
+// checkEnd checks that all that was due has happened, now that every agent has been heard.
+func (w *world) checkEnd(last *checkpoint) {
+	for _, d := range w.disputes {
+		for _, c := range w.onlyHearing(d) {
+			if c.Fingerprint != right && w.decidable(d, c) {
+				w.tally["due: a naming"]++
+				w.require(w.namedChips[c.Chip.Name], "promise 3: %s was never named for %s", c.Chip.Name, pointOf(d.work))
+			}
+		}
+	}
+	quorum := min(3, len(w.hosts))
+	halted := w.nodes[0].Halt() != nil
+	for _, c := range w.saved {
+		due := c.filesMatch && c.lineage.Grade == pb.Grade_clean && w.surviving(c.reports) >= quorum && !halted &&
+			!slices.ContainsFunc(c.applied, func(d *dispute) bool { return !w.plainlyHarmless(d) })
+		if due && len(c.applied) > 0 {
+			w.tally["due: clean after a harmless case"]++
+		}
+		w.require(!due || c.grade == pb.Grade_clean, "liveness: the checkpoint at %s is %s", pointOf(c.lineage), c.grade)
+	}
+	// If the job resumed from a checkpoint that was certified ahead of a case, that case must
+	// still be heard, and its hearing may have been lost.
+	unheard := slices.ContainsFunc(last.applied, func(d *dispute) bool { return !w.plainlyHarmless(d) })
+	w.require(halted || unheard || last.grade == pb.Grade_clean, "liveness: clean does not move again after a resume")
+
+	for _, h := range w.hosts {
+		for _, ev := range h.outbox {
+			w.tally["record left held: its peers were lost, or it was garbled"]++
+			w.require(w.orphan(ev, quorum), "liveness: a record is held for ever: %v", ev)
+		}
+	}
+	w.checkViews()
+}
+
+// orphan reports whether a record waits for others that no longer exist.
+func (w *world) orphan(ev *pb.Evidence, quorum int) bool {
+	switch d := w.about[ev]; {
+	case d == nil:
+		r := ev.GetReport()
+		return r.Checkpoint != nil && w.surviving(w.checkpoints[pointOf(r.Lineage)].reports) < quorum
+	case ev.GetHearing() != nil:
+		return w.surviving(d.hearings[digestOfHearing(ev.GetHearing())]) < 2
+	default:
+		return w.creditLimit < maxCredit && w.onlyHearing(d) == nil
+	}
+}
+
+// checkViews checks that every node gives the answers of one that has only read the ledger.
+func (w *world) checkViews() {
+	reader := w.newNode()
+	for _, e := range w.ledger {
+		encoded, err := proto.Marshal(e)
+		decoded := &pb.Entry{}
+		w.require(err == nil && proto.Unmarshal(encoded, decoded) == nil, "an entry does not survive encoding")
+		reader.Apply(decoded)
+	}
+	w.require(len(reader.Verdicts()) == len(w.namedChips), "promise 4: a verdict is missing from the view")
+	want := slices.Collect(reader.Checkpoints())
+	for _, n := range w.nodes {
+		w.catchUp(n, len(w.ledger))
+		w.require(slices.EqualFunc(n.Verdicts(), reader.Verdicts(), func(a, b *pb.Verdict) bool { return proto.Equal(a, b) }) &&
+			slices.EqualFunc(slices.Collect(n.Checkpoints()), want, func(a, b Checkpoint) bool {
+				return proto.Equal(a.Certificate, b.Certificate) && a.Overwritten == b.Overwritten && a.Doubted == b.Doubted
+			}), "promise 4: two nodes give different answers from one ledger")
+	}
+	for offered := range reader.Resumable(pb.Grade_clean) {
+		c := w.checkpoints[pointOf(offered)]
+		for _, d := range c.applied {
+			w.require(!d.corrupts() || d.confusing() || w.onlyHearing(d) == nil || !w.heardWrong(d),
+				"promise 2: %s is offered for resuming, but comes after the corruption at %s", pointOf(offered), pointOf(d.work))
+		}
+		for _, later := range w.saved[slices.Index(w.saved, c)+1:] {
+			w.require(later.path != c.path || later.lineage.State == c.lineage.State || w.surviving(later.reports) == 0,
+				"promise 2: %s is offered for resuming, but was overwritten", pointOf(offered))
+		}
+	}
+}
+
+func (w *world) heardWrong(d *dispute) bool {
+	return slices.ContainsFunc(w.onlyHearing(d), func(c *pb.Claim) bool { return !c.Replay && c.Fingerprint != right })
+}
