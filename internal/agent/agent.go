@@ -3,9 +3,9 @@ package agent
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -67,7 +67,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	host, _ := os.Hostname()
-	a := &agent{Config: config, id: host + "/" + rand.Text()[:8], spool: spool, shippers: map[string]*shipper{}}
+	id := fmt.Sprintf("%s/%08x", host, crc32.ChecksumIEEE([]byte(config.Spool)))
+	a := &agent{Config: config, id: id, spool: spool, shippers: map[string]*shipper{}}
 	defer a.running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

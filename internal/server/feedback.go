@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/checkpoint"
-	"github.com/replayaudit/replayaudit/internal/judge"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -77,14 +77,12 @@ func (s *server) feedback(o *owner, r *run, request *api.SubmitRequest) (feedbac
 // works out the pins.
 func (s *server) survey(ctx context.Context, r *run, checked []*api.FileCheck) {
 	f := &r.files
-	looking, cancel := context.WithTimeout(ctx, ledgerTimeout)
-	defer cancel()
 	var unseen []*pb.Checkpoint
 	var changes []*api.FileCheck
 	after := f.checks.end()
 	for _, m := range r.watched() {
 		finding := &api.FileCheck{Id: m.id}
-		switch err := f.look(looking, m); {
+		switch err := f.look(ctx, m); {
 		case errors.Is(err, checkpoint.ErrUnfinished):
 			continue
 		case errors.Is(err, checkpoint.ErrUnseen):
@@ -107,11 +105,13 @@ func (s *server) survey(ctx context.Context, r *run, checked []*api.FileCheck) {
 			s.Log.Warn("cannot record what was found in checkpoints' files", "run", r.name, "error", err)
 		}
 	}
-	feedback := r.pin(looking)
+	feedback := r.pin(ctx)
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.pins.surveying, f.pins.surveyedAt, f.pins.feedback, f.pins.unseen = false, time.Now(), feedback, unseen
+	if f.pins.surveying = false; ctx.Err() == nil {
+		f.pins.surveyedAt, f.pins.feedback, f.pins.unseen = time.Now(), feedback, unseen
+	}
 }
 
 // watched returns the checkpoints that are, or could soon be, a resume point.
@@ -135,20 +135,21 @@ func (r *run) watched() (watched []*monitored) {
 // pin picks the newest usable checkpoint of each grade. One that is still being checked is pinned
 // too, but does not release the one before it.
 func (r *run) pin(ctx context.Context) *pb.Feedback {
-	feedback, found := &pb.Feedback{}, map[pb.Grade]bool{}
+	feedback, triesUsed := &pb.Feedback{}, map[pb.Grade]int{}
 	for c := range r.resumable(pb.Grade_sampled) {
-		if found[c.Grade] {
+		if triesUsed[c.Grade] == maxUnfinished {
 			continue
 		}
-		err := r.files.check(ctx, c)
-		if err == nil || errors.Is(err, checkpoint.ErrUnfinished) {
-			feedback.Pinned = append(feedback.Pinned, c.Path)
+		switch err := r.files.check(ctx, c); {
+		case err == nil:
+			triesUsed[c.Grade] = maxUnfinished
+			feedback.Certified = cmp.Or(feedback.Certified, &pb.Point{Attempt: c.Attempt, Step: c.Step})
+		case errors.Is(err, checkpoint.ErrUnfinished):
+			triesUsed[c.Grade]++
+		default:
+			continue
 		}
-		if found[c.Grade] = err == nil; err == nil && feedback.Certified == nil {
-			feedback.Certified = point(c)
-		}
+		feedback.Pinned = append(feedback.Pinned, c.Path)
 	}
 	return feedback
 }
-
-func point(c judge.Checkpoint) *pb.Point { return &pb.Point{Attempt: c.Attempt, Step: c.Step} }

@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// How long an answer waits for files to be checked.
-	checkTimeout = 500 * time.Millisecond
+	// How long to wait for one checkpoint's files to be checked. A search for a usable one ends at
+	// the third that takes longer, or it would set the node reading every checkpoint at once.
+	checkTimeout  = 300 * time.Millisecond
+	maxUnfinished = 3
 	// Nearly always one of the newest few checkpoints is usable, so those are fetched first.
 	fewCheckpoints = 8
 	maxMonitors    = 8192
@@ -70,6 +72,8 @@ func (f *files) look(ctx context.Context, m *monitored) error {
 	if f.blind {
 		return checkpoint.ErrUnseen
 	}
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
 	return m.monitor.Check(ctx)
 }
 

@@ -39,8 +39,6 @@ func (s *server) NewestClean(ctx context.Context, request *api.NewestCleanReques
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
-	defer cancel()
 	response := r.newest(ctx, accept, unusable)
 	response.Stale = response.Stale || stale
 	if !request.WithFiles {
@@ -50,7 +48,7 @@ func (s *server) NewestClean(ctx context.Context, request *api.NewestCleanReques
 }
 
 func (r *run) newest(ctx context.Context, accept pb.Grade, unusable map[string]error) *api.NewestCleanResponse {
-	response := &api.NewestCleanResponse{}
+	response, unfinished := &api.NewestCleanResponse{}, 0
 	for c := range r.resumable(accept) {
 		err := cmp.Or(unusable[r.files.of(c).id], r.files.check(ctx, c))
 		if err == nil || response.Path == "" {
@@ -60,10 +58,14 @@ func (r *run) newest(ctx context.Context, accept pb.Grade, unusable map[string]e
 		if response.Available = err == nil; response.Available {
 			return response
 		}
-		// One that has not been checked yet is passed over, and may be the right answer in a moment.
-		response.Stale = response.Stale || errors.Is(err, checkpoint.ErrUnfinished)
 		if len(response.Lost) < maxLostListed {
 			response.Lost = append(response.Lost, showCheckpoint(c.Certificate, err))
+		}
+		// One that is still being checked is passed over, and may be the right answer in a moment.
+		if errors.Is(err, checkpoint.ErrUnfinished) {
+			if response.Stale, unfinished = true, unfinished+1; unfinished == maxUnfinished {
+				break
+			}
 		}
 	}
 	if response.Path != "" {
@@ -120,7 +122,7 @@ func (s *server) Checkpoints(ctx context.Context, request *api.CheckpointsReques
 	if size := pageSize(request.PageSize, checkpointPageSize); len(page) > size {
 		page, response.NextPageToken = page[:size], page[size].Id
 	}
-	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	ctx, cancel := context.WithTimeout(ctx, maxUnfinished*checkTimeout)
 	defer cancel()
 	watched := r.watched()
 	for _, c := range page {

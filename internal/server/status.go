@@ -47,8 +47,6 @@ func (s *server) statusHere(ctx context.Context, request *api.StatusRequest) (*a
 	} else if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
-	defer cancel()
 	response := s.nodeStatus(stale)
 	for _, r := range runs {
 		status := r.status()
@@ -101,11 +99,9 @@ func (r *run) status() *api.RunStatus {
 
 func (r *run) bestResume(ctx context.Context) *api.CheckpointStatus {
 	for _, grade := range []pb.Grade{pb.Grade_clean, pb.Grade_screened, pb.Grade_sampled} {
-		for c := range r.resumable(grade) {
-			if c.Grade == grade && r.files.check(ctx, c) == nil {
-				status := showCheckpoint(c.Certificate, nil)
-				status.Available = true
-				return status
+		if c := r.newest(ctx, grade, nil); c.Available {
+			return &api.CheckpointStatus{
+				Attempt: c.Attempt, Step: c.Step, Grade: c.Grade, Path: c.Path, Available: true, State: c.State, MissChance: c.MissChance,
 			}
 		}
 	}

@@ -168,12 +168,9 @@ func (s *server) logEntries(r *run, entries []*pb.Entry) {
 }
 
 func (r *run) noteSetAside(agent string, count uint32) {
-	if count == 0 {
-		return
-	}
 	r.entries.Lock()
 	defer r.entries.Unlock()
-	if r.setAside[agent] > 0 || len(r.setAside) < maxAgentsSetAside {
+	if delete(r.setAside, agent); count > 0 && len(r.setAside) < maxAgentsSetAside {
 		r.setAside[agent] = count
 	}
 }

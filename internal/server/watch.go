@@ -86,12 +86,10 @@ func sendEvents(out *connect.ServerStream[api.WatchResponse], entry *pb.Entry, s
 	return nil
 }
 
-// dropSlowReaders replaces the server's limits on a whole call with one on each write.
+// dropSlowReaders replaces the server's limit on a whole call with one on each write.
 func dropSlowReaders(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		control := http.NewResponseController(w)
-		_ = control.SetReadDeadline(time.Time{}) // Both of the server's protocols support deadlines.
-		next.ServeHTTP(&deadlineWriter{w, control}, r)
+		next.ServeHTTP(&deadlineWriter{w, http.NewResponseController(w)}, r)
 	})
 }
 
