@@ -35,11 +35,14 @@ const exitCodesHelp = `
   4  the service does not know the run
   5  the answer was printed, but is stale: no node could reach a majority`
 
-func serviceFlag(cmd *cobra.Command) func() (*client.Client, error) {
+func serviceAddresses(cmd *cobra.Command) func() string {
 	service := cmd.Flags().String("service", "", "the service's nodes, as HOST:PORT,... (default $REPLAYAUDIT_SERVICE, or "+defaultAddress+")")
-	return func() (*client.Client, error) {
-		return client.New(cmp.Or(*service, os.Getenv("REPLAYAUDIT_SERVICE"), defaultAddress))
-	}
+	return func() string { return cmp.Or(*service, os.Getenv("REPLAYAUDIT_SERVICE"), defaultAddress) }
+}
+
+func serviceFlag(cmd *cobra.Command) func() (*client.Client, error) {
+	addresses := serviceAddresses(cmd)
+	return func() (*client.Client, error) { return client.New(addresses()) }
 }
 
 // query is what the commands that ask the service have in common.

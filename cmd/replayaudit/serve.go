@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -48,7 +47,7 @@ Start a node with the same flags every time, whatever state its disk is in.`,
 		if logJSON {
 			slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, nil)))
 		}
-		node.Dir, node.QuotaBytes, config.Log = filepath.Join(data, "ledger"), int64(quotaGiB*(1<<30)), slog.Default()
+		node.Dir, node.QuotaBytes, config.Log = ledgerDir(data), int64(quotaGiB*(1<<30)), slog.Default()
 		listener, err := net.Listen("tcp", listen)
 		if err != nil {
 			return fmt.Errorf("%w; choose another address with --listen", err)

@@ -3,7 +3,6 @@ package ledger
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -22,7 +21,11 @@ type Remote struct {
 func NewRemote(addr string) (*Remote, error) {
 	var net peerNet
 	client, err := net.client("operator")
-	return &Remote{base: net.url(strings.TrimPrefix(addr, "http://")) + "/ledger/", client: client}, err
+	if err != nil {
+		return nil, err
+	}
+	client.Transport.(signed).ResponseHeaderTimeout = 4 * requestTimeout // a paused node must not hang a script
+	return &Remote{base: net.url(strings.TrimPrefix(addr, "http://")) + "/ledger/", client: client}, nil
 }
 
 // Members lists the configured nodes, each with its own account of itself.
@@ -75,7 +78,19 @@ func call(ctx context.Context, client *http.Client, method, url string) (io.Read
 	if resp.StatusCode != http.StatusOK {
 		defer resp.Body.Close()
 		text, _ := io.ReadAll(io.LimitReader(resp.Body, 4096))
-		return nil, errors.New(strings.TrimSpace(string(text)))
+		return nil, refusal{strings.TrimSpace(string(text)), resp.StatusCode}
 	}
 	return resp.Body, nil
+}
+
+// refusal is a node's own explanation of an error.
+type refusal struct {
+	text string
+	code int
+}
+
+func (r refusal) Error() string { return r.text }
+
+func (r refusal) Is(target error) bool {
+	return target == ErrUnavailable && r.code == http.StatusServiceUnavailable
 }

@@ -201,9 +201,14 @@ func (m *member) walk(visit visitor) error {
 		tx := m.etcd.Backend().ConcurrentReadTx()
 		defer tx.RUnlock()
 		c := newChains(visit)
+		var done []byte
 		for from, last := int64(0), m.etcd.KV().Rev()+1; from <= last; from += window {
 			rows, values := tx.UnsafeRange(schema.Key, row(from), row(from+window), 0)
 			for i := range rows {
+				if bytes.Compare(rows[i], done) <= 0 {
+					continue // just after a commit, etcd returns recent rows from its cache as well
+				}
+				done = rows[i]
 				if err := errors.Join(m.ctx.Err(), c.record(rows[i], values[i])); err != nil {
 					return err
 				}

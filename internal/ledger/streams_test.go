@@ -2,12 +2,16 @@ package ledger
 
 import (
 	"errors"
+	"log/slog"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 )
 
 func openAlone(t testing.TB, cfg Config) *Ledger {
 	t.Helper()
+	cfg.Log = slog.New(slog.DiscardHandler)
 	l, err := Open(t.Context(), cfg)
 	if err != nil {
 		t.Fatal(err)
@@ -41,5 +45,50 @@ func TestAppendIsFencedOnTheHead(t *testing.T) {
 	}
 	if grown, now, err := l.Streams(ctx, before); err != nil || now <= before || len(grown) != 1 || grown[0] != (Stream{"run/other", other}) {
 		t.Errorf("streams %v at %d, %v", grown, now, err)
+	}
+}
+
+func TestRevisionsGrowAcrossAColdStart(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	l := openAlone(t, Config{Dir: dir})
+	heads := fill(t, l, 50, 1)
+	before, _ := l.Barrier(t.Context())
+	l.Close()
+
+	l = openAlone(t, Config{Dir: dir})
+	changed := l.Changed()
+	head, err := l.Append(t.Context(), "s0", heads["s0"], []byte("more"))
+	must(err)
+	<-changed
+	if grown, now, err := l.Streams(t.Context(), before); err != nil || now <= before || !slices.Contains(grown, Stream{"s0", head}) {
+		t.Errorf("streams %v at %d after %d, %v", grown, now, before, err)
+	}
+}
+
+func TestLimits(t *testing.T) {
+	t.Parallel()
+	l, ctx := openAlone(t, Config{Dir: t.TempDir(), QuotaBytes: MaxAppendBytes + 1<<20}), t.Context()
+	largest := slices.Repeat([][]byte{make([]byte, MaxAppendBytes/MaxAppendEntries)}, MaxAppendEntries)
+	name := strings.Repeat("x", maxNameBytes)
+	for stream, entries := range map[string][][]byte{
+		"": {nil}, rosterStream: {nil}, "a\x00": {nil}, name + "x": {nil},
+		"none": {}, "many": append(largest, nil), "large": {make([]byte, MaxAppendBytes+1)},
+	} {
+		if _, err := l.Append(ctx, stream, Head{}, entries...); !errors.Is(err, ErrInvalid) {
+			t.Errorf("%.20q: got %v", stream, err)
+		}
+	}
+	head, err := l.Append(ctx, name, Head{}, largest...)
+	must(err)
+	l.runningMember().etcd.Backend().ForceCommit()
+	if _, err := l.Append(ctx, name, head, largest...); !errors.Is(err, ErrFull) {
+		t.Errorf("beyond the quota: got %v", err)
+	}
+	if page, err := l.Read(ctx, name, 1000, 0); err != nil || len(page) != 25 {
+		t.Errorf("a full ledger read %d entries, %v", len(page), err)
+	}
+	if err := l.disk.checkRoom(1 << 60); !errors.Is(err, ErrFull) {
+		t.Errorf("beyond the disk: got %v", err)
 	}
 }

@@ -66,6 +66,7 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	mux.Handle(apiconnect.AuditWatchProcedure, dropSlowReaders(handler))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.readyz)
+	mux.Handle("/ledger/", l.AdminHandler())
 	web := &http.Server{
 		Handler: mux, Protocols: new(http.Protocols), MaxHeaderBytes: 64 << 10,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute,

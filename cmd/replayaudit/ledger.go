@@ -1,0 +1,173 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/replayaudit/replayaudit/internal/ledger"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "ledger",
+		Short: "Look after the ledger: its nodes, backups and integrity",
+		Long: `Look after the ledger: its nodes, backups and integrity. See docs/ledger.md.
+
+Exit codes:
+  0  done, and all is well
+  1  a node is not ready (members), or the ledger is damaged or wrong (verify, backup, restore)
+  2  bad usage, or the cluster refused
+  3  no node answered, or there is no quorum`,
+	}
+	cmd.AddCommand(membersCommand(), addCommand(), removeCommand(), overrideCommand(), backupCommand(), restoreCommand(), verifyCommand())
+	for _, sub := range cmd.Commands() {
+		run := sub.RunE
+		sub.RunE = func(cmd *cobra.Command, args []string) error {
+			switch err := run(cmd, args); {
+			case errors.Is(err, ledger.ErrDamaged):
+				return exitError{exitFinding, err}
+			case errors.Is(err, ledger.ErrUnavailable):
+				return exitError{exitUnreachable, err}
+			default:
+				return err
+			}
+		}
+	}
+	root.AddCommand(cmd)
+}
+
+func ledgerDir(data string) string { return filepath.Join(data, "ledger") }
+
+// anyNodeFlag returns a function that tries the service's nodes until one is available.
+func anyNodeFlag(cmd *cobra.Command) func(try func(*ledger.Remote) error) error {
+	service := serviceAddresses(cmd)
+	return func(try func(*ledger.Remote) error) (err error) {
+		for address := range strings.SplitSeq(service(), ",") {
+			var node *ledger.Remote
+			if node, err = ledger.NewRemote(strings.TrimSpace(address)); err == nil {
+				err = try(node)
+			}
+			if !errors.Is(err, ledger.ErrUnavailable) {
+				return err
+			}
+		}
+		return fmt.Errorf("%w; are the addresses in --service right?", err)
+	}
+}
+
+// onPeerPort completes a command that changes the cluster, and prints what change returns.
+func onPeerPort(cmd *cobra.Command, change func(node *ledger.Remote, args []string) (string, error)) *cobra.Command {
+	peer := cmd.Flags().String("peer", "", "HOST:PORT of a running node's peer port, as 'ledger members' shows it")
+	cobra.CheckErr(cmd.MarkFlagRequired("peer"))
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		node, err := ledger.NewRemote(*peer)
+		if err != nil {
+			return err
+		}
+		done, err := change(node, args)
+		if err == nil {
+			fmt.Fprintln(cmd.OutOrStdout(), done)
+		}
+		return err
+	}
+	return cmd
+}
+
+func printJSON(cmd *cobra.Command, value any) error {
+	out := json.NewEncoder(cmd.OutOrStdout())
+	out.SetIndent("", "  ")
+	return out.Encode(value)
+}
+
+func membersCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "members", Short: "List the nodes, and say why any is not ready", Args: cobra.NoArgs}
+	anyNode, asJSON := anyNodeFlag(cmd), cmd.Flags().Bool("json", false, "print JSON")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		var members []ledger.Member
+		err := anyNode(func(node *ledger.Remote) (err error) { members, err = node.Members(cmd.Context()); return err })
+		if err != nil {
+			return err
+		}
+		finding := findingIf(slices.ContainsFunc(members, func(m ledger.Member) bool { return !m.Status.Ready }))
+		if *asJSON {
+			return cmp.Or(printJSON(cmd, members), finding)
+		}
+		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "NODE\tPEER PORT\tSTATE")
+		for _, m := range members {
+			state := "not ready: " + m.Status.Reason
+			if !m.Answers {
+				state = "no answer"
+			} else if m.Status.Leader.Name == m.Name {
+				state = "ready, leader"
+			} else if m.Status.Ready {
+				state = "ready"
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\n", m.Name, m.Addr, state)
+		}
+		return cmp.Or(table.Flush(), finding)
+	}
+	return cmd
+}
+
+func addCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add NAME=HOST:PORT",
+		Short: "Give a seat to a new node, or move a node's seat to a new address",
+		Long: `Give a seat to a new node, or move a node's seat to a new address.
+
+Start the node first, with itself and the present nodes in its --cluster. It waits until it is added.
+A node that is replaced under the same name and address needs no command.`,
+		Example: "  replayaudit ledger add n3=n3:7301 --peer n0:7301",
+		Args:    cobra.ExactArgs(1),
+	}
+	return onPeerPort(cmd, func(node *ledger.Remote, args []string) (string, error) {
+		peers, err := ledger.ParseCluster(args[0])
+		if err != nil || len(peers) != 1 {
+			return "", cmp.Or(err, errors.New("add one node at a time"))
+		}
+		return peers[0].Name + " has a seat. It is ready once it has copied the ledger; see 'replayaudit ledger members'.",
+			node.Add(cmd.Context(), peers[0])
+	})
+}
+
+func removeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "remove NAME",
+		Short:   "Take a node out of the cluster for good",
+		Example: "  replayaudit ledger remove n3 --peer n0:7301",
+		Args:    cobra.ExactArgs(1),
+	}
+	return onPeerPort(cmd, func(node *ledger.Remote, args []string) (string, error) {
+		return args[0] + " has no seat now. Stop it, and drop it from the other nodes' --cluster.", node.Remove(cmd.Context(), args[0])
+	})
+}
+
+func overrideCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "override",
+		Short: "Start a waiting cluster without proof that nothing is lost",
+		Long: `Start a waiting cluster without proof that nothing is lost.
+
+A cluster with no quorum waits until it can compare every node's disk. With an override it starts from
+the best disk that answers. Verdicts and certificates that only the other disks held are then lost, and
+could be contradicted. Bring the missing nodes back instead if you can; if not, make sure that they are off.`,
+		Example: "  replayaudit ledger override --peer n0:7301 --accept-loss",
+		Args:    cobra.NoArgs,
+	}
+	accepted := cmd.Flags().Bool("accept-loss", false, "confirm that acknowledged entries may be lost")
+	return onPeerPort(cmd, func(node *ledger.Remote, _ []string) (string, error) {
+		if !*accepted {
+			return "", errors.New("this may lose acknowledged verdicts; read 'replayaudit ledger override --help', and confirm with --accept-loss")
+		}
+		return "The override holds for a minute; see 'replayaudit ledger members'.", node.Override(cmd.Context())
+	})
+}

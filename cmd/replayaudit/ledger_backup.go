@@ -1,0 +1,144 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/replayaudit/replayaudit/internal/ledger"
+	"github.com/replayaudit/replayaudit/internal/server"
+)
+
+func backupCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save every acknowledged entry to a file, while the service runs",
+		Long: `Save every acknowledged entry to a file, while the service runs.
+
+FILE is replaced only by a whole backup whose chains hold. With --data it reads a stopped node's disk
+instead, which may be behind the cluster; from a damaged disk it saves the entries before the damage.`,
+		Args: cobra.ExactArgs(1),
+	}
+	anyNode, data := anyNodeFlag(cmd), cmd.Flags().String("data", "", "the --data folder of a stopped node")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		partial, err := os.CreateTemp(filepath.Dir(args[0]), ".backup-")
+		if err != nil {
+			return err
+		}
+		defer os.Remove(partial.Name())
+		defer partial.Close()
+		var damage error
+		if *data == "" {
+			err = download(cmd, anyNode, func(backup io.Reader) error { _, err := io.Copy(partial, backup); return err })
+		} else if err = ledger.BackupStopped(ledgerDir(*data), partial); errors.Is(err, ledger.ErrDamaged) {
+			if _, absent := os.Stat(args[0]); absent == nil {
+				return fmt.Errorf("%w; %s is left as it was: give a new FILE to save the entries before the damage", err, args[0])
+			}
+			damage, err = fmt.Errorf("%w; the backup holds only the entries before that", err), nil
+		}
+		if err != nil {
+			return err
+		}
+		entries := 0
+		err = ledger.ReadBackup(io.NewSectionReader(partial, 0, 1<<62), func(string, ledger.Entry) error { entries++; return nil })
+		if err = cmp.Or(err, partial.Sync()); err == nil {
+			err = renameDurably(partial.Name(), args[0])
+		}
+		if err == nil {
+			fmt.Fprintf(cmd.OutOrStdout(), "Saved %s to %s.\n", count(entries, "record"), args[0])
+		}
+		return cmp.Or(err, damage)
+	}
+	return cmd
+}
+
+func renameDurably(from, to string) error {
+	dir, err := os.Open(filepath.Dir(to))
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return cmp.Or(os.Rename(from, to), dir.Sync())
+}
+
+// download gives use a backup from the first node that has a quorum.
+func download(cmd *cobra.Command, anyNode func(func(*ledger.Remote) error) error, use func(io.Reader) error) error {
+	var backup io.ReadCloser
+	if err := anyNode(func(node *ledger.Remote) (err error) { backup, err = node.Backup(cmd.Context()); return err }); err != nil {
+		return err
+	}
+	defer backup.Close()
+	return use(backup)
+}
+
+func restoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore FILE --data DIR",
+		Short: "Make a backup the first disk of a new cluster",
+		Long: `Make a backup the first disk of a new cluster.
+
+Stop every node and move its data folder away. Restore on one node, and start all of them as usual:
+the others copy from it. Whatever was acknowledged after the backup is lost. This is for when most
+disks are gone; a single node needs no backup to recover.`,
+		Args: cobra.ExactArgs(1),
+	}
+	data := cmd.Flags().String("data", "", "the --data folder of the node to restore on")
+	cobra.CheckErr(cmd.MarkFlagRequired("data"))
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		backup, err := os.Open(args[0])
+		if err != nil {
+			return err
+		}
+		defer backup.Close()
+		if err := ledger.Restore(ledgerDir(*data), backup); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Restored to %s. Start this node, and the others on empty folders.\n", *data)
+		return nil
+	}
+	return cmd
+}
+
+func verifyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "verify [FILE]",
+		Short: "Check every hash chain, and derive every naming again from its claims",
+		Long: `Check every hash chain, and derive every naming again from the claims stored with it.
+
+It reads a backup, or else the running service. Either way, the checking is done here.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	anyNode, asJSON := anyNodeFlag(cmd), cmd.Flags().Bool("json", false, "print JSON, with each stream's last hash")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		var v server.Verified
+		verify := func(backup io.Reader) (err error) { v, err = server.Verify(backup); return err }
+		if len(args) == 0 {
+			err = download(cmd, anyNode, verify)
+		} else {
+			var backup *os.File
+			if backup, err = os.Open(args[0]); err == nil {
+				defer backup.Close()
+				err = verify(backup)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		finding := findingIf(len(v.Problems) > 0)
+		if *asJSON {
+			return cmp.Or(printJSON(cmd, v), finding)
+		}
+		for _, problem := range v.Problems {
+			fmt.Fprintln(cmd.OutOrStdout(), "WRONG:", problem)
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "The chains hold: %s in %s. Judged %s again, and found %s.\n",
+			count(v.Entries, "record"), count(len(v.Heads), "stream"), count(v.Verdicts, "naming"), count(len(v.Problems), "problem"))
+		return finding
+	}
+	return cmd
+}

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/ledger"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+func TestBackUpVerifyAndRestore(t *testing.T) {
+	c := startCluster(t, 3)
+	c.write(fixture.Inquest("run", 25, 2)...)
+	c.awaitVerdict(0, "run")
+	backup := filepath.Join(t.TempDir(), "backup")
+	expect(t, "ledger members"+c.service, 0, "ready, leader")
+	expect(t, "ledger verify"+c.service, 0, "1 naming", "0 problems")
+	expect(t, "ledger backup "+backup+c.service, 0, "Saved")
+	expect(t, "ledger restore "+backup+" --data "+c.data(0), exitUsage, "a running node")
+	expect(t, "ledger remove n1 --peer "+c.addresses[0], exitUsage, "peer port")
+	peer := " --peer " + c.args[0][slices.Index(c.args[0], "--peer-listen")+1]
+	expect(t, "ledger remove n9"+peer, exitUsage, "not a member")
+	expect(t, "ledger add n3=127.0.0.1:1"+peer, exitUsage, "start it first")
+	expect(t, "ledger override"+peer, exitUsage, "--accept-loss")
+
+	kill(c.nodes[0])
+	expect(t, "ledger members"+c.service, exitFinding, "no answer")
+	expect(t, "ledger backup "+backup+".stopped --data "+c.data(0), 0, "Saved")
+	for i := range c.nodes {
+		kill(c.nodes[i])
+		fixture.Must(t, os.RemoveAll(c.data(i)))
+	}
+	expect(t, "ledger backup "+backup+c.service, exitUnreachable, "--service")
+	expect(t, "ledger verify "+backup, 0, "1 naming")
+	expect(t, "ledger restore "+backup+" --data "+c.data(1), 0, "Restored")
+	for i := range c.nodes {
+		c.start(i)
+	}
+	c.awaitVerdict(2, "run")
+
+	// A forger who hashes the chain again is caught by the claims.
+	saved, err := os.ReadFile(backup)
+	fixture.Must(t, err)
+	fixture.Must(t, os.WriteFile(backup, forge(t, saved, func(v *pb.Verdict) { v.Chip = "h3w0" }), 0o600))
+	expect(t, "ledger verify "+backup, exitFinding, "WRONG", "names h3w0")
+	fixture.Must(t, os.WriteFile(backup, saved[:len(saved)/2], 0o600))
+	expect(t, "ledger verify "+backup, exitFinding, "damaged")
+}
+
+// forge changes the verdicts of a backup, and mends its chains.
+func forge(t *testing.T, backup []byte, change func(*pb.Verdict)) []byte {
+	var forged bytes.Buffer
+	heads, total := map[string]ledger.Head{}, 0
+	fixture.Must(t, ledger.ReadBackup(bytes.NewReader(backup), func(stream string, e ledger.Entry) (err error) {
+		var entry pb.Entry
+		if proto.Unmarshal(e.Data, &entry) == nil && entry.GetVerdict() != nil {
+			change(entry.GetVerdict())
+			e.Data, err = proto.Marshal(&entry)
+			fixture.Must(t, err)
+		}
+		heads[stream], total = heads[stream].Next(stream, e.Data), total+1
+		return json.NewEncoder(&forged).Encode(map[string]any{"stream": stream, "seq": e.Seq, "hash": fmt.Sprintf("%x", heads[stream].Hash), "data": e.Data})
+	}))
+	return fmt.Appendf(forged.Bytes(), "{\"total\":%d}\n", total)
+}

@@ -1,0 +1,76 @@
+package ledger
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// stopped builds the reports of n0, n1, ... from one word each: "HISTORY:TERM:INDEX", "empty",
+// "damaged", "running", or "-" for no answer. A final "!" marks the node that was given an override.
+func stopped(disks string) (reports, []Peer) {
+	var all roster
+	for i := range strings.Fields(disks) {
+		all.Seats = append(all.Seats, seat{Peer{fmt.Sprint("n", i), fmt.Sprint("host:", i+1)}, ticket(i + 1)})
+	}
+	rs := reports{}
+	for i, word := range strings.Fields(disks) {
+		r := report{seat: all.Seats[i], Phase: waiting, Holding: &holding{}}
+		switch word, r.Override = strings.CutSuffix(word, "!"); word {
+		case "-":
+			continue
+		case "empty":
+		case "damaged":
+			r.Holding.Damage = "rot"
+		case "running":
+			r.Phase = running
+		default:
+			r.Holding.Roster = all
+			_, err := fmt.Sscan(strings.ReplaceAll(word, ":", " "), &r.Holding.Roster.History, &r.Holding.End.Term, &r.Holding.End.Index)
+			must(err)
+		}
+		rs[r.Name] = r
+	}
+	return rs, all.peers()
+}
+
+func TestPlanFounding(t *testing.T) {
+	for disks, want := range map[string]string{
+		"empty empty empty":             "n0 founds",
+		"empty empty -":                 "no answer from n2",
+		"h:5:9 h:5:10 h:5:10":           "n1 founds",
+		"h:5:99 h:5:99 h:6:10":          "n2 founds", // a later term beats a longer log
+		"empty h:5:9 h:5:8":             "n1 founds",
+		"h:5:9 h:5:9 -":                 "no answer from n2",
+		"h:5:9 h:5:9 h:5:9 h:5:9 -":     "no answer from n4",
+		"h:5:9 h:5:9 running":           "waiting for n2",
+		"h:5:9 empty damaged":           "a majority of the disks is lost",
+		"damaged":                       "a majority of the disks is lost",
+		"damaged empty empty":           "a majority of the disks is lost",
+		"empty h:1:1 empty":             "n1 founds", // restored, or never used
+		"h:5:9 empty! damaged":          "n0 founds a new history",
+		"h:5:8! h:5:9 -":                "n1 founds a new history",
+		"h:5:9! - -":                    "even an override needs 2",
+		"h:5:9! h:5:9 h:5:9":            "n0 founds",
+		"h:9:99 h/x:6:9 h/x:6:10":       "n2 founds", // n0 was left out by an override
+		"h:5:9 h:5:9 other:7:1":         "different ledgers",
+		"h:5:9 h:5:9 restored:1:1!":     "n2 founds a new history",
+		"h/x:5:9 h/y:5:9 h/x:5:9 h:1:1": "different ledgers",
+	} {
+		rs, peers := stopped(disks)
+		plan, err := planFounding(rs, peers)
+		if err != nil {
+			if !strings.Contains(err.Error(), want) || strings.Contains(want, "founds") {
+				t.Errorf("%s: got %q, want %q", disks, err, want)
+			}
+			continue
+		}
+		got := plan.founder + " founds"
+		if old := rs[plan.founder].Holding.Roster.History; old != "" && old != plan.roster.History {
+			got += " a new history"
+		}
+		if got != want || len(plan.roster.Seats) != len(peers) {
+			t.Errorf("%s: got %q with %d seats, want %q", disks, got, len(plan.roster.Seats), want)
+		}
+	}
+}

@@ -1,0 +1,136 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.uber.org/zap"
+)
+
+// fill appends to a few streams, and returns where they end.
+func fill(t testing.TB, l *Ledger, appends, size int) map[string]Head {
+	heads := map[string]Head{}
+	for i := range appends {
+		stream := fmt.Sprint("s", i%3)
+		head, err := l.Append(t.Context(), stream, heads[stream], fmt.Appendf(nil, "entry %*d", size, i))
+		if heads[stream] = head; err != nil {
+			t.Fatal(err)
+		}
+	}
+	return heads
+}
+
+// A cold start trusts the disk whose log ends last. So whatever happens to its files, a disk must
+// own up to damage, or claim an earlier end, or really hold everything.
+func TestDamageNeverPassesForAWholeDisk(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	l := openAlone(t, Config{Dir: dir})
+	want := fill(t, l, 30, 200)
+	l.Close()
+	d, err := openDisk(dir, peerNet{}, zap.NewNop())
+	must(err)
+	defer d.close()
+	whole := d.inspect()
+	if whole.Damage != "" {
+		t.Fatal(whole.Damage)
+	}
+
+	logs, _ := filepath.Glob(filepath.Join(datadir.ToWALDir(d.path(currentDir)), "*.wal"))
+	tried, noticed := 0, 0
+	for _, path := range append(logs, datadir.ToBackendFileName(d.path(currentDir))) {
+		good, err := os.ReadFile(path)
+		must(err)
+		good = good[:min(len(good), len(bytes.TrimRight(good, "\x00"))+8192)]
+		for at := 0; at < len(good); at += 251 {
+			flipped, zeroed := bytes.Clone(good), bytes.Clone(good)
+			flipped[at] ^= 1 << (at % 8)
+			clear(zeroed[at:min(at+512, len(good))])
+			for how, bad := range map[string][]byte{"flipped": flipped, "zeroed": zeroed, "cut": good[:at]} {
+				must(os.WriteFile(path, bad, 0o600))
+				got := map[string]Head{}
+				h, err := d.scan(func(stream string, e Entry) error { got[stream] = e.Head; return nil })
+				delete(got, rosterStream)
+				if tried++; errors.Is(err, ErrDamaged) {
+					noticed++
+				} else if order := h.End.compare(whole.End); err != nil || order > 0 || order == 0 && !maps.Equal(got, want) {
+					t.Fatalf("%s %s at %d: ends at %v with %v, %v", filepath.Base(path), how, at, h.End, got, err)
+				}
+			}
+		}
+		must(os.WriteFile(path, good, 0o600))
+	}
+	t.Logf("%d spoilt disks: %d called damaged, the rest whole or honestly older", tried, noticed)
+}
+
+func TestRotUnderARunningNodeIsNeverServed(t *testing.T) {
+	t.Parallel()
+	for name, look := range map[string]func(*Ledger) error{
+		"read":  func(l *Ledger) error { _, err := l.Read(t.Context(), "s0", 1, 0); return err },
+		"scrub": func(l *Ledger) error { return l.runningMember().walk(func(string, Entry) error { return nil }) },
+	} {
+		l := openAlone(t, Config{Dir: t.TempDir()})
+		fill(t, l, 30, 1) // bbolt keeps a smaller bucket in memory, out of reach of rot
+		l.runningMember().etcd.Backend().ForceCommit()
+		must(look(l))
+		db, err := os.OpenFile(datadir.ToBackendFileName(l.disk.path(currentDir)), os.O_RDWR, 0)
+		must(err)
+		data, _ := os.ReadFile(db.Name())
+		_, err = db.WriteAt(bytes.ReplaceAll(data, []byte("entry 0"), []byte("entry 9")), 0)
+		must(errors.Join(err, db.Close()))
+		if err := look(l); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("%s: got %v", name, err)
+		}
+		eventually(t, "the node to stop trusting its disk", func() bool { return strings.Contains(l.Status().Reason, "disks is lost") })
+	}
+}
+
+func TestSpoiltBackupsAreRefused(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	l := openAlone(t, Config{Dir: dir})
+	want := fill(t, l, 6, 1)
+	var backup bytes.Buffer
+	if BackupStopped(dir, &backup) == nil {
+		t.Error("read the disk of a running node")
+	}
+	l.Close()
+	must(BackupStopped(dir, &backup))
+	if Restore(dir, bytes.NewReader(backup.Bytes())) == nil {
+		t.Error("restored over a ledger")
+	}
+	fresh := t.TempDir()
+	for line := range strings.Lines(backup.String()) {
+		for _, instead := range []string{"", line + line, line[:len(line)/2], strings.Replace(strings.Replace(line, `"data":"Z`, `"data":"Y`, 1), `"total":6`, `"total":5`, 1)} {
+			if err := Restore(fresh, strings.NewReader(strings.Replace(backup.String(), line, instead, 1))); !errors.Is(err, ErrDamaged) {
+				t.Fatalf("with %q for %q: %v", instead, line, err)
+			}
+		}
+	}
+	must(Restore(fresh, &backup))
+	streams, _, err := openAlone(t, Config{Dir: fresh}).Streams(t.Context(), 0)
+	if err != nil || len(streams) != len(want) || streams[0].Head != want["s0"] {
+		t.Errorf("restored %v, %v", streams, err)
+	}
+}
+
+// etcd's read cache outlives a commit, and then shows the last writes twice.
+func TestAHealthyNodeIsNotCalledDamaged(t *testing.T) {
+	t.Parallel()
+	l := openAlone(t, Config{Dir: t.TempDir()})
+	fill(t, l, 30, 1)
+	_, err := l.Head(t.Context(), "s0")
+	must(err)
+	l.runningMember().etcd.Backend().ForceCommit()
+	entries := 0
+	if err := l.runningMember().walk(func(string, Entry) error { entries++; return nil }); err != nil || entries != 31 {
+		t.Errorf("walked %d entries, %v", entries, err)
+	}
+}
