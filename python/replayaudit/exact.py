@@ -75,7 +75,8 @@ def draw_key(run_key: bytes, name: str, length: int) -> Key:
 @cache
 def tiles(rows: int, columns: int) -> tuple[slice, ...]:
     """Cuts a matrix into runs of rows that stay in cache between being written and being read."""
-    height = max(1, TILE_ELEMENTS // columns)
+    height = TILE_ELEMENTS // columns
+    height = height // 8 * 8 or max(height, 1)  # The kernels take eight rows at a time.
     return tuple(slice(top, min(top + height, rows)) for top in range(0, rows, height))
 
 

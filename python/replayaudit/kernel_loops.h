@@ -1,51 +1,55 @@
-// Included by kernels.c once for each instruction set, with KERNEL and TARGET defined.
+// Included by kernels.c once for each instruction set. Without LANES, only the plain loops remain.
 
-// One row times the column key, exactly. 512 terms of 53 bits fit in 64.
-TARGET INLINE __int128 KERNEL(row)(const int32_t *row, int64_t columns, int is_float, const int32_t *low,
-                                   const int32_t *high, int32_t *malformed) {
-    __int128 sum = 0;
-    int32_t bad = 0;
-    for (int64_t start = 0; start < columns; start += 512) {
-        int64_t stop = start + 512 < columns ? start + 512 : columns, by_low = 0, by_high = 0;
-        for (int64_t c = start; c < stop; c++) {
-            int64_t value = integer(row[c], is_float, &bad);
-            by_low += value * low[c];
-            by_high += value * high[c];
-        }
-        sum += by_low + (__int128)by_high * (1 << LIMB_BITS);
-    }
-    *malformed |= bad;
-    return sum;
-}
+#ifdef LANES
+#include "kernel_vectors.h"
+#endif
 
 TARGET uint64_t KERNEL(sketch)(const int32_t *tile, int64_t rows, int64_t columns, int is_float,
-                               const int64_t *row_key, const int32_t *low, const int32_t *high) {
-    uint64_t sum = 0;
+                               const int64_t *row_key, const Key *key) {
+    __int128 sum = 0;
     int32_t malformed = 0;
-    for (int64_t r = 0; r < rows; r++, tile += columns) {
-        __int128 row = is_float ? KERNEL(row)(tile, columns, 1, low, high, &malformed)
-                                : KERNEL(row)(tile, columns, 0, low, high, &malformed);
-        sum = reduce((__int128)reduce(row) * row_key[r] + sum);
+    for (int64_t top = 0, height; top < rows; top += height) {
+        const int32_t *block = tile + top * columns;
+        __int128 sums[4] = {0};
+        int64_t done = 0;
+        height = rows - top < 4 ? 1 : 4;
+#ifdef LANES
+#define AS(height, is_float) KERNEL(wide_rows)(block, height, columns, is_float, key, sums, &malformed, rows * columns)
+        done = height == 4 ? (is_float ? AS(4, 1) : AS(4, 0)) : (is_float ? AS(1, 1) : AS(1, 0));
+#undef AS
+#endif
+        for (int r = 0; r < height; r++) {
+            sums[r] += rest_of_row(block + r * columns, done, columns, is_float, key->values, &malformed);
+            sum += (__int128)reduce(sums[r]) * row_key[top + r];
+        }
+        sum = (sum & PRIME) + (sum >> 61);
     }
-    return sum | (malformed ? MALFORMED : 0);
+    return reduce(sum) | (malformed ? MALFORMED : 0);
 }
 
 TARGET uint64_t KERNEL(project)(const int32_t *tile, int64_t rows, int64_t columns, const int64_t *row_key,
-                                const int32_t *low, const int32_t *high, int64_t *right, int64_t *restrict left) {
-    uint64_t sum = 0;
+                                const Key *key, int64_t *right, int64_t *left) {
     int32_t malformed = 0;
-    for (int64_t r = 0; r < rows; r++, tile += columns) {
-        __int128 row = KERNEL(row)(tile, columns, 1, low, high, &malformed);
-        int64_t key = row_key[r];
-        right[r] = (int64_t)row;
-        sum = reduce((__int128)reduce(row) * key + sum);
-        for (int64_t c = 0; c < columns; c++) {
-            int32_t value = integer(tile[c], 1, &malformed);
-            malformed |= (value + 128) >> 8;
-            left[c] += value * key;
+    memset(right, 0, rows * sizeof *right);
+    for (int64_t top = 0, height; top < rows; top += height) {
+        const int32_t *block = tile + top * columns;
+        int64_t done = 0;
+        height = rows - top < 8 ? 1 : 8;
+#ifdef LANES
+        if (height == 8) done = KERNEL(narrow_rows)(block, columns, row_key + top, key, right + top, left, &malformed, rows * columns);
+#endif
+        for (int r = 0; r < height; r++) {
+            int64_t sum = 0;
+            for (int64_t c = done; c < columns; c++) {
+                int64_t value = integer(block[r * columns + c], 1, &malformed);
+                malformed |= (value + 128) >> 8;
+                sum += value * key->values[c];
+                left[c] += value * row_key[top + r];
+            }
+            right[top + r] += sum;
         }
     }
-    return sum | (malformed ? MALFORMED : 0);
+    return dot(right, row_key, rows) | (malformed ? MALFORMED : 0);
 }
 
 TARGET INLINE int64_t KERNEL(requantised_as)(const void *source, int is_float, const float *result,
@@ -104,3 +108,8 @@ TARGET int64_t KERNEL(descended)(const int32_t *gradient, const int32_t *momentu
 
 #undef KERNEL
 #undef TARGET
+#undef LANES
+#undef VECTOR
+#undef V
+#undef HALF
+#undef MULTIPLY_PAIRS

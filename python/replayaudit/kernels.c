@@ -4,8 +4,17 @@
 
 #define PRIME ((1ULL << 61) - 1)
 #define MALFORMED (1ULL << 63)
-#define LIMB_BITS 22
+#define WIDE_BITS 22    // A key is two limbs for multiplying 32-bit values,
+#define NARROW_BITS 15  // and three for multiplying 8-bit ones.
+#define UNROLL _Pragma("GCC unroll 4")
 #define INLINE static inline __attribute__((always_inline))
+
+// A column key, as `Key` in kernels.py lays it out.
+typedef struct {
+    const int64_t *values;
+    const int32_t *wide[2];
+    const int16_t *narrow[3];  // Each run of four comes twice, to meet two rows at once.
+} Key;
 
 INLINE uint64_t reduce(__int128 value) {
     // 2^61 is 1 modulo the prime, so the value is congruent to the sum of its 61-bit digits.
@@ -34,8 +43,19 @@ INLINE int32_t clamp(int32_t value, int32_t low, int32_t high) {
 }
 
 uint64_t dot(const int64_t *a, const int64_t *b, int64_t count) {
-    uint64_t sum = 0;
-    for (int64_t i = 0; i < count; i++) sum = reduce((__int128)a[i] * b[i] + sum);
+    __int128 sum = 0;
+    for (int64_t i = 0; i < count; i++) {
+        __int128 product = (__int128)a[i] * b[i];
+        sum += (product & PRIME) + (product >> 61);
+    }
+    return reduce(sum);
+}
+
+// A row times the column key, from column `from` on, one element at a time.
+INLINE __int128 rest_of_row(const int32_t *row, int64_t from, int64_t columns, int is_float, const int64_t *key,
+                            int32_t *malformed) {
+    __int128 sum = 0;
+    for (int64_t c = from; c < columns; c++) sum += (__int128)integer(row[c], is_float, malformed) * key[c];
     return sum;
 }
 
@@ -44,19 +64,32 @@ uint64_t dot(const int64_t *a, const int64_t *b, int64_t count) {
 #include "kernel_loops.h"
 
 #ifdef __x86_64__
+#include <immintrin.h>
+
 #define KERNEL(name) name##_avx2
 #define TARGET __attribute__((target("avx2")))
+#define LANES 8
+#define VECTOR __m256i
+#define V(op) _mm256_##op
+#define HALF(vector, upper) (upper ? V(extracti128_si256)(vector, 1) : V(castsi256_si128)(vector))
+#define MULTIPLY_PAIRS(sum, a, b) V(add_epi32)(sum, V(madd_epi16)(a, b))
 #include "kernel_loops.h"
 
 #define KERNEL(name) name##_avx512
-#define TARGET __attribute__((target("avx512f,avx512dq,avx512bw,avx512vl")))
+#define TARGET __attribute__((target("avx512f,avx512dq,avx512bw,avx512vl,avx512vnni")))
+#define LANES 16
+#define VECTOR __m512i
+#define V(op) _mm512_##op
+#define HALF(vector, upper) (upper ? V(extracti64x4_epi64)(vector, 1) : V(castsi512_si256)(vector))
+#define MULTIPLY_PAIRS(sum, a, b) V(dpwssd_epi32)(sum, a, b)
 #include "kernel_loops.h"
 #endif
 
 // An index into the names in kernels.py.
 int best_instruction_set(void) {
 #ifdef __x86_64__
-    if (__builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl"))
+    if (__builtin_cpu_supports("avx512vnni") && __builtin_cpu_supports("avx512dq") &&
+        __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl"))
         return 2;
     if (__builtin_cpu_supports("avx2")) return 1;
 #endif

@@ -17,11 +17,14 @@ from replayaudit.job import Array
 _NAMES = ("portable", "avx2", "avx512")
 _ffi = cffi.FFI()
 _ffi.cdef(
-    "int best_instruction_set(void); uint64_t dot(void *, void *, int64_t);"
+    """
+    typedef struct { void *values, *wide[2], *narrow[3]; } Key;
+    int best_instruction_set(void);
+    uint64_t dot(void *, void *, int64_t);"""
     + "".join(
         f"""
-        uint64_t sketch_{name}(void *, int64_t, int64_t, int, void *, void *, void *);
-        uint64_t project_{name}(void *, int64_t, int64_t, void *, void *, void *, void *, void *);
+        uint64_t sketch_{name}(void *, int64_t, int64_t, int, void *, Key *);
+        uint64_t project_{name}(void *, int64_t, int64_t, void *, Key *, void *, void *);
         int64_t requantised_{name}(void *, int, void *, int64_t, int64_t, int, int32_t, int32_t,
                                    void *, void *, int, void *);
         int64_t descended_{name}(void *, void *, void *, void *, int64_t, int32_t, int, int, int,
@@ -39,7 +42,6 @@ INSTRUCTION_SETS = _NAMES[: _library.best_instruction_set() + 1]
 MALFORMED = 1 << 63
 
 KEY_BITS = 44
-_LIMB_BITS = 22
 
 
 def instruction_set() -> str:
@@ -51,12 +53,18 @@ def instruction_set() -> str:
 
 
 class Key:
-    """A vector of signed 44-bit numbers, also split into limbs that a 32-bit multiplier takes."""
+    """A vector of signed 44-bit numbers, also split into limbs that vector multipliers take."""
 
     def __init__(self, values: Array) -> None:
-        self.values = np.ascontiguousarray(values, np.int64)
-        self.low = _at((self.values & (1 << _LIMB_BITS) - 1).astype(np.int32))
-        self.high = _at((self.values >> _LIMB_BITS).astype(np.int32))
+        self.values = values = np.ascontiguousarray(values, np.int64)
+        wide = [values & 0x3FFFFF, values >> 22]
+        doubled = values[: len(values) // 4 * 4].reshape(-1, 4).repeat(2, axis=0)
+        narrow = [doubled & 0x7FFF, doubled >> 15 & 0x7FFF, doubled >> 30]
+        self._limbs = (
+            [_at(limb.astype(np.int32)) for limb in wide],
+            [_at(limb.astype(np.int16)) for limb in narrow],
+        )
+        self.native = _ffi.new("Key *", [_at(values), *self._limbs])
 
     def __len__(self) -> int:
         return len(self.values)
@@ -142,15 +150,13 @@ class Kernels:
     def sketch(self, tile: Array, rows: Array, columns: Key) -> int:
         """`rows @ tile @ columns` modulo the prime, perhaps with MALFORMED set."""
         is_float = tile.dtype.kind == "f"
-        value: int = self._sketch(
-            _at(tile), *tile.shape, is_float, _at(rows), columns.low, columns.high
-        )
+        value: int = self._sketch(_at(tile), *tile.shape, is_float, _at(rows), columns.native)
         return value
 
     def project(self, tile: Array, rows: Array, columns: Key, right: Array, left: Array) -> int:
         """Sketches 8-bit integers. Sets `right = tile @ columns` and `left += rows @ tile`."""
         value: int = self._project(
-            _at(tile), *tile.shape, _at(rows), columns.low, columns.high, _at(right), _at(left)
+            _at(tile), *tile.shape, _at(rows), columns.native, _at(right), _at(left)
         )
         return value
 

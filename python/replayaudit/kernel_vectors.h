@@ -1,0 +1,114 @@
+// The vector loops, written once for AVX2 and AVX-512. Each returns how many columns it has done.
+
+typedef float KERNEL(Floats) __attribute__((vector_size(4 * LANES)));
+
+#ifndef AHEAD
+#define AHEAD(p) __builtin_prefetch(p, 0, 2)
+#endif
+
+// Steps between emptying the accumulators: 512 products of 53 bits, or of 22, in each lane.
+#define RUN (256 * LANES)
+
+TARGET INLINE VECTOR KERNEL(load)(const void *from) {
+    VECTOR vector;
+    memcpy(&vector, from, sizeof vector);
+    return vector;
+}
+
+// As `integer` in kernels.c.
+TARGET INLINE VECTOR KERNEL(integers)(const int32_t *from, int is_float, VECTOR *malformed) {
+    VECTOR words = KERNEL(load)(from);
+    if (!is_float) return words;
+    VECTOR whole = V(cvttps_epi32)((KERNEL(Floats))words);
+    *malformed |= words ^ (VECTOR)V(cvtepi32_ps)(whole);
+    return whole;
+}
+
+TARGET INLINE VECTOR KERNEL(odd_lanes)(VECTOR vector) { return (VECTOR)V(movehdup_ps)((KERNEL(Floats))vector); }
+
+TARGET INLINE int KERNEL(any)(VECTOR vector) {
+    int64_t all = 0;
+    for (int lane = 0; lane < LANES / 2; lane++) all |= vector[lane];
+    return all != 0;
+}
+
+// Adds each of `height` rows, times the key, to `sums`. Any 32-bit value is exact.
+TARGET INLINE int64_t KERNEL(wide_rows)(const int32_t *block, int height, int64_t columns, int is_float,
+                                        const Key *key, __int128 *sums, int32_t *malformed, int64_t ahead) {
+    int64_t whole = columns - columns % LANES;
+    VECTOR bad = {0};
+    for (int64_t start = 0; start < whole; start += RUN) {
+        VECTOR by_limb[4][2] = {{{0}}};
+        for (int64_t c = start, stop = start + RUN < whole ? start + RUN : whole; c < stop; c += LANES) {
+            VECTOR even[2] = {KERNEL(load)(key->wide[0] + c), KERNEL(load)(key->wide[1] + c)};
+            VECTOR odd[2] = {KERNEL(odd_lanes)(even[0]), KERNEL(odd_lanes)(even[1])};
+            UNROLL for (int r = 0; r < height; r++) {
+                AHEAD(block + r * columns + c + ahead);
+                VECTOR values = KERNEL(integers)(block + r * columns + c, is_float, &bad);
+                UNROLL for (int limb = 0; limb < 2; limb++)
+                    by_limb[r][limb] +=
+                        V(mul_epi32)(values, even[limb]) + V(mul_epi32)(KERNEL(odd_lanes)(values), odd[limb]);
+            }
+        }
+        UNROLL for (int r = 0; r < height; r++) {
+            // Carrying the top bits of each lane upwards lets the lanes be added within 64 bits.
+            VECTOR low = by_limb[r][0], high = by_limb[r][1] + (low >> WIDE_BITS), top = high >> WIDE_BITS;
+            low = (low & ((1 << WIDE_BITS) - 1)) + ((high & ((1 << WIDE_BITS) - 1)) << WIDE_BITS);
+            int64_t lows = 0, tops = 0;
+            for (int lane = 0; lane < LANES / 2; lane++) lows += low[lane], tops += top[lane];
+            sums[r] += lows + (__int128)tops * ((int64_t)1 << 2 * WIDE_BITS);
+        }
+    }
+    *malformed |= KERNEL(any)(bad);
+    return whole;
+}
+
+// Joins three limbs' 32-bit sums, lane by lane, and adds them to 64-bit ones.
+TARGET INLINE void KERNEL(add_limbs)(int64_t *sums, const VECTOR limbs[3]) {
+    UNROLL for (int half = 0; half < 2; half++, sums += LANES / 2) {
+        VECTOR sum = KERNEL(load)(sums);
+        UNROLL for (int limb = 0; limb < 3; limb++) sum += V(cvtepi32_epi64)(HALF(limbs[limb], half)) << NARROW_BITS * limb;
+        memcpy(sums, &sum, sizeof sum);
+    }
+}
+
+// Both projections of eight rows of 8-bit values. Two rows are packed into one vector of 16-bit lanes.
+TARGET INLINE int64_t KERNEL(narrow_rows)(const int32_t *block, int64_t columns, const int64_t *row_key,
+                                          const Key *key, int64_t *right, int64_t *left, int32_t *malformed, int64_t ahead) {
+    int64_t whole = columns - columns % LANES;
+    VECTOR bad = {0}, shifted = {0}, interleave;
+    for (int lane = 0; lane < LANES / 2; lane++) interleave[lane] = lane % 2 ? 0x0f0e07060d0c0504 : 0x0b0a030209080100;
+    int32_t row_limbs[4][3];
+    for (int r = 0; r < 8; r++)
+        for (int limb = 0; limb < 3; limb++)
+            ((int16_t *)&row_limbs[r / 2][limb])[r % 2] = row_key[r] >> NARROW_BITS * limb & (limb < 2 ? 0x7fff : -1);
+
+    for (int64_t start = 0; start < whole; start += RUN) {
+        VECTOR along[4][3] = {{{0}}};
+        for (int64_t c = start, stop = start + RUN < whole ? start + RUN : whole; c < stop; c += LANES) {
+            VECTOR down[3] = {{0}};
+            UNROLL for (int pair = 0; pair < 4; pair++) {
+                const int32_t *from = block + 2 * pair * columns + c;
+                AHEAD(from + ahead);
+                AHEAD(from + columns + ahead);
+                VECTOR packed = V(packs_epi32)(KERNEL(integers)(from, 1, &bad), KERNEL(integers)(from + columns, 1, &bad));
+                VECTOR by_column = V(shuffle_epi8)(packed, interleave);
+                shifted |= V(add_epi16)(packed, V(set1_epi16)(128));
+                UNROLL for (int limb = 0; limb < 3; limb++) {
+                    along[pair][limb] = MULTIPLY_PAIRS(along[pair][limb], packed, KERNEL(load)(key->narrow[limb] + 2 * c));
+                    down[limb] = MULTIPLY_PAIRS(down[limb], by_column, V(set1_epi32)(row_limbs[pair][limb]));
+                }
+            }
+            KERNEL(add_limbs)(left + c, down);
+        }
+        UNROLL for (int pair = 0; pair < 4; pair++) {
+            int64_t lanes[LANES] = {0};
+            KERNEL(add_limbs)(lanes, along[pair]);
+            for (int lane = 0; lane < LANES; lane++) right[2 * pair + lane / 2 % 2] += lanes[lane];
+        }
+    }
+    *malformed |= KERNEL(any)(bad | V(srli_epi16)(shifted, 8));
+    return whole;
+}
+
+#undef RUN

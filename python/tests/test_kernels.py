@@ -1,0 +1,193 @@
+"""Each native kernel against plain arithmetic, on odd shapes and on every instruction set."""
+
+import numpy as np
+import pytest
+
+from replayaudit.evidence_pb2 import Claim
+from replayaudit.exact import (
+    ALL,
+    INSTRUCTION_SETS,
+    Check,
+    Descent,
+    Kernels,
+    Key,
+    Requantise,
+    checksum,
+    draw_key,
+)
+from replayaudit.job import PRIME
+from replayaudit.kernels import MALFORMED
+from standin.chip import Chip
+
+SHAPES = [(1, 1), (1, 8), (3, 15), (4, 16), (7, 33), (8, 64), (9, 100), (21, 257), (17, 8191)]
+NOT_INTEGERS = [0.5, -0.0, 1e-45, np.nan, np.inf, -np.inf, 2.0**31, -(2.0**32), 3.0000002, 1e30]
+
+pytestmark = pytest.mark.parametrize("isa", INSTRUCTION_SETS)
+shapes = pytest.mark.parametrize("shape", SHAPES, ids=str)
+rng = np.random.default_rng(1)
+
+
+def integers(shape, limit, dtype):
+    return rng.integers(-limit, limit + 1, shape).astype(dtype)
+
+
+def big(array):
+    return array.astype(np.int64).astype(object)
+
+
+def keys(shape):
+    return draw_key(b"run", "rows", shape[0]), draw_key(b"run", "columns", shape[1])
+
+
+def extreme_keys(shape):
+    for value in 2**43 - 1, -(2**43), -1:
+        yield tuple(Key(np.full(side, value)) for side in shape)
+
+
+@shapes
+def test_sketch(isa, shape):
+    matrices = [integers(shape, 2**31 - 1, np.int32), integers(shape, 2**24, np.float32)]
+    matrices += [np.full(shape, value, np.int32) for value in (-(2**31), 2**31 - 1)]
+    for rows, columns in keys(shape), *extreme_keys(shape):
+        for matrix in matrices:
+            expected = big(rows.values) @ big(matrix) @ big(columns.values) % PRIME
+            assert Kernels(isa).sketch(matrix, rows.values, columns) == expected
+
+
+@shapes
+def test_project(isa, shape):
+    matrices = [np.full(shape, value, np.float32) for value in (-128, 127)]
+    for rows, columns in keys(shape), *extreme_keys(shape):
+        for matrix in integers(shape, 127, np.float32), *matrices:
+            right, left = np.full(shape[0], 9), np.full(shape[1], 9)
+            found = Kernels(isa).project(matrix, rows.values, columns, right, left)
+            assert right.tolist() == list(big(matrix) @ big(columns.values))
+            assert left.tolist() == list(9 + big(rows.values) @ big(matrix))
+            assert found == big(rows.values) @ big(right) % PRIME
+
+
+@pytest.mark.parametrize("value", [*NOT_INTEGERS, 128, -129, 65536, -(2.0**31)])
+def test_a_malformed_value_is_seen_wherever_it_is(isa, value):
+    kernels, (rows, columns) = Kernels(isa), keys((9, 35))
+    for at in range(9 * 35):
+        matrix = np.zeros((9, 35), np.float32)
+        matrix.flat[at] = value
+        sums = np.zeros(9, np.int64), np.zeros(35, np.int64)
+        assert kernels.project(matrix, rows.values, columns, *sums) & MALFORMED
+        if value in NOT_INTEGERS:
+            assert kernels.sketch(matrix, rows.values, columns) & MALFORMED
+
+
+def test_dot(isa):
+    a, b = integers(1001, 2**63 - 1, np.int64), integers(1001, 2**63 - 1, np.int64)
+    assert Kernels(isa).dot(a, b) == big(a) @ big(b) % PRIME
+
+
+@shapes
+@pytest.mark.parametrize("operands", ["", "b", "bg", "bt", "g", "btg", "int32"])
+@pytest.mark.parametrize("shift", [1, 6, 17])
+def test_requantise(isa, shape, operands, shift):
+    reach = min(90 << shift, 2**24 - 2**18)
+    source = integers(shape, reach, np.int32 if operands == "int32" else np.float32)
+    source.flat[0] = 2**24 - 2**18
+    op = Requantise(source, np.empty(shape, np.float32), shift, -44, 44, target_shift=shift)
+    value = source.astype(np.int64)
+    if operands in ("b", "bg", "bt", "btg"):
+        op.bias = integers(shape[1], min(reach, 2**18), np.float32)
+        value += op.bias.astype(np.int64)
+    if operands in ("bt", "btg"):
+        op.target = integers(shape, 63, np.float32)
+        value -= op.target.astype(np.int64) << shift
+    expected = np.clip((2 * value + 2**shift) // 2 ** (shift + 1), -44, 44)
+    if "g" in operands:
+        op.gate = integers(shape, 2, np.float32)
+        expected *= op.gate > 0
+    sums = np.ones(shape[1], np.float32) if operands in ("g", "bt", "btg") else None
+
+    energy = Chip(isa=isa).requantise("", op, ALL, sums)
+    assert op.result.tobytes() == expected.astype(np.float32).tobytes()
+    assert sums is None or sums.tolist() == expected.sum(0).tolist()
+    assert energy == (0 if operands == "int32" else (expected**2).sum())
+    assert Kernels(isa).requantised(op, ALL) == energy
+    for at in 0, rng.integers(source.size), -1:
+        op.result.flat[at] += 1
+        assert Kernels(isa).requantised(op, ALL) == -1
+        op.result.flat[at] -= 1
+
+
+@shapes
+@pytest.mark.parametrize(
+    ("cap", "up", "down", "decay"),
+    [(2**29, 0, 7, 3), (2**18, 6, 0, 0), (2**13, 0, 0, 3), (2**29, 0, 28, 3), (1, 24, 0, 3)],
+)
+def test_descent(isa, shape, cap, up, down, decay):
+    limit = 63 << 16
+    gradient = integers(shape, 2**31 - 1, np.int32) >> rng.integers(31, size=shape, dtype=np.int32)
+    weights, momentum = integers(shape, limit, np.int32), integers(shape, limit // 4, np.int32)
+    results = np.empty_like(weights), np.empty_like(weights)
+    op = Descent(gradient, weights, momentum, *results, cap, up, down, decay, limit)
+    Chip(isa=isa).descend(("", ""), op, ALL)
+
+    step = np.floor(gradient.clip(-cap, cap) * 2.0 ** (up - down) + 0.5)
+    expected = (weights - step - momentum + np.floor(momentum / 2**decay + 0.5)).clip(-limit, limit)
+    assert np.array_equal(op.next_weights, expected)
+    assert np.array_equal(op.next_momentum, weights - expected)
+    assert Kernels(isa).descended(op, ALL) == 0
+    # Errors that keep weights = next_weights + next_momentum, so that only this kernel can see them.
+    for at in rng.integers(weights.size, size=20):
+        for error in 1, -1, 2**20, -(2**24):
+            op.next_weights.flat[at] += error
+            op.next_momentum.flat[at] -= error
+            assert Kernels(isa).descended(op, ALL) == -1
+            op.next_weights.flat[at] -= error
+            op.next_momentum.flat[at] += error
+
+
+@shapes
+def test_load_and_accumulate(isa, shape):
+    source, loaded = integers(shape, 127, np.int8), np.empty(shape, np.float32)
+    total = np.ones(shape, np.int32)
+    chip = Chip(isa=isa)
+    chip.load("", source, loaded, ALL)
+    for first in True, False, False:
+        chip.accumulate("", loaded, total, ALL, first)
+    assert np.array_equal(total, 3 * source.astype(np.int32))
+
+
+def test_the_checksum_of_a_sum_is_the_sum_of_the_checksums(isa):
+    rows, columns = keys((9, 35))
+    for length in 0, 1, 34, 35, 36, 314, 315:
+        a, b = integers(length, 2**30 - 1, np.int32), integers(length, 2**30 - 1, np.int32)
+        of_a, of_b, of_sum = (checksum(Kernels(isa), v, rows, columns) for v in (a, b, a + b))
+        assert (of_a + of_b) % PRIME == of_sum
+        padded = np.pad(a, (0, 315 - length)).reshape(9, 35)
+        assert of_a == big(rows.values) @ big(padded) @ big(columns.values) % PRIME
+    with pytest.raises(ValueError, match="up to 315 int32"):
+        checksum(Kernels(isa), np.zeros(316, np.int32), rows, columns)
+
+
+def test_high_bits_do_not_cancel(isa):
+    """Modulo 2**32, a quarter or more of the keys would miss each of these."""
+    for run in range(300):
+        rows, columns = (draw_key(b"%d" % run, side, 32) for side in ("rows", "columns"))
+        for flipped in [(3, 5)], [(3, 5), (3, 6)], [(3, 5), (3, 6), (4, 5), (4, 6)]:
+            error = np.zeros((32, 32), np.int32)
+            error[tuple(zip(*flipped, strict=True))] = -(2**31)
+            assert Kernels(isa).sketch(error, rows.values, columns) != 0
+
+
+@pytest.mark.parametrize("error", ["none", "one", "transposed", "operand"])
+def test_a_product_is_checked_as_the_docstring_shows(isa, error):
+    x, w = integers((24, 50), 63, np.float32), integers((50, 24), 63, np.float32)
+    rows, inner, columns = (draw_key(b"run", *named) for named in [("r", 24), ("i", 50), ("c", 24)])
+    check = Check(Kernels(isa))
+    a, b = check.operand(x, rows, inner), check.operand(w, inner, columns)
+    a.read(ALL)
+    b.read(ALL)
+    x[5, 5] += error == "operand"
+    y = (x @ w).T.copy() if error == "transposed" else x @ w
+    y[7, 7] += error == "one"
+    c = check.sketch(y, rows, columns)
+    c.read(ALL)
+    check.product(c, a.left, b.right)
+    assert check.outcome(c.value).checks == (Claim.passed if error == "none" else Claim.failed)
