@@ -14,7 +14,7 @@ TARGET uint64_t KERNEL(sketch)(const int32_t *tile, int64_t rows, int64_t column
         int64_t done = 0;
         height = rows - top < 4 ? 1 : 4;
 #ifdef LANES
-#define AS(height, is_float) KERNEL(wide_rows)(block, height, columns, is_float, key, sums, &malformed, rows * columns)
+#define AS(height, is_float) KERNEL(wide_rows)(block, height, columns, is_float, key, sums, &malformed)
         done = height == 4 ? (is_float ? AS(4, 1) : AS(4, 0)) : (is_float ? AS(1, 1) : AS(1, 0));
 #undef AS
 #endif
@@ -36,7 +36,7 @@ TARGET uint64_t KERNEL(project)(const int32_t *tile, int64_t rows, int64_t colum
         int64_t done = 0;
         height = rows - top < 8 ? 1 : 8;
 #ifdef LANES
-        if (height == 8) done = KERNEL(narrow_rows)(block, columns, row_key + top, key, right + top, left, &malformed, rows * columns);
+        if (height == 8) done = KERNEL(narrow_rows)(block, columns, row_key + top, key, right + top, left, &malformed);
 #endif
         for (int r = 0; r < height; r++) {
             int64_t sum = 0;

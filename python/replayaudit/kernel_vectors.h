@@ -2,10 +2,6 @@
 
 typedef float KERNEL(Floats) __attribute__((vector_size(4 * LANES)));
 
-#ifndef AHEAD
-#define AHEAD(p) __builtin_prefetch(p, 0, 2)
-#endif
-
 // Steps between emptying the accumulators: 512 products of 53 bits, or of 22, in each lane.
 #define RUN (256 * LANES)
 
@@ -34,7 +30,7 @@ TARGET INLINE int KERNEL(any)(VECTOR vector) {
 
 // Adds each of `height` rows, times the key, to `sums`. Any 32-bit value is exact.
 TARGET INLINE int64_t KERNEL(wide_rows)(const int32_t *block, int height, int64_t columns, int is_float,
-                                        const Key *key, __int128 *sums, int32_t *malformed, int64_t ahead) {
+                                        const Key *key, __int128 *sums, int32_t *malformed) {
     int64_t whole = columns - columns % LANES;
     VECTOR bad = {0};
     for (int64_t start = 0; start < whole; start += RUN) {
@@ -43,7 +39,6 @@ TARGET INLINE int64_t KERNEL(wide_rows)(const int32_t *block, int height, int64_
             VECTOR even[2] = {KERNEL(load)(key->wide[0] + c), KERNEL(load)(key->wide[1] + c)};
             VECTOR odd[2] = {KERNEL(odd_lanes)(even[0]), KERNEL(odd_lanes)(even[1])};
             UNROLL for (int r = 0; r < height; r++) {
-                AHEAD(block + r * columns + c + ahead);
                 VECTOR values = KERNEL(integers)(block + r * columns + c, is_float, &bad);
                 UNROLL for (int limb = 0; limb < 2; limb++)
                     by_limb[r][limb] +=
@@ -74,7 +69,7 @@ TARGET INLINE void KERNEL(add_limbs)(int64_t *sums, const VECTOR limbs[3]) {
 
 // Both projections of eight rows of 8-bit values. Two rows are packed into one vector of 16-bit lanes.
 TARGET INLINE int64_t KERNEL(narrow_rows)(const int32_t *block, int64_t columns, const int64_t *row_key,
-                                          const Key *key, int64_t *right, int64_t *left, int32_t *malformed, int64_t ahead) {
+                                          const Key *key, int64_t *right, int64_t *left, int32_t *malformed) {
     int64_t whole = columns - columns % LANES;
     VECTOR bad = {0}, shifted = {0}, interleave;
     for (int lane = 0; lane < LANES / 2; lane++) interleave[lane] = lane % 2 ? 0x0f0e07060d0c0504 : 0x0b0a030209080100;
@@ -89,8 +84,6 @@ TARGET INLINE int64_t KERNEL(narrow_rows)(const int32_t *block, int64_t columns,
             VECTOR down[3] = {{0}};
             UNROLL for (int pair = 0; pair < 4; pair++) {
                 const int32_t *from = block + 2 * pair * columns + c;
-                AHEAD(from + ahead);
-                AHEAD(from + columns + ahead);
                 VECTOR packed = V(packs_epi32)(KERNEL(integers)(from, 1, &bad), KERNEL(integers)(from + columns, 1, &bad));
                 VECTOR by_column = V(shuffle_epi8)(packed, interleave);
                 shifted |= V(add_epi16)(packed, V(set1_epi16)(128));
