@@ -71,6 +71,8 @@ func (s *server) Submit(ctx context.Context, request *api.SubmitRequest) (*api.S
 			if s.alive.Err() != nil {
 				return nil, unavailable("this node is stopping")
 			}
+			// A new owner may turn the first try away, having yet to learn that it won.
+			pause = retryPause / 4
 		case <-time.After(pause):
 		case <-ctx.Done():
 			return nil, unavailable("nobody can judge now: %s", client.Message(err))
