@@ -11,6 +11,8 @@ const (
 	// maxUnheardClaims is how many claims a case takes one by one. The rest come with its hearing.
 	maxUnheardClaims = 128
 	maxSummaryCases  = 64
+
+	reasonErratic = "the job is not deterministic, so replays prove nothing"
 )
 
 func (j *Judge) claimSettled(claim *pb.Claim) bool {
@@ -74,6 +76,8 @@ func (j *Judge) try(c *pb.Case) (findings []*pb.Entry) {
 	if len(c.ClosedBy) > 0 && (c.Outcome == pb.Case_open || c.Outcome == pb.Case_harmless) {
 		if agreed, ok := b.acquit(); ok {
 			c.Outcome, c.Agreed = pb.Case_harmless, agreed
+		} else if erratic {
+			c.Outcome, c.Reason = pb.Case_unresolved, reasonErratic
 		} else {
 			c.Outcome, c.Reason = pb.Case_unresolved, b.doubt()
 		}
@@ -123,16 +127,17 @@ func (j *Judge) proposeCases(p *proposal) {
 			stillDue = append(stillDue, b)
 			continue
 		}
-		b.due = false
-		if j.inbox.release(b, j.Settled); len(b.records) == 0 {
-			continue
+		var entries []*pb.Entry
+		if b.summary == nil {
+			if j.inbox.release(b, j.Settled); len(b.records) > 0 {
+				entries, b.summary = j.review(b, credit > 0)
+			}
 		}
-		entries, brief := j.review(b, credit > 0)
-		if b.due = len(entries) > 0 || brief != nil; b.due {
+		if b.due = len(entries) > 0 || b.summary != nil; b.due {
 			stillDue = append(stillDue, b)
 		}
-		if brief != nil {
-			summary = append(summary, brief)
+		if b.summary != nil {
+			summary = append(summary, b.summary)
 		}
 		if len(entries) > 0 && j.docket.cases[keyOfWork(b.work)] == nil {
 			credit--

@@ -98,7 +98,7 @@ func (j *Judge) draft(r *pb.Report, d digest, senders []string) *pb.Certificate 
 func flaw(r *pb.Report) string {
 	switch l := r.Lineage; {
 	case l.NotDeterministic:
-		return "the job is not deterministic, so replays prove nothing"
+		return reasonErratic
 	case l.FirstBad.GetAttempt() != 0:
 		return fmt.Sprintf("%s was applied though wrong or unresolved", pointOf(l.FirstBad))
 	case l.Grade <= pb.Grade_tainted:

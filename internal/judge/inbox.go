@@ -31,6 +31,8 @@ type bundle struct {
 	records []record
 	arrival uint64
 	due     bool
+	// summary is its case, if that is decided and only waits for a summary to fill.
+	summary *pb.Case
 }
 
 type record struct {
@@ -75,7 +77,11 @@ func (in *inbox) hold(ev *pb.Evidence) {
 
 // touch has the next proposal look at a case again.
 func (in *inbox) touch(key workKey) {
-	if b := in.byWork[key]; b != nil && !b.due {
+	b := in.byWork[key]
+	if b == nil {
+		return
+	}
+	if b.summary = nil; !b.due {
 		b.due = true
 		in.due = append(in.due, b)
 	}
@@ -97,6 +103,7 @@ func (in *inbox) release(b *bundle, done func(*pb.Evidence) bool) {
 
 func (in *inbox) drop(key workKey) {
 	if b := in.byWork[key]; b != nil {
+		b.summary = nil
 		in.release(b, func(*pb.Evidence) bool { return true })
 	}
 }

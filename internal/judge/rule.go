@@ -122,6 +122,8 @@ func (b *bench) doubt() string {
 	switch {
 	case len(b.claims) == 0:
 		return "the error cannot be traced to one chip"
+	case len(b.shared) == 1 && !slices.ContainsFunc(b.claims, func(c *pb.Claim) bool { return c.Fingerprint != b.shared[0] }):
+		return "the fingerprints agree, but no other host's replay confirms the output that training used"
 	case len(hosts) < 3:
 		return fmt.Sprintf("naming takes the accused's host and two others, but claims came from %d", len(hosts))
 	case len(b.shared) == 0:

@@ -1,0 +1,196 @@
+package judge
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// inquest returns the records of a whole inquest: the claims, then five copies of the hearing.
+func inquest(attempt, step uint32, lines string) []*pb.Evidence {
+	work := &pb.Work{Attempt: attempt, Step: step, Kind: pb.Work_gradient, Inputs: fmt.Sprintf("%032x", step)}
+	h := &pb.Hearing{Work: work, Claims: parseClaims(work, lines)}
+	return append(ownClaims(h.Claims), relayed(h, "h0", "h1", "h2", "h3", "h4")...)
+}
+
+const (
+	wrongChip     = "h2w1 trained BAD failed\nh0w0 replayed GOOD passed\nh1w0 replayed GOOD passed"
+	secondWrong   = "h3w1 trained BAD failed\nh0w0 replayed GOOD passed\nh1w0 replayed GOOD passed"
+	wrongChecker  = "h2w1 trained GOOD failed\nh0w0 replayed GOOD passed\nh1w0 replayed GOOD passed"
+	noTwoAgreeing = "h2w1 trained A\nh0w0 replayed B\nh1w0 replayed C"
+)
+
+func (s *session) certify(at *pb.Point, ancestors ...*pb.Point) pb.Grade {
+	r := reportAt(at)
+	r.Lineage.Ancestors = ancestors
+	s.send(reported(r, "h0", "h1", "h2")...)
+	return s.judge.shelf.byKey[keyOfReport(r)].Grade
+}
+
+// TestFloods has a dispute in every step. The workers always report `clean`, so the grades are the
+// judge's own.
+func TestFloods(t *testing.T) {
+	const steps = 3000
+	for _, flood := range []struct {
+		name, claims string
+		repair       bool
+		grade        pb.Grade
+		named        int
+	}{
+		{"a wrong chip is left in", wrongChip, false, pb.Grade_tainted, 1},
+		{"every step is repaired", wrongChip, true, pb.Grade_clean, 1},
+		{"a checker cries wolf", wrongChecker, false, pb.Grade_clean, 0},
+		{"the job is not deterministic", noTwoAgreeing, false, pb.Grade_tainted, 0},
+	} {
+		t.Run(flood.name, func(t *testing.T) {
+			s, attempt, halfway := newSession(t), uint32(1), 0
+			var ancestors []*pb.Point
+			for step := uint32(1); step <= steps; step++ {
+				for _, ev := range inquest(attempt, step, flood.claims) {
+					s.send(ev)
+				}
+				if flood.repair {
+					ancestors = append(ancestors[max(0, len(ancestors)-maxAncestors+1):], &pb.Point{Attempt: attempt, Step: step - 1})
+					attempt++
+				}
+				if step%200 == 0 {
+					if grade := s.certify(&pb.Point{Attempt: attempt, Step: step}, slices.Clone(ancestors)...); grade != flood.grade {
+						t.Fatalf("checkpoint %d is %s", step, grade)
+					}
+				}
+				if step == steps/2 {
+					halfway = len(s.ledger)
+				}
+			}
+			late, size := s.ledger[halfway:], 0
+			for _, e := range late {
+				size += proto.Size(e)
+			}
+			t.Logf("the second half cost %.3f entries and %d bytes a step", float64(len(late))/(steps/2), size/(steps/2))
+			if len(late) > steps/2/10 || size > steps/2*150 {
+				t.Errorf("%d steps cost %d entries of %d bytes", steps/2, len(late), size)
+			}
+			if len(s.spooled) > 0 || s.judge.Held() > 0 || len(s.judge.Verdicts()) != flood.named {
+				t.Errorf("%d records and %d cases are held, and %d chips named", len(s.spooled), s.judge.Held(), len(s.judge.Verdicts()))
+			}
+
+			s.failover()
+			s.send(inquest(attempt, steps+1, secondWrong)...)
+			if len(s.judge.Verdicts()) != flood.named+1 {
+				t.Error("the flood hid a second faulty chip")
+			}
+			if grade := s.certify(&pb.Point{Attempt: attempt, Step: steps + 1}); grade != pb.Grade_tainted {
+				t.Errorf("the checkpoint after the second chip's error is %s", grade)
+			}
+		})
+	}
+}
+
+func TestAlarmsThatDoNotFitAreNotPassed(t *testing.T) {
+	s := newSession(t)
+	const alarms = 2*maxHeldWeight + 100
+	var batch []*pb.Evidence
+	for attempt := uint32(1); attempt <= alarms; attempt++ {
+		if batch = append(batch, inquest(attempt, 5, wrongChip)[0]); len(batch) == 4096 || attempt == alarms {
+			s.send(batch...)
+			batch, s.spooled = nil, nil
+			if s.judge.inbox.weight > maxHeldWeight || len(s.judge.Cases()) > maxCases {
+				t.Fatalf("%d claims are held, and %d cases kept", s.judge.inbox.weight, len(s.judge.Cases()))
+			}
+		}
+	}
+	for _, attempt := range []uint32{1, maxCredit + 1, maxHeldWeight, alarms} {
+		if grade := s.certify(&pb.Point{Attempt: attempt, Step: 5}); grade == pb.Grade_clean {
+			t.Errorf("the alarm of attempt %d was forgotten", attempt)
+		}
+	}
+}
+
+func TestAForgottenOpenCaseSpoilsItsStep(t *testing.T) {
+	s := newSession(t)
+	s.judge.docket.credit, s.judge.docket.creditLimit = 2*maxCases, 2*maxCases
+	for attempt := uint32(1); attempt <= maxCases+1; attempt++ {
+		s.send(inquest(attempt, 5, wrongChip)[0])
+	}
+	if grade := s.certify(&pb.Point{Attempt: 1, Step: 5}); grade != pb.Grade_tainted || len(s.judge.Cases()) != maxCases {
+		t.Errorf("the checkpoint is %s, and %d cases are kept", grade, len(s.judge.Cases()))
+	}
+}
+
+func TestTheLastCleanCheckpointOutlivesAnyNumberOfTaintedOnes(t *testing.T) {
+	s := newSession(t)
+	s.certify(&pb.Point{Attempt: 1, Step: 1})
+	s.send(inquest(1, 2, wrongChip)...)
+	for step := uint32(2); step < maxCheckpoints+10; step++ {
+		s.certify(&pb.Point{Attempt: 1, Step: step})
+	}
+	if again := s.send(reported(reportAt(&pb.Point{Attempt: 1, Step: 2}), "h0", "h1", "h2")...); len(again) > 0 || len(s.spooled) > 0 {
+		t.Errorf("late reports of a forgotten checkpoint gave %v, and %d are held", again, len(s.spooled))
+	}
+	all, clean := slices.Collect(s.judge.Checkpoints()), slices.Collect(s.judge.Resumable(pb.Grade_clean))
+	if len(all) != maxCheckpoints || len(clean) != 1 || clean[0].Step != 1 {
+		t.Errorf("%d checkpoints are kept, and these are clean: %v", len(all), clean)
+	}
+}
+
+func TestProgressCostsTheLedgerNothing(t *testing.T) {
+	s := newSession(t)
+	for _, step := range []uint32{50, 150, 100} {
+		r := reportAt(&pb.Point{Attempt: 1, Step: step})
+		r.Checkpoint = nil
+		records := reported(r, "h1", "h0")
+		records[0].Dropped = step / 50
+		s.send(records...)
+	}
+	if len(s.ledger) != 1 || s.judge.Facts().GetChips() != 8 || len(s.spooled) > 0 || s.judge.Progress().Step != 150 {
+		t.Errorf("ledger %v, %d held, progress %v", s.ledger, len(s.spooled), s.judge.Progress())
+	}
+	if want := []Host{{"h0", 1, 150, 0}, {"h1", 1, 150, 3}}; !slices.Equal(s.judge.Hosts(), want) {
+		t.Errorf("hosts are %v", s.judge.Hosts())
+	}
+}
+
+// BenchmarkReports is the work for one host's report of a checkpoint of 64 files.
+func BenchmarkReports(b *testing.B) {
+	for _, hosts := range []int{16, 16384} {
+		b.Run(fmt.Sprint(hosts, " hosts"), func(b *testing.B) {
+			s := newSession(b)
+			senders := make([]*pb.Chip, hosts)
+			for i := range senders {
+				senders[i] = chipNamed(fmt.Sprintf("h%dw0", i))
+			}
+			var r *pb.Report
+			for i := 0; b.Loop(); i++ {
+				if i%hosts == 0 {
+					r = reportAt(&pb.Point{Attempt: 1, Step: uint32(i / hosts)})
+					r.Checkpoint.Files = slices.Repeat(r.Checkpoint.Files, 64)
+				}
+				s.send(&pb.Evidence{Run: "run", Sender: senders[i%hosts], Body: &pb.Evidence_Report{Report: r}})
+			}
+		})
+	}
+}
+
+// BenchmarkTakeOver applies the stream of a 40-day run with 100 namings.
+func BenchmarkTakeOver(b *testing.B) {
+	s, size := newSession(b), 0
+	for i := range uint32(2880) {
+		r := reportAt(&pb.Point{Attempt: 1 + i/29, Step: 200 * i})
+		r.Checkpoint.Files = slices.Repeat(r.Checkpoint.Files, 64)
+		s.send(reported(r, "h0", "h1", "h2")...)
+		if i%29 == 28 {
+			s.send(inquest(1+i/29, 200*i+1, fmt.Sprintf("h%dw1", 10+i)+wrongChip[4:])...)
+		}
+	}
+	for _, e := range s.ledger {
+		size += proto.Size(e)
+	}
+	for b.Loop() {
+		s.failover()
+	}
+	b.ReportMetric(float64(size)/(1<<20), "MiB/stream")
+}

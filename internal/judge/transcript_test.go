@@ -1,0 +1,229 @@
+package judge
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/datadriven"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// TestTranscripts plays the files in testdata. Each command is followed by the entries that it
+// caused, and by how many records the agents still have. -rewrite updates the files.
+//
+//	claims at=ATTEMPT/STEP [kind=]   each line is a claim that its own host sends:
+//	                                 CHIP trained|replayed FINGERPRINT[/RESULT] [CHECKS]
+//	hearing at= from=(HOST,…) [kind=] [suspects=] [note=]   the same lines, relayed by those hosts
+//	report at= from= [grade=] [after=(ATTEMPT/STEP,…)] [path=] [hosts=] [counted=] [reader=] [torn] [erratic]
+//	failover        a new node takes over from the ledger
+//	resend          the agents send what they still have
+//	named-elsewhere chip=
+//	resume [accept=]
+func TestTranscripts(t *testing.T) {
+	datadriven.Walk(t, "testdata/transcripts", func(t *testing.T, path string) {
+		s := newSession(t)
+		datadriven.RunTest(t, path, s.play)
+	})
+}
+
+// session is one judge with a ledger that never fails, and agents that keep what is not settled.
+type session struct {
+	testing.TB
+	judge     *Judge
+	ledger    []*pb.Entry
+	spooled   []*pb.Evidence
+	elsewhere []string
+}
+
+func newSession(t testing.TB) *session {
+	s := &session{TB: t}
+	s.failover()
+	return s
+}
+
+func (s *session) failover() {
+	s.judge = New("run", func(serial string) bool { return slices.Contains(s.elsewhere, serial) })
+	for _, e := range s.ledger {
+		s.judge.Apply(e)
+	}
+}
+
+// send submits records, and returns the entries that followed.
+func (s *session) send(records ...*pb.Evidence) []*pb.Entry {
+	for _, ev := range records {
+		if err := s.judge.Submit(ev); err != nil {
+			s.Fatal(err)
+		}
+	}
+	before := len(s.ledger)
+	for entries := s.judge.Propose(); len(entries) > 0; entries = s.judge.Propose() {
+		for _, e := range entries {
+			s.judge.Apply(e)
+		}
+		s.ledger = append(s.ledger, entries...)
+	}
+	s.spooled = slices.DeleteFunc(append(s.spooled, records...), s.judge.Settled)
+	return s.ledger[before:]
+}
+
+func (s *session) resend() []*pb.Entry {
+	records := s.spooled
+	s.spooled = nil
+	return s.send(records...)
+}
+
+func (s *session) play(t *testing.T, d *datadriven.TestData) string {
+	args := map[string][]string{}
+	for _, arg := range d.CmdArgs {
+		args[arg.Key] = arg.Vals
+	}
+	arg := func(key, otherwise string) string { return append(args[key], otherwise)[0] }
+	at := parsePoint(arg("at", "1/1"))
+	work := &pb.Work{Attempt: at.Attempt, Step: at.Step, Kind: pb.Work_Kind(pb.Work_Kind_value[arg("kind", "gradient")])}
+
+	var entries []*pb.Entry
+	switch d.Cmd {
+	case "claims":
+		entries = s.send(ownClaims(parseClaims(work, d.Input))...)
+	case "hearing":
+		h := &pb.Hearing{Work: work, Claims: parseClaims(work, d.Input), Note: arg("note", "")}
+		for _, name := range args["suspects"] {
+			h.Suspects = append(h.Suspects, chipNamed(name))
+		}
+		entries = s.send(relayed(h, args["from"]...)...)
+	case "report":
+		r := reportAt(at)
+		r.Lineage.Grade, r.Lineage.NotDeterministic = pb.Grade(pb.Grade_value[arg("grade", "clean")]), d.HasArg("erratic")
+		for _, p := range args["after"] {
+			r.Lineage.Ancestors = append(r.Lineage.Ancestors, parsePoint(p))
+		}
+		r.Hosts, r.ChipsCounted = number(arg("hosts", "4")), number(arg("counted", "8"))
+		r.Checkpoint.Path = arg("path", r.Checkpoint.Path)
+		r.Checkpoint.Files[0].ReaderHost, r.Checkpoint.Files[0].Matches = arg("reader", "h1"), !d.HasArg("torn")
+		entries = s.send(reported(r, args["from"]...)...)
+	case "resend":
+		entries = s.resend()
+	case "failover":
+		s.failover()
+	case "named-elsewhere":
+		s.elsewhere = append(s.elsewhere, chipNamed(arg("chip", "")).Serial)
+	case "resume":
+		for c := range s.judge.Resumable(pb.Grade(pb.Grade_value[arg("accept", "clean")])) {
+			return fmt.Sprintf("%s (%s)", c.Path, c.Grade)
+		}
+		return "nothing to resume from"
+	default:
+		t.Fatalf("unknown command %q", d.Cmd)
+	}
+	var out strings.Builder
+	for _, e := range entries {
+		fmt.Fprintln(&out, describe(e))
+	}
+	return fmt.Sprintf("%s%d held", &out, len(s.spooled))
+}
+
+func describe(e *pb.Entry) string {
+	because := func(reason string) string { return strings.TrimSuffix(": "+reason, ": ") }
+	switch body := e.Body.(type) {
+	case *pb.Entry_Verdict:
+		var witnesses []string
+		for _, w := range body.Verdict.Witnesses {
+			witnesses = append(witnesses, w.Chip)
+		}
+		return fmt.Sprintf("NAMED %s by %s", body.Verdict.Chip, strings.Join(witnesses, ", "))
+	case *pb.Entry_Case:
+		c := body.Case
+		text := fmt.Sprintf("case %d/%d %s%s", c.Work.Attempt, c.Work.Step, c.Outcome, because(c.Reason))
+		for _, suspect := range c.Suspects {
+			text += "\n  suspect " + suspect.Name
+		}
+		return text
+	case *pb.Entry_Certificate:
+		c := body.Certificate
+		if c.Grade == pb.Grade_sampled {
+			return fmt.Sprintf("checkpoint %d/%d sampled, with a chance of %.2f to miss", c.Attempt, c.Step, c.MissChance)
+		}
+		return fmt.Sprintf("checkpoint %d/%d %s%s", c.Attempt, c.Step, c.Grade, because(c.Reason))
+	case *pb.Entry_Halt:
+		return "HALT" + because(body.Halt.Reason)
+	}
+	return kindOf(e)
+}
+
+func number(text string) uint32 {
+	n, err := strconv.ParseUint(text, 10, 32)
+	if err != nil {
+		panic(err)
+	}
+	return uint32(n)
+}
+
+func parsePoint(text string) *pb.Point {
+	attempt, step, _ := strings.Cut(text, "/")
+	return &pb.Point{Attempt: number(attempt), Step: number(step)}
+}
+
+// chipNamed takes a name such as h2w1, or h2w1=SERIAL.
+func chipNamed(text string) *pb.Chip {
+	name, serial, given := strings.Cut(text, "=")
+	if !given {
+		serial = "sn-" + name
+	}
+	host, _, _ := strings.Cut(name, "w")
+	return &pb.Chip{Host: host, Name: name, Serial: serial}
+}
+
+func parseClaims(work *pb.Work, lines string) (claims []*pb.Claim) {
+	for line := range strings.Lines(lines) {
+		fields := append(strings.Fields(line), "unchecked")
+		fingerprint, result, differs := strings.Cut(fields[2], "/")
+		if !differs {
+			result = fingerprint
+		}
+		claims = append(claims, &pb.Claim{
+			Work: work, Chip: chipNamed(fields[0]), Replay: fields[1] == "replayed",
+			Fingerprint: fingerprint, Result: result, Checks: pb.Claim_Checks(pb.Claim_Checks_value[fields[3]]),
+		})
+	}
+	return claims
+}
+
+func ownClaims(claims []*pb.Claim) (records []*pb.Evidence) {
+	for _, c := range claims {
+		records = append(records, &pb.Evidence{Run: "run", Sender: c.Chip, Body: &pb.Evidence_Claim{Claim: c}})
+	}
+	return records
+}
+
+func relayed(h *pb.Hearing, hosts ...string) (records []*pb.Evidence) {
+	for _, host := range hosts {
+		records = append(records, &pb.Evidence{Run: "run", Sender: chipNamed(host + "w0"), Body: &pb.Evidence_Hearing{Hearing: h}})
+	}
+	return records
+}
+
+func reported(r *pb.Report, hosts ...string) (records []*pb.Evidence) {
+	for _, host := range hosts {
+		body := &pb.Evidence_Report{Report: proto.CloneOf(r)}
+		records = append(records, &pb.Evidence{Run: "run", Sender: chipNamed(host + "w0"), Body: body})
+	}
+	return records
+}
+
+// reportAt returns a flawless report with a checkpoint.
+func reportAt(at *pb.Point) *pb.Report {
+	name := fmt.Sprintf("%d-%d", at.Attempt, at.Step)
+	return &pb.Report{
+		Lineage: &pb.Lineage{Attempt: at.Attempt, Step: at.Step, State: name, Grade: pb.Grade_clean, ReplayShare: 0.05},
+		Hosts:   4, Chips: 8, ChipsCounted: 8,
+		Checkpoint: &pb.Checkpoint{
+			Path:  "/saved/" + name,
+			Files: []*pb.File{{Name: "shard", Digest: name, WriterHost: "h0", ReaderHost: "h1", Matches: true}},
+		},
+	}
+}
