@@ -146,7 +146,7 @@ func (e *event) occur(ctx, period context.Context, release func()) {
 		e.skip(err)
 		return
 	}
-	s := &staged{record: history.Record{Kind: "event", Run: e.Run, Event: e.Kind, Target: e.Target.Text, Struck: v.names()}}
+	s := &staged{record: history.Record{Kind: "event", Run: e.Run, Event: e.Kind, Target: e.Target.Text, Struck: v.names(), On: e.moment.on}}
 	if err := e.stage(period, s, v, release); err != nil {
 		s.undo()
 		endOutage()

@@ -30,6 +30,9 @@ const (
 	rareSteps        = 5_000
 	namedWithinSteps = 20_000
 
+	// How long damage to a checkpoint's files may go unnoticed.
+	damageNoticedS = 3
+
 	maxViolations = 20 // For each promise and run. One bug shows in every answer after it.
 )
 
@@ -129,7 +132,7 @@ func (c *checker) cleanIsClean() {
 			checked[o] = true
 			c.checkOffer(a)
 		}
-		if a.Final && a.Available && !a.Stale {
+		if a.Available && !a.Stale {
 			c.checkFiles(a)
 		}
 		if before := lastBefore(clean, a.Sent); before != nil && !a.Stale {
@@ -173,10 +176,9 @@ func (c *checker) checkOffer(a Answer) {
 	}
 }
 
-// checkFiles looks only at final answers, because damage to files takes time to be noticed.
 func (c *checker) checkFiles(a Answer) {
 	for _, e := range c.damage {
-		if e.Point() == a.Point && e.Path == a.Path {
+		if e.Point() == a.Point && e.Path == a.Path && (a.Final || a.Sent > e.T+damageNoticedS) {
 			c.fail("%v is still offered as usable after %s", a.Point, e.Event)
 		}
 	}

@@ -40,6 +40,7 @@ type Record struct {
 	Event   string   `json:"event,omitempty"`
 	Target  string   `json:"target,omitempty"`
 	Struck  []string `json:"struck,omitempty"`
+	On      string   `json:"on,omitempty"`
 	Skipped string   `json:"skipped,omitempty"`
 
 	Sent   float64         `json:"sent,omitempty"`
