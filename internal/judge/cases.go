@@ -56,7 +56,7 @@ func (j *Judge) try(c *pb.Case) (findings []*pb.Entry) {
 		if witnesses == nil || erratic && sound(claim) {
 			continue
 		}
-		if !claim.Replay {
+		if spoils(claim, witnesses) {
 			c.Outcome, c.Reason = pb.Case_convicted, ""
 		}
 		if !halted && checksMissed(claim, witnesses) {

@@ -22,7 +22,7 @@ type docket struct {
 	cases map[workKey]*pb.Case
 	order []workKey
 	// over has the cases on which no hearing is taken any more, each with the fingerprint that was
-	// found right, or "" if it was not harmless.
+	// claimed for training if it was harmless, or else "".
 	over *recent[workKey, string]
 	// spoiled has each attempt's first step that is convicted or unresolved.
 	spoiled *recent[uint32, uint32]

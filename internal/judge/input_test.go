@@ -113,8 +113,8 @@ func FuzzRecords(f *testing.F) {
 				t.Errorf("an entry cannot be encoded: %v", err)
 			}
 		}
-		// The alarm is for a chip whose fingerprint no sound claim shares, unless the fuzzer sent one.
-		backed := slices.ContainsFunc(s.judge.Cases()[0].Heard, func(c *pb.Claim) bool { return c.Replay && c.Fingerprint == "BAD" })
+		// The alarm is for a chip whose result no sound claim shares, unless the fuzzer sent one.
+		backed := slices.ContainsFunc(s.judge.Cases()[0].Heard, func(c *pb.Claim) bool { return c.Replay && c.Result == "BAD" })
 		for c := range s.judge.Resumable(pb.Grade_sampled) {
 			if c.Attempt == 1 && c.Step >= 5 && !backed {
 				t.Errorf("a checkpoint after the alarm is offered: %v", c)

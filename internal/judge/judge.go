@@ -147,7 +147,7 @@ func (j *Judge) applyVerdict(v *pb.Verdict) {
 		j.namedSerials[v.Serial] = true
 	}
 	// The entry for its case comes next, but a crash may come first.
-	if len(v.Claims) > 0 && !v.Claims[0].Replay {
+	if n := len(v.Witnesses); len(v.Claims) > n && spoils(v.Claims[0], v.Claims[1:1+n]) {
 		j.docket.spoil(point{v.Attempt, v.Step})
 	}
 	j.docket.earn(maxCredit)

@@ -89,28 +89,29 @@ func (b *bench) outvote(accused *pb.Claim, pool []*pb.Claim, barred func(*pb.Chi
 	return witnesses
 }
 
-// acquit returns the fingerprint that training got, if the claims show that it was right.
-func (b *bench) acquit() (agreed string, ok bool) {
+// acquit returns the fingerprint that was claimed for training, if the claims show that training
+// got the right numbers.
+func (b *bench) acquit() (trained string, ok bool) {
 	i := slices.IndexFunc(b.heard, func(c *pb.Claim) bool { return !c.Replay })
 	if i < 0 {
 		return "", false
 	}
-	agreed = b.heard[i].Fingerprint
+	trained = b.heard[i].Fingerprint
 	for _, c := range b.claims {
-		switch {
-		case c.Fingerprint != agreed:
-			// A chip that is named for other work can still show that this was right.
-			if !c.Replay || b.outvote(c, b.heard, func(*pb.Chip) bool { return false }) == nil {
-				return "", false
-			}
-		case !c.Replay:
-			confirms := func(w *pb.Claim) bool { return canTestify(w, c) && w.Fingerprint == agreed && w.Result == c.Result }
-			if !slices.ContainsFunc(b.heard, confirms) {
-				return "", false
-			}
+		// A chip that is named for other work can still show that this was right.
+		witnesses := b.outvote(c, b.heard, func(*pb.Chip) bool { return false })
+		if c.Replay {
+			ok = c.Fingerprint == trained || witnesses != nil || slices.Equal(b.shared, []string{c.Fingerprint})
+		} else {
+			confirms := func(w *pb.Claim) bool { return canTestify(w, c) && w.Fingerprint == trained && w.Result == c.Result }
+			confirmed := slices.ContainsFunc(b.heard, confirms) && !slices.ContainsFunc(b.shared, func(f string) bool { return f != trained })
+			ok = c.Fingerprint == trained && (confirmed || misreported(c, witnesses))
+		}
+		if !ok {
+			return "", false
 		}
 	}
-	return agreed, true
+	return trained, true
 }
 
 // doubt tells the operator why a closed case has neither an acquittal nor a conviction.
@@ -134,9 +135,25 @@ func (b *bench) doubt() string {
 	return "too few witnesses count, or another host backs the disputed result"
 }
 
+// exactlyChecked reports whether c is a gradient for training that passed the exact self-check.
+func exactlyChecked(c *pb.Claim) bool {
+	return (c.Work.Kind == pb.Work_micro_batch || c.Work.Kind == pb.Work_gradient) && !c.Replay && c.Checks == pb.Claim_passed
+}
+
+func sameResult(c *pb.Claim, witnesses []*pb.Claim) bool {
+	return slices.ContainsFunc(witnesses, func(w *pb.Claim) bool { return w.Result == c.Result })
+}
+
+// misreported reports whether all that is wrong with a convicted claim is its fingerprint. The
+// chip is faulty, but training came to no harm.
+func misreported(c *pb.Claim, witnesses []*pb.Claim) bool {
+	return exactlyChecked(c) && c.Result != "" && sameResult(c, witnesses)
+}
+
+// spoils reports whether a convicted claim shows that training got wrong numbers.
+func spoils(c *pb.Claim, witnesses []*pb.Claim) bool { return !c.Replay && !misreported(c, witnesses) }
+
 // checksMissed reports whether a convicted claim shows an error that the exact self-check passed.
 func checksMissed(c *pb.Claim, witnesses []*pb.Claim) bool {
-	checked := c.Work.Kind == pb.Work_micro_batch || c.Work.Kind == pb.Work_gradient
-	return checked && !c.Replay && c.Checks == pb.Claim_passed &&
-		!slices.ContainsFunc(witnesses, func(w *pb.Claim) bool { return w.Result == c.Result })
+	return exactlyChecked(c) && !sameResult(c, witnesses)
 }

@@ -48,7 +48,7 @@ type checkpoint struct {
 }
 
 func (d *dispute) corrupts() bool {
-	return slices.ContainsFunc(d.claims, func(c *pb.Claim) bool { return !c.Replay && c.Fingerprint != right })
+	return slices.ContainsFunc(d.claims, func(c *pb.Claim) bool { return !c.Replay && c.Result != right })
 }
 
 // hostsWith counts the hosts, other than one, with a claim that passes a test.
@@ -267,5 +267,5 @@ func (w *world) checkViews() {
 }
 
 func (w *world) heardWrong(d *dispute) bool {
-	return slices.ContainsFunc(w.onlyHearing(d), func(c *pb.Claim) bool { return !c.Replay && c.Fingerprint != right })
+	return slices.ContainsFunc(w.onlyHearing(d), func(c *pb.Claim) bool { return !c.Replay && c.Result != right })
 }

@@ -155,6 +155,8 @@ func (w *world) work(rank int, c *chip) *dispute {
 		w.claim(d, c, false, 1)
 	case w.selfCheck && w.chance(0.2): // only its checker erred
 		w.claim(d, c, false, 0).Checks = pb.Claim_failed
+	case w.selfCheck && work.Kind == pb.Work_gradient && w.chance(0.1): // only its fingerprint is wrong
+		w.claim(d, c, false, 0).Fingerprint = fmt.Sprintf("misreported-%d", w.Uint32())
 	case work.Kind == pb.Work_gradient && w.chance(c.replayChance): // it audits another chip, and errs
 		audited := pick(w, w.chips...)
 		if audited.host == c.host {

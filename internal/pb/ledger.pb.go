@@ -462,7 +462,7 @@ type Case struct {
 	Unheard []*Claim `protobuf:"bytes,4,rep,name=unheard,proto3" json:"unheard,omitempty"`
 	// The hosts that sent that hearing. Empty until the case is closed.
 	ClosedBy []string `protobuf:"bytes,5,rep,name=closed_by,json=closedBy,proto3" json:"closed_by,omitempty"`
-	// The fingerprint that was found right, if the case is harmless.
+	// The fingerprint that was claimed for training, if the case is harmless.
 	Agreed string `protobuf:"bytes,6,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	// Why it is unresolved, for the operator.
 	Reason        string                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
