@@ -19,9 +19,14 @@ all: .venv/.built
 	.venv/bin/python -m pip install -q --disable-pip-version-check --no-deps --no-build-isolation -e .
 	touch $@
 
+# PyTorch is a few gigabytes, so only the tests and its own benchmarks install it.
+.venv/.torch: .venv/.locked requirements-torch.lock
+	.venv/bin/python -m pip install -q --disable-pip-version-check -r requirements.lock -r requirements-torch.lock
+	touch $@
+
 test: lint test-python test-go
 
-lint: all
+lint: all .venv/.torch
 	.venv/bin/ruff check .
 	.venv/bin/ruff format --check .
 	.venv/bin/mypy
@@ -29,7 +34,7 @@ lint: all
 	go vet ./...
 	go tool staticcheck ./...
 
-test-python: all
+test-python: all .venv/.torch
 	.venv/bin/pytest -q -n auto --maxprocesses 4
 
 test-go: all
@@ -46,6 +51,9 @@ lock:
 	$(PYTHON) -m venv --clear build/lock
 	build/lock/bin/pip install -q '.[dev]' hatchling editables
 	build/lock/bin/pip freeze --exclude replayaudit > requirements.lock
+	build/lock/bin/pip install -q '.[torch,llama]' sdcguard
+	build/lock/bin/pip freeze --exclude replayaudit | grep -viE '^(nvidia|cuda|triton)' \
+		| grep -vxFf requirements.lock > requirements-torch.lock
 
 clean:
 	rm -rf .venv bin build dist out python/*/*.so
@@ -60,3 +68,16 @@ campaign: all
 .PHONY: chaos
 chaos: all
 	go test -tags chaos -run Chaos -count 1 -timeout 3h -v ./internal/drill $(CHAOS)
+
+# The floating-point self-check; see docs/screen.md. Add ARGS='--device cuda' for a GPU.
+.PHONY: screen-flips screen-quiet screen-overhead
+screen-flips: all .venv/.torch
+	.venv/bin/python bench/screen/flips.py --dtype bfloat16 $(ARGS)
+	.venv/bin/python bench/screen/flips.py --dtype float32 $(ARGS)
+
+screen-quiet: all .venv/.torch
+	.venv/bin/python bench/screen/quiet.py $(ARGS)
+
+screen-overhead: all .venv/.torch
+	.venv/bin/python bench/screen/overhead.py --threads 4 --width 2048 $(ARGS)
+	.venv/bin/python bench/screen/overhead.py --threads 4 --width 8192 $(ARGS)

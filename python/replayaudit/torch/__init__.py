@@ -1,0 +1,1 @@
+"""Auditing for PyTorch jobs."""

@@ -1,0 +1,24 @@
+"""What correct rounding may do to a number."""
+
+import torch
+from torch import Tensor
+
+#: The types that the screen checks, each with the wider one in which it does so.
+WIDER = {torch.bfloat16: torch.float32, torch.float16: torch.float32, torch.float32: torch.float64}
+
+_EXPONENT = {torch.float32: (torch.int32, 0xFF << 23), torch.float64: (torch.int64, 0x7FF << 52)}
+
+#: Kernels may flush anything smaller to zero.
+TINY = torch.finfo(torch.float32).tiny
+
+
+def unit(dtype: torch.dtype) -> float:
+    """The largest relative error of one rounding to nearest."""
+    return torch.finfo(dtype).eps / 2
+
+
+def half_ulp(values: Tensor, dtype: torch.dtype) -> Tensor:
+    """The most that each of these wide values moves when it is rounded to `dtype`."""
+    integer, exponent = _EXPONENT[values.dtype]
+    power_of_two = (values.view(integer) & exponent).view(values.dtype)
+    return power_of_two * unit(dtype) + max(TINY, torch.finfo(dtype).tiny * unit(dtype))

@@ -1,0 +1,41 @@
+"""An unmodified Llama from `transformers`, and real text to train it on."""
+
+from functools import cache
+from pydoc_data.topics import topics
+from typing import Any
+
+import numpy as np
+import torch
+from transformers import AutoModelForCausalLM, LlamaConfig
+
+from standin.plan import seeded
+
+
+def model(width: int, layers: int, dtype: torch.dtype, seed: int = 0) -> Any:
+    """In the proportions of Llama 3 70B, whose width is 8,192. A token is a byte."""
+    heads = max(4, width // 128)
+    config = LlamaConfig(
+        vocab_size=256,
+        hidden_size=width,
+        intermediate_size=width * 7 // 2,
+        num_hidden_layers=layers,
+        num_attention_heads=heads,
+        num_key_value_heads=max(2, heads // 8),
+        use_cache=False,
+    )
+    torch.manual_seed(seed)
+    return AutoModelForCausalLM.from_config(config, dtype=dtype)  # type: ignore[no-untyped-call]
+
+
+def batch(step: int, index: int, rows: int, length: int, seed: int = 0) -> torch.Tensor:
+    """Passages from Python's reference manual. `index` tells apart the batches of one step."""
+    text = _text()
+    rng = np.random.default_rng(seeded(seed, step, index))
+    starts = rng.integers(len(text) - length, size=(rows, 1))
+    return text[torch.from_numpy(starts + np.arange(length))]
+
+
+@cache
+def _text() -> torch.Tensor:
+    manual = "\n".join(topics[name] for name in sorted(topics))
+    return torch.tensor(list(manual.encode()), device="cpu")
