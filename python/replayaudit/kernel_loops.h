@@ -63,7 +63,7 @@ TARGET INLINE int64_t KERNEL(requantised_as)(const void *source, int is_float, c
         for (int64_t c = 0; c < columns; c++) {
             int32_t value = is_float ? (int32_t)((const float *)source)[at + c] : ((const int32_t *)source)[at + c];
             if (bias) value += (int32_t)bias[c];
-            if (target) value -= (int32_t)((uint32_t)(int32_t)target[at + c] << target_shift);
+            if (target) value -= SHIFTED((int32_t)target[at + c], target_shift);
             value = clamp((value + half) >> shift, low, high);
             if (gate) value &= -(((const int32_t *)gate)[at + c] > 0);
             wrong |= value ^ (int32_t)result[at + c];
@@ -93,17 +93,20 @@ TARGET int64_t KERNEL(requantised)(const void *source, int is_float, const float
 TARGET int64_t KERNEL(descended)(const int32_t *gradient, const int32_t *momentum, const int32_t *next_momentum,
                                  const int32_t *next_weights, int64_t count, int32_t cap, int up, int down,
                                  int decay, int32_t limit) {
-    int32_t wrong = 0, unit = 1 << down, kept = (1 << decay) - 1, reach = ((cap << up) >> down) + 2;
+    int32_t least = 0, most = 0, lightest = 0, heaviest = 0;
+    int32_t unit = 1 << down, kept = (1 << decay) - 1, reach = ((cap << up) >> down) + 2;
     for (int64_t i = 0; i < count; i++) {
-        int32_t step = clamp(next_momentum[i] - ((momentum[i] * kept + (kept >> 1)) >> decay), -reach, reach);
-        int32_t rest = clamp(gradient[i], -cap, cap) * (1 << up) + (unit >> 1) - step * unit;
+        int32_t step = clamp(next_momentum[i] - ((SHIFTED(momentum[i], decay) - momentum[i] + (kept >> 1)) >> decay), -reach, reach);
+        int32_t rest = SHIFTED(clamp(gradient[i], -cap, cap), up) + (unit >> 1) - SHIFTED(step, down);
         int32_t weight = next_weights[i];
         // A weight that stopped at its limit may have moved less than it was told to.
-        wrong |= (rest < 0) & (weight != limit);
-        wrong |= (rest >= unit) & (weight != -limit);
-        wrong |= (weight > limit) | (weight < -limit);
+        int32_t under = weight == limit ? 0 : rest, over = weight == -limit ? 0 : rest;
+        least = under < least ? under : least;
+        most = over > most ? over : most;
+        lightest = weight < lightest ? weight : lightest;
+        heaviest = weight > heaviest ? weight : heaviest;
     }
-    return -wrong;
+    return -(least < 0 || most >= unit || lightest < -limit || heaviest > limit);
 }
 
 #undef KERNEL

@@ -41,7 +41,8 @@ class Keys:
         self.parameters = draw_key(run_key, "parameters", layout.rows)
         self.inputs = [self.parameters[rows] for rows in layout.weights]
         self.biases = [self.parameters[row] for row in layout.biases]
-        self.statistics = self.parameters[layout.parameter_rows :]
+        self.statistics_rows = slice(layout.parameter_rows, None)
+        self.statistics = self.parameters[self.statistics_rows]
 
 
 class DataSums:
@@ -147,9 +148,21 @@ class PartCheck:
         self._products.append((source, *above))
         return result, relation, source
 
-    def gradient(self, buffer: Array) -> Readers:
-        self._gradient = self._check.sketch(buffer, self._keys.parameters, self._keys.outputs)
-        return (self._gradient,)
+    def gradient(self, buffer: Array, summed: bool) -> Readers:
+        """A large gradient that goes into a sum is not read here.
+
+        Its outcome carries the sketch that it must have, and the sum is held to the sum of those.
+        """
+        check, keys = self._check, self._keys
+        self._gradient = check.sketch(buffer, keys.parameters, keys.outputs)
+        self._deferred = summed and check.relations and len(tiles(*buffer.shape)) > 1
+        return () if self._deferred else (self._gradient,)
+
+    def doubt_gradient(self) -> None:
+        """It holds something other than integers, which may have left no trace in the sum."""
+        if self._deferred:
+            self._deferred = False
+            self._gradient.read(ALL)
 
     def outcome(self) -> Outcome:
         check = self._check
@@ -161,7 +174,11 @@ class PartCheck:
                 check.product(*product)
             for now, before in self._unchanged:
                 check.equal(now.value, before.value)
-            check.equal(self._gradient.value, self._expected_gradient())
+            if self._deferred:  # Predicted twice, so that a slip in the prediction shows now.
+                self._gradient.read(self._keys.statistics_rows)
+                self._gradient.value = (self._gradient.value + self._expected_gradient()) % PRIME
+            expected = self._expected_gradient() + self._expected_statistics()
+            check.equal(self._gradient.value, expected)
         check.include(self._weights.outcome)
         return check.outcome(self._gradient.value)
 
@@ -174,11 +191,14 @@ class PartCheck:
 
     def _expected_gradient(self) -> int:
         check, keys = self._check, self._keys
-        rows, width = self._inputs[0].matrix.shape
-        ones, expected = np.ones(rows, np.int64), 0
+        ones, expected = np.ones(len(self._inputs[0].rows), np.int64), 0
         for layer, error in self._errors.items():
             expected += check.dot(self._inputs[layer].right, error.right)
             expected += check.dot(ones, error.right) * keys.biases[layer].values.item()
+        return expected
+
+    def _expected_statistics(self) -> int:
+        keys, (rows, width), expected = self._keys, self._inputs[0].matrix.shape, 0
         statistics = {at: relation.energy // width for at, relation in self._energies.items()}
         for at, value in (statistics | {2 * self._layers: rows}).items():
             row, column = divmod(at, width)

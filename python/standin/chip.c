@@ -32,6 +32,18 @@ INLINE int64_t requantise_as(const void *source, int is_float, float *result, in
     return energy;
 }
 
+// Returns whether every conversion was exact, as a processor's status flag would.
+INLINE int accumulate_as(const float *restrict part, int32_t *restrict sum, int64_t count, int first) {
+    int32_t inexact = 0;
+    for (int64_t i = 0; i < count; i++) {
+        int32_t whole = (int32_t)part[i];
+        union { float value; int32_t bits; } given = {part[i]}, back = {(float)whole};
+        inexact |= (given.bits ^ back.bits) | (given.bits == INT32_MIN);  // See `integer` in kernels.c.
+        sum[i] = first ? whole : sum[i] + whole;
+    }
+    return !inexact;
+}
+
 #define AS(is_float, bias, target, gate, sums) \
     requantise_as(source, is_float, result, rows, columns, shift, low, high, bias, target, target_shift, gate, sums)
 
@@ -49,11 +61,8 @@ INLINE int64_t requantise_as(const void *source, int is_float, float *result, in
     TARGET void widen_##isa(const int8_t *restrict source, float *restrict result, int64_t count) {             \
         for (int64_t i = 0; i < count; i++) result[i] = source[i];                                              \
     }                                                                                                           \
-    TARGET void accumulate_##isa(const float *restrict part, int32_t *restrict sum, int64_t count, int first) { \
-        if (first)                                                                                              \
-            for (int64_t i = 0; i < count; i++) sum[i] = (int32_t)part[i];                                      \
-        else                                                                                                    \
-            for (int64_t i = 0; i < count; i++) sum[i] += (int32_t)part[i];                                     \
+    TARGET int accumulate_##isa(const float *part, int32_t *sum, int64_t count, int first) {                    \
+        return first ? accumulate_as(part, sum, count, 1) : accumulate_as(part, sum, count, 0);                 \
     }                                                                                                           \
     TARGET void descend_##isa(const int32_t *gradient, const int32_t *weights, const int32_t *momentum,         \
                               int32_t *next_weights, int32_t *next_momentum, int64_t count, int32_t cap,        \

@@ -17,7 +17,7 @@ _ffi.cdef(
         int64_t requantise_{name}(void *, int, void *, int64_t, int64_t, int, int32_t, int32_t,
                                   void *, void *, int, void *, void *);
         void widen_{name}(void *, void *, int64_t);
-        void accumulate_{name}(void *, void *, int64_t, int);
+        int accumulate_{name}(void *, void *, int64_t, int);
         void descend_{name}(void *, void *, void *, void *, void *, int64_t, int32_t, int, int,
                             int, int32_t);"""
         for name in INSTRUCTION_SETS
@@ -79,10 +79,12 @@ class Chip:
         result[:] = values
         self.wrote(name, result, ALL)
 
-    def accumulate(self, name: str, part: Array, total: Array, tile: slice, first: bool) -> None:
+    def accumulate(self, name: str, part: Array, total: Array, tile: slice, first: bool) -> bool:
+        """Returns whether `part` held nothing but integers."""
         rows = part[tile]
-        self._accumulate(_at(rows), _at(total[tile]), rows.size, first)
+        exact = self._accumulate(_at(rows), _at(total[tile]), rows.size, first)
         self.wrote(name, total, tile)
+        return bool(exact)
 
     def descend(self, names: tuple[str, str], op: Descent, tile: slice) -> None:
         buffers = op.gradient, op.weights, op.momentum, op.next_weights, op.next_momentum

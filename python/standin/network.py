@@ -125,12 +125,15 @@ class Network:
         self, chip: Chip, check: PartCheck | None, into: Array | None, first: bool, more: Readers
     ) -> None:
         """Adds the micro-batch's gradient to `into`, if given. `more` also reads every tile."""
-        readers = (*check.gradient(self._part), *more) if check else ()
+        readers = (*check.gradient(self._part, summed=into is not None), *more) if check else ()
+        exact = True
         for tile in _tiles(self._part, readers):
             if into is not None:
-                chip.accumulate("gradient", self._part, into, tile, first)
+                exact &= chip.accumulate("gradient", self._part, into, tile, first)
             for reader in readers:
                 reader.read(tile)
+        if check and not exact:
+            check.doubt_gradient()
 
     def descend(
         self, chip: Chip, check: UpdateCheck | None, total: Array, old: State, new: State

@@ -133,7 +133,7 @@ def test_descent(isa, shape, cap, up, down, decay):
     assert np.array_equal(op.next_weights, expected)
     assert np.array_equal(op.next_momentum, weights - expected)
     assert Kernels(isa).descended(op, ALL) == 0
-    # Errors that keep weights = next_weights + next_momentum, so that only this kernel can see them.
+    # These errors keep weights = next_weights + next_momentum, so only this kernel can see them.
     for at in rng.integers(weights.size, size=20):
         for error in 1, -1, 2**20, -(2**24):
             op.next_weights.flat[at] += error
@@ -150,8 +150,12 @@ def test_load_and_accumulate(isa, shape):
     chip = Chip(isa=isa)
     chip.load("", source, loaded, ALL)
     for first in True, False, False:
-        chip.accumulate("", loaded, total, ALL, first)
+        assert chip.accumulate("", loaded, total, ALL, first)
     assert np.array_equal(total, 3 * source.astype(np.int32))
+    for value in 0.5, -0.0, 1e-45, 3.0000002:
+        loaded.flat[rng.integers(loaded.size)] = value
+        assert not chip.accumulate("", loaded, total, ALL, False)
+        loaded.fill(1)
 
 
 def test_the_checksum_of_a_sum_is_the_sum_of_the_checksums(isa):
