@@ -159,7 +159,7 @@ class Screen(TorchDispatchMode):
         """New in each step, so errors that cancel in one checksum do not cancel for ever."""
         if device not in self._signs:
             generator = torch.Generator(device).manual_seed(self._random.getrandbits(63))
-            coins = torch.randint(2, (products.TILE, 1), generator=generator, device=device)
+            coins = torch.randint(2, (products.TILE,), generator=generator, device=device)
             self._signs[device] = coins.float() * 2 - 1
         return self._signs[device]
 
