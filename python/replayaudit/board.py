@@ -9,6 +9,7 @@ import contextlib
 import hmac
 import socket
 import struct
+import sys
 import threading
 from collections.abc import Callable, Sequence
 
@@ -20,6 +21,7 @@ MAX_CONNECTIONS = 64
 
 _REQUEST = struct.Struct("<16s96sqq")  # secret, key, first byte, end or -1
 _LENGTH = struct.Struct("<Q")
+_IP_BIND_ADDRESS_NO_PORT = 24
 
 Address = tuple[str, int]
 
@@ -66,7 +68,7 @@ class Board:
             if rank not in self._dialled:
                 if len(self._dialled) >= MAX_CONNECTIONS:
                     self._dialled.pop(next(iter(self._dialled))).close()
-                self._dialled[rank] = socket.create_connection(self._peers[rank], self._deadline_s)
+                self._dialled[rank] = dial(self._peers[rank], self._deadline_s)
             peer = self._dialled[rank]
             peer.sendall(_REQUEST.pack(self._secret, key.encode(), start, stop))
             return _receive(peer, *_LENGTH.unpack(_receive(peer, _LENGTH.size)))
@@ -128,6 +130,21 @@ class Board:
             if not posted():
                 raise TimeoutError(key)
             return raw_bytes(self._posts[key] if key in self._posts else self._older_posts[key])
+
+
+def dial(address: Address, timeout_s: float) -> socket.socket:
+    """Connects. Jobs on one machine can each take a loopback address, and use only its ports."""
+    peer = socket.socket()
+    try:
+        if address[0].startswith("127.") and sys.platform == "linux":
+            peer.setsockopt(socket.IPPROTO_IP, _IP_BIND_ADDRESS_NO_PORT, 1)
+            peer.bind((address[0], 0))
+        peer.settimeout(timeout_s)
+        peer.connect(address)
+    except OSError:
+        peer.close()
+        raise
+    return peer
 
 
 def _receive(peer: socket.socket, size_bytes: int) -> bytes:

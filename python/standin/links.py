@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 
 from replayaudit import PeerLostError
+from replayaudit.board import dial
 
 DEADLINE_S = 300.0
 #: How long to wait for all workers to turn up, such as a host that is being replaced.
@@ -93,6 +94,8 @@ def _advance(rest: list[memoryview], count: int) -> list[memoryview]:
 
 def own_address(coordinator: Address) -> str:
     """This machine's address on the route to the coordinator. No packet is sent."""
+    if coordinator[0].startswith("127."):
+        return coordinator[0]
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
         probe.connect(coordinator)
         return str(probe.getsockname()[0])
@@ -113,7 +116,7 @@ def connect(
             listener.settimeout(HANDSHAKE_S)
             for peer, (host, port) in zip(neighbours(rank), addresses, strict=True):
                 if peer < rank:
-                    sockets[peer] = socket.create_connection((host, port), HANDSHAKE_S)
+                    sockets[peer] = dial((host, port), HANDSHAKE_S)
                     sockets[peer].sendall(_RANK.pack(rank))
             while len(sockets) < len(addresses):
                 caller, _ = listener.accept()
@@ -128,7 +131,7 @@ def connect(
 def _register(coordinator: Address, run: str, rank: int, mine: Address) -> list[Address]:
     deadline = time.monotonic() + RENDEZVOUS_S
     while time.monotonic() < deadline:
-        with contextlib.suppress(OSError), socket.create_connection(coordinator, 5) as line:
+        with contextlib.suppress(OSError), dial(coordinator, 5) as line:
             line.settimeout(RENDEZVOUS_S)
             line.sendall(json.dumps([run, rank, mine]).encode() + b"\n")
             with line.makefile() as reply:

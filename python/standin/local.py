@@ -24,8 +24,8 @@ class Record:
 
 
 def free_address() -> Address:
-    """On a loopback address of this process's own, so that no other takes the port meanwhile."""
-    host = ".".join(map(str, (127, *(os.getpid() | 1 << 23).to_bytes(3))))
+    """On a loopback address of its own, so that no other job takes the port, or runs out of them."""
+    host = ".".join(["127", *(str(2 + byte % 253) for byte in os.urandom(3))])
     with socket.create_server((host, 0)) as probe:
         return host, probe.getsockname()[1]
 
