@@ -81,3 +81,12 @@ screen-quiet: all .venv/.torch
 screen-overhead: all .venv/.torch
 	.venv/bin/python bench/screen/overhead.py --threads 4 --width 2048 $(ARGS)
 	.venv/bin/python bench/screen/overhead.py --threads 4 --width 8192 $(ARGS)
+
+# The judge under seeded faults. A failure prints the command that replays it.
+SCHEDULES ?= 100000
+.PHONY: simulate fuzz-judge
+simulate:
+	go test ./internal/judge -run TestSimulation -v -timeout 0 -schedules $(SCHEDULES)
+
+fuzz-judge:
+	go test ./internal/judge -run FuzzRecords -fuzz FuzzRecords -fuzztime 3000000x -fuzzminimizetime 100x

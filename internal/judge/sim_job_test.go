@@ -69,6 +69,13 @@ func (w *world) buildJob() {
 		c.trainChance, c.replayChance, c.alikeChance = pick(w, 0, 0.1, 0.3, 1), pick(w, 0.05, 0.3, 1), alikeChance
 	}
 	w.selfCheck, w.onError = w.chance(0.5), pick(w, "stop", "continue", "repair")
+	if w.chance(0.25) {
+		// The hardest job to judge: a batch of chips with one defect, and no check that shows it.
+		w.selfCheck = false
+		for _, c := range some(w, 2+w.IntN(2), w.chips) {
+			c.replayChance, c.alikeChance = 0.9, 1
+		}
+	}
 	w.hideChance, w.crashChance = pick(w, 0, 0, 0.5), pick(w, 0, 0.02, 0.1)
 }
 
