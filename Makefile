@@ -90,3 +90,13 @@ simulate:
 
 fuzz-judge:
 	go test ./internal/judge -run FuzzRecords -fuzz FuzzRecords -fuzztime 3000000x -fuzzminimizetime 100x
+
+# Plants bugs one at a time, and fails unless the tests notice each. About 5 minutes.
+.PHONY: mutants
+mutants:
+	mutants/run.sh
+
+# Linearizability of the ledger alone, under 500 faults on each of 3 and 5 nodes. About 25 minutes.
+.PHONY: ledger-faults
+ledger-faults:
+	go test ./internal/ledger -v -timeout 2h -run TestHistoriesAreLinearizable -faults 500 -seed $(or $(SEED),1)

@@ -96,7 +96,7 @@ func membersCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		finding := findingIf(slices.ContainsFunc(members, func(m ledger.Member) bool { return !m.Status.Ready }))
+		finding := findingIf(slices.ContainsFunc(members, func(m ledger.Member) bool { return !m.Status.Ready || m.Status.DiskFull }))
 		if *asJSON {
 			return cmp.Or(printJSON(cmd, members), finding)
 		}
@@ -110,6 +110,9 @@ func membersCommand() *cobra.Command {
 				state = "ready, leader"
 			} else if m.Status.Ready {
 				state = "ready"
+			}
+			if m.Status.DiskFull {
+				state += "; its disk is nearly full"
 			}
 			fmt.Fprintf(table, "%s\t%s\t%s\n", m.Name, m.Addr, state)
 		}

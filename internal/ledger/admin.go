@@ -12,7 +12,10 @@ import (
 )
 
 const (
-	// stallTimeout ends a copy or a backup that has stopped moving.
+	// The database cannot reuse its free pages while a backup reads it.
+	maxBackups    = 2
+	backupTimeout = 30 * time.Minute
+	// stallTimeout ends a copy that has stopped moving.
 	stallTimeout = 5 * time.Second
 	// overrideFor keeps a forgotten override from applying to some later outage.
 	overrideFor = time.Minute
@@ -82,7 +85,15 @@ func (l *Ledger) serveBackup(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if writeBackup(impatientWriter{m.ctx, w, time.Minute}, m.walk) != nil {
+	select {
+	case l.backups <- struct{}{}:
+		defer func() { <-l.backups }()
+	default:
+		return fmt.Errorf("%w: %s is sending %d backups already", ErrUnavailable, l.cfg.Name, maxBackups)
+	}
+	ctx, cancel := context.WithTimeout(m.ctx, backupTimeout)
+	defer cancel()
+	if writeBackup(impatientWriter{ctx, w, time.Minute}, m.walk) != nil {
 		panic(http.ErrAbortHandler) // too late for a status code
 	}
 	return nil

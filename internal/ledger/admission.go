@@ -12,10 +12,7 @@ import (
 
 const (
 	waitingPoll = 100 * time.Millisecond
-	runningPoll = 250 * time.Millisecond
 	retryPause  = time.Second
-	// stuckAfter ends a generation that elects nobody although every node answers.
-	stuckAfter = 15 * time.Second
 )
 
 // live is a node's whole life: draw a ticket, wait until it has a seat and a fresh copy of the
@@ -60,7 +57,7 @@ func (l *Ledger) awaitSeat(ctx context.Context, t ticket) (roster, error) {
 		}
 		switch {
 		case len(donors) > 0: // in the random order of a map, so one bad donor cannot hold us up
-			r, err := l.copyFrom(ctx, donors[0].Peer, t)
+			r, err := l.copyFrom(ctx, donors[0], t)
 			if err == nil {
 				return r, nil
 			}
@@ -126,7 +123,10 @@ func (l *Ledger) claimFounding(ctx context.Context, first reports) bool {
 
 // copyFrom replaces the disk with the donor's state, which includes our own admission and so
 // everything that was acknowledged before it.
-func (l *Ledger) copyFrom(ctx context.Context, donor Peer, t ticket) (r roster, err error) {
+func (l *Ledger) copyFrom(ctx context.Context, donor report, t ticket) (r roster, err error) {
+	if err := l.disk.checkRoom(donor.Status.SizeBytes); err != nil {
+		return roster{}, err
+	}
 	l.update(func() { l.phase = busy })
 	l.notReady("copying the ledger from " + donor.Name)
 	defer func() {
@@ -138,71 +138,12 @@ func (l *Ledger) copyFrom(ctx context.Context, donor Peer, t ticket) (r roster, 
 	defer cancel()
 	stalled := time.AfterFunc(stallTimeout, cancel)
 	defer stalled.Stop()
-	body, err := call(ctx, l.client, http.MethodGet, l.PeerURL(donor)+"/ledger/copy")
+	body, err := call(ctx, l.client, http.MethodGet, l.PeerURL(donor.Peer)+"/ledger/copy")
 	if err != nil {
 		return roster{}, err
 	}
 	defer body.Close()
 	return l.disk.adopt(t, progressReader{body, func() { stalled.Reset(stallTimeout) }})
-}
-
-var errLeft = errors.New("stopping, to compare disks with the other nodes")
-
-// tend runs beside a member. On the leader it admits waiting nodes; with no leader, it decides
-// whether to give up on this generation.
-func (l *Ledger) tend(m *member) {
-	lastLed := time.Now()
-	for ; m.ctx.Err() == nil; sleep(m.ctx, runningPoll) {
-		r, head, err := m.readRoster(m.ctx)
-		if err != nil {
-			continue // damage has ended the member already
-		}
-		if !slices.Equal(r.peers(), l.Status().Members) {
-			l.update(func() { l.status.Members = r.peers() })
-		}
-		switch m.etcd.Leader() {
-		case m.etcd.MemberID():
-			if err := l.admitWaiting(m, r, head); err != nil {
-				l.cfg.Log.Debug("ledger: admission put off", "err", err)
-			}
-			lastLed = time.Now()
-		case 0:
-			rs := l.survey(m.ctx, r.peers())
-			stuck := time.Since(lastLed) > stuckAfter
-			if len(rs.silent(r.peers())) > 0 || rs.any(func(r report) bool { return r.Phase == busy }) {
-				stuck, lastLed = false, time.Now()
-			}
-			self := rs[l.cfg.Name]
-			led := rs.any(func(r report) bool { return r.Status.Ready && r.counts(self.Ticket) })
-			// The node that was given an override still shows it while it joins what came of it.
-			overridden := rs.any(func(r report) bool { return r.Override && (r.Phase == running || !self.counts(r.Ticket)) })
-			if !led && m.etcd.Leader() == 0 && (stuck || overridden || doomed(self, rs)) {
-				m.fail(errLeft)
-			}
-		default:
-			lastLed = time.Now()
-		}
-	}
-}
-
-// admitWaiting gives each waiting node's new ticket the seat of its old one. The roster was read
-// before the survey, so a stale report loses to any newer admission.
-func (l *Ledger) admitWaiting(m *member, r roster, head Head) error {
-	if err := m.finishChange(m.ctx, r); err != nil {
-		return err
-	}
-	rs := l.survey(m.ctx, r.peers())
-	for _, s := range r.Seats {
-		if asking := rs[s.Name]; asking.Phase == waiting && asking.Ticket != s.Ticket {
-			l.cfg.Log.Info("ledger: admitting a node", "node", s.Name)
-			if err := m.changeSeat(m.ctx, r, head, s.Name, asking.seat); err != nil {
-				return err
-			}
-			r, _ = r.with(s.Name, asking.seat)
-			head = head.Next(rosterStream, r.encode())
-		}
-	}
-	return nil
 }
 
 func sleep(ctx context.Context, d time.Duration) {

@@ -3,11 +3,13 @@ package ledger
 import (
 	"fmt"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
 )
 
 // badDisks each take a running node, and return what spoils its disk once it has stopped.
@@ -208,93 +210,40 @@ func TestCutOffLeaderAcknowledgesNothing(t *testing.T) {
 	}
 }
 
-func TestFailingDiskCostsOnlyItsNode(t *testing.T) {
+// The raft log of a node that stays up shows every set of voters that ever existed.
+func TestQuorumNeverShrinksBelowAMajorityOfTheSeats(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3)
-	sick, well := c.nodes[0], c.nodes[1]
-	c.kill(sick)
-	sick.MaxFileBytes = 1 << 20 // too little for a log segment
-	c.start(sick)
-	sick.awaitReason("file too large")
-	well.write("first")
-
-	c.kill(sick)
-	sick.MaxFileBytes = 20 << 20 // enough to join, and then to fail while serving
-	c.start(sick)
-	c.awaitReady(sick)
-	var head Head
-	eventually(t, "the node with the failed disk to stop", func() bool {
-		data := make([]byte, 1<<20)
-		if resp := well.do(request{Op: "append", Stream: "bulk", After: head, Data: data}); resp.Err == "" || resp.Conflict {
-			head = head.Next("bulk", data)
-		}
-		return c.diskFails() && sick.do(request{}).Err != ""
-	})
-	c.kill(sick)
-	sick.MaxFileBytes = 0
-	c.start(sick)
-	c.expect("first", c.nodes...)
-	if got := sick.readAll("bulk"); got[len(got)-1].Seq < head.Seq {
-		t.Errorf("holds %d entries of %d", len(got), head.Seq)
+	for _, size := range []int{4, 5} {
+		t.Run(fmt.Sprint(size, " nodes"), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, size)
+			roles := c.roles()
+			witness, returning := roles[size-1], roles[:(size-1)/2]
+			for range 3 {
+				c.kill(returning...)
+				c.start(returning...)
+				c.awaitReady(c.nodes...)
+			}
+			witness.write("last")
+			c.kill(c.nodes...)
+			d := &disk{dir: witness.Dir, log: zap.NewNop()}
+			_, log, err := d.readLog(d.path(currentDir))
+			must(err)
+			voters, changed := size, map[[2]uint64]bool{}
+			for _, e := range log {
+				var change raftpb.ConfChange
+				if e.Type != raftpb.EntryConfChange || change.Unmarshal(e.Data) != nil || changed[[2]uint64{uint64(change.Type), change.NodeID}] {
+					continue // etcd refuses a repeated step
+				}
+				changed[[2]uint64{uint64(change.Type), change.NodeID}] = true
+				voters += map[raftpb.ConfChangeType]int{raftpb.ConfChangeAddNode: 1, raftpb.ConfChangeRemoveNode: -1}[change.Type]
+				if majority(voters) < majority(size) {
+					t.Fatalf("log entry %d leaves %d voters for %d seats", e.Index, voters, size)
+				}
+			}
+			if voters != size || len(changed) < 6*len(returning) {
+				t.Errorf("%d voters after %d changes", voters, len(changed))
+			}
+		})
 	}
-}
-
-func TestGrowReplaceAndShrink(t *testing.T) {
-	t.Parallel()
-	c, ctx := startCluster(t, 1), t.Context()
-	c.nodes[0].write("first")
-	for range 3 {
-		n := c.grow()
-		if c.nodes[0].remote().Add(ctx, n.Peer) == nil {
-			t.Fatal("added a node that is not running")
-		}
-		c.start(n)
-		n.awaitReason("replayaudit ledger add")
-		must(c.nodes[0].remote().Add(ctx, n.Peer))
-		c.expect("first", c.nodes...)
-	}
-
-	// Upgrade the four one at a time. Most command lines now name too few nodes.
-	for _, n := range c.nodes {
-		c.signal(syscall.SIGTERM, n)
-		<-n.exited
-		c.start(n)
-		c.expect("first", c.nodes...)
-	}
-
-	c.kill(c.nodes[0])
-	c.awaitReady(c.nodes[1:]...)
-	must(c.nodes[1].remote().Remove(ctx, "n0"))
-	c.kill(c.nodes[3])
-	c.awaitReady(c.nodes[1:3]...)
-	if c.nodes[1].remote().Remove(ctx, "n2") == nil {
-		t.Fatal("removed a node that the quorum needs")
-	}
-
-	// A cold start goes by the roster, and does not wait for the removed node.
-	c.kill(c.nodes...)
-	c.start(c.nodes[1:]...)
-	c.expect("first", c.nodes[1:]...)
-	members, err := c.nodes[1].remote().Members(ctx)
-	if err != nil || len(members) != 3 || slices.ContainsFunc(members, func(m Member) bool { return !m.Answers }) {
-		t.Errorf("members %v, %v", members, err)
-	}
-	c.start(c.nodes[0])
-	c.nodes[0].awaitReason("not a member")
-}
-
-func TestRestoreOneDiskOfThree(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3)
-	c.nodes[0].write("first")
-	c.nodes[0].write("second")
-	backup, err := c.nodes[1].remote().Backup(t.Context())
-	must(err)
-	defer backup.Close()
-
-	fresh := newCluster(t, 3)
-	must(Restore(fresh.nodes[2].Dir, backup))
-	fresh.start(fresh.nodes...)
-	fresh.nodes[0].write("third")
-	fresh.expect("first second third", fresh.nodes...)
 }

@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"strings"
 	"unicode/utf8"
 )
@@ -29,7 +31,8 @@ type Stream struct {
 // Next is the head of the stream once data follows h.
 func (h Head) Next(stream string, data []byte) Head {
 	sum := sha256.New()
-	sum.Write(h.encode())
+	sum.Write(binary.BigEndian.AppendUint64(nil, h.Seq))
+	sum.Write(h.Hash[:])
 	sum.Write([]byte(stream + "\x00"))
 	sum.Write(data)
 	return Head{Seq: h.Seq + 1, Hash: [32]byte(sum.Sum(nil))}
@@ -38,7 +41,7 @@ func (h Head) Next(stream string, data []byte) Head {
 // The layout of etcd's key space. An entry's value holds the hash before it as well as its own,
 // so that any page of a stream can be checked without reading the rest.
 const (
-	headPrefix  = "h/" // h/STREAM -> seq, hash
+	headPrefix  = "h/" // h/STREAM -> seq, hash, checksum
 	headsEnd    = "h0" // the first key after all heads
 	entryPrefix = "e/" // e/STREAM\0SEQ -> previous hash, hash, data
 
@@ -57,7 +60,8 @@ func entryKey(stream string, seq uint64) []byte {
 }
 
 func (h Head) encode() []byte {
-	return append(binary.BigEndian.AppendUint64(nil, h.Seq), h.Hash[:]...)
+	value := append(binary.BigEndian.AppendUint64(nil, h.Seq), h.Hash[:]...)
+	return binary.BigEndian.AppendUint32(value, crc32.ChecksumIEEE(value))
 }
 
 // fence is the value of a stream's head key while the stream ends at h. An empty stream has none.
@@ -68,11 +72,14 @@ func (h Head) fence() []byte {
 	return h.encode()
 }
 
-func decodeHead(value []byte) (Head, error) {
-	if len(value) != 8+32 {
-		return Head{}, fmt.Errorf("%w: a head of %d bytes", ErrDamaged, len(value))
+func decodeHead(value []byte) (h Head, err error) {
+	if len(value) >= 8+32 {
+		h = Head{Seq: binary.BigEndian.Uint64(value), Hash: [32]byte(value[8:])}
 	}
-	return Head{Seq: binary.BigEndian.Uint64(value), Hash: [32]byte(value[8:])}, nil
+	if !bytes.Equal(value, h.encode()) {
+		return Head{}, fmt.Errorf("%w: a stream's head does not match its checksum", ErrDamaged)
+	}
+	return h, nil
 }
 
 func encodeEntry(before Head, e Entry) []byte {

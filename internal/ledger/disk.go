@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -34,9 +35,6 @@ const (
 	currentDir  = "current" // an etcd data directory, and historyFile
 	trashDir    = "trash"
 	historyFile = "history"
-
-	// reserveBytes stays free for the appends in flight and for raft's own records.
-	reserveBytes = 128 << 20
 )
 
 // etcd reserves two log segments at every start, and its default is 64 MB each.
@@ -47,10 +45,13 @@ type disk struct {
 	net  peerNet
 	log  *zap.Logger
 	lock *fileutil.LockedFile
+	// reserve is how many bytes stay free for the appends in flight and for raft's own records.
+	reserve atomic.Int64
 }
 
 func openDisk(dir string, net peerNet, log *zap.Logger) (*disk, error) {
 	d := &disk{dir: dir, net: net, log: log}
+	d.reserve.Store(128 << 20)
 	err := os.MkdirAll(dir, 0o700)
 	if err == nil {
 		d.lock, err = fileutil.TryLockFile(d.path("lock"), os.O_WRONLY|os.O_CREATE, 0o600)
@@ -78,8 +79,8 @@ func (d *disk) checkRoom(bytes int64) error {
 	if err := syscall.Statfs(d.dir, &s); err != nil {
 		return fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
-	if free := int64(s.Bavail) * int64(s.Bsize); free < bytes+reserveBytes {
-		return fmt.Errorf("%w: the disk of %s needs %d MiB free", ErrFull, d.dir, (bytes+reserveBytes)>>20)
+	if need := bytes + d.reserve.Load(); int64(s.Bavail)*int64(s.Bsize) < need {
+		return fmt.Errorf("%w: the disk of %s needs %d MiB free", ErrFull, d.dir, need>>20)
 	}
 	return nil
 }
@@ -110,9 +111,6 @@ func (d *disk) found(t ticket, r roster, end position) error {
 // adopt checks another member's database, and makes it ours.
 func (d *disk) adopt(t ticket, from io.Reader) (roster, error) {
 	return d.replace(t, func(db string) (roster, error) {
-		if err := d.checkRoom(0); err != nil {
-			return roster{}, err
-		}
 		if err := writeFile(db, from); err != nil {
 			return roster{}, err
 		}

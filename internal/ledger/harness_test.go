@@ -72,6 +72,8 @@ func runNode(encoded string) {
 		switch req.Op {
 		case "append":
 			resp.Head, err = l.Append(r.Context(), req.Stream, req.After, req.Data)
+		case "fill the disk":
+			l.disk.reserve.Store(1 << 60)
 		case "head":
 			resp.Head, err = l.Head(r.Context(), req.Stream)
 		case "read":

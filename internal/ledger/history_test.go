@@ -98,7 +98,7 @@ func (c *cluster) inflict(random *rand.Rand, rollBack map[*node]func()) {
 		}
 	}
 	linger(time.Second)
-	switch random.IntN(6) {
+	switch random.IntN(7) {
 	case 0:
 		crash(minority...)
 	case 1: // up to all of them
@@ -125,6 +125,18 @@ func (c *cluster) inflict(random *rand.Rand, rollBack map[*node]func()) {
 		crash(nodes[len(lagging):]...)
 		minority = lagging
 		cut(0)
+	case 6: // the same with a power cut, and those who remember come back last
+		cut(1)
+		linger(3 * time.Second)
+		c.kill(nodes...)
+		cut(0)
+		forgetful, remembering := nodes[len(nodes)-len(nodes)/2:], nodes[len(minority):len(nodes)-len(nodes)/2]
+		for _, n := range forgetful {
+			n.wipe()
+		}
+		c.start(slices.Concat(minority, forgetful)...)
+		linger(4 * time.Second)
+		c.start(remembering...)
 	}
 }
 

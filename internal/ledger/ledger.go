@@ -2,8 +2,8 @@
 // embedded etcd. docs/ledger.md says how to operate it and why it is safe.
 //
 // To read the code: streams.go is the API, and chain.go its encoding. admission.go is a node's life,
-// with roster.go for joining a live quorum and coldstart.go for when there is none. member.go runs
-// etcd, disk.go writes its files, and scan.go reads them back without trusting them.
+// with roster.go for joining a live quorum and coldstart.go for when there is none. member.go and
+// tend.go run etcd, disk.go writes its files, and scan.go reads them back without trusting them.
 package ledger
 
 import (
@@ -17,13 +17,14 @@ import (
 
 // Ledger is one node's share of the ledger. Its methods are safe for concurrent use.
 type Ledger struct {
-	cfg    Config
-	disk   *disk
-	net    peerNet
-	mux    *http.ServeMux
-	client *http.Client
-	stop   context.CancelFunc
-	done   chan struct{}
+	cfg     Config
+	disk    *disk
+	net     peerNet
+	mux     *http.ServeMux
+	client  *http.Client
+	stop    context.CancelFunc
+	done    chan struct{}
+	backups chan struct{} // one token for each backup being sent
 
 	mu            sync.Mutex
 	changed       chan struct{}
@@ -43,6 +44,7 @@ type Status struct {
 	Leader    Peer   `json:"leader,omitzero"`
 	Members   []Peer `json:"members"`
 	SizeBytes int64  `json:"size_bytes"`
+	DiskFull  bool   `json:"disk_full,omitempty"` // this node refuses appends, though it still stores those of others
 }
 
 // Open returns at once and joins the cluster in the background. Until it has, calls fail with
@@ -55,6 +57,7 @@ func Open(ctx context.Context, cfg Config) (*Ledger, error) {
 	l := &Ledger{
 		cfg: cfg, mux: http.NewServeMux(), done: make(chan struct{}), changed: make(chan struct{}),
 		status: Status{Name: cfg.Name, Reason: "starting", Members: cfg.Cluster}, phase: busy,
+		backups: make(chan struct{}, maxBackups),
 	}
 	if l.client, err = l.net.client(cfg.Name); err != nil {
 		return nil, err

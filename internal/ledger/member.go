@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"strconv"
 	"strings"
@@ -128,10 +129,15 @@ func (m *member) catchUp() {
 	m.caughtUp.Store(true)
 }
 
-// scrub finds rot in entries that nobody reads, while other copies are still good.
+// scrub finds rot that no read has met, while other copies are still good; damage ends the member.
+// Heads are checked far more often, since a rotten one makes this copy skip appends that others apply.
 func (m *member) scrub() {
-	for sleep(m.ctx, scrubEvery); m.ctx.Err() == nil; sleep(m.ctx, scrubEvery) {
-		m.walk(func(string, Entry) error { return nil }) // damage ends the member
+	for last := time.Now(); m.ctx.Err() == nil; sleep(m.ctx, runningPoll) {
+		m.streams(m.ctx, math.MaxInt64)
+		if time.Since(last) > scrubEvery {
+			m.walk(func(string, Entry) error { return nil })
+			last = time.Now()
+		}
 	}
 }
 

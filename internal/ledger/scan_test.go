@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.uber.org/zap"
 )
@@ -32,7 +33,7 @@ func fill(t testing.TB, l *Ledger, appends, size int) map[string]Head {
 func TestDamageNeverPassesForAWholeDisk(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	l := openAlone(t, Config{Dir: dir})
+	l := openReady(t, Config{Dir: dir})
 	want := fill(t, l, 30, 200)
 	l.Close()
 	d, err := openDisk(dir, peerNet{}, zap.NewNop())
@@ -72,30 +73,54 @@ func TestDamageNeverPassesForAWholeDisk(t *testing.T) {
 
 func TestRotUnderARunningNodeIsNeverServed(t *testing.T) {
 	t.Parallel()
-	for name, look := range map[string]func(*Ledger) error{
-		"read":  func(l *Ledger) error { _, err := l.Read(t.Context(), "s0", 1, 0); return err },
-		"scrub": func(l *Ledger) error { return l.runningMember().walk(func(string, Entry) error { return nil }) },
-	} {
-		l := openAlone(t, Config{Dir: t.TempDir()})
-		fill(t, l, 30, 1) // bbolt keeps a smaller bucket in memory, out of reach of rot
+	rotten := func(t *testing.T, part func(heads map[string]Head) []byte) *Ledger {
+		l := openReady(t, Config{Dir: t.TempDir()})
+		good := part(fill(t, l, 30, 1)) // bbolt keeps a smaller bucket in memory, out of reach of rot
 		l.runningMember().etcd.Backend().ForceCommit()
-		must(look(l))
+		_, err := l.Append(t.Context(), "other", Head{}, nil) // and etcd keeps the last writes
+		must(err)
+		l.runningMember().etcd.Backend().ForceCommit()
 		db, err := os.OpenFile(datadir.ToBackendFileName(l.disk.path(currentDir)), os.O_RDWR, 0)
 		must(err)
 		data, _ := os.ReadFile(db.Name())
-		_, err = db.WriteAt(bytes.ReplaceAll(data, []byte("entry 0"), []byte("entry 9")), 0)
-		must(errors.Join(err, db.Close()))
-		if err := look(l); !errors.Is(err, ErrDamaged) {
-			t.Fatalf("%s: got %v", name, err)
+		for at := range data {
+			if bytes.HasPrefix(data[at:], good) {
+				_, err = db.WriteAt([]byte{good[0] ^ 1}, int64(at))
+				must(err)
+			}
 		}
-		eventually(t, "the node to stop trusting its disk", func() bool { return strings.Contains(l.Status().Reason, "disks is lost") })
+		must(db.Close())
+		return l
+	}
+	entry := func(map[string]Head) []byte { return []byte("entry 0") }
+	for name, test := range map[string]func(t *testing.T) (*Ledger, error){
+		"read": func(t *testing.T) (*Ledger, error) {
+			l := rotten(t, entry)
+			_, err := l.Read(t.Context(), "s0", 1, 0)
+			return l, err
+		},
+		"scrub": func(t *testing.T) (*Ledger, error) {
+			l := rotten(t, entry)
+			return l, l.runningMember().walk(func(string, Entry) error { return nil })
+		},
+		"a head that nobody reads": func(t *testing.T) (*Ledger, error) {
+			return rotten(t, func(heads map[string]Head) []byte { return heads["s0"].encode() }), ErrDamaged
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, err := test(t)
+			if !errors.Is(err, ErrDamaged) {
+				t.Fatalf("got %v", err)
+			}
+			eventually(t, "the node to stop trusting its disk", func() bool { return strings.Contains(l.Status().Reason, "disks is lost") })
+		})
 	}
 }
 
 func TestSpoiltBackupsAreRefused(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	l := openAlone(t, Config{Dir: dir})
+	l := openReady(t, Config{Dir: dir})
 	want := fill(t, l, 6, 1)
 	var backup bytes.Buffer
 	if BackupStopped(dir, &backup) == nil {
@@ -115,7 +140,7 @@ func TestSpoiltBackupsAreRefused(t *testing.T) {
 		}
 	}
 	must(Restore(fresh, &backup))
-	streams, _, err := openAlone(t, Config{Dir: fresh}).Streams(t.Context(), 0)
+	streams, _, err := openReady(t, Config{Dir: fresh}).Streams(t.Context(), 0)
 	if err != nil || len(streams) != len(want) || streams[0].Head != want["s0"] {
 		t.Errorf("restored %v, %v", streams, err)
 	}
@@ -124,7 +149,7 @@ func TestSpoiltBackupsAreRefused(t *testing.T) {
 // etcd's read cache outlives a commit, and then shows the last writes twice.
 func TestAHealthyNodeIsNotCalledDamaged(t *testing.T) {
 	t.Parallel()
-	l := openAlone(t, Config{Dir: t.TempDir()})
+	l := openReady(t, Config{Dir: t.TempDir()})
 	fill(t, l, 30, 1)
 	_, err := l.Head(t.Context(), "s0")
 	must(err)
@@ -132,5 +157,12 @@ func TestAHealthyNodeIsNotCalledDamaged(t *testing.T) {
 	entries := 0
 	if err := l.runningMember().walk(func(string, Entry) error { entries++; return nil }); err != nil || entries != 31 {
 		t.Errorf("walked %d entries, %v", entries, err)
+	}
+
+	etcd := l.runningMember().etcd
+	_, err = etcd.Compact(t.Context(), &pb.CompactionRequest{Revision: etcd.KV().Rev() - 1, Physical: true})
+	must(err)
+	if err := l.runningMember().walk(func(string, Entry) error { entries--; return nil }); err != nil || entries != 0 {
+		t.Errorf("%d entries fewer after compaction, %v", entries, err)
 	}
 }

@@ -2,11 +2,13 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 )
 
 // These are a member's operations on etcd. Reads are local; a barrier before them makes them linearizable.
@@ -44,6 +46,11 @@ func (m *member) append(ctx context.Context, stream string, after Head, entries 
 	defer cancel()
 	resp, err := m.etcd.Txn(ctx, txn)
 	if err != nil {
+		if errors.Is(err, etcderrors.ErrTooManyRequests) {
+			// After a snapshot from the leader, etcd thinks itself far behind until it applies one
+			// more entry, and proposes none. Removing a member that never existed is exempt.
+			m.etcd.RemoveMember(ctx, 1)
+		}
 		return Head{}, unavailable(err)
 	}
 	if !resp.Succeeded {
@@ -78,6 +85,21 @@ func (m *member) head(ctx context.Context, stream string) (Head, error) {
 		return Head{}, m.fail(err)
 	}
 	return head, nil
+}
+
+// streams checks every head, and lists those that changed after since.
+func (m *member) streams(ctx context.Context, since Revision) (streams []Stream, err error) {
+	kvs, err := m.get(ctx, &pb.RangeRequest{Key: []byte(headPrefix), RangeEnd: []byte(headsEnd)})
+	for _, kv := range kvs {
+		head, err := decodeHead(kv.Value)
+		if err != nil {
+			return nil, m.fail(err)
+		}
+		if name := string(kv.Key[len(headPrefix):]); name != rosterStream && m.firstRevision+Revision(kv.ModRevision) > since {
+			streams = append(streams, Stream{Name: name, Head: head})
+		}
+	}
+	return streams, err
 }
 
 // read fetches a few entries at a time, so that a page of large ones stays bounded.

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 var (
@@ -99,23 +97,8 @@ func (l *Ledger) Streams(ctx context.Context, since Revision) ([]Stream, Revisio
 		return nil, 0, err
 	}
 	now := m.revision()
-	kvs, err := m.get(ctx, &pb.RangeRequest{
-		Key: []byte(headPrefix), RangeEnd: []byte(headsEnd), MinModRevision: max(int64(since-m.firstRevision)+1, 0),
-	})
-	if err != nil {
-		return nil, 0, err
-	}
-	var streams []Stream
-	for _, kv := range kvs {
-		s := Stream{Name: string(kv.Key[len(headPrefix):])}
-		if s.Head, err = decodeHead(kv.Value); err != nil {
-			return nil, 0, m.fail(err)
-		}
-		if s.Name != rosterStream {
-			streams = append(streams, s)
-		}
-	}
-	return streams, now, nil
+	streams, err := m.streams(ctx, since)
+	return streams, now, err
 }
 
 // Barrier returns a revision that includes every append acknowledged before the call. A cache that

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-func openAlone(t testing.TB, cfg Config) *Ledger {
+func openReady(t testing.TB, cfg Config) *Ledger {
 	t.Helper()
 	cfg.Log = slog.New(slog.DiscardHandler)
 	l, err := Open(t.Context(), cfg)
@@ -28,7 +28,7 @@ func openAlone(t testing.TB, cfg Config) *Ledger {
 }
 
 func TestAppendIsFencedOnTheHead(t *testing.T) {
-	l, ctx := openAlone(t, Config{Dir: t.TempDir()}), t.Context()
+	l, ctx := openReady(t, Config{Dir: t.TempDir()}), t.Context()
 	first, err := l.Append(ctx, "run", Head{}, []byte("a"), []byte("b"))
 	if err != nil {
 		t.Fatal(err)
@@ -51,12 +51,12 @@ func TestAppendIsFencedOnTheHead(t *testing.T) {
 func TestRevisionsGrowAcrossAColdStart(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	l := openAlone(t, Config{Dir: dir})
+	l := openReady(t, Config{Dir: dir})
 	heads := fill(t, l, 50, 1)
 	before, _ := l.Barrier(t.Context())
 	l.Close()
 
-	l = openAlone(t, Config{Dir: dir})
+	l = openReady(t, Config{Dir: dir})
 	changed := l.Changed()
 	head, err := l.Append(t.Context(), "s0", heads["s0"], []byte("more"))
 	must(err)
@@ -68,7 +68,7 @@ func TestRevisionsGrowAcrossAColdStart(t *testing.T) {
 
 func TestLimits(t *testing.T) {
 	t.Parallel()
-	l, ctx := openAlone(t, Config{Dir: t.TempDir(), QuotaBytes: MaxAppendBytes + 1<<20}), t.Context()
+	l, ctx := openReady(t, Config{Dir: t.TempDir(), QuotaBytes: MaxAppendBytes + 1<<20}), t.Context()
 	largest := slices.Repeat([][]byte{make([]byte, MaxAppendBytes/MaxAppendEntries)}, MaxAppendEntries)
 	name := strings.Repeat("x", maxNameBytes)
 	for stream, entries := range map[string][][]byte{

@@ -1,0 +1,153 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"go.uber.org/zap"
+)
+
+func TestLeaderWithAFullDiskHandsOver(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	full := c.roles()[0]
+	full.do(request{Op: "fill the disk"})
+	if resp := full.do(request{Op: "append", Stream: "s"}); !strings.Contains(resp.Err, "MiB free") {
+		t.Errorf("a full disk answered %q", resp.Err)
+	}
+	eventually(t, "another leader", func() bool { return c.roles()[0] != full })
+	c.roles()[0].write("first")
+	c.expect("first", c.nodes...)
+}
+
+// Past 10,000 entries etcd snapshots and trims its log, and a node that fell behind gets a whole
+// database from raft. A cold start must be able to read both kinds of disk.
+func TestColdStartAfterRaftSnapshots(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	roles := c.roles()
+	behind := roles[2]
+	behind.side.Store(1)
+	const writers, each = 64, 160
+	var wg sync.WaitGroup
+	for w := range writers {
+		wg.Go(func() {
+			stream, data := fmt.Sprint(w), make([]byte, 2048)
+			for head := (Head{}); head.Seq < each && !t.Failed(); head = head.Next(stream, data) {
+				eventually(t, "an append", func() bool {
+					resp := roles[0].do(request{Op: "append", Stream: stream, After: head, Data: data})
+					return resp.Err == "" || resp.Conflict
+				})
+			}
+		})
+	}
+	wg.Wait()
+	behind.side.Store(0)
+	behind.write("last")
+	c.kill(c.nodes...)
+	for _, n := range c.nodes {
+		d, entries := &disk{dir: n.Dir, log: zap.NewNop()}, 0
+		_, err := d.scan(func(string, Entry) error { entries++; return nil })
+		if start, _, _ := d.readLog(d.path(currentDir)); err != nil || entries < writers*each || start.Term == seedTerm {
+			t.Errorf("%s holds %d entries, and a log from %v: %v", n.Peer.Name, entries, start, err)
+		}
+	}
+	roles[0].wipe()
+	c.start(c.nodes...)
+	c.expect("last", c.nodes...)
+}
+
+func TestFailingDiskCostsOnlyItsNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	sick, well := c.nodes[0], c.nodes[1]
+	c.kill(sick)
+	sick.MaxFileBytes = 1 << 20 // too little for a log segment
+	c.start(sick)
+	sick.awaitReason("file too large")
+	well.write("first")
+
+	c.kill(sick)
+	sick.MaxFileBytes = 20 << 20 // enough to join, and then to fail while serving
+	c.start(sick)
+	c.awaitReady(sick)
+	var head Head
+	eventually(t, "the node with the failed disk to stop", func() bool {
+		data := make([]byte, 1<<20)
+		if resp := well.do(request{Op: "append", Stream: "bulk", After: head, Data: data}); resp.Err == "" || resp.Conflict {
+			head = head.Next("bulk", data)
+		}
+		return c.diskFails() && sick.do(request{}).Err != ""
+	})
+	c.kill(sick)
+	sick.MaxFileBytes = 0
+	c.start(sick)
+	c.expect("first", c.nodes...)
+	if got := sick.readAll("bulk"); got[len(got)-1].Seq < head.Seq {
+		t.Errorf("holds %d entries of %d", len(got), head.Seq)
+	}
+}
+
+func TestGrowReplaceAndShrink(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, 1), t.Context()
+	c.nodes[0].write("first")
+	for range 3 {
+		n := c.grow()
+		if c.nodes[0].remote().Add(ctx, n.Peer) == nil {
+			t.Fatal("added a node that is not running")
+		}
+		c.start(n)
+		n.awaitReason("replayaudit ledger add")
+		must(c.nodes[0].remote().Add(ctx, n.Peer))
+		c.expect("first", c.nodes...)
+	}
+
+	// Upgrade the four one at a time. Most command lines now name too few nodes.
+	for _, n := range c.nodes {
+		c.signal(syscall.SIGTERM, n)
+		<-n.exited
+		c.start(n)
+		c.expect("first", c.nodes...)
+	}
+
+	c.kill(c.nodes[0])
+	c.awaitReady(c.nodes[1:]...)
+	must(c.nodes[1].remote().Remove(ctx, "n0"))
+	c.kill(c.nodes[3])
+	c.awaitReady(c.nodes[1:3]...)
+	if c.nodes[1].remote().Remove(ctx, "n2") == nil {
+		t.Fatal("removed a node that the quorum needs")
+	}
+
+	// A cold start goes by the roster, and does not wait for the removed node.
+	c.kill(c.nodes...)
+	c.start(c.nodes[1:]...)
+	c.expect("first", c.nodes[1:]...)
+	members, err := c.nodes[1].remote().Members(ctx)
+	if err != nil || len(members) != 3 || slices.ContainsFunc(members, func(m Member) bool { return !m.Answers }) {
+		t.Errorf("members %v, %v", members, err)
+	}
+	c.start(c.nodes[0])
+	c.nodes[0].awaitReason("not a member")
+}
+
+func TestRestoreOneDiskOfThree(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.nodes[0].write("first")
+	c.nodes[0].write("second")
+	backup, err := c.nodes[1].remote().Backup(t.Context())
+	must(err)
+	defer backup.Close()
+
+	fresh := newCluster(t, 3)
+	must(Restore(fresh.nodes[2].Dir, backup))
+	fresh.start(fresh.nodes...)
+	fresh.nodes[0].write("third")
+	fresh.expect("first second third", fresh.nodes...)
+}
