@@ -86,7 +86,7 @@ screen-overhead: all .venv/.torch
 SCHEDULES ?= 100000
 .PHONY: simulate fuzz-judge
 simulate:
-	go test ./internal/judge -run TestSimulation -v -timeout 0 -schedules $(SCHEDULES)
+	GOGC=800 go test ./internal/judge -run TestSimulation -v -timeout 0 -schedules $(SCHEDULES)
 
 fuzz-judge:
 	go test ./internal/judge -run FuzzRecords -fuzz FuzzRecords -fuzztime 3000000x -fuzzminimizetime 100x

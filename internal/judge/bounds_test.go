@@ -194,3 +194,23 @@ func BenchmarkTakeOver(b *testing.B) {
 	}
 	b.ReportMetric(float64(size)/(1<<20), "MiB/stream")
 }
+
+// A node may answer when it has applied only part of a proposal.
+func TestAHearingThatWasLetGoStaysSettled(t *testing.T) {
+	s := newSession(t)
+	s.judge.docket.credit = 1
+	first, second := inquest(1, 6, noTwoAgreeing), inquest(1, 7, noTwoAgreeing)
+	s.send(first[0])
+	s.certify(&pb.Point{Attempt: 1, Step: 1})
+	for _, ev := range append(first[3:], second[0]) {
+		if err := s.judge.Submit(ev); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, e := range s.judge.Propose() {
+		s.judge.Apply(e)
+		if !s.judge.Settled(second[3]) {
+			t.Fatalf("the hearing of step 7 is not settled after %v", e)
+		}
+	}
+}

@@ -120,10 +120,9 @@ func (j *Judge) review(b *bundle, hasCredit bool) (entries []*pb.Entry, summary 
 func (j *Judge) proposeCases(p *proposal) {
 	var summary []*pb.Case
 	var stillDue []*bundle
-	credit, found := j.docket.credit, false
+	credit, enough := j.docket.credit, false
 	for _, b := range j.inbox.due {
-		// A finding changes who may testify, so other cases wait until it is in the ledger.
-		if found || p.full() || len(summary) == maxSummaryCases {
+		if enough || p.full() || len(summary) == maxSummaryCases {
 			stillDue = append(stillDue, b)
 			continue
 		}
@@ -145,7 +144,10 @@ func (j *Judge) proposeCases(p *proposal) {
 		for _, e := range entries {
 			p.add(e)
 		}
-		found = len(entries) > 1
+		// Other cases wait if these entries could change what follows from them: a verdict bars a
+		// witness, and in a flood an outcome makes later cases needless.
+		flooded := credit <= 0 || b.work.Attempt <= j.docket.floodedAttempt
+		enough = len(entries) > 1 || len(entries) == 1 && flooded
 	}
 	j.inbox.due = stillDue
 
