@@ -39,6 +39,7 @@ func TestWhatAnOperatorSees(t *testing.T) {
 	if path := expect(t, "resume run"+c.service, 0, "step 20 of attempt 1 cannot be used"); path != older.Path+"\n" {
 		t.Errorf("resume printed %q", path)
 	}
+	expect(t, "status run"+c.service, exitFinding, "step 20 of attempt 1 cannot be used")
 	fixture.Rot(t, older)
 	if path := expect(t, "resume run"+c.service, exitFinding, "step 10 of attempt 1 cannot be used"); path != "" {
 		t.Errorf("resume printed %q", path)

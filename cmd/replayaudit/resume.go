@@ -42,8 +42,8 @@ Exit codes:
 			fmt.Fprintf(q.err, "The %s checkpoint at %s cannot be used: %s (%s).\n", lost.Grade, at(lost), lost.Problem, lost.Path)
 		}
 		if !answer.Available {
-			return q.print(answer, func() {}, exitError{exitFinding, fmt.Errorf(
-				"%s; 'replayaudit checkpoints %s' lists them all", answer.Problem, args[0])})
+			fmt.Fprintf(q.err, "Nothing to resume from: %s. 'replayaudit checkpoints %s' lists them all.\n", answer.Problem, args[0])
+			return q.print(answer, func() {}, findingIf(true))
 		}
 		fmt.Fprintf(q.err, "Resume from %s: %s.\n", at(answer), explainGrade(answer.Grade, answer.MissChance))
 		if !verified {

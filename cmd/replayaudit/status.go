@@ -23,7 +23,7 @@ func init() {
 
 Exit codes:
   0  nothing needs attention
-  1  a run has a named chip, an unresolved case, a bad step, or evidence that was lost`,
+  1  a run has a named chip, an unresolved case, a bad step, or has lost evidence or its newest checkpoint`,
 		Example: "  replayaudit status --service n0:7300,n1:7300,n2:7300",
 		Args:    cobra.MaximumNArgs(1),
 	}, func(ctx context.Context, q *query, args []string) error {
@@ -40,7 +40,7 @@ func printStatus(out io.Writer, status *api.StatusResponse) {
 	if status.Problem != "" {
 		fmt.Fprintf(out, "Ledger: NOT HEALTHY as %s sees it: %s\n", status.Node, status.Problem)
 	} else {
-		fmt.Fprintf(out, "Ledger: %s, led by %s, %.1f MiB\n", count(len(status.Members), "node"), status.Leader, status.LedgerMib)
+		fmt.Fprintf(out, "Ledger: %s, led by %s, %.2f MiB\n", count(len(status.Members), "node"), status.Leader, status.LedgerMib)
 	}
 	if len(status.Runs) == 0 && !status.Stale {
 		fmt.Fprintln(out, "No run has sent evidence yet.")
@@ -82,6 +82,9 @@ func troubles(r *api.RunStatus) (lines []string) {
 		say(true, "unresolved at %s: %s%s", at(c.Work), c.Reason, suspects)
 	}
 	say(len(r.Unresolved) > casesShown, "more cases are unresolved; see --json")
+	for _, c := range r.Lost[:min(len(r.Lost), casesShown)] {
+		say(true, "the %s checkpoint at %s cannot be used: %s", c.Grade, at(c), c.Problem)
+	}
 	say(r.Dropped > 0, "workers dropped %s because a spool or disk was full", count(int(r.Dropped), "record"))
 	say(r.SetAside > 0, "agents set aside %s as corrupt or invalid; see their logs", count(int(r.SetAside), "record"))
 	return lines

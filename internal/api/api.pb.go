@@ -1438,7 +1438,9 @@ type RunStatus struct {
 	// Corrupt or rejected files in the spools of this run's hosts, likewise.
 	SetAside uint32 `protobuf:"varint,13,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// The first step that the job applied though it was wrong or unresolved.
-	FirstBad      *pb.Point `protobuf:"bytes,14,opt,name=first_bad,json=firstBad,proto3" json:"first_bad,omitempty"`
+	FirstBad *pb.Point `protobuf:"bytes,14,opt,name=first_bad,json=firstBad,proto3" json:"first_bad,omitempty"`
+	// Newer certified checkpoints than `resume` whose files are not usable, as in NewestCleanResponse.
+	Lost          []*CheckpointStatus `protobuf:"bytes,15,rep,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1567,6 +1569,13 @@ func (x *RunStatus) GetSetAside() uint32 {
 func (x *RunStatus) GetFirstBad() *pb.Point {
 	if x != nil {
 		return x.FirstBad
+	}
+	return nil
+}
+
+func (x *RunStatus) GetLost() []*CheckpointStatus {
+	if x != nil {
+		return x.Lost
 	}
 	return nil
 }
@@ -1914,7 +1923,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"ledger_mib\x18\b \x01(\x01R\tledgerMib\"?\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xd7\x03\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\x8e\x04\n" +
 	"\tRunStatus\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x12\n" +
@@ -1932,7 +1941,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x11not_deterministic\x18\v \x01(\bR\x10notDeterministic\x12\x16\n" +
 	"\x06halted\x18\f \x01(\tR\x06halted\x12\x1b\n" +
 	"\tset_aside\x18\r \x01(\rR\bsetAside\x12/\n" +
-	"\tfirst_bad\x18\x0e \x01(\v2\x12.replayaudit.PointR\bfirstBad\"t\n" +
+	"\tfirst_bad\x18\x0e \x01(\v2\x12.replayaudit.PointR\bfirstBad\x125\n" +
+	"\x04lost\x18\x0f \x03(\v2!.replayaudit.api.CheckpointStatusR\x04lost\"t\n" +
 	"\x04Case\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12-\n" +
@@ -2033,30 +2043,31 @@ var file_replayaudit_api_proto_depIdxs = []int32{
 	20, // 21: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
 	20, // 22: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
 	30, // 23: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
-	27, // 24: replayaudit.api.Case.work:type_name -> replayaudit.Work
-	31, // 25: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
-	10, // 26: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
-	7,  // 27: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	20, // 28: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
-	1,  // 29: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
-	5,  // 30: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
-	8,  // 31: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
-	12, // 32: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
-	14, // 33: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
-	16, // 34: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
-	21, // 35: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
-	2,  // 36: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
-	6,  // 37: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
-	9,  // 38: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
-	13, // 39: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
-	15, // 40: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
-	17, // 41: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
-	22, // 42: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
-	36, // [36:43] is the sub-list for method output_type
-	29, // [29:36] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	7,  // 24: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
+	27, // 25: replayaudit.api.Case.work:type_name -> replayaudit.Work
+	31, // 26: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
+	10, // 27: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
+	7,  // 28: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	20, // 29: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
+	1,  // 30: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
+	5,  // 31: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
+	8,  // 32: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
+	12, // 33: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
+	14, // 34: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
+	16, // 35: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
+	21, // 36: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
+	2,  // 37: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
+	6,  // 38: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
+	9,  // 39: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
+	13, // 40: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
+	15, // 41: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
+	17, // 42: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
+	22, // 43: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
+	37, // [37:44] is the sub-list for method output_type
+	30, // [30:37] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_api_proto_init() }

@@ -72,3 +72,29 @@ func TestNamesCannotLeaveTheFolder(t *testing.T) {
 		t.Error("followed a path")
 	}
 }
+
+// BenchmarkCheck is the cost of one answer about 256 MiB in the page cache.
+func BenchmarkCheck(b *testing.B) {
+	c := fixture.Checkpoint(b, b.TempDir(), 1)
+	file, path := c.Files[0], filepath.Join(c.Path, "state")
+	file.SizeBytes = 256 << 20
+	fixture.Must(b, os.WriteFile(path, make([]byte, file.SizeBytes), 0o666))
+	var err error
+	file.Digest, err = checkpoint.Digest(path)
+	fixture.Must(b, err)
+	b.Run("reading", func(b *testing.B) {
+		for b.Loop() {
+			fixture.Must(b, checkpoint.Verify(c))
+		}
+	})
+	b.Run("monitor", func(b *testing.B) {
+		monitor := checkpoint.NewMonitor(c)
+		fixture.Must(b, monitor.Check(b.Context()))
+		for b.Loop() {
+			fixture.Must(b, monitor.Check(b.Context()))
+			b.StopTimer()
+			time.Sleep(time.Millisecond) // or the last result would be reused
+			b.StartTimer()
+		}
+	})
+}

@@ -45,6 +45,11 @@ func TestADeposedWriterLearnsWhatCameFirstAndAppliesNothingOfItsOwn(t *testing.T
 	if err := writers[0].readUpTo(t.Context(), ledger.Head{Seq: 2}); !errors.Is(err, errAstray) {
 		t.Errorf("another history went unnoticed: %v", err)
 	}
+	fixture.Must(t, writers[0].readUpTo(t.Context(), ledger.Head{Seq: 1}))
+	writers[0].head.Seq++
+	if err := writers[0].readUpTo(t.Context(), writers[1].end()); !errors.Is(err, errAstray) {
+		t.Errorf("a shorter history went unnoticed: %v", err)
+	}
 }
 
 func TestAReaderThatNeverReadsIsDropped(t *testing.T) {

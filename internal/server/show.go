@@ -36,5 +36,11 @@ func showCheckpoint(c *pb.Certificate, problem error) *api.CheckpointStatus {
 }
 
 func showCase(c *pb.Case) *api.Case {
-	return &api.Case{Work: c.Work, Reason: c.Reason, Suspects: c.Suspects}
+	shown, listed := &api.Case{Work: c.Work, Reason: c.Reason}, map[string]bool{}
+	for _, chip := range c.Suspects {
+		if !listed[chip.Name] {
+			listed[chip.Name], shown.Suspects = true, append(shown.Suspects, chip)
+		}
+	}
+	return shown
 }

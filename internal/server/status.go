@@ -50,7 +50,7 @@ func (s *server) statusHere(ctx context.Context, request *api.StatusRequest) (*a
 	response := s.nodeStatus(stale)
 	for _, r := range runs {
 		status := r.status()
-		status.Resume = r.bestResume(ctx)
+		status.Resume, status.Lost = r.bestResume(ctx)
 		response.Runs = append(response.Runs, status)
 	}
 	return response, nil
@@ -97,13 +97,14 @@ func (r *run) status() *api.RunStatus {
 	return status
 }
 
-func (r *run) bestResume(ctx context.Context) *api.CheckpointStatus {
+func (r *run) bestResume(ctx context.Context) (resume *api.CheckpointStatus, lost []*api.CheckpointStatus) {
 	for _, grade := range []pb.Grade{pb.Grade_clean, pb.Grade_screened, pb.Grade_sampled} {
-		if c := r.newest(ctx, grade, nil); c.Available {
+		c := r.newest(ctx, grade, nil)
+		if lost = c.Lost; c.Available {
 			return &api.CheckpointStatus{
 				Attempt: c.Attempt, Step: c.Step, Grade: c.Grade, Path: c.Path, Available: true, State: c.State, MissChance: c.MissChance,
-			}
+			}, lost
 		}
 	}
-	return nil
+	return nil, lost
 }

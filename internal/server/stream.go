@@ -77,8 +77,18 @@ func (s *stream[M]) readUpTo(ctx context.Context, target ledger.Head) error {
 			return err
 		}
 	}
-	if head.Seq == target.Seq && head != target {
-		return astray(s.name, head.Seq, "the ledger now holds another")
+	// This node may have appended since target was read. Otherwise only an operator's override can
+	// leave memory ahead of the ledger.
+	if head.Seq > target.Seq {
+		ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+		defer cancel()
+		var err error
+		if target, err = s.ledger.Head(ctx, s.name); err != nil {
+			return err
+		}
+	}
+	if head.Seq >= target.Seq && head != target {
+		return astray(s.name, head.Seq, "the ledger no longer holds it")
 	}
 	return nil
 }
