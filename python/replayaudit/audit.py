@@ -91,7 +91,8 @@ class Audit:
         )
         joining.share_state(crew, everyone)
         crew.named.update(crew.lineage.convicted)
-        crew.lineage.replay_share = self._sampling.share
+        earlier_share = crew.lineage.replay_share if crew.lineage.grade == Grade.sampled else 1
+        crew.lineage.replay_share = min(earlier_share, self._sampling.share)
         on_disk = max(each.holds[0] for each in everyone if each.holds) == _LOADED
         reopened: list[Claim] = joining.open_claims(crew)
         self._stepper = Stepper(crew, settings, self._sampling, reopened, on_disk)

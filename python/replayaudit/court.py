@@ -57,6 +57,7 @@ class Court:
         crew = self._crew
         if crew.rank in crew.roster.reporters[:RELAYS]:
             crew.spool.hearing(case)
+        crew.board.meet(b"")  # until all have spooled it, a crash must leave the case open
         if crew.rank == 0:
             for claim in case.claims:
                 crew.folder.close_claim(claim)

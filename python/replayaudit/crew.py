@@ -33,6 +33,8 @@ class Crew:
     lineage: Lineage
     #: Serials of chips that were named before this group formed, or convicted since.
     named: set[str]
+    #: The last step in which a hearing convicted anyone.
+    conviction_step: int = 0
 
     @property
     def rank(self) -> int:
@@ -68,7 +70,7 @@ class Crew:
             work=work,
             chip=self.chip,
             replay=replay,
-            fingerprint=outcome.fingerprint.hex(),
+            fingerprint=digest(outcome.fingerprint, outcome.checksum).hex(),
             result=f"{outcome.checksum:016x}",
             checks=outcome.checks,
         )

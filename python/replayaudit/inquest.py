@@ -15,6 +15,9 @@ from replayaudit.ruling import REPLICATED, Ruling, rule
 #: Replicas whose claims stand for the majority, so that only dissenters need to speak.
 PANEL = 16
 MAX_SUSPECTS = 64
+#: The judge takes no hearing of more than 512 claims.
+MAX_DISSENTERS = 480
+OLD_NEWS_STEPS = 200
 
 
 @dataclass(slots=True)
@@ -72,7 +75,8 @@ class Inquest:
         panel = self._panel(mine)
         majority = self._majority(panel)
         dissents = mine.fingerprint != majority.fingerprint or mine.checks == Claim.failed
-        self._vote([*panel, *self._court.collect([mine] if dissents and mine not in panel else [])])
+        dissenters = self._court.collect([mine] if dissents and mine not in panel else [])
+        self._vote([*panel, *dissenters[:MAX_DISSENTERS]])
 
     def blame_exchange(self) -> None:
         """The sum is wrong, and nothing that was heard explains it."""
@@ -117,6 +121,8 @@ class Inquest:
         for replay in sampled:
             part = replay.work.part
             own = crew.claim(crew.gradient_work(crew.rank, part), gradient.parts[part])
+            if gradient.whole.checks == Claim.failed:  # the check that failed may span the parts
+                own.checks = Claim.failed
             crew.board.post(f"claim/{crew.step}/{part}", own.SerializeToString())
         for replay in sampled:
             raw = crew.board.fetch(replay.work.rank, f"claim/{crew.step}/{replay.work.part}")
@@ -155,7 +161,8 @@ class Inquest:
         dissenters = self._court.collect([mine] if dissents else [])
         self._dissenters = [claim.chip for claim in dissenters]
         if accused := [claim for claim in dissenters if claim.checks == Claim.failed]:
-            self._vote([*accused, *(c for c in panel if c.fingerprint == majority.fingerprint)])
+            witnesses = [claim for claim in panel if claim.fingerprint == majority.fingerprint]
+            self._vote([*accused[:MAX_DISSENTERS], *witnesses])
 
     def _damaged_own_copy(self, total: Array) -> bool:
         """Whether some stretch differs from the majority's although its source's does not."""
@@ -197,6 +204,7 @@ class Inquest:
                 if claim in ruling.right:
                     crew.tell("replay_started", of=None)
                 crew.tell("replayed", of=None)
+                crew.spool.claim(claim)
         # A witness's claim may reach the judge by relay, so all must have told of theirs by then.
         crew.board.meet(b"")
         self._record(Hearing(work=claims[0].work, claims=claims), ruling)
@@ -229,6 +237,10 @@ class Inquest:
 
 
 def _is_old_news(crew: Crew, chips: Sequence[Chip]) -> bool:
-    """A job that runs on tainted with a convicted chip need not prove that again in every step."""
-    convicted = crew.lineage.convicted
-    return crew.lineage.grade == Grade.tainted and all(chip.serial in convicted for chip in chips)
+    """A job that runs on tainted with a convicted chip need not prove that again in every step.
+
+    It does so now and then, in case the evidence never reached the judge.
+    """
+    lineage, recent = crew.lineage, crew.step < crew.conviction_step + OLD_NEWS_STEPS
+    known = all(chip.serial in lineage.convicted for chip in chips)
+    return lineage.grade == Grade.tainted and known and recent

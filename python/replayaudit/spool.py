@@ -12,16 +12,18 @@ import subprocess
 import sys
 import time
 import zlib
+from collections import deque
 from pathlib import Path
 
 from google.protobuf import json_format
 
-from replayaudit.evidence_pb2 import Chip, Claim, Evidence, Feedback, Hearing, Report
+from replayaudit.evidence_pb2 import Chip, Claim, Evidence, Feedback, Grade, Hearing, Report
 from replayaudit.files import write_file
 
 MAX_RECORDS = 20_000
 #: Reports stop short of the limit. A later report replaces a lost one, but not a lost claim.
 RESERVED_FOR_CASES = 4_000
+MAX_REPEATED_HEARINGS = 64
 MAX_CLAIM_LOG_BYTES = 1 << 20
 
 log = logging.getLogger("replayaudit")
@@ -33,6 +35,7 @@ class Spool:
         self._claim_log = folder / "claims" / f"{run}.{chip.name.replace('/', '_')}.log"
         self._last_progress: Path | None = None
         self._agent: subprocess.Popen[bytes] | None = None
+        self._hearings: deque[tuple[Hearing, Path | None]] = deque(maxlen=MAX_REPEATED_HEARINGS)
         self._dropped = 0
         for name in ("outbox", "claims"):
             with contextlib.suppress(OSError):  # every write reports it
@@ -53,10 +56,12 @@ class Spool:
         self._write(Evidence(claim=claim), MAX_RECORDS)
 
     def hearing(self, hearing: Hearing) -> None:
-        self._write(Evidence(hearing=hearing), MAX_RECORDS)
+        self._hearings.append((hearing, self._write(Evidence(hearing=hearing), MAX_RECORDS)))
 
     def report(self, report: Report) -> None:
         progress = not report.HasField("checkpoint")
+        if not progress and report.lineage.grade != Grade.tainted:
+            self._repeat_hearings()
         limit = MAX_RECORDS - RESERVED_FOR_CASES
         path = self._write(Evidence(report=report), limit, sync=not progress)
         if path and progress:
@@ -95,6 +100,16 @@ class Spool:
             pass
         except OSError as error:
             log.warning("no agent ships %s, so nothing new is certified: %s", self._folder, error)
+
+    def _repeat_hearings(self) -> None:
+        """If an alarm reached the judge and its hearing was lost, nothing later is certified."""
+        hearings, certified = list(self._hearings), self.feedback().certified
+        self._hearings.clear()
+        for hearing, path in hearings:
+            if path and os.path.exists(path):
+                self._hearings.append((hearing, path))
+            elif (hearing.work.attempt, hearing.work.step) > (certified.attempt, certified.step):
+                self.hearing(hearing)
 
     def _write(self, evidence: Evidence, max_records: int, sync: bool = True) -> Path | None:
         evidence.MergeFrom(Evidence(run=self._run, sender=self._chip, dropped=self._dropped))

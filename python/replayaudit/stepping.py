@@ -1,6 +1,6 @@
 """One audited step, and what the job does about an inquest's finding. See docs/protocol.md."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
@@ -123,8 +123,9 @@ class Stepper:
         for part in sample.parts:
             outcome = crew.job.replay_part(crew.step, audited, part)
             replays.append(crew.claim(crew.gradient_work(audited, part), outcome, replay=True))
-            mismatch += draw(crew.rank, part, gradient.parts[part].fingerprint)
-            mismatch -= draw(audited, part, outcome.fingerprint)
+            own = gradient.parts[part]
+            mismatch += draw(crew.rank, part, own.fingerprint, own.checksum)
+            mismatch -= draw(audited, part, outcome.fingerprint, outcome.checksum)
         return replays, mismatch
 
     def _tally_sum(self, claimed: int, total: Array, **more: int) -> tuple[dict[str, int], bool]:
@@ -171,42 +172,53 @@ class Stepper:
         crew, job = self.crew, self.crew.job
         outcome = job.update(crew.step, total)
         vote, failed = draw(outcome.fingerprint), outcome.checks == Claim.failed
-
-        def claim() -> Claim:
-            # From the bytes themselves, so that a wrong fingerprint of a right state is no dissent.
-            exact = Outcome(digest(*job.proposed().values()), 0, outcome.checks)
-            return crew.claim(crew.work(Work.update, digest(crew.lineage.state, checksum)), exact)
-
         if failed and not self._quiet:
-            raise_alarm(crew, claim())
+            raise_alarm(crew, self._update_claim(job.proposed(), checksum, outcome.checks))
         sums = crew.tally.take(chips=1, state=vote, alarms=failed)
         self.chips_counted = sums["chips"]
         if crew.tally.unanimous(sums["state"], vote) and not sums["alarms"]:
             job.commit()
             return outcome.fingerprint, grade
 
-        finding = Finding(spoiled=True)
+        # The next state is set aside, because the rescue checkpoint needs the old one.
+        next_state = {name: array.copy() for name, array in job.proposed().items()}
+        job.discard()
+        spoiled = self._settle_update(next_state, checksum, outcome.checks)
+        if spoiled and self._settings.on_error == "repair":
+            joining.begin_attempt(crew)
+        elif spoiled:
+            grade = Grade.tainted
+        for name, array in job.state().items():
+            array[...] = next_state[name]
+        return job.adopt(), grade  # the next tally compares it, as part of the lineage
+
+    def _settle_update(
+        self, state: Mapping[str, Array], checksum: int, checks: Claim.Checks
+    ) -> bool:
+        """Makes `state` the majority's. Returns whether anyone's was wrong, or may have been."""
+        crew, finding = self.crew, Finding(spoiled=True)
+        mine = self._update_claim(state, checksum, checks)
         if not self._quiet:
             inquest = self._open_inquest("the replicas' updates differ")
-            inquest.into_update(claim())
+            inquest.into_update(mine)
             finding = inquest.finding
-        # Everyone takes the majority's next state, but the rescue checkpoint needs the old one.
-        next_state = {name: array.copy() for name, array in job.proposed().items()}
-        name, mine = f"next/{crew.step}", digest(*next_state.values())
-        crew.offer(name, next_state)
-        if mine != crew.board.meet(mine if crew.rank == finding.reference else b""):
-            crew.take(finding.reference, name, next_state)
+        crew.offer(f"next/{crew.step}", state)
+        voted = crew.board.meet(mine.fingerprint.encode() * (crew.rank == finding.reference))
+        if mine.fingerprint != voted.decode():
+            crew.take(finding.reference, f"next/{crew.step}", state)
+        if self._update_claim(state, checksum, checks).fingerprint != voted.decode():
+            raise PeerLostError("the next state changed after the vote on it")
         crew.board.meet(b"")
-        job.discard()
         if not self._quiet:
             self._respond(finding)
-        if finding.spoiled and self._settings.on_error == "repair":
-            joining.begin_attempt(crew)
-        elif finding.spoiled:
-            grade = Grade.tainted
-        for key, array in job.state().items():
-            array[...] = next_state[key]
-        return job.adopt(), grade  # the next tally compares it, as part of the lineage
+        return finding.spoiled
+
+    def _update_claim(
+        self, state: Mapping[str, Array], checksum: int, checks: Claim.Checks
+    ) -> Claim:
+        """Made from the bytes, so that a wrong fingerprint of a right state is no dissent."""
+        work = self.crew.work(Work.update, digest(self.crew.lineage.state, checksum))
+        return self.crew.claim(work, Outcome(digest(*state.values()), 0, checks))
 
     def _open_inquest(self, reason: str) -> Inquest:
         if self.crew.rank == 0:
@@ -218,6 +230,8 @@ class Stepper:
         crew, lineage, policy = self.crew, self.crew.lineage, self._settings.on_error
         self._unheard = [claim for claim in self._unheard if claim not in self._reopened()]
         crew.named.update(finding.convicted)
+        if finding.convicted:
+            crew.conviction_step = crew.step
         lineage.convicted.extend(sorted(finding.convicted.keys() - set(lineage.convicted)))
         del lineage.convicted[:-MAX_CONVICTED]
         self._unresolved_streak = self._unresolved_streak + 1 if finding.unresolved else 0

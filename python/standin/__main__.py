@@ -14,7 +14,6 @@ from pathlib import Path
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # a chip is one core; NumPy reads this on import
 
 from standin.config import Config
-
 from standin.worker import BAD_INPUT, FINISHED, Host, Line, Worker
 
 

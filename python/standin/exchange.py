@@ -8,11 +8,11 @@ A worker's cost grows only with the number of stages.
 from collections.abc import Sequence
 
 import numpy as np
-from standin.injector import Injector
 
 from replayaudit import Copy, Hop
 from replayaudit.job import Array
 from standin import links
+from standin.injector import Injector
 
 MAX_TEAM = 8
 _GATHER_PHASE = 2**63

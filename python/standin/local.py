@@ -2,7 +2,6 @@
 
 import json
 import os
-import socket
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -24,10 +23,8 @@ class Record:
 
 
 def free_address() -> Address:
-    """On a loopback address of its own, so that no other job takes the port, or runs out of them."""
-    host = ".".join(["127", *(str(2 + byte % 253) for byte in os.urandom(3))])
-    with socket.create_server((host, 0)) as probe:
-        return host, probe.getsockname()[1]
+    """A loopback address of its own, and a port below those that the system hands out."""
+    return ".".join(["127", *(str(2 + byte % 253) for byte in os.urandom(3))]), 7400
 
 
 def train(

@@ -2,10 +2,9 @@
 
 from pathlib import Path
 
-from standin.config import Config
-
 from replayaudit import Group, Job, Lineage, RunFolder, checkpoint
 from replayaudit.crew import Observer
+from standin.config import Config
 
 
 class Unaudited:

@@ -8,13 +8,12 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal
 
-from standin.config import Config
-from standin.injector import Injector
-from standin.model import Model
-
 from replayaudit import Audit, Chip, PeerLostError, RunFolder, Settings, StoppedError
 from standin import links
+from standin.config import Config
 from standin.exchange import Butterfly
+from standin.injector import Injector
+from standin.model import Model
 from standin.unaudited import Unaudited
 
 FINISHED, BAD_INPUT, STOPPED, PEER_LOST = 0, 2, 3, 4

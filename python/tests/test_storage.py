@@ -4,7 +4,16 @@ import numpy as np
 import pytest
 
 from replayaudit import Chip, Claim, Lineage, RunFolder, checkpoint, spool
-from replayaudit.evidence_pb2 import Checkpoint, Evidence, Feedback, Grade, Point, Report
+from replayaudit.evidence_pb2 import (
+    Checkpoint,
+    Evidence,
+    Feedback,
+    Grade,
+    Hearing,
+    Point,
+    Report,
+    Work,
+)
 
 
 def records(folder):
@@ -28,6 +37,22 @@ def test_a_newer_progress_report_replaces_the_last(tmp_path):
     for step in range(5):
         mine.report(Report(lineage=Lineage(step=step)))
     assert [e.report.lineage.step for e in records(tmp_path)] == [4]
+
+
+def test_a_lost_hearing_is_spooled_again_until_something_later_is_certified(tmp_path):
+    mine = spool.Spool(tmp_path, "run", Chip(name="c"), "")
+    mine.hearing(Hearing(work=Work(attempt=1, step=5)))
+
+    def hearings_after_a_loss():
+        for path in tmp_path.glob("outbox/*"):
+            path.unlink()
+        mine.report(Report(checkpoint=Checkpoint(path="/x")))
+        return sum(e.HasField("hearing") for e in records(tmp_path))
+
+    assert hearings_after_a_loss() == 1
+    (tmp_path / "runs").mkdir()
+    (tmp_path / "runs" / "run.json").write_text('{"certified": {"attempt": 1, "step": 5}}')
+    assert hearings_after_a_loss() == 0
 
 
 def test_a_broken_disk_is_logged_and_never_raised(tmp_path, caplog):
