@@ -42,6 +42,7 @@ func TestDamageIsFound(t *testing.T) {
 		}},
 	} {
 		t.Run(damage.name, func(t *testing.T) {
+			t.Parallel()
 			c := fixture.Checkpoint(t, t.TempDir(), 1)
 			time.Sleep(50 * time.Millisecond) // Old enough for its stamps to be trusted.
 			monitor := checkpoint.NewMonitor(c)
@@ -49,10 +50,11 @@ func TestDamageIsFound(t *testing.T) {
 			if err := checkpoint.Verify(c); err == nil || !strings.Contains(err.Error(), damage.want) {
 				t.Errorf("Verify says %v, want %q", err, damage.want)
 			}
-			fixture.Eventually(t, "the monitor sees it", func() bool {
-				err := monitor.Check(t.Context())
-				return err != nil && strings.Contains(err.Error(), damage.want)
-			})
+			// No result is reused for longer, so the very next answer must know.
+			time.Sleep(time.Second)
+			if err := monitor.Check(t.Context()); err == nil || !strings.Contains(err.Error(), damage.want) {
+				t.Errorf("the monitor says %v, want %q", err, damage.want)
+			}
 		})
 	}
 }

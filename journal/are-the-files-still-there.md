@@ -1,0 +1,51 @@
+# Are the files still there?
+
+**The problem.** A certificate is for good, but its files can be torn, altered or deleted, and such a
+checkpoint must never be recommended as usable. The question is asked thousands of times a second, of
+nodes that may not be able to see the files at all.
+
+## On each answer
+
+For 256 MiB in the page cache (`go test ./internal/checkpoint -run '^$' -bench Check`, on a busy machine):
+
+| | an answer | misses |
+|---|---|---|
+| Read and hash every time | 45 ms | nothing |
+| **Compare size, inode and change time; hash on a change, and now and then** | **0.06 ms** | rot beneath the file system, until the next reading |
+
+We use the second in the service and the first in `replayaudit resume`, which runs once and matters most.
+It is the change time and not the modification time, because a writer can put the latter back. A file
+that changed within 20 ms of being hashed is hashed again, since the clock behind those times is coarse.
+
+Our first test of this could not fail. With the modification time swapped in, it still passed: it waited
+until the damage was seen, and the periodic reading saw it 2 s later. It now requires the next answer to know.
+
+## Who looks
+
+- **Only the nodes.** Simplest, but a service on its own machines often has no mount of the training
+  file system.
+- **Every agent.** 16,384 hosts would each read every checkpoint.
+- **A node if it can, otherwise one agent, which the judging node picks.** We built this one, and ruled
+  out the others on paper. Findings go to a stream of their own in the ledger, so that a node that cannot
+  see the files gives the same answer as one that can. Only changes are written: about one entry for each
+  checkpoint that retention deletes.
+
+A missing checkpoint and a missing mount look alike. A node takes itself to see the files if the folder
+above the checkpoint exists, or ever did while it ran. That is wrong where the same path is another folder
+on its machine. It then calls good checkpoints lost, which is the safe side, and `--no-file-checks` is the cure.
+
+## What we got wrong
+
+The first version (4812534) gave one answer 500 ms for all its checks. Reading it again, we saw that one
+large checkpoint would use that up, after which every older one would count as unfinished and start being
+hashed too, all at once. Now each checkpoint has its own wait, and a search ends at the third that is
+unfinished (f281e4d).
+
+`status` first showed the resume point alone. After a drill that spoilt the three newest checkpoints, it
+showed step 150 of 300 and no trouble. It now lists what was lost.
+
+## Left open
+
+Every node that can see a checkpoint and is asked about it reads it. At terabytes that is too much, and
+operators must turn it off. One agent reading it all is then also slow; each host should check the files
+that it read back.
