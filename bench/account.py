@@ -50,8 +50,12 @@ def meter_everything():
     meter(Chip, "product", lambda *_: ("products", 0))
     for method in "load", "requantise", "accumulate", "descend":
         meter(Chip, method, lambda *_, method=method: (f"trainer: {method}", 0))
-    meter(Kernels, "sketch", lambda tile, *_: (f"check: sketch {tile.dtype}", tile.nbytes))
-    meter(Kernels, "project", lambda tile, *_: ("check: project", tile.nbytes))
+    meter(
+        Kernels,
+        "sketch",
+        lambda of, tile: (f"check: sketch {of.matrix.dtype}", of.matrix[tile].nbytes),
+    )
+    meter(Kernels, "project", lambda of, _, tile: ("check: project", of.matrix[tile].nbytes))
     meter(Kernels, "dot", lambda a, b: ("check: dot", a.nbytes + b.nbytes))
     meter(Kernels, "requantised", lambda op, tile: ("check: requantise", buffers(op, tile)))
     meter(Kernels, "descended", lambda op, tile: ("check: descent", 4 * op.gradient[tile].nbytes))

@@ -25,25 +25,36 @@ import xxhash
 from replayaudit.evidence_pb2 import Claim
 from replayaudit.job import PRIME, Array, Outcome
 from replayaudit.kernels import (
+    C_DESCENT,
+    C_REQUANTISE,
+    C_TILE,
     INSTRUCTION_SETS,
     KEY_BITS,
     MALFORMED,
+    MAX_OPERAND_SIDE,
     Descent,
     Kernels,
     Key,
+    Keyed,
+    Projections,
     Requantise,
     instruction_set,
 )
 
 __all__ = [
     "ALL",
+    "C_DESCENT",
+    "C_REQUANTISE",
+    "C_TILE",
     "INSTRUCTION_SETS",
     "MAX_OPERAND_SIDE",
     "Check",
     "Descent",
     "Kernels",
     "Key",
+    "Keyed",
     "Operand",
+    "Projections",
     "Reader",
     "Relation",
     "Requantise",
@@ -55,15 +66,13 @@ __all__ = [
 ]
 
 #: The tile that is the whole matrix.
-ALL = slice(0, None)
-
-#: An operand's projections are exact in 64 bits up to this many rows and columns.
-MAX_OPERAND_SIDE = 8192
+ALL = slice(0, 1 << 62)
 
 #: Three or four tiles of this size fit in a core's second-level cache.
 TILE_ELEMENTS = 1 << 16
 
-_WORDS = (np.dtype(np.float32), np.dtype(np.int32))
+
+_ONE = Key(np.ones(1, np.int64))
 
 
 def draw_key(run_key: bytes, name: str, length: int) -> Key:
@@ -86,9 +95,10 @@ def checksum(kernels: Kernels, values: Array, rows: Key, columns: Key) -> int:
     whole, rest = divmod(len(values), width)
     if values.dtype != np.int32 or whole + (rest > 0) > len(rows):
         raise ValueError(f"a checksum takes up to {len(rows) * width} int32 values")
-    total = kernels.sketch(values[: whole * width].reshape(whole, width), rows.values, columns)
+    total = kernels.sketch(Keyed(values[: whole * width].reshape(whole, width), rows, columns), ALL)
     if rest:
-        total += kernels.sketch(values[None, -rest:], rows.values[whole:], columns)
+        last = kernels.sketch(Keyed(values[None, -rest:], _ONE, columns), ALL)
+        total += last * rows.values.item(whole)
     return total % PRIME
 
 
@@ -97,21 +107,17 @@ class Reader(Protocol):
         """Takes in these rows. Each row must be read exactly once."""
 
 
-class Sketch:
+class Sketch(Keyed):
     """`rows @ matrix @ columns` modulo the prime: one number that any error changes."""
 
-    __slots__ = ("_check", "columns", "matrix", "rows", "value")
+    __slots__ = ("_check", "value")
 
     def __init__(self, check: "Check", matrix: Array, rows: Key, columns: Key) -> None:
-        height, width = matrix.shape
-        self.rows = rows.values[:height]
-        if matrix.dtype not in _WORDS or height != len(self.rows) or width != len(columns.values):
-            raise ValueError("a sketch takes a float32 or int32 matrix that its keys cover")
-        self._check, self.matrix, self.columns, self.value = check, matrix, columns, 0
+        super().__init__(matrix, rows, columns)
+        self._check, self.value = check, 0
 
     def read(self, tile: slice) -> None:
-        found = self._check.kernels.sketch(self.matrix[tile], self.rows[tile], self.columns)
-        self._add(found, tile)
+        self._add(self._check.kernels.sketch(self, tile), tile)
 
     def _add(self, found: int, tile: slice) -> None:
         if found & MALFORMED:
@@ -124,22 +130,18 @@ class Sketch:
 class Operand(Sketch):
     """A float32 matrix of 8-bit integers that enters products: its sketch and both projections."""
 
-    __slots__ = ("left", "right")
+    __slots__ = ("_projections", "left", "right")
 
     def __init__(self, check: "Check", matrix: Array, rows: Key, columns: Key) -> None:
         super().__init__(check, matrix, rows, columns)
-        if matrix.dtype.kind != "f" or max(matrix.shape) > MAX_OPERAND_SIDE:
-            raise ValueError(f"an operand is float32, with sides of at most {MAX_OPERAND_SIDE}")
-        self.right = np.zeros(matrix.shape[0], np.int64)  #: `matrix @ columns`
-        self.left = np.zeros(matrix.shape[1], np.int64)  #: `rows @ matrix`
+        self._projections = Projections(matrix)
+        self.left, self.right = self._projections.left, self._projections.right
 
     def read(self, tile: slice) -> None:
-        if not self._check.relations:
-            return super().read(tile)
-        found = self._check.kernels.project(
-            self.matrix[tile], self.rows[tile], self.columns, self.right[tile], self.left
-        )
-        return self._add(found, tile)
+        if self._check.relations:
+            self._add(self._check.kernels.project(self, self._projections, tile), tile)
+        else:
+            super().read(tile)
 
 
 class Relation:
@@ -179,13 +181,10 @@ class Check:
         return operand
 
     def requantise(self, op: Requantise) -> Relation:
-        _same_shape(op.result, op.source, op.target, op.gate)
-        _same_shape(op.result[0], op.bias)
         return Relation(self, self.kernels.requantised, op)
 
     def descent(self, op: Descent) -> Relation:
         """Leaves `weights = next_weights + next_momentum` to the caller, as sketches are linear."""
-        _same_shape(op.gradient, op.momentum, op.next_momentum, op.next_weights)
         return Relation(self, self.kernels.descended, op)
 
     def dot(self, a: Array, b: Array) -> int:
@@ -225,9 +224,3 @@ class Check:
         fingerprint = self.kernels.digest(struct.pack(f"<{len(words)}Q", *words))
         passed = Claim.passed if self.relations else Claim.unchecked
         return Outcome(fingerprint, checksum % PRIME, Claim.failed if self.failed else passed)
-
-
-def _same_shape(first: Array, *others: Array | None) -> None:
-    for other in others:
-        if other is not None and (other.shape != first.shape or other.itemsize != 4):
-            raise ValueError(f"expected 32-bit values of shape {first.shape}, got {other.shape}")

@@ -4,15 +4,15 @@
 #include "kernel_vectors.h"
 #endif
 
-TARGET uint64_t KERNEL(sketch)(const int32_t *tile, int64_t rows, int64_t columns, int is_float,
-                               const int64_t *row_key, const Key *key) {
+TARGET uint64_t KERNEL(sketch)(TILE, const int32_t *matrix, int is_float, const int64_t *row_key, const Key *key) {
+    CLIP_TILE;
     __int128 sum = 0;
     int32_t malformed = 0;
-    for (int64_t top = 0, height; top < rows; top += height) {
-        const int32_t *block = tile + top * columns;
+    for (int64_t top = start, height; top < stop; top += height) {
+        const int32_t *block = matrix + top * columns;
         __int128 sums[4] = {0};
         int64_t done = 0;
-        height = rows - top < 4 ? 1 : 4;
+        height = stop - top < 4 ? 1 : 4;
 #ifdef LANES
 #define AS(height, is_float) KERNEL(wide_rows)(block, height, columns, is_float, key, sums, &malformed)
         done = height == 4 ? (is_float ? AS(4, 1) : AS(4, 0)) : (is_float ? AS(1, 1) : AS(1, 0));
@@ -27,21 +27,21 @@ TARGET uint64_t KERNEL(sketch)(const int32_t *tile, int64_t rows, int64_t column
     return reduce(sum) | (malformed ? MALFORMED : 0);
 }
 
-TARGET uint64_t KERNEL(project)(const int32_t *tile, int64_t rows, int64_t columns, const int64_t *row_key,
-                                const Key *key, int64_t *right, int64_t *left) {
+TARGET uint64_t KERNEL(project)(TILE, const int32_t *matrix, int is_float, const int64_t *row_key, const Key *key,
+                                int64_t *right, int64_t *left) {
+    CLIP_TILE;
     int32_t malformed = 0;
-    memset(right, 0, rows * sizeof *right);
-    for (int64_t top = 0, height; top < rows; top += height) {
-        const int32_t *block = tile + top * columns;
+    for (int64_t top = start, height; top < stop; top += height) {
+        const int32_t *block = matrix + top * columns;
         int64_t done = 0;
-        height = rows - top < 8 ? 1 : 8;
+        height = stop - top < 8 ? 1 : 8;
 #ifdef LANES
         if (height == 8) done = KERNEL(narrow_rows)(block, columns, row_key + top, key, right + top, left, &malformed);
 #endif
         for (int r = 0; r < height; r++) {
             int64_t sum = 0;
             for (int64_t c = done; c < columns; c++) {
-                int64_t value = integer(block[r * columns + c], 1, &malformed);
+                int64_t value = integer(block[r * columns + c], is_float, &malformed);
                 malformed |= (value + 128) >> 8;
                 sum += value * key->values[c];
                 left[c] += value * row_key[top + r];
@@ -49,17 +49,16 @@ TARGET uint64_t KERNEL(project)(const int32_t *tile, int64_t rows, int64_t colum
             right[top + r] += sum;
         }
     }
-    return dot(right, row_key, rows) | (malformed ? MALFORMED : 0);
+    return dot(right + start, row_key + start, stop - start) | (malformed ? MALFORMED : 0);
 }
 
-TARGET INLINE int64_t KERNEL(requantised_as)(const void *source, int is_float, const float *result,
-                                             int64_t rows, int64_t columns, int shift, int32_t low, int32_t high,
-                                             const float *bias, const float *target, int target_shift,
-                                             const float *gate) {
+TARGET INLINE int64_t KERNEL(requantised_as)(TILE, const void *source, int is_float, const float *result, int shift,
+                                             int32_t low, int32_t high, const float *bias, const float *target,
+                                             int target_shift, const float *gate) {
     int64_t energy = 0;
     int32_t wrong = 0, half = 1 << (shift - 1);
-    for (int64_t at = 0; at < rows * columns; at += columns) {
-        uint32_t squares = 0;
+    for (int64_t at = start * columns; at < stop * columns; at += columns) {
+        int32_t squares = 0;
         for (int64_t c = 0; c < columns; c++) {
             int32_t value = is_float ? (int32_t)((const float *)source)[at + c] : ((const int32_t *)source)[at + c];
             if (bias) value += (int32_t)bias[c];
@@ -67,19 +66,21 @@ TARGET INLINE int64_t KERNEL(requantised_as)(const void *source, int is_float, c
             value = clamp((value + half) >> shift, low, high);
             if (gate) value &= -(((const int32_t *)gate)[at + c] > 0);
             wrong |= value ^ (int32_t)result[at + c];
-            if (is_float) squares += value * value;
+            if (is_float) squares += (int16_t)value * (int16_t)value;
         }
         energy += squares;
     }
     return wrong ? -1 : energy;
 }
 
-TARGET int64_t KERNEL(requantised)(const void *source, int is_float, const float *result, int64_t rows,
-                                   int64_t columns, int shift, int32_t low, int32_t high, const float *bias,
-                                   const float *target, int target_shift, const float *gate) {
+TARGET int64_t KERNEL(requantised)(TILE, const void *source, int is_float, const float *result, int shift,
+                                   int32_t low, int32_t high, const float *bias, const float *target,
+                                   int target_shift, const float *gate) {
+    CLIP_TILE;
     // One loop for each usual choice of operands, so that none tests a pointer for every element.
 #define AS(is_float, bias, target, gate) \
-    KERNEL(requantised_as)(source, is_float, result, rows, columns, shift, low, high, bias, target, target_shift, gate)
+    KERNEL(requantised_as)(start, stop, rows, columns, source, is_float, result, shift, low, high, bias, target, \
+                           target_shift, gate)
     if (!is_float && !bias && !target && !gate) return AS(0, 0, 0, 0);
     if (is_float && bias && !target && !gate) return AS(1, bias, 0, 0);
     if (is_float && bias && !target && gate) return AS(1, bias, 0, gate);
@@ -90,12 +91,13 @@ TARGET int64_t KERNEL(requantised)(const void *source, int is_float, const float
 }
 
 // Works backwards from the new momentum to the step, and asks whether the gradient rounds to it.
-TARGET int64_t KERNEL(descended)(const int32_t *gradient, const int32_t *momentum, const int32_t *next_momentum,
-                                 const int32_t *next_weights, int64_t count, int32_t cap, int up, int down,
-                                 int decay, int32_t limit) {
+TARGET int64_t KERNEL(descended)(TILE, const int32_t *gradient, const int32_t *weights, const int32_t *momentum,
+                                 const int32_t *next_weights, const int32_t *next_momentum, int32_t cap, int up,
+                                 int down, int decay, int32_t limit) {
+    CLIP_TILE;
     int32_t least = 0, most = 0, lightest = 0, heaviest = 0;
     int32_t unit = 1 << down, kept = (1 << decay) - 1, reach = ((cap << up) >> down) + 2;
-    for (int64_t i = 0; i < count; i++) {
+    for (int64_t i = start * columns; i < stop * columns; i++) {
         int32_t step = clamp(next_momentum[i] - ((SHIFTED(momentum[i], decay) - momentum[i] + (kept >> 1)) >> decay), -reach, reach);
         int32_t rest = SHIFTED(clamp(gradient[i], -cap, cap), up) + (unit >> 1) - SHIFTED(step, down);
         int32_t weight = next_weights[i];

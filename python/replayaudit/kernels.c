@@ -10,6 +10,10 @@
 #define UNROLL _Pragma("GCC unroll 4")
 #define INLINE static inline __attribute__((always_inline))
 
+// A kernel works on the rows `start` to `stop` of matrices that have `rows` and `columns`.
+#define TILE int64_t start, int64_t stop, int64_t rows, int64_t columns
+#define CLIP_TILE stop = stop < rows ? stop : rows
+
 // A column key, as `Key` in kernels.py lays it out.
 typedef struct {
     const int64_t *values;

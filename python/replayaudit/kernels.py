@@ -1,10 +1,10 @@
 """The self-check's arithmetic, as calls into kernels.c. Every instruction set gives the same bits.
 
-Nothing here checks shapes or types: `replayaudit.exact` does that once for each matrix.
+An operation finds its buffers' addresses once, which makes a call for one tile cheap.
 """
 
 import os
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +13,11 @@ import numpy as np
 import xxhash
 
 from replayaudit.job import Array
+
+#: C parameters: a tile's first row and last plus one, then the matrices' rows and columns.
+C_TILE = "int64_t, int64_t, int64_t, int64_t"
+C_REQUANTISE = "void *, int, void *, int, int32_t, int32_t, void *, void *, int, void *"
+C_DESCENT = "void *, void *, void *, void *, void *, int32_t, int, int, int, int32_t"
 
 _NAMES = ("portable", "avx2", "avx512")
 _ffi = cffi.FFI()
@@ -23,12 +28,10 @@ _ffi.cdef(
     uint64_t dot(void *, void *, int64_t);"""
     + "".join(
         f"""
-        uint64_t sketch_{name}(void *, int64_t, int64_t, int, void *, Key *);
-        uint64_t project_{name}(void *, int64_t, int64_t, void *, Key *, void *, void *);
-        int64_t requantised_{name}(void *, int, void *, int64_t, int64_t, int, int32_t, int32_t,
-                                   void *, void *, int, void *);
-        int64_t descended_{name}(void *, void *, void *, void *, int64_t, int32_t, int, int, int,
-                                 int32_t);"""
+        uint64_t sketch_{name}({C_TILE}, void *, int, void *, Key *);
+        uint64_t project_{name}({C_TILE}, void *, int, void *, Key *, void *, void *);
+        int64_t requantised_{name}({C_TILE}, {C_REQUANTISE});
+        int64_t descended_{name}({C_TILE}, {C_DESCENT});"""
         for name in _NAMES
     )
 )
@@ -42,6 +45,11 @@ INSTRUCTION_SETS = _NAMES[: _library.best_instruction_set() + 1]
 MALFORMED = 1 << 63
 
 KEY_BITS = 44
+
+#: An operand's projections are exact in 64 bits up to this many rows and columns.
+MAX_OPERAND_SIDE = 8192
+
+_WORDS = (np.dtype(np.float32), np.dtype(np.int32))
 
 
 def instruction_set() -> str:
@@ -64,13 +72,48 @@ class Key:
             [_at(limb.astype(np.int32)) for limb in wide],
             [_at(limb.astype(np.int16)) for limb in narrow],
         )
-        self.native = _ffi.new("Key *", [_at(values), *self._limbs])
+        self.address = _at(values)
+        self.native = _ffi.new("Key *", [self.address, *self._limbs])
 
     def __len__(self) -> int:
         return len(self.values)
 
     def __getitem__(self, part: slice) -> "Key":
         return Key(self.values[part])
+
+
+class Keyed:
+    """A matrix of float32 or int32, with a key for its rows and another for its columns."""
+
+    __slots__ = ("arguments", "columns", "matrix", "rows")
+
+    def __init__(self, matrix: Array, rows: Key, columns: Key) -> None:
+        height, width = matrix.shape
+        self.matrix, self.rows, self.columns = matrix, rows.values[:height], columns
+        if matrix.dtype not in _WORDS or height > len(rows.values) or width > len(columns.values):
+            raise ValueError("a sketch takes a float32 or int32 matrix that its keys cover")
+        is_float = matrix.dtype.kind == "f"
+        self.arguments = height, width, _at(matrix), is_float, rows.address, columns.native
+
+
+class Projections:
+    """`matrix @ columns` and `rows @ matrix`, exactly."""
+
+    __slots__ = ("arguments", "left", "right")
+
+    def __init__(self, matrix: Array) -> None:
+        if matrix.dtype.kind != "f" or max(matrix.shape) > MAX_OPERAND_SIDE:
+            raise ValueError(f"an operand is float32, with sides of at most {MAX_OPERAND_SIDE}")
+        self.right = np.zeros(matrix.shape[0], np.int64)
+        self.left = np.zeros(matrix.shape[1], np.int64)
+        self.arguments = _at(self.right), _at(self.left)
+
+
+def _addresses(shape: tuple[int, ...], *buffers: Array | None) -> list[Any]:
+    for buffer in buffers:
+        if buffer is not None and (buffer.shape != shape or buffer.itemsize != 4):
+            raise ValueError(f"expected 32-bit values of shape {shape}, got {buffer.shape}")
+    return [_ffi.NULL if buffer is None else _at(buffer) for buffer in buffers]
 
 
 @dataclass(slots=True)
@@ -92,22 +135,17 @@ class Requantise:
     target: Array | None = None
     target_shift: int = 0
     gate: Array | None = None
+    arguments: tuple[Any, ...] = field(init=False)
 
-    def arguments(self, tile: slice) -> tuple[Any, ...]:
-        """The rows `tile` of this operation, as a C kernel takes them."""
-        result = self.result[tile]
-        return (
-            _at(self.source[tile]),
-            self.source.dtype.kind == "f",
-            _at(result),
-            *result.shape,
-            self.shift,
-            self.low,
-            self.high,
-            _ffi.NULL if self.bias is None else _at(self.bias),
-            _ffi.NULL if self.target is None else _at(self.target[tile]),
-            self.target_shift,
-            _ffi.NULL if self.gate is None else _at(self.gate[tile]),
+    def __post_init__(self) -> None:
+        shape = self.result.shape
+        source, result, target, gate = _addresses(
+            shape, self.source, self.result, self.target, self.gate
+        )
+        self.arguments = (
+            *(*shape, source, self.source.dtype.kind == "f", result),
+            *(self.shift, self.low, self.high, *_addresses(shape[1:], self.bias)),
+            *(target, self.target_shift, gate),
         )
 
 
@@ -132,9 +170,15 @@ class Descent:
     down: int
     decay: int
     limit: int
+    arguments: tuple[Any, ...] = field(init=False)
 
-    def settings(self) -> tuple[int, ...]:
-        return self.cap, self.up, self.down, self.decay, self.limit
+    def __post_init__(self) -> None:
+        buffers = self.gradient, self.weights, self.momentum, self.next_weights, self.next_momentum
+        shape, settings = (
+            self.gradient.shape,
+            (self.cap, self.up, self.down, self.decay, self.limit),
+        )
+        self.arguments = (*shape, *_addresses(shape, *buffers), *settings)
 
 
 class Kernels:
@@ -147,17 +191,14 @@ class Kernels:
         self._requantised = getattr(_library, f"requantised_{isa}")
         self._descended = getattr(_library, f"descended_{isa}")
 
-    def sketch(self, tile: Array, rows: Array, columns: Key) -> int:
-        """`rows @ tile @ columns` modulo the prime, perhaps with MALFORMED set."""
-        is_float = tile.dtype.kind == "f"
-        value: int = self._sketch(_at(tile), *tile.shape, is_float, _at(rows), columns.native)
+    def sketch(self, keyed: Keyed, tile: slice) -> int:
+        """These rows' share of `rows @ matrix @ columns` modulo the prime; perhaps MALFORMED."""
+        value: int = self._sketch(tile.start, tile.stop, *keyed.arguments)
         return value
 
-    def project(self, tile: Array, rows: Array, columns: Key, right: Array, left: Array) -> int:
-        """Sketches 8-bit integers. Sets `right = tile @ columns` and `left += rows @ tile`."""
-        value: int = self._project(
-            _at(tile), *tile.shape, _at(rows), columns.native, _at(right), _at(left)
-        )
+    def project(self, keyed: Keyed, into: Projections, tile: slice) -> int:
+        """The same for 8-bit integers, adding these rows' share of both projections too."""
+        value: int = self._project(tile.start, tile.stop, *keyed.arguments, *into.arguments)
         return value
 
     def dot(self, a: Array, b: Array) -> int:
@@ -167,20 +208,12 @@ class Kernels:
 
     def requantised(self, op: Requantise, tile: slice) -> int:
         """-1 if the result is wrong; if not, the sum of its squares (0 for an int32 source)."""
-        value: int = self._requantised(*op.arguments(tile))
+        value: int = self._requantised(tile.start, tile.stop, *op.arguments)
         return value
 
     def descended(self, op: Descent, tile: slice) -> int:
         """-1 if the next momentum is wrong or a weight is past its limit; if not, 0."""
-        gradient = op.gradient[tile]
-        value: int = self._descended(
-            _at(gradient),
-            _at(op.momentum[tile]),
-            _at(op.next_momentum[tile]),
-            _at(op.next_weights[tile]),
-            gradient.size,
-            *op.settings(),
-        )
+        value: int = self._descended(tile.start, tile.stop, *op.arguments)
         return value
 
     def digest(self, record: bytes) -> bytes:

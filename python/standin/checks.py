@@ -41,7 +41,7 @@ class Keys:
         self.parameters = draw_key(run_key, "parameters", layout.rows)
         self.inputs = [self.parameters[rows] for rows in layout.weights]
         self.biases = [self.parameters[row] for row in layout.biases]
-        self.statistics_rows = slice(layout.parameter_rows, None)
+        self.statistics_rows = slice(layout.parameter_rows, layout.rows)
         self.statistics = self.parameters[self.statistics_rows]
 
 

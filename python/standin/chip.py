@@ -7,19 +7,26 @@ from typing import Any
 import cffi
 import numpy as np
 
-from replayaudit.exact import ALL, INSTRUCTION_SETS, Descent, Requantise, instruction_set
+from replayaudit.exact import (
+    ALL,
+    C_DESCENT,
+    C_REQUANTISE,
+    C_TILE,
+    INSTRUCTION_SETS,
+    Descent,
+    Requantise,
+    instruction_set,
+)
 from replayaudit.job import Array
 
 _ffi = cffi.FFI()
 _ffi.cdef(
     "".join(
         f"""
-        int64_t requantise_{name}(void *, int, void *, int64_t, int64_t, int, int32_t, int32_t,
-                                  void *, void *, int, void *, void *);
-        void widen_{name}(void *, void *, int64_t);
-        int accumulate_{name}(void *, void *, int64_t, int);
-        void descend_{name}(void *, void *, void *, void *, void *, int64_t, int32_t, int, int,
-                            int, int32_t);"""
+        int64_t requantise_{name}({C_TILE}, {C_REQUANTISE}, void *);
+        void widen_{name}({C_TILE}, void *, void *);
+        int accumulate_{name}({C_TILE}, void *, void *, int);
+        void descend_{name}({C_TILE}, {C_DESCENT});"""
         for name in INSTRUCTION_SETS
     )
 )
@@ -61,8 +68,7 @@ class Chip:
         self.wrote(name, result, ALL)
 
     def load(self, name: str, source: Array, result: Array, tile: slice) -> None:
-        rows = result[tile]
-        self._widen(_at(source[tile]), _at(rows), rows.size)
+        self._widen(tile.start, tile.stop, *result.shape, _at(source), _at(result))
         self.wrote(name, result, tile)
 
     def requantise(self, name: str, op: Requantise, tile: slice, sums: Array | None) -> int:
@@ -70,7 +76,7 @@ class Chip:
         if sums is not None and tile.start == 0:
             sums.fill(0)
         energy: int = self._requantise(
-            *op.arguments(tile), _ffi.NULL if sums is None else _at(sums)
+            tile.start, tile.stop, *op.arguments, _ffi.NULL if sums is None else _at(sums)
         )
         self.wrote(name, op.result, tile)
         return energy
@@ -81,15 +87,12 @@ class Chip:
 
     def accumulate(self, name: str, part: Array, total: Array, tile: slice, first: bool) -> bool:
         """Returns whether `part` held nothing but integers."""
-        rows = part[tile]
-        exact = self._accumulate(_at(rows), _at(total[tile]), rows.size, first)
+        exact = self._accumulate(tile.start, tile.stop, *part.shape, _at(part), _at(total), first)
         self.wrote(name, total, tile)
         return bool(exact)
 
     def descend(self, names: tuple[str, str], op: Descent, tile: slice) -> None:
-        buffers = op.gradient, op.weights, op.momentum, op.next_weights, op.next_momentum
-        pointers = [_at(buffer[tile]) for buffer in buffers]
-        self._descend(*pointers, op.gradient[tile].size, *op.settings())
+        self._descend(tile.start, tile.stop, *op.arguments)
         self.wrote(names[0], op.next_weights, tile)
         self.wrote(names[1], op.next_momentum, tile)
 

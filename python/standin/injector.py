@@ -10,7 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
-from replayaudit.exact import ALL, Descent, Kernels, Key, Requantise
+from replayaudit.exact import ALL, Descent, Kernels, Keyed, Projections, Requantise
 from replayaudit.job import Array
 from standin.buffers import Buffer
 from standin.config import Config
@@ -238,14 +238,14 @@ class FaultyKernels(Kernels):
         super().__init__()
         self._injector = injector
 
-    def sketch(self, tile: Array, rows: Array, columns: Key) -> int:
-        return self._offer("sketch", super().sketch(tile, rows, columns), np.uint64)
+    def sketch(self, keyed: Keyed, tile: slice) -> int:
+        return self._offer("sketch", super().sketch(keyed, tile), np.uint64)
 
-    def project(self, tile: Array, rows: Array, columns: Key, right: Array, left: Array) -> int:
-        value = super().project(tile, rows, columns, right, left)
+    def project(self, keyed: Keyed, into: Projections, tile: slice) -> int:
+        value = super().project(keyed, into, tile)
         if self._injector.watches_checks:
-            self._injector.computed("right_projection", right)
-            self._injector.computed("left_projection", left)
+            self._injector.computed("right_projection", into.right[tile])
+            self._injector.computed("left_projection", into.left)
         return self._offer("sketch", value, np.uint64)
 
     def dot(self, a: Array, b: Array) -> int:

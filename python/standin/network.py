@@ -90,24 +90,24 @@ class Network:
             chip.product(f"product{layer}", inputs[layer], weights[layer], product)
             if layer == last:
                 break
-            op = Requantise(product, inputs[layer + 1], scales.forward[layer], 0, limit, bias)
-            mask = batch.masks[layer] if batch.masks else None
-            if mask:
-                op.gate = self._masks[layer][:rows]
-                _load(chip, f"mask{layer}", self._data.read(mask), op.gate, ())
+            mask = gate = None
+            if batch.masks:
+                mask, gate = batch.masks[layer], self._masks[layer][:rows]
+                _load(chip, f"mask{layer}", self._data.read(mask), gate, ())
+            shift = scales.forward[layer]
+            op = Requantise(product, inputs[layer + 1], shift, 0, limit, bias, gate=gate)
             readers = check.activation(layer, op, mask) if check else ()
             energies[layer + 1] = _requantise(chip, f"relu{layer}", op, readers)
 
         for layer in range(last, -1, -1):
             reach = 0 if batch.weightless else limit
-            op = Requantise(product, errors[layer], scales.backward[layer], -reach, reach)
+            rounding = scales.backward[layer], -reach, reach
             if layer == last:
-                op.bias, op.target, op.target_shift = bias, inputs[0], scales.target
+                op = Requantise(product, errors[layer], *rounding, bias, inputs[0], scales.target)
             else:
-                op.source, op.gate = self._back_products[layer][:rows], inputs[layer + 1]
-                chip.product(
-                    f"back_product{layer}", errors[layer + 1], weights[layer + 1].T, op.source
-                )
+                product, above = self._back_products[layer][:rows], layer + 1
+                chip.product(f"back_product{layer}", errors[above], weights[above].T, product)
+                op = Requantise(product, errors[layer], *rounding, gate=inputs[above])
             sums = self._part[layout.biases[layer]]
             readers = check.error(layer, op) if check else ()
             energies[last + 1 + layer] = _requantise(chip, f"error{layer}", op, readers, sums)

@@ -11,6 +11,8 @@ from replayaudit.exact import (
     Descent,
     Kernels,
     Key,
+    Keyed,
+    Projections,
     Requantise,
     checksum,
     draw_key,
@@ -51,7 +53,7 @@ def test_sketch(isa, shape):
     for rows, columns in keys(shape), *extreme_keys(shape):
         for matrix in matrices:
             expected = big(rows.values) @ big(matrix) @ big(columns.values) % PRIME
-            assert Kernels(isa).sketch(matrix, rows.values, columns) == expected
+            assert Kernels(isa).sketch(Keyed(matrix, rows, columns), ALL) == expected
 
 
 @shapes
@@ -59,10 +61,12 @@ def test_project(isa, shape):
     matrices = [np.full(shape, value, np.float32) for value in (-128, 127)]
     for rows, columns in keys(shape), *extreme_keys(shape):
         for matrix in integers(shape, 127, np.float32), *matrices:
-            right, left = np.full(shape[0], 9), np.full(shape[1], 9)
-            found = Kernels(isa).project(matrix, rows.values, columns, right, left)
+            keyed, into = Keyed(matrix, rows, columns), Projections(matrix)
+            halves = slice(0, shape[0] // 2), slice(shape[0] // 2, shape[0])
+            found = sum(Kernels(isa).project(keyed, into, tile) for tile in halves) % PRIME
+            right, left = into.right, into.left
             assert right.tolist() == list(big(matrix) @ big(columns.values))
-            assert left.tolist() == list(9 + big(rows.values) @ big(matrix))
+            assert left.tolist() == list(big(rows.values) @ big(matrix))
             assert found == big(rows.values) @ big(right) % PRIME
 
 
@@ -72,10 +76,9 @@ def test_a_malformed_value_is_seen_wherever_it_is(isa, value):
     for at in range(9 * 35):
         matrix = np.zeros((9, 35), np.float32)
         matrix.flat[at] = value
-        sums = np.zeros(9, np.int64), np.zeros(35, np.int64)
-        assert kernels.project(matrix, rows.values, columns, *sums) & MALFORMED
+        assert kernels.project(Keyed(matrix, rows, columns), Projections(matrix), ALL) & MALFORMED
         if value in NOT_INTEGERS:
-            assert kernels.sketch(matrix, rows.values, columns) & MALFORMED
+            assert kernels.sketch(Keyed(matrix, rows, columns), ALL) & MALFORMED
 
 
 def test_dot(isa):
@@ -90,20 +93,21 @@ def test_requantise(isa, shape, operands, shift):
     reach = min(90 << shift, 2**24 - 2**18)
     source = integers(shape, reach, np.int32 if operands == "int32" else np.float32)
     source.flat[0] = 2**24 - 2**18
-    op = Requantise(source, np.empty(shape, np.float32), shift, -44, 44, target_shift=shift)
+    bias = target = gate = None
     value = source.astype(np.int64)
     if operands in ("b", "bg", "bt", "btg"):
-        op.bias = integers(shape[1], min(reach, 2**18), np.float32)
-        value += op.bias.astype(np.int64)
+        bias = integers(shape[1], min(reach, 2**18), np.float32)
+        value += bias.astype(np.int64)
     if operands in ("bt", "btg"):
-        op.target = integers(shape, 63, np.float32)
-        value -= op.target.astype(np.int64) << shift
+        target = integers(shape, 63, np.float32)
+        value -= target.astype(np.int64) << shift
     expected = np.clip((2 * value + 2**shift) // 2 ** (shift + 1), -44, 44)
     if "g" in operands:
-        op.gate = integers(shape, 2, np.float32)
-        expected *= op.gate > 0
+        gate = integers(shape, 2, np.float32)
+        expected *= gate > 0
     sums = np.ones(shape[1], np.float32) if operands in ("g", "bt", "btg") else None
 
+    op = Requantise(source, np.empty(shape, np.float32), shift, -44, 44, bias, target, shift, gate)
     energy = Chip(isa=isa).requantise("", op, ALL, sums)
     assert op.result.tobytes() == expected.astype(np.float32).tobytes()
     assert sums is None or sums.tolist() == expected.sum(0).tolist()
@@ -177,7 +181,7 @@ def test_high_bits_do_not_cancel(isa):
         for flipped in [(3, 5)], [(3, 5), (3, 6)], [(3, 5), (3, 6), (4, 5), (4, 6)]:
             error = np.zeros((32, 32), np.int32)
             error[tuple(zip(*flipped, strict=True))] = -(2**31)
-            assert Kernels(isa).sketch(error, rows.values, columns) != 0
+            assert Kernels(isa).sketch(Keyed(error, rows, columns), ALL) != 0
 
 
 @pytest.mark.parametrize("error", ["none", "one", "transposed", "operand"])
