@@ -25,7 +25,7 @@ def catalogue(config: Config) -> list[Buffer]:
         Buffer("checkpoint", "checkpoint", "checkpoint"),
     ]
     if config.audit != "off":
-        found.append(Buffer("tally", "tally", "exchange"))
+        found += [Buffer("tally", "tally", "exchange"), Buffer("checksum", "evidence", "exchange")]
     for layer in range(config.layers):
         found += [
             Buffer(f"product{layer}", "activation", "part"),

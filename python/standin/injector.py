@@ -183,9 +183,10 @@ class Injector:
         checked = [b for b in written if b.stage in ("cast", "part", "gradient", "update")]
         if self._config.audit == "off":
             checked = []
-        evidence = corruption.output == "evidence"
-        if corruption.output == "any" and checked and not corruption.buffer:
-            evidence = rng.random() < 1 / 12
+        # The rest of `evidence` goes to the checksum of the total, which only training takes.
+        shares = {"any": 1 / 12, "evidence": 7 / 8 if "exchange" in stages else 1}
+        evidence = rng.random() < shares.get(corruption.output, 0)
+        evidence = evidence and bool(checked) and not corruption.buffer
         if corruption.buffer:
             written = [buffer for buffer in written if buffer.name == corruption.buffer]
         elif evidence:

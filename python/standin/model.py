@@ -100,7 +100,9 @@ class Model:
             return self._all_parts(step, rank, self._buffer())
 
     def checksum(self, values: Array) -> int:
-        return checksum(self._kernels, values, self._keys.parameters, self._keys.outputs)
+        found = checksum(self._kernels, values, self._keys.parameters, self._keys.outputs)
+        self._chip.wrote("checksum", stored := np.array([found], np.uint64), ALL)
+        return int(stored[0]) % PRIME
 
     def add(self, step: int, pieces: Sequence[Array]) -> Array:
         with self._replaying(step, None, "hop", [0]):

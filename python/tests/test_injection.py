@@ -2,6 +2,7 @@
 
 import json
 from dataclasses import replace
+from itertools import count, product
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ import pytest
 from replayaudit import exact
 from replayaudit.evidence_pb2 import Claim
 from standin.buffers import catalogue
+from standin.chip import Chip as HealthyChip
 from standin.config import FEATURES, Config
 from standin.damage import OPS, PICKS
 from standin.injector import Injector
@@ -110,6 +112,39 @@ def test_a_fault_in_the_checks_never_changes_a_result(tmp_path, tiling):
     }
 
 
+def test_no_gap_opens_between_a_check_and_a_use(tiling, monkeypatch):
+    """A stored value rots just before one kernel call or another, wherever it is in its life."""
+    model, rng, clock, rot = Model(CONFIG, KEY), np.random.default_rng(0), count(), {}
+
+    def tick():
+        if (victim := rot.pop(next(clock), None)) is not None:
+            victim.flat[rng.integers(victim.size)] += 1
+
+    def ticking(plain):
+        return lambda *arguments: (tick(), plain(*arguments))[1]
+
+    for name in "sketch", "project", "requantised":
+        monkeypatch.setattr(exact.Kernels, name, ticking(getattr(exact.Kernels, name)))
+    for name in "product", "load", "requantise", "accumulate":
+        monkeypatch.setattr(HealthyChip, name, ticking(getattr(HealthyChip, name)))
+    right, calls = model.gradient(1, 0).values.copy(), next(clock)
+    victims = [a for a in arrays_under(model._network, set()) if a.dtype == np.float32]
+    victims += [model._used.view(np.float32), model._gradient]
+    caught = 0
+    for moment, victim in product(range(calls), victims):
+        clock, rot[moment] = count(), victim
+        found = model.gradient(1, 0)
+        # The first tally holds the values that were sent to the checksum that was claimed.
+        if (
+            found.whole.checks == Claim.failed
+            or model.checksum(found.values) != found.whole.checksum
+        ):
+            caught += 1
+        else:
+            assert np.array_equal(found.values, right), moment
+    assert caught > calls
+
+
 def arrays_under(thing, seen):
     if id(thing) in seen:
         return
@@ -151,11 +186,12 @@ def test_any_reaches_every_buffer(tmp_path):
         chip.step(step, commit=False)
         for output in "grad_after_evidence", "reduction_sum", "reduced_grad", *["tally"] * 4:
             chip.injector.hit(output, step, np.ones(8, np.int64 if output == "tally" else np.int32))
+        chip.model.checksum(np.ones(8, np.int32))
         chip.model.export(step, chip.model.state()["weights"])
     assert [line["step"] for line in chip.log] == list(range(1, 601))
-    drawn = {(line["buffer"], line["output"]) for line in chip.log if line["output"] != "evidence"}
-    assert drawn == {(buffer.name, buffer.output) for buffer in catalogue(CONFIG)}
-    assert "evidence" in {line["output"] for line in chip.log}
+    drawn = {(line["buffer"], line["output"]) for line in chip.log}
+    assert drawn >= {(buffer.name, buffer.output) for buffer in catalogue(CONFIG)}
+    assert drawn >= {("sketch", "evidence"), ("fingerprint", "evidence")}
 
 
 @pytest.mark.parametrize("policy", ["correct", "identical", "different"])
