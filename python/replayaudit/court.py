@@ -55,7 +55,7 @@ class Court:
 
     def close(self, case: Hearing) -> None:
         crew = self._crew
-        if crew.rank in crew.roster.reporters[:RELAYS]:
+        if crew.roster.reporters.get(crew.rank, RELAYS) < RELAYS:
             crew.spool.hearing(case)
         crew.board.meet(b"")  # until all have spooled it, a crash must leave the case open
         if crew.rank == 0:

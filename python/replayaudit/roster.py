@@ -14,8 +14,8 @@ class Roster:
         for rank, chip in enumerate(chips):
             hosts.setdefault(chip.host, []).append(rank)
         self.host_count = len(hosts)
-        #: The first rank of each host, which reports for it.
-        self.reporters = [ranks[0] for ranks in hosts.values()]
+        #: The first rank of each host, which reports for it, and that host's number.
+        self.reporters = {ranks[0]: number for number, ranks in enumerate(hosts.values())}
         #: All ranks, such that any stretch of them lies on as many hosts as it can.
         self.spread = [r for row in zip_longest(*hosts.values()) for r in row if r is not None]
         self._ring = [rank for ranks in hosts.values() for rank in ranks]
