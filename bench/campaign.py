@@ -59,15 +59,16 @@ class Trial:
 
 
 def draw_job(rng: random.Random, root: Path, run: str) -> dict:
+    large = rng.random() < 0.1  # buffers of several tiles, which are checked another way
     return {
         "id": run,
         "folder": str(root / run),
         "hosts": HOSTS,
         "workers_per_host": CHIPS,
         "micro_batches": rng.randint(1, 4),
-        "width": rng.choice([16, 32, 45, 64, 130]),
+        "width": 270 if large else rng.choice([16, 32, 45, 64, 130]),
         "layers": rng.randint(1, 3),
-        "rows": rng.choice([4, 16, 23]),
+        "rows": rng.choice([16, 250] if large else [4, 16, 23]),
         "model_seed": rng.getrandbits(32),
         "features": [feature for feature in FEATURES if rng.random() < 0.5],
     }

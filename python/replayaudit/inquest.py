@@ -35,7 +35,8 @@ class Finding:
 def own_alarm(crew: Crew, gradient: Gradient) -> Claim:
     """The claim for a gradient whose checks failed. One bad micro-batch is quicker to replay."""
     failed = [i for i, part in enumerate(gradient.parts) if part.checks == Claim.failed]
-    if len(failed) == 1:
+    adds_up = sum(part.checksum for part in gradient.parts) % PRIME == gradient.whole.checksum
+    if len(failed) == 1 and adds_up:  # or clearing that part would clear a wrong sum of parts too
         return crew.claim(crew.gradient_work(crew.rank, failed[0]), gradient.parts[failed[0]])
     return crew.claim(crew.gradient_work(crew.rank), gradient.whole)
 
