@@ -19,6 +19,8 @@ parser.add_argument("--passes", type=int, default=1, help="timed together, for l
 parser.add_argument("--levels", nargs="*", default=list(LEVELS))
 options = parser.parse_args()
 job = Job(options)
+# One thread's processor time is its time, less what the machine's other work took from it.
+clock = time.process_time if (options.device, options.threads) == ("cpu", 1) else time.perf_counter
 guarded = copy.copy(job)
 guarded.model = copy.deepcopy(job.model)
 
@@ -32,11 +34,11 @@ def racing(work):
 def timed(detector, job):
     if options.device != "cpu":
         torch.cuda.synchronize()
-    start = time.perf_counter()
+    start = clock()
     for _ in range(options.passes):
         assert not detector(job.gradient), "false alarm"
         job.loss.item()
-    return (time.perf_counter() - start) / options.passes
+    return (clock() - start) / options.passes
 
 
 contenders = {"unwatched": (unwatched, job), "unwatched, any kernels": (racing, job)}

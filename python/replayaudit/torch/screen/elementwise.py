@@ -96,7 +96,8 @@ def check(operator: Any, args: Any, kwargs: dict[str, Any], out: Tensor) -> Tens
 
 
 def _compare(operator: Any, spec: TreeSpec, out: Tensor, *leaves: Any) -> tuple[Tensor]:
-    rule, wide = RULES[operator.overloadpacket], WIDER[out.dtype]
+    rule = RULES[operator.overloadpacket]
+    wide = WIDER[out.dtype] if rule.roundings else torch.float32
     # Only indices and masks stay as they are.
     arithmetic = rule.roundings > 0 or operator is aten.clone.default
     widened = [

@@ -17,6 +17,9 @@ TILE = 64
 #: Standard deviations allowed to the accumulators' error: 2·exp(-8²/2) is 3e-14.
 _DEVIATIONS = 8
 
+#: A CPU widens this many values at a time. A copy of a whole operand is mostly page faults.
+_BAND_VALUES = 1 << 19
+
 
 def check(
     a: Tensor, b: Tensor, c: Tensor, bias: Tensor | None, signs: Tensor
@@ -26,20 +29,29 @@ def check(
     drift = _DEVIATIONS * unit(torch.float32) * math.sqrt(2 * (a.shape[-1] + TILE) / 3)
     if a.is_cuda and a.dtype == torch.bfloat16:
         # Tensor cores take only bfloat16, so the checksums go through them in two halves.
-        halves, b_norms = fused(_split_checksums, b, signs)
+        halves, squares = fused(_split_checksums, b, signs)
         multiply = torch.mm if a.dim() == 2 else torch.bmm
         expected = multiply(a, halves, out_dtype=torch.float32)
-        (a_norms,) = fused(_row_norms, a)
         drift += unit(torch.bfloat16) ** 2
     else:
-        checksums, b_norms = fused(_checksums, b, signs)
-        wide, a_norms = (
-            fused(_widened, a) if a.dtype != torch.float32 else (a, *fused(_row_norms, a))
-        )
-        expected = wide @ checksums
+        checksums, squares = fused(_checksums, b, signs)
+        expected = _wide_product(a, checksums)
         drift += _DEVIATIONS * _operand_unit(a.device)
+    (a_norms,) = fused(_row_norms, a)
+    b_norms = _norms(squares.sum(-2, keepdim=True), b.shape[-2] * TILE)
     wrong, tolerance = fused(_compare, c, bias, signs, expected, a_norms, b_norms, drift)
     return wrong, tolerance
+
+
+def _wide_product(a: Tensor, checksums: Tensor) -> Tensor:
+    band = max(256, _BAND_VALUES * a.shape[-2] // a.numel())
+    if a.dtype == torch.float32 or a.is_cuda or a.shape[-2] <= band:
+        return a.float() @ checksums
+    wide = torch.empty_like(a[..., :band, :], dtype=torch.float32)
+    parts = [
+        wide[..., : part.shape[-2], :].copy_(part) @ checksums for part in torch.split(a, band, -2)
+    ]
+    return torch.cat(parts, -2)
 
 
 def _refuse_narrow_sums(a: Tensor) -> None:
@@ -74,27 +86,21 @@ def _row_norms(a: Tensor) -> tuple[Tensor]:
     return (_norms(a.float().square().sum(-1, keepdim=True), a.shape[-1]),)
 
 
-def _widened(a: Tensor) -> tuple[Tensor, Tensor]:
-    return a.float(), *_row_norms(a)
-
-
 def _checksums(b: Tensor, signs: Tensor) -> tuple[Tensor, Tensor]:
-    """B·R, and the norm of each tile of B."""
-    tiles, terms = _tiles(b), b.shape[-2] * TILE
+    """B·R, and the sum of the squares that went into each element of it."""
+    tiles = _tiles(b)
     if b.stride(-1) == 1:
-        squares = tiles.square().sum(-1).sum(-2, keepdim=True)
-        return (tiles * signs).sum(-1), _norms(squares, terms)
+        return (tiles * signs).sum(-1), tiles.square().sum(-1)
     # The same sums in the order of a transposed matrix's memory, which is 30 times as fast.
     tiles = tiles.movedim(-3, -1)
-    squares = tiles.square().sum(-2).sum(-1, keepdim=True)
-    return (tiles * signs[:, None]).sum(-2).mT, _norms(squares, terms).mT
+    return (tiles * signs[:, None]).sum(-2).mT, tiles.square().sum(-2).mT
 
 
 def _split_checksums(b: Tensor, signs: Tensor) -> tuple[Tensor, Tensor]:
-    checksums, norms = _checksums(b, signs)
+    checksums, squares = _checksums(b, signs)
     # Rounded by hand, because a compiler may drop a cast that is cast back.
     high = ((checksums.view(torch.int32) + 0x8000) & -0x10000).view(torch.float32)
-    return torch.cat([high, checksums - high], -1).bfloat16(), norms
+    return torch.cat([high, checksums - high], -1).bfloat16(), squares
 
 
 def _compare(

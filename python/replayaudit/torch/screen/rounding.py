@@ -11,6 +11,9 @@ _EXPONENT = {torch.float32: (torch.int32, 0xFF << 23), torch.float64: (torch.int
 #: Kernels may flush anything smaller to zero.
 TINY = torch.finfo(torch.float32).tiny
 
+#: Differences below this are put down to underflow.
+FLOOR = 2.0**-100
+
 
 def unit(dtype: torch.dtype) -> float:
     """The largest relative error of one rounding to nearest."""
@@ -19,6 +22,12 @@ def unit(dtype: torch.dtype) -> float:
 
 def half_ulp(values: Tensor, dtype: torch.dtype) -> Tensor:
     """The most that each of these wide values moves when it is rounded to `dtype`."""
-    integer, exponent = _EXPONENT[values.dtype]
-    power_of_two = (values.view(integer) & exponent).view(values.dtype)
-    return power_of_two * unit(dtype) + max(TINY, torch.finfo(dtype).tiny * unit(dtype))
+    if values.is_cuda:
+        integer, exponent = _EXPONENT[values.dtype]
+        half = (values.view(integer) & exponent).view(values.dtype) * unit(dtype)
+    else:
+        # Rump's leading power of two. Compiled for a CPU, it is far faster than a cast to bits.
+        u = unit(values.dtype)
+        q = values * (0.5 + u)
+        half = (q - q * (1 - u)).abs() * (unit(dtype) / u)
+    return half + max(FLOOR, torch.finfo(dtype).tiny * unit(dtype))

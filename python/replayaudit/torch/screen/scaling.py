@@ -11,11 +11,9 @@ import torch
 from torch import Tensor
 
 from replayaudit.torch.screen.fusing import fused
+from replayaudit.torch.screen.rounding import FLOOR
 
 aten = torch.ops.aten
-
-#: Near underflow, scaling is not exact.
-_FLOOR = 2.0**-90
 
 
 @dataclass(frozen=True, slots=True)
@@ -105,5 +103,5 @@ def _scaled(x: Tensor, factor: float) -> Tensor:
 
 def _differs(out: Tensor, again: Tensor, factor: float) -> tuple[Tensor]:
     expected = again.float() * (1 / factor)
-    same = (out.float() - expected).abs() <= _FLOOR
+    same = (out.float() - expected).abs() <= FLOOR
     return ((expected.isfinite() & ~same).any(),)
