@@ -127,15 +127,30 @@ def bare_sgemm(config):
     return lambda _: np.matmul(a, b, out=result)
 
 
+def bare_int8(config):
+    """One product by oneDNN's int8 kernels, which PyTorch brings."""
+    import torch
+
+    torch.set_num_threads(1)
+    heights = config.rows, config.width
+    a, b = (torch.ones(rows, config.width, dtype=torch.int8) for rows in heights)
+    result = torch._int_mm(a, b)
+    return lambda _: torch._int_mm(a, b, out=result)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     for name, default in {"width": 4096, "rows": 1024, "layers": 2, "steps": 4}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--int8", action="store_true", help="also time int8 products; needs torch")
     shape = vars(parser.parse_args()) | {"hosts": 8, "features": ["momentum"]}
+    others = {"float32": float32_stepper, "sgemm": bare_sgemm}
+    if shape.pop("int8"):
+        others["int8"] = bare_int8
     config = Config(**shape)
     meter_everything()
     steppers = {audit: stepper(Config(**shape, audit=audit)) for audit in ("off", "full")}
-    steppers |= {"float32": float32_stepper(config), "sgemm": bare_sgemm(config)}
+    steppers |= {name: make(config) for name, make in others.items()}
     samples, read = defaultdict(lambda: defaultdict(list)), {}
     for number in range(1, config.steps + 1):
         for name, step in steppers.items():
@@ -175,6 +190,11 @@ def report(config, ms, read):
     print(f"the baseline makes {step_flop / off['step'] / 1e6:.0f} GFLOP/s", end="")
     print(f"; a bare sgemm makes {flop / ms['sgemm']['step'] / 1e6:.0f}")
     print(f"a plain float32 step takes {beyond_off('float32'):+.2%} against the exact baseline")
+    if "int8" in ms:
+        step_ms = ms["int8"]["step"] * step_flop / flop + off["all but products"]
+        share = beyond_off("full") * off["step"] / step_ms
+        print(f"int8 products make {flop / ms['int8']['step'] / 1e6:.0f} GOP/s", end="")
+        print(f"; with them and nothing else changed, the checks would add {share:.1%}")
 
 
 if __name__ == "__main__":

@@ -69,6 +69,7 @@ INLINE __int128 rest_of_row(const int32_t *row, int64_t from, int64_t columns, i
 #include "kernel_loops.h"
 
 #ifdef __x86_64__
+#include <cpuid.h>
 #include <immintrin.h>
 
 #define KERNEL(name) name##_avx2
@@ -90,13 +91,15 @@ INLINE __int128 rest_of_row(const int32_t *row, int64_t from, int64_t columns, i
 #include "kernel_loops.h"
 #endif
 
-// An index into the names in kernels.py.
+// An index into the names in kernels.py. Built by Zig, __builtin_cpu_supports finds nothing.
 int best_instruction_set(void) {
 #ifdef __x86_64__
-    if (__builtin_cpu_supports("avx512vnni") && __builtin_cpu_supports("avx512dq") &&
-        __builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512vl"))
-        return 2;
-    if (__builtin_cpu_supports("avx2")) return 1;
+    unsigned a, b, c, d, saved;  // `saved` has a bit for each kind of register that the system saves.
+    if (!__get_cpuid(1, &a, &b, &c, &d) || !(c & bit_OSXSAVE) || !__get_cpuid_count(7, 0, &a, &b, &c, &d)) return 0;
+    __asm__ volatile("xgetbv" : "=a"(saved), "=d"(d) : "c"(0));
+    unsigned avx512 = bit_AVX512F | bit_AVX512DQ | bit_AVX512BW | bit_AVX512VL;
+    if ((saved & 0xe6) == 0xe6 && (b & avx512) == avx512 && (c & bit_AVX512VNNI)) return 2;
+    if ((saved & 0x06) == 0x06 && (b & bit_AVX2)) return 1;
 #endif
     return 0;
 }
