@@ -62,13 +62,17 @@ func newCluster(d *drill) (*cluster, error) {
 	if len(c.nodes) == 1 {
 		return c, nil
 	}
-	peers, err := d.network.ProxyPeers(c.names(), peerPorts, d.spotProposals)
-	if err != nil {
-		return nil, err
+	reachedAt := peerPorts
+	if d.scenario.NeedsProxies() {
+		peers, err := d.network.ProxyPeers(c.names(), peerPorts, d.spotProposals)
+		if err != nil {
+			return nil, err
+		}
+		reachedAt = peers.Addresses
 	}
 	var members []string
 	for i, n := range c.nodes {
-		members = append(members, n.name+"="+peers.Addresses[i])
+		members = append(members, n.name+"="+reachedAt[i])
 	}
 	for i, n := range c.nodes {
 		n.args = append(n.args, "--name", n.name, "--peer-listen", peerPorts[i], "--cluster", strings.Join(members, ","))

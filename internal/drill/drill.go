@@ -89,10 +89,11 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Summary, 
 		return nil, errors.New("interrupted")
 	}
 	summary, err := d.summarize(time.Since(began), timedOut)
-	if err == nil && len(summary.Violations) == 0 {
-		err = failure
+	if err != nil || failure != nil && len(summary.Violations) == 0 {
+		return nil, errors.Join(failure, err)
 	}
-	return summary, err
+	d.story.say("\n%s  history: %s", summary, filepath.Join(d.Out, "history.jsonl"))
+	return summary, nil
 }
 
 // claimFolder clears what an earlier drill left in the output folder, and nothing else.

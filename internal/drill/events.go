@@ -124,7 +124,7 @@ func (e *event) play(ctx context.Context, release func()) {
 
 func (e *event) skip(why error) {
 	e.drill.history.Add(history.Record{Kind: "event", Run: e.Run, Event: e.Kind, Target: e.Target.Text, Skipped: why.Error()})
-	e.drill.story.tell("skip", "skipped %s %s: %v", e.Kind, e.Target.Text, why)
+	e.drill.story.tell("skip", "skipped %s: %v", strings.TrimSpace(e.Kind+" "+e.Target.Text), why)
 }
 
 // occur stages the event once, within period, and sees to its healing.
@@ -154,7 +154,7 @@ func (e *event) occur(ctx, period context.Context, release func()) {
 		return
 	}
 	d.history.Add(s.record)
-	d.story.tell("event "+e.Kind, "event: %s %s %s", e.Kind, strings.Join(s.record.Struck, " "), s.record.Path)
+	d.story.tell("event "+e.Kind, "event: %s %s %s", e.Kind, brief(s.record.Struck), s.record.Path)
 	release()
 	if len(s.undos) == 0 || out.forGood {
 		return
@@ -165,7 +165,7 @@ func (e *event) occur(ctx, period context.Context, release func()) {
 		s.undo()
 		s.record.Kind = "healed"
 		d.history.Add(s.record)
-		d.story.tell("heal "+e.Kind, "healed: %s %s", e.Kind, strings.Join(s.record.Struck, " "))
+		d.story.tell("heal "+e.Kind, "healed: %s %s", e.Kind, brief(s.record.Struck))
 		d.awaitServing(ctx, out.nodes)
 	})
 }

@@ -58,7 +58,7 @@ type host struct {
 	name, spool string
 	party       string // Its name on the network, where two runs' hosts must differ.
 	agent       process.Program
-	uplink      *network.Uplink
+	uplink      *network.Uplink // Nil if the scenario needs no proxies.
 	workers     []*worker
 }
 
@@ -88,9 +88,11 @@ func newJob(d *drill, run scenario.Run, t trainer) (*job, error) {
 		if err := os.MkdirAll(h.spool, 0o755); err != nil {
 			return nil, err
 		}
-		conns := each(d.cluster.nodes, func(n *node) apiconnect.AuditClient { return n.conn })
-		if h.uplink, err = d.network.ProxyAgent(h.party, d.cluster.names(), conns); err != nil {
-			return nil, err
+		if d.scenario.NeedsProxies() {
+			conns := each(d.cluster.nodes, func(n *node) apiconnect.AuditClient { return n.conn })
+			if h.uplink, err = d.network.ProxyAgent(h.party, d.cluster.names(), conns); err != nil {
+				return nil, err
+			}
 		}
 		for chip, name := range run.Chips(i, i) {
 			h.workers = append(h.workers, &worker{host: h, name: name, chip: chip})
@@ -116,7 +118,11 @@ func (j *job) path(name string) string { return j.drill.diskPath("runs", j.ID, n
 
 func (j *job) startAgents() {
 	for _, h := range j.hosts {
-		j.drill.keep(j.ID+"."+h.name+".agent", &h.agent, "agent", "--spool", h.spool, "--service", strings.Join(h.uplink.Addresses, ","))
+		service := j.drill.cluster.addresses()
+		if h.uplink != nil {
+			service = strings.Join(h.uplink.Addresses, ",")
+		}
+		j.drill.keep(j.ID+"."+h.name+".agent", &h.agent, "agent", "--spool", h.spool, "--service", service)
 	}
 }
 

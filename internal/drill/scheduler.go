@@ -31,6 +31,7 @@ const (
 type order struct {
 	from     *history.Record // Nil: as recommended.
 	dataSeed *int64
+	rollback bool
 	remap    bool
 }
 
@@ -254,7 +255,7 @@ func (j *job) nextStart(ctx context.Context) (from history.Record) {
 	switch {
 	case o.from != nil:
 		from, from.Reason = *o.from, "as ordered"
-	case o.remap || j.Audit == "off":
+	case o.remap && !o.rollback || j.Audit == "off":
 		from, from.Reason = newest, "the newest"
 	default:
 		answer := j.consult(ctx, rescuePatience, func(a *api.NewestCleanResponse) bool { return a.Path == newest.Path })

@@ -69,6 +69,16 @@ func (s *story) note(topic, format string, args ...any) {
 	}
 }
 
+// brief joins names, and cuts a long list short.
+func brief(names []string) string {
+	const most = 70
+	text := strings.Join(names, " ")
+	if len(text) > most {
+		return text[:most] + "..."
+	}
+	return text
+}
+
 func (d *drill) showProgress(ctx context.Context) {
 	for process.Sleep(ctx, progressPeriod) {
 		for _, j := range d.jobs[:min(len(d.jobs), maxRunsShown)] {

@@ -43,7 +43,7 @@ func (j *job) findCheckpoint(c scenario.Checkpoint) (history.Record, error) {
 func (e *event) oneJob() *job { return cmp.Or(e.moment.job, e.jobs[e.draws.IntN(len(e.jobs))]) }
 
 func (e *event) restartJob(s *staged) error {
-	j, o := e.oneJob(), &order{dataSeed: e.DataSeed, remap: e.Kind == "remap_ranks"}
+	j, o := e.oneJob(), &order{dataSeed: e.DataSeed, remap: e.Kind == "remap_ranks", rollback: e.Kind == "rollback"}
 	if j.isOver() {
 		return errors.New("the run had ended")
 	}
@@ -58,13 +58,11 @@ func (e *event) restartJob(s *staged) error {
 	}
 	s.record.Run = j.ID
 	j.mu.Lock()
+	if other := j.order; other != nil { // Two events at once share one restart.
+		o = &order{cmp.Or(o.from, other.from), cmp.Or(o.dataSeed, other.dataSeed), o.rollback || other.rollback, o.remap || other.remap}
+	}
 	j.order = o
 	j.mu.Unlock()
-	for _, h := range j.hosts {
-		for _, w := range h.workers {
-			w.Kill()
-		}
-	}
 	j.nudge()
 	return nil
 }

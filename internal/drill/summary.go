@@ -80,12 +80,11 @@ func (d *drill) summarize(wall time.Duration, timedOut bool) (*Summary, error) {
 	s.Waits, s.CleanMoves = history.SpreadOf(waits), history.SpreadOf(moves)
 	for _, e := range h.Events {
 		if e.Skipped != "" {
-			s.Skipped = append(s.Skipped, fmt.Sprintf("%s %s: %s", e.Event, e.Target, e.Skipped))
+			s.Skipped = append(s.Skipped, strings.TrimSpace(e.Event+" "+e.Target)+": "+e.Skipped)
 		} else if e.Kind == "event" {
 			s.Staged[e.Event]++
 		}
 	}
-	d.story.say("\n%s  history: %s", s, filepath.Join(d.Out, "history.jsonl"))
 	return s, writeJSON(filepath.Join(d.Out, "summary.json"), s)
 }
 
@@ -182,8 +181,8 @@ func (r RunSummary) String() string {
 			parts = append(parts, fmt.Sprintf(format, args...))
 		}
 	}
-	add(true, "named %s", cmp.Or(strings.Join(r.Named, ", "), "nobody"))
-	add(len(r.Unnamed) > 0, "NOT named: %s", strings.Join(r.Unnamed, ", "))
+	add(true, "named %s", cmp.Or(brief(r.Named), "nobody"))
+	add(len(r.Unnamed) > 0, "NOT named: %s", brief(r.Unnamed))
 	add(r.Unresolved > 0, "unresolved cases: %d", r.Unresolved)
 	add(r.Open > 0, "open cases: %d", r.Open)
 	add(r.NotDeterministic, "not deterministic")

@@ -74,6 +74,10 @@ func (e *event) aim() (v victims, err error) {
 		v.machines, err = e.resolve(e.Target, nil)
 		return v, err
 	}
+	if e.Sides[0][0].Class == scenario.Link {
+		v.sides = slices.Collect(slices.Chunk(e.drill.allMachines(), 1))
+		return v, nil
+	}
 	v.sides = make([][]machine, len(e.Sides))
 	taken := map[string]bool{}
 	vague := func(t scenario.Target) bool { return t.Pick == "any" || t.Pick == "follower" }
@@ -98,6 +102,9 @@ func (e *event) aim() (v victims, err error) {
 				}
 			}
 		}
+	}
+	if v.sides = slices.DeleteFunc(v.sides, func(side []machine) bool { return side == nil }); len(v.sides) < 2 {
+		return v, errors.New("everyone is on one side; each node is both a service and a ledger node")
 	}
 	return v, nil
 }

@@ -75,25 +75,18 @@ func hostOf(chip string) string {
 	return host
 }
 
-// Cause returns the injection that a verdict answers, or nil if the chip was innocent. Work may be
-// redone in a later attempt, and damage to a chip's own state may show only in a later step.
-func (r *Run) Cause(n Naming) *Record {
-	var cause *Record
-	for i, in := range r.Injected {
-		switch {
-		case in.Chip != n.Chip:
-		case in.Point() == n.Point:
-			return &r.Injected[i]
-		case in.Step == n.Step && in.During == "replay", r.Descends(n.Point, in.Point()):
-			cause = &r.Injected[i]
-		}
-	}
-	return cause
+// guilty allows for a replay being made in a later attempt than its work, and for damage to a
+// chip's own state showing only in a later step.
+func (c *checker) guilty(n Naming) bool {
+	led := c.ancestryOf(n.Point)
+	return slices.ContainsFunc(c.Injected, func(in Record) bool {
+		return in.Chip == n.Chip && (led.includes(in.Point()) || in.Step == n.Step && in.During == "replay")
+	})
 }
 
 func (c *checker) namedOnlyByTwoWitnesses() {
 	for _, n := range c.Namings() {
-		if c.Cause(n) == nil {
+		if !c.guilty(n) {
 			c.fail("%s was named for %v, but had computed nothing wrong", n.Chip, n.Point)
 		}
 		if n.Host != hostOf(n.Chip) {

@@ -133,18 +133,27 @@ func (h *History) add(r Record, bodies map[[4]string]*Body) error {
 	return nil
 }
 
-// Descends tells whether the state p was reached by way of the step `from`.
-func (r *Run) Descends(p, from Point) bool {
-	for known := true; known && p.Attempt > from.Attempt; {
-		p, known = r.parents[p.Attempt]
+// ancestry gives, for each attempt that led to a state, the last of its steps that did.
+type ancestry map[int]int
+
+func (r *Run) ancestryOf(p Point) ancestry {
+	a := ancestry{}
+	for known := true; known; p, known = r.parents[p.Attempt] {
+		a[p.Attempt] = p.Step
 	}
-	return p.Attempt == from.Attempt && p.Step >= from.Step
+	return a
+}
+
+func (a ancestry) includes(p Point) bool {
+	last, ok := a[p.Attempt]
+	return ok && p.Step <= last
 }
 
 // Corruption returns an injection that tainted the checkpoint of p or spoilt its files, or nil.
 func (r *Run) Corruption(p Point) *Record {
+	led := r.ancestryOf(p)
 	for i, in := range r.Injected {
-		if in.Taints() && r.Descends(p, in.Point()) || in.Output == "checkpoint" && in.During != "replay" && in.Point() == p {
+		if in.Taints() && led.includes(in.Point()) || in.Output == "checkpoint" && in.During != "replay" && in.Point() == p {
 			return &r.Injected[i]
 		}
 	}

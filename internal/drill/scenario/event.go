@@ -68,6 +68,13 @@ func (e Event) Drawn() bool {
 	return e.Every > 0 || slices.ContainsFunc(e.Targets(), func(t Target) bool { return t.Pick == "any" })
 }
 
+// NeedsProxies tells whether any event acts on the links, or listens to them.
+func (s *Scenario) NeedsProxies() bool {
+	return slices.ContainsFunc(s.Events, func(e Event) bool {
+		return slices.Contains(networkKinds, e.Kind) || e.Kind == "power_loss" || e.On == "verdict_proposed"
+	})
+}
+
 // Covers tells whether a step lies from from_step to to_step.
 func (e Event) Covers(step int) bool {
 	return step >= e.FromStep && (e.ToStep == 0 || step <= e.ToStep)
@@ -87,7 +94,8 @@ func (s *Scenario) checkEvent(p *problems, e *Event) {
 		if len(e.Sides) == 1 {
 			e.Sides = append(e.Sides, Side{{Text: "others", Class: Others}})
 		}
-		p.require(len(e.Sides) > 0, "a partition needs sides")
+		empty := func(side Side) bool { return len(side) == 0 }
+		p.require(len(e.Sides) > 0 && !slices.ContainsFunc(e.Sides, empty), "a partition needs sides, each with a target")
 	case "net_noise", "drop_evidence", "redeliver":
 		setDefault(&e.Target, Target{Text: "link:all", Class: Link})
 	case "data_anomaly":

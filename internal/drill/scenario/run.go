@@ -52,7 +52,7 @@ func (r Run) Exact() bool {
 
 // Pace is the most steps that the run takes in a second.
 func (r Run) Pace() float64 {
-	if r.MaxStepsPerS == nil || *r.MaxStepsPerS == 0 {
+	if r.MaxStepsPerS == nil {
 		return 100
 	}
 	return *r.MaxStepsPerS
@@ -139,6 +139,9 @@ func (r *Run) check(p *problems) {
 	p.within("width", float64(r.Width), 0, unbounded)
 	p.within("layers", float64(r.Layers), 0, unbounded)
 	p.within("rows", float64(r.Rows), 0, unbounded)
+	if r.Pace() == 0 { // No limit.
+		r.MaxStepsPerS = new(unbounded)
+	}
 	p.within("max_steps_per_s", r.Pace(), 0, unbounded)
 	p.within("step_s", float64(r.Step), 0, unbounded)
 	p.within("start_step", float64(r.StartStep), 0, unbounded)
