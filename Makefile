@@ -63,7 +63,7 @@ clean:
 campaign: all
 	.venv/bin/python bench/campaign.py
 
-# Over 1,000 faults under load, on 3 and on 5 nodes. About 10 minutes on 8 cores.
+# Over 1,000 faults under load, on 3 and on 5 nodes. About 12 minutes on 8 cores.
 # One drill again: make chaos CHAOS='-seed 7 -seeds 1'
 .PHONY: chaos
 chaos: all

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"flag"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -188,6 +189,8 @@ var binary = sync.OnceValues(func() (string, error) {
 	return path, err
 })
 
+var keep = flag.Bool("keep", false, "keep the folders of drills that pass, too")
+
 // A drill keeps more than a core busy.
 var turns = make(chan struct{}, min(6, runtime.NumCPU()))
 
@@ -207,6 +210,8 @@ func play(t *testing.T, s *scenario.Scenario) (*drill.Summary, *history.History)
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Log(story.String())
+		} else if *keep {
+			t.Log("kept", out)
 		} else {
 			os.RemoveAll(out)
 		}
