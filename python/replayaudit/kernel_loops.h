@@ -98,7 +98,8 @@ TARGET int64_t KERNEL(descended)(TILE, const int32_t *gradient, const int32_t *w
     int32_t least = 0, most = 0, lightest = 0, heaviest = 0;
     int32_t unit = 1 << down, kept = (1 << decay) - 1, reach = ((cap << up) >> down) + 2;
     for (int64_t i = start * columns; i < stop * columns; i++) {
-        int32_t step = clamp(next_momentum[i] - ((SHIFTED(momentum[i], decay) - momentum[i] + (kept >> 1)) >> decay), -reach, reach);
+        int32_t carried = (SHIFTED(momentum[i], decay) - momentum[i] + (kept >> 1)) >> decay;
+        int32_t step = clamp(next_momentum[i] - carried, -reach, reach);
         int32_t rest = SHIFTED(clamp(gradient[i], -cap, cap), up) + (unit >> 1) - SHIFTED(step, down);
         int32_t weight = next_weights[i];
         // A weight that stopped at its limit may have moved less than it was told to.

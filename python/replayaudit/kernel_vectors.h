@@ -62,7 +62,8 @@ TARGET INLINE int64_t KERNEL(wide_rows)(const int32_t *block, int height, int64_
 TARGET INLINE void KERNEL(add_limbs)(int64_t *sums, const VECTOR limbs[3]) {
     UNROLL for (int half = 0; half < 2; half++, sums += LANES / 2) {
         VECTOR sum = KERNEL(load)(sums);
-        UNROLL for (int limb = 0; limb < 3; limb++) sum += V(cvtepi32_epi64)(HALF(limbs[limb], half)) << NARROW_BITS * limb;
+        UNROLL for (int limb = 0; limb < 3; limb++)
+            sum += V(cvtepi32_epi64)(HALF(limbs[limb], half)) << NARROW_BITS * limb;
         memcpy(sums, &sum, sizeof sum);
     }
 }
@@ -84,11 +85,13 @@ TARGET INLINE int64_t KERNEL(narrow_rows)(const int32_t *block, int64_t columns,
             VECTOR down[3] = {{0}};
             UNROLL for (int pair = 0; pair < 4; pair++) {
                 const int32_t *from = block + 2 * pair * columns + c;
-                VECTOR packed = V(packs_epi32)(KERNEL(integers)(from, 1, &bad), KERNEL(integers)(from + columns, 1, &bad));
+                VECTOR upper = KERNEL(integers)(from, 1, &bad), lower = KERNEL(integers)(from + columns, 1, &bad);
+                VECTOR packed = V(packs_epi32)(upper, lower);
                 VECTOR by_column = V(shuffle_epi8)(packed, interleave);
                 shifted |= V(add_epi16)(packed, V(set1_epi16)(128));
                 UNROLL for (int limb = 0; limb < 3; limb++) {
-                    along[pair][limb] = MULTIPLY_PAIRS(along[pair][limb], packed, KERNEL(load)(key->narrow[limb] + 2 * c));
+                    VECTOR column_limbs = KERNEL(load)(key->narrow[limb] + 2 * c);
+                    along[pair][limb] = MULTIPLY_PAIRS(along[pair][limb], packed, column_limbs);
                     down[limb] = MULTIPLY_PAIRS(down[limb], by_column, V(set1_epi32)(row_limbs[pair][limb]));
                 }
             }

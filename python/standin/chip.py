@@ -25,7 +25,7 @@ _ffi.cdef(
         f"""
         int64_t requantise_{name}({C_TILE}, {C_REQUANTISE}, void *);
         void widen_{name}({C_TILE}, void *, void *);
-        int accumulate_{name}({C_TILE}, void *, void *, int);
+        int accumulate_{name}({C_TILE}, void *, void *, int, int);
         void descend_{name}({C_TILE}, {C_DESCENT});"""
         for name in INSTRUCTION_SETS
     )
@@ -85,9 +85,13 @@ class Chip:
         result[:] = values
         self.wrote(name, result, ALL)
 
-    def accumulate(self, name: str, part: Array, total: Array, tile: slice, first: bool) -> bool:
-        """Returns whether `part` held nothing but integers."""
-        exact = self._accumulate(tile.start, tile.stop, *part.shape, _at(part), _at(total), first)
+    def accumulate(
+        self, name: str, part: Array, total: Array, tile: slice, first: bool, watch: bool
+    ) -> bool:
+        """If asked to `watch`, returns whether `part` held nothing but integers."""
+        exact = self._accumulate(
+            tile.start, tile.stop, *part.shape, _at(part), _at(total), first, watch
+        )
         self.wrote(name, total, tile)
         return bool(exact)
 

@@ -19,13 +19,13 @@ TARGET void KERNEL(widen)(TILE, const int8_t *restrict source, float *restrict r
     EACH(i, 1) result[i] = source[i];
 }
 
-// Returns whether every conversion was exact, as a processor's status flag would.
-TARGET int KERNEL(accumulate)(TILE, const float *restrict part, int32_t *restrict sum, int first) {
+// If asked to `watch`, returns whether every conversion was exact, as a processor's status flag would.
+TARGET int KERNEL(accumulate)(TILE, const float *restrict part, int32_t *restrict sum, int first, int watch) {
     int32_t inexact = 0;
-    EACH(i, 1) {  // The compiler makes one loop for `first` and one for the rest.
+    EACH(i, 1) {  // The compiler makes a loop for each choice of `first` and `watch`.
         int32_t whole = (int32_t)part[i];
         union { float value; int32_t bits; } given = {part[i]}, back = {(float)whole};
-        inexact |= (given.bits ^ back.bits) | (given.bits == INT32_MIN);  // See `integer` in kernels.c.
+        if (watch) inexact |= (given.bits ^ back.bits) | (given.bits == INT32_MIN);  // See `integer` in kernels.c.
         sum[i] = first ? whole : sum[i] + whole;
     }
     return !inexact;

@@ -47,8 +47,12 @@ class Network:
             return [allocate(config.rows, config.width, np.float32) for _ in range(count)]
 
         layers = config.layers
-        self._inputs, self._products = activations(layers), activations(layers)
-        self._errors, self._back_products = activations(layers), activations(layers - 1)
+        self._inputs, self._errors = activations(layers), activations(layers)
+        if config.audit == "off":  # Nothing will read a product again, and in place is faster.
+            self._products = [*self._inputs[1:], self._errors[-1]]
+            self._back_products = self._errors[:-1]
+        else:
+            self._products, self._back_products = activations(layers), activations(layers - 1)
         self._masks = activations(layers - 1 if "masks" in data.tables else 0)
         self._part = allocate(layout.rows, config.width, np.float32)
 
@@ -129,7 +133,7 @@ class Network:
         exact = True
         for tile in _tiles(self._part, readers):
             if into is not None:
-                exact &= chip.accumulate("gradient", self._part, into, tile, first)
+                exact &= chip.accumulate("gradient", self._part, into, tile, first, bool(check))
             for reader in readers:
                 reader.read(tile)
         if check and not exact:

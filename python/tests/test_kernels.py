@@ -154,11 +154,11 @@ def test_load_and_accumulate(isa, shape):
     chip = Chip(isa=isa)
     chip.load("", source, loaded, ALL)
     for first in True, False, False:
-        assert chip.accumulate("", loaded, total, ALL, first)
+        assert chip.accumulate("", loaded, total, ALL, first, first)
     assert np.array_equal(total, 3 * source.astype(np.int32))
     for value in 0.5, -0.0, 1e-45, 3.0000002:
         loaded.flat[rng.integers(loaded.size)] = value
-        assert not chip.accumulate("", loaded, total, ALL, False)
+        assert not chip.accumulate("", loaded, total, ALL, False, True)
         loaded.fill(1)
 
 
