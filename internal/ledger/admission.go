@@ -91,10 +91,10 @@ func (l *Ledger) whyNotAdmitted(rs reports, live []report) string {
 		if !r.Status.Ready {
 			continue
 		}
-		if slices.ContainsFunc(r.Status.Members, func(p Peer) bool { return p.Name == l.cfg.Name }) {
+		if slices.Contains(r.Status.Members, l.cfg.self()) {
 			return "waiting for the leader, " + r.Status.Leader.Name + ", to admit it"
 		}
-		return fmt.Sprintf("not a member of the cluster; run `replayaudit ledger add %s=%s`", l.cfg.Name, l.cfg.self().Addr)
+		return fmt.Sprintf("not a member of the cluster at this address; run `replayaudit ledger add %s=%s`", l.cfg.Name, l.cfg.self().Addr)
 	}
 	if silent := rs.silent(live[0].Status.Members); len(silent) > 0 {
 		return fmt.Sprintf("no quorum can admit it, and no answer from %s; %s", strings.Join(silent, ", "), overrideHint)

@@ -136,6 +136,36 @@ func TestGrowReplaceAndShrink(t *testing.T) {
 	c.nodes[0].awaitReason("not a member")
 }
 
+func TestALoneNodeGrowsAndASeatMoves(t *testing.T) {
+	t.Parallel()
+	c, ctx := newCluster(t, 3), t.Context()
+	first := c.nodes[0]
+	alone := openReady(t, Config{Dir: first.Dir})
+	_, err := alone.Append(ctx, "s", Head{}, []byte("first"))
+	must(err)
+	alone.Close()
+	c.start(c.nodes...)
+	c.awaitReady(first)
+	for _, n := range c.nodes[1:] {
+		n.awaitReason("ledger add")
+		must(first.remote().Add(ctx, n.Peer))
+		c.expect("first", first, n)
+	}
+
+	c.kill(c.nodes[2])
+	moved := c.grow()
+	moved.Peer.Name, moved.Config.Name = "n2", "n2"
+	moved.Cluster = []Peer{first.Peer, c.nodes[1].Peer, moved.Peer}
+	c.start(moved)
+	moved.awaitReason("ledger add")
+	must(first.remote().Add(ctx, moved.Peer))
+	c.expect("first", moved)
+
+	c.kill(c.nodes...)
+	c.start(first, c.nodes[1], moved) // two command lines still give the old address
+	c.expect("first", first, c.nodes[1], moved)
+}
+
 func TestRestoreOneDiskOfThree(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)

@@ -1,0 +1,85 @@
+package ledger
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"os/signal"
+	"syscall"
+	"testing"
+)
+
+// Each node of a test cluster is this test binary run again: its own process, sockets and disk.
+const nodeEnv = "LEDGER_TEST_NODE"
+
+func TestMain(m *testing.M) {
+	if spec := os.Getenv(nodeEnv); spec != "" {
+		runNode(spec)
+		return
+	}
+	os.Exit(m.Run())
+}
+
+type nodeSpec struct {
+	Config
+	MaxFileBytes uint64 // makes the disk fail
+}
+
+type request struct {
+	Op, Stream string
+	After      Head
+	Data       []byte
+}
+
+type response struct {
+	Head     Head
+	Entries  []Entry
+	Status   Status
+	Conflict bool
+	Err      string
+}
+
+func runNode(encoded string) {
+	var spec nodeSpec
+	must(json.Unmarshal([]byte(encoded), &spec))
+	if spec.MaxFileBytes > 0 {
+		must(syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: spec.MaxFileBytes, Max: spec.MaxFileBytes}))
+	}
+	spec.Log = slog.New(slog.NewTextHandler(os.Stderr, nil))
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	go func() { io.Copy(io.Discard, os.Stdin); os.Exit(0) }() // never outlive the test
+	l, err := Open(ctx, spec.Config)
+	must(err)
+	l.Handle("/test", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var req request
+		var resp response
+		err := json.NewDecoder(r.Body).Decode(&req)
+		switch req.Op {
+		case "append":
+			resp.Head, err = l.Append(r.Context(), req.Stream, req.After, req.Data)
+		case "fill the disk":
+			l.disk.reserve.Store(1 << 60)
+		case "head":
+			resp.Head, err = l.Head(r.Context(), req.Stream)
+		case "read":
+			resp.Entries, err = l.Read(r.Context(), req.Stream, req.After.Seq+1, 0)
+		}
+		if resp.Status, resp.Conflict = l.Status(), errors.Is(err, ErrConflict); err != nil {
+			resp.Err = err.Error()
+		}
+		json.NewEncoder(w).Encode(resp)
+	}))
+	<-ctx.Done()
+	stop()
+	l.Close()
+}
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
