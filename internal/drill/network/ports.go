@@ -5,13 +5,15 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 )
 
 // Reserve returns a loopback address for a program that will listen on it, stop, and listen again.
 // The port lies below the range that the kernel hands out, and until Close a UDP socket of the
 // same number tells other drills that it is taken.
 func (n *Network) Reserve() (string, error) {
-	const lowest, count = 12_000, 20_000
+	const lowest = 10_000
+	count := max(firstEphemeralPort()-lowest, 2000)
 	for range 1000 {
 		address := fmt.Sprintf("127.0.0.1:%d", lowest+rand.IntN(count))
 		claim, err := net.ListenPacket("udp", address)
@@ -27,4 +29,13 @@ func (n *Network) Reserve() (string, error) {
 		return address, probe.Close()
 	}
 	return "", errors.New("there is no free port on 127.0.0.1")
+}
+
+// firstEphemeralPort is Linux's usual one, unless the kernel says otherwise.
+func firstEphemeralPort() int {
+	first := 32768
+	if text, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
+		_, _ = fmt.Sscan(string(text), &first) // If it fails, the usual one stands.
+	}
+	return first
 }
