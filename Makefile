@@ -63,6 +63,19 @@ clean:
 campaign: all
 	.venv/bin/python bench/campaign.py
 
+# The audit's cost, and how often and how soon a chip is named; see docs/measurements.md.
+# Each takes about half an hour on 8 cores. For less: make bench ARGS='--width 1024'
+.PHONY: bench detection plot
+bench: all
+	.venv/bin/python bench/overhead.py $(ARGS)
+
+detection: all
+	.venv/bin/python bench/detection.py $(ARGS)
+
+plot: all
+	.venv/bin/python -m pip install -q --disable-pip-version-check matplotlib
+	.venv/bin/python bench/plot.py
+
 # Over 1,000 faults under load, on 3 and on 5 nodes. About 12 minutes on 8 cores.
 # One drill again: make chaos CHAOS='-seed 7 -seeds 1'
 .PHONY: chaos
