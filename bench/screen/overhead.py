@@ -7,22 +7,32 @@ compared with the unwatched passes of its own round, so drift in the machine's s
 import copy
 import statistics
 import time
+from collections import Counter
 
 import torch
 from job import Guarded, Job, Screened, arguments, deterministic, unwatched
 
-from replayaudit.torch.screen import LEVELS
+from replayaudit.torch.screen import LEVELS, Screen
 
 parser = arguments(__doc__, width=2048, layers=1, rows=2, length=1024)
-parser.add_argument("--rounds", type=int, default=7)
+parser.add_argument("--rounds", type=int, default=5)
 parser.add_argument("--passes", type=int, default=1, help="timed together, for levels that sample")
-parser.add_argument("--levels", nargs="*", default=list(LEVELS))
+parser.add_argument("--levels", nargs="*", default=list(LEVELS), help="full is always measured")
 options = parser.parse_args()
-job = Job(options)
+on_cpu = options.device == "cpu"
 # One thread's processor time is its time, less what the machine's other work took from it.
-clock = time.process_time if (options.device, options.threads) == ("cpu", 1) else time.perf_counter
-guarded = copy.copy(job)
-guarded.model = copy.deepcopy(job.model)
+clock = time.process_time if on_cpu and options.threads == 1 else time.perf_counter
+spent = Counter()
+
+
+class Stopwatch(Screen):
+    """On a shared CPU whole passes vary by more than the checks cost, so time the checks too."""
+
+    def _check(self, kind, *args):
+        start = clock()
+        wrong = super()._check(kind, *args)
+        spent[kind] += clock() - start
+        return wrong
 
 
 def racing(work):
@@ -32,7 +42,7 @@ def racing(work):
 
 
 def timed(detector, job):
-    if options.device != "cpu":
+    if not on_cpu:
         torch.cuda.synchronize()
     start = clock()
     for _ in range(options.passes):
@@ -41,11 +51,18 @@ def timed(detector, job):
     return (clock() - start) / options.passes
 
 
+job, full = Job(options), Screened("full")
+full.screen = Stopwatch("full")
+guarded = copy.copy(job)
+guarded.model = copy.deepcopy(job.model)
 contenders = {"unwatched": (unwatched, job), "unwatched, any kernels": (racing, job)}
 contenders |= {f"screen, {level}": (Screened(level), job) for level in options.levels}
+contenders["screen, full"] = full, job
 contenders["sdcguard, every step"] = Guarded(guarded.model), guarded
-for detector, its_job in [(Screened("full"), job)] * 2 + list(contenders.values()):
+for detector, its_job in [(full, job)] * 2 + ([] if on_cpu else list(contenders.values())):
     detector(its_job.gradient)  # Kernels are compiled here.
+spent.clear()
+
 times = {name: [] for name in contenders}
 coverage = {name: [] for name in contenders}
 for _ in range(options.rounds):
@@ -64,3 +81,9 @@ for name, (detector, _) in contenders.items():
         f"| {name} | {statistics.median(times[name]):.4f} | {statistics.median(added):+.1%} "
         f"| {min(added):+.1%} to {max(added):+.1%} | {seen} |"
     )
+if on_cpu:
+    rest = sum(times["screen, full"]) * options.passes - spent.total()
+    print("Time inside the checks, against the rest of the same passes, weighted by each level:")
+    for name, level in LEVELS.items():
+        cost = sum(seconds * getattr(level, kind) for kind, seconds in spent.items())
+        print(f"  {name}: {cost / rest:+.1%}")

@@ -4,7 +4,9 @@ import warnings
 
 import pytest
 import torch
+import torch.distributed as dist
 import torch.nn.functional as F
+from torch.distributed.tensor import DTensor, Replicate, Shard, init_device_mesh
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils.checkpoint import checkpoint, create_selective_checkpoint_contexts
 
@@ -38,6 +40,8 @@ class Fault(TorchDispatchMode):
         self.target, self.damage, self.seen = target, damage, []
 
     def __torch_dispatch__(self, func, types, args=(), kwargs=None):
+        if DTensor in types:
+            return NotImplemented
         result = func(*args, **(kwargs or {}))
         for out in computed(func, result):
             if len(self.seen) == self.target:
@@ -89,7 +93,7 @@ def test_training_is_bit_identical_and_quiet(autocast):
     def train(screen):
         torch.manual_seed(1)
         model = torch.nn.TransformerEncoderLayer(64, 4, 100, activation="gelu", device=DEVICE)
-        optimizer = torch.optim.AdamW(model.parameters())
+        optimizer = torch.optim.AdamW(model.parameters(), foreach=autocast)
         for _ in range(5):
             with screen:
                 for _ in range(2):
@@ -133,6 +137,7 @@ def test_odd_but_right_values_raise_no_alarm(odd, dtype):
         outs = [x @ y.T, x.T @ y, x[:1] @ y.T, x[None] @ y.T[None], F.linear(x, y, y[:, 0])]
         outs += [rising_then_cancelling, x * y, x / y, x + 0.3, x.sub(y, alpha=0.3), x * 0.7]
         outs += [x**3, x.rsqrt(), x.exp(), x.log(), x.tanh(), x.sigmoid(), x.cos(), x.float()]
+        outs += [x**0.3]
         outs += [F.silu(x), F.gelu(x), F.gelu(x, approximate="tanh"), x.softmax(1), x.sum(0)]
         outs += [x.log_softmax(1), x.addcmul(x, y, value=0.1), x.lerp(y, 0.9), x.mean()]
         outs += [F.layer_norm(x, [520], gain, gain), F.rms_norm(x, [520], gain, 1e-6)]
@@ -176,6 +181,44 @@ def test_checkpointing_exposes_the_lowest_bit_of_a_product(selective):
     }
 
 
+@pytest.mark.parametrize("foreach", [False, True])
+def test_the_update_is_covered(foreach):
+    weights = [random(8, 8, dtype=torch.float32).requires_grad_() for _ in range(3)]
+    optimizer = torch.optim.AdamW(weights, foreach=foreach)
+    for weight in weights:
+        weight.grad = torch.randn_like(weight)
+    optimizer.step()
+    report = screened(optimizer.step)
+    assert (report.findings, report.unchecked) == ((), {})
+
+    class Stuck(Fault):
+        def __torch_dispatch__(self, func, types, args=(), kwargs=None):
+            result = func(*args, **(kwargs or {}))
+            if "addcdiv" in func.__name__:
+                weights[2].data[0, 0] *= 1.0001
+            return result
+
+    assert "addcdiv" in screened(optimizer.step, Stuck()).findings[0].operator
+
+
+def test_an_operand_that_is_overwritten_under_another_name_raises_no_alarm():
+    x = random(8, 8)
+    report = screened(lambda: x.mul_(x.view(8, 8)))
+    assert (report.findings, report.coverage) == ((), 1)
+
+
+def test_sees_the_local_tensors_of_a_dtensor(tmp_path):
+    dist.init_process_group("gloo", f"file://{tmp_path}/store", rank=0, world_size=1)
+    try:
+        mesh = init_device_mesh("cpu", (1,))
+        x = DTensor.from_local(torch.randn(64, 64), mesh, [Shard(0)])
+        y = DTensor.from_local(torch.randn(64, 64), mesh, [Replicate()])
+        assert screened(lambda: x @ y).coverage == 1
+        assert screened(lambda: x @ y, Fault(0)).findings[0].operator == "aten.mm.default"
+    finally:
+        dist.destroy_process_group()
+
+
 def test_coverage_counts_what_was_left_out():
     x = random(64, 64)
     report = screened(lambda: (x @ x, x * x, x.erf(), x.T), level="products")
@@ -188,12 +231,13 @@ def test_coverage_counts_what_was_left_out():
 
 def test_fused_checks_give_the_same_answers(monkeypatch):
     monkeypatch.setattr(fusing, "SMALLEST", 0)
+    monkeypatch.setattr(fusing, "_kernels", {})
     x, y = random(64, 128), random(128, 128)
     with warnings.catch_warnings(record=True) as caught:
         for target, wrong in enumerate([["aten.mm.default"], ["aten.silu.default"], []] * 2):
             findings = screened(lambda: F.silu(x @ y), Fault(target % 3)).findings
             assert [finding.operator for finding in findings] == wrong
-    assert fusing._kernels
+    assert len(fusing._kernels) == 4
     if any("InvalidCxxCompiler" in str(warning.message) for warning in caught):
         pytest.skip("no C++ compiler")
     assert not [warning for warning in caught if "replayaudit" in str(warning.message)]

@@ -38,6 +38,12 @@ def _exponential(true: Tensor, x: Tensor) -> Tensor:
     return (true.abs() + TINY / unit(torch.float32)) * (1 + x.abs())
 
 
+def _power(true: Tensor, x: Tensor, exponent: float) -> Tensor:
+    """An exponent that the type cannot hold is rounded too."""
+    size = true.abs()
+    return size if exponent * 2 % 1 == 0 else size + size.xlogy(size).abs()
+
+
 def _slope(true: Tensor, gradient: Tensor, x: Tensor, **kwargs: Any) -> Tensor:
     """For a gradient times a slope whose terms, of size 1 and x, may cancel."""
     return gradient.abs() * (1 + x.abs()).where(x.abs() < 2.0**40, torch.inf)  # x³ may overflow.
@@ -69,7 +75,8 @@ RULES: dict[Any, Rule] = {
         8, lambda true, start, end, weight: (start.abs() + end.abs()) * (1 + abs(weight))
     ),
     **dict.fromkeys((aten.sqrt, aten.rsqrt, aten.reciprocal, aten.tanh), Rule(8)),
-    **dict.fromkeys((aten.pow, aten.log, aten.sin, aten.cos), Rule(16)),
+    **dict.fromkeys((aten.log, aten.sin, aten.cos), Rule(16)),
+    aten.pow: Rule(16, _power),
     **dict.fromkeys((aten.exp, aten.sigmoid, aten.silu), Rule(16, _exponential, wide_inside=True)),
     aten.gelu: Rule(32, lambda true, x, **kwargs: x.abs(), wide_inside=True),
     aten.silu_backward: Rule(16, _slope, wide_inside=True),

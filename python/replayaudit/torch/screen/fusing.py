@@ -5,7 +5,6 @@ Checks are bound by memory. Run operator by operator, one makes a dozen passes o
 
 import os
 import warnings
-from collections import Counter
 from collections.abc import Callable, Hashable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -17,10 +16,11 @@ from torch import Tensor
 SMALLEST = int(os.environ.get("REPLAYAUDIT_FUSE_FROM", 1 << 20))
 
 _MOST_KERNELS = 512
-_MOST_SIGHTINGS = 16384
+_MOST_SIGHTINGS = 65536
 
 _kernels: dict[Hashable, Callable[..., Any]] = {}
-_sightings: Counter[Hashable] = Counter()
+_seen_now: set[Hashable] = set()
+_seen_earlier: set[Hashable] = set()
 
 
 def fused(check: Callable[..., Any], *args: Any) -> Any:
@@ -30,16 +30,21 @@ def fused(check: Callable[..., Any], *args: Any) -> Any:
         return check(*args)
     key = check, *(_layout(arg) if isinstance(arg, Tensor) else arg for arg in args)
     if key not in _kernels:
-        if len(_sightings) >= _MOST_SIGHTINGS:
-            _sightings.clear()
-        _sightings[key] += 1
-        # What comes only once, such as an odd batch or a learning rate, is not worth a kernel.
-        if _sightings[key] < 2 or len(_kernels) >= _MOST_KERNELS:
+        # What comes in only one step, such as an odd batch or a step size, is not worth a kernel.
+        if key not in _seen_earlier or len(_kernels) >= _MOST_KERNELS:
+            _seen_now.add(key)
             return check(*args)
         # A new thread has none of the job's dispatch modes, autocast or hooks.
         with ThreadPoolExecutor(1) as thread:
             _kernels[key] = thread.submit(_compile, check, args).result()
     return _kernels[key](*tensors)
+
+
+def end_step() -> None:
+    if len(_seen_earlier) >= _MOST_SIGHTINGS:
+        _seen_earlier.clear()
+    _seen_earlier.update(_seen_now)
+    _seen_now.clear()
 
 
 def _layout(tensor: Tensor) -> Hashable:
@@ -63,8 +68,9 @@ def _compile(check: Callable[..., Any], args: tuple[Any, ...]) -> Callable[..., 
     try:
         with torch.no_grad(), torch.random.fork_rng(gpus):
             graph = make_fx(on_tensors, tracing_mode="fake")(*examples)
-            # Timing rival kernels would wait for the device, and nothing here needs a fixed order.
-            options = {"compile_threads": 1, "triton.autotune_pointwise": False}
+            options: dict[str, Any] = {"compile_threads": 1}  # No pool of processes in every rank.
+            if torch.backends.cpu.get_cpu_capability() == "AVX512" and "float64" in graph.code:
+                options["cpp.simdlen"] = 256  # Widening to float64 is twice as fast this way.
             kernel: Callable[..., Any] = inductor(graph, examples, options)
             kernel(*examples)
             return kernel

@@ -9,8 +9,9 @@ import torch
 from torch import Tensor
 from torch._dynamo.utils import counters
 from torch.utils._python_dispatch import TorchDispatchMode, is_traceable_wrapper_subclass_type
+from torch.utils._pytree import tree_map_only
 
-from replayaudit.torch.screen import elementwise, products, recomputed, scaling
+from replayaudit.torch.screen import elementwise, foreach, fusing, products, recomputed, scaling
 from replayaudit.torch.screen.report import AUTO, DEFAULT_LEVEL, LEVELS, Finding, Level, Report
 from replayaudit.torch.screen.rounding import WIDER
 
@@ -22,6 +23,7 @@ _IDLE = (
     *(aten._unsafe_view, aten.unsafe_split, aten.unsafe_split_with_sizes, aten.set_, aten.resize_),
     *(aten.empty, aten.empty_like, aten.empty_strided, aten.new_empty, aten.new_empty_strided),
 )
+_COPIES = (aten.copy, aten._foreach_copy)
 _MOST_FINDINGS = 16
 
 
@@ -50,6 +52,7 @@ class Screen(TorchDispatchMode):
         self._wrong: list[Tensor] = []
         self._tolerances: list[Tensor] = []
         self._signs: dict[torch.device, Tensor] = {}
+        self._streams: set[torch.cuda.Stream] = set()
         self._fetched: tuple[int, Tensor, Any] | None = None
 
     @classmethod
@@ -66,13 +69,14 @@ class Screen(TorchDispatchMode):
         inputs = args
         if kind != "unknown" and not self._drawn(kind, args):
             kind = "unknown"
-        if kind != "unknown" and pure is not func and pure.overloadpacket is not aten.copy:
-            with torch._C._DisableTorchDispatch():  # It works in place.
-                before = args[0].clone()
-            inputs = [before if arg is args[0] else arg for arg in args]
+        if kind != "unknown" and pure is not func and pure.overloadpacket not in _COPIES:
+            with torch._C._DisableTorchDispatch():
+                inputs = _before_overwriting(args)
         result = func(*args, **kwargs)
-        written = args[0] if result is None and args else result
-        outs = list(written) if isinstance(written, tuple | list) else [written]
+        written = result
+        if result is None and args and func._schema.is_mutable:
+            written = kwargs.get("out", args[0])
+        outs = _listed(written)
         values = sum(out.numel() for out in outs if _is_real(out) and out.is_floating_point())
         if values:
             self._operators += 1
@@ -101,6 +105,8 @@ class Screen(TorchDispatchMode):
         with torch._C._DisableTorchDispatch():
             devices = {wrong.device for wrong in self._wrong}
             device = max(devices, key=lambda device: device.type != "cpu")
+            for stream in self._streams:  # This orders work on the device; the host does not wait.
+                torch.cuda.current_stream(stream.device).wait_stream(stream)
             wrong = _gather(self._wrong, device)
             tolerances = _gather(self._tolerances or [torch.zeros(())], device)
             summary = torch.cat([wrong.float(), tolerances]).to("cpu", non_blocking=True)
@@ -126,11 +132,11 @@ class Screen(TorchDispatchMode):
         unchecked = dict(self._unchecked)
         report = Report(findings, self._checked, unchecked, tolerance, self._recomputed, compiled)
         self._reset()
+        fusing.end_step()
         return report
 
     def _drawn(self, kind: str, args: Any) -> bool:
-        operands = [x for arg in args for x in (arg if isinstance(arg, list) else [arg])]
-        tensors = [x for x in operands if isinstance(x, Tensor)]
+        tensors = [x for arg in args for x in _listed(arg) if isinstance(x, Tensor)]
         if not (tensors and all(map(_is_real, tensors))):
             return False
         level = self._level or LEVELS[AUTO["cuda" if tensors[0].is_cuda else "cpu"]]
@@ -145,6 +151,8 @@ class Screen(TorchDispatchMode):
             return None
         if func.overloadpacket in elementwise.RULES:
             return elementwise.check(func, args, kwargs, first)
+        if func.overloadpacket in foreach.SINGLE:
+            return foreach.check(func, args, kwargs, outs)
         if kind != "products":
             return scaling.check(func, args, kwargs, outs)
         bias, (a, b) = args[0] if len(args) == 3 else None, args[-2:]
@@ -166,6 +174,8 @@ class Screen(TorchDispatchMode):
     def _note(self, func: Any, kind: str, wrong: Tensor) -> None:
         self._checks.append((self._operators, func, kind))
         self._wrong.append(wrong)
+        if wrong.is_cuda:
+            self._streams.add(torch.cuda.current_stream(wrong.device))
 
 
 @cache
@@ -186,8 +196,19 @@ def _classify(func: Any) -> tuple[str, Any]:
         func = getattr(packet, func._overloadname, None)
     if func is not None and packet in scaling.ATTENTION:
         return "attention", func
-    known = func is not None and (packet in elementwise.RULES or packet in scaling.OTHERS)
+    tables = elementwise.RULES, foreach.SINGLE, scaling.OTHERS
+    known = func is not None and any(packet in table for table in tables)
     return "others" if known else "unknown", func
+
+
+def _listed(value: Any) -> list[Any]:
+    return list(value) if isinstance(value, tuple | list) else [value]
+
+
+def _before_overwriting(args: Any) -> Any:
+    """The arguments, with copies of the first and of any that is another name for it."""
+    overwritten = {tensor.data_ptr() for tensor in _listed(args[0])}
+    return tree_map_only(Tensor, lambda x: x.clone() if x.data_ptr() in overwritten else x, args)
 
 
 def _is_real(value: Any) -> bool:

@@ -75,7 +75,7 @@ def _tiles(matrix: Tensor) -> Tensor:
     """[..., rows, tiles, TILE]"""
     if short := -matrix.shape[-1] % TILE:
         matrix = torch.nn.functional.pad(matrix, (0, short))
-    return matrix.float().unflatten(-1, (-1, TILE))
+    return torch.unflatten(matrix.float(), -1, (-1, TILE))
 
 
 def _norms(squares: Tensor, terms: int) -> Tensor:

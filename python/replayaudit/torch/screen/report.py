@@ -21,7 +21,7 @@ LEVELS = {
 
 #: Stands for the widest level that costs under 5% at width 8,192 on the tensors' own device.
 DEFAULT_LEVEL = "auto"
-AUTO = {"cpu": "full", "cuda": "light"}
+AUTO = {"cpu": "standard", "cuda": "light"}
 
 
 @dataclass(frozen=True, slots=True)

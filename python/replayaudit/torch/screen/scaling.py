@@ -1,7 +1,7 @@
 """Checks attention, fused norms and sums by running them again on scaled operands.
 
-Floating point rounds -2x exactly as it rounds x, so an operator that is linear in an operand must
-give exactly -2 times its result. That needs no tolerance, and the chip sees other bit patterns.
+Floating point rounds 2x exactly as it rounds x, so an operator that is linear in an operand must
+give exactly 2 times its result. That needs no tolerance, and the chip sees other bit patterns.
 """
 
 from dataclasses import dataclass
@@ -24,9 +24,9 @@ class Symmetry:
     races: bool = False
 
 
-_FORWARD = Symmetry({0: 2, 1: 0.5, 2: -2}, (-2, 1))
-_BACKWARD = Symmetry({0: -2}, (-2, -2, -2), races=True)
-_LINEAR = Symmetry({0: -2}, (-2,))
+_FORWARD = Symmetry({0: 2, 1: 0.5, 2: 2}, (2, 1))
+_BACKWARD = Symmetry({0: 2}, (2, 2, 2), races=True)
+_LINEAR = Symmetry({0: 2}, (2,))
 
 ATTENTION: dict[Any, Symmetry] = {
     getattr(aten, f"_scaled_dot_product_{kernel}{suffix}"): symmetry
@@ -41,7 +41,7 @@ ATTENTION: dict[Any, Symmetry] = {
 OTHERS: dict[Any, Symmetry] = {
     aten.sum: _LINEAR,
     aten.mean: _LINEAR,
-    aten.nll_loss_forward: Symmetry({0: -2}, (-2, 1)),
+    aten.nll_loss_forward: Symmetry({0: 2}, (2, 1)),
     aten.nll_loss_backward: _LINEAR,
     aten._softmax_backward_data: _LINEAR,
     aten._log_softmax_backward_data: _LINEAR,
@@ -49,11 +49,11 @@ OTHERS: dict[Any, Symmetry] = {
     aten.tanh_backward: _LINEAR,
     aten.sigmoid_backward: _LINEAR,
     aten.native_dropout_backward: _LINEAR,
-    aten.embedding_dense_backward: Symmetry({0: -2}, (-2,), races=True),
-    aten.native_layer_norm: Symmetry({2: -2, 3: -2}, (-2, 1, 1)),
-    aten.native_layer_norm_backward: Symmetry({0: -2}, (-2, -2, -2)),
-    aten._fused_rms_norm: Symmetry({0: -1}, (-1, 1)),
-    aten._fused_rms_norm_backward: Symmetry({0: -2}, (-2, -2)),
+    aten.embedding_dense_backward: Symmetry({0: 2}, (2,), races=True),
+    aten.native_layer_norm: Symmetry({2: 2, 3: 2}, (2, 1, 1)),
+    aten.native_layer_norm_backward: Symmetry({0: 2}, (2, 2, 2)),
+    aten._fused_rms_norm: Symmetry({2: 2}, (2, 1)),
+    aten._fused_rms_norm_backward: Symmetry({0: 2}, (2, 2)),
 }
 
 
@@ -67,7 +67,8 @@ def check(operator: Any, args: Any, kwargs: dict[str, Any], outs: list[Any]) -> 
         return None
     if any(out is not None and out.dtype == torch.float16 for out in outs):
         return None
-    if symmetry.races and args[0].is_cuda and not torch.are_deterministic_algorithms_enabled():
+    deterministic = torch.get_deterministic_debug_mode() == 2  # 1 only warns.
+    if args[0].numel() == 0 or (symmetry.races and args[0].is_cuda and not deterministic):
         return None
     if symmetry is _FORWARD:
         given = dict(zip((a.name for a in operator._schema.arguments), args, strict=False))
