@@ -74,18 +74,35 @@ type cluster struct {
 	args      [][]string
 	nodes     []*exec.Cmd
 	service   string // the flag, with a space before it
+
+	peerAddresses []string
+	secrets       string // the folder of credentials, if there is TLS
 }
 
-func startCluster(t testing.TB, size int) *cluster {
-	c := &cluster{t: t, dir: t.TempDir(), nodes: make([]*exec.Cmd, size)}
+func startCluster(t testing.TB, size int) *cluster { return launch(t, size, "") }
+
+func startSecureCluster(t testing.TB, size int) *cluster {
+	secrets := t.TempDir()
+	fixture.Must(t, command("credentials", secrets, "--node=n0,n1,n2", "--host=h0,h1,h2,h3", "--reader=bo", "--operator=ana").Run())
+	return launch(t, size, secrets)
+}
+
+func launch(t testing.TB, size int, secrets string) *cluster {
 	addresses := freeAddresses(t, 2*size)
+	c := &cluster{t: t, dir: t.TempDir(), nodes: make([]*exec.Cmd, size), peerAddresses: addresses[size:], secrets: secrets}
+	as := func(holder string, number int) string {
+		if secrets == "" {
+			return "--credential="
+		}
+		return "--credential=" + filepath.Join(secrets, fmt.Sprint(holder, number))
+	}
 	c.addresses, c.service = addresses[:size], " --service="+strings.Join(addresses[:size], ",")
 	var peers []string
 	for i := range size {
 		peers = append(peers, fmt.Sprintf("n%d=%s", i, addresses[size+i]))
 	}
 	for i := range size {
-		args := []string{"serve", "--data", c.data(i), "--listen", addresses[i]}
+		args := []string{"serve", "--data", c.data(i), "--listen", addresses[i], as("node-n", i)}
 		if size > 1 {
 			args = append(args, "--name", fmt.Sprint("n", i), "--peer-listen", addresses[size+i], "--cluster", strings.Join(peers, ","))
 		}
@@ -93,7 +110,7 @@ func startCluster(t testing.TB, size int) *cluster {
 		c.start(i)
 	}
 	for host := range fixture.Hosts {
-		background(t, "agent", "--spool", c.spool(fmt.Sprint("h", host)), c.service[1:])
+		background(t, "agent", "--spool", c.spool(fmt.Sprint("h", host)), c.service[1:], as("host-h", host))
 	}
 	for i := range size {
 		c.leader(i)
@@ -117,7 +134,7 @@ func (c *cluster) start(node int)           { c.nodes[node] = background(c.t, c.
 
 // leader waits until a node gives fresh answers, and returns whom it follows.
 func (c *cluster) leader(node int) (leader int) {
-	ask := client.Node(c.addresses[node])
+	ask := client.NodeAs(c.load(c.t, "reader-bo"), c.addresses[node])
 	fixture.Eventually(c.t, fmt.Sprintf("n%d is up to date", node), func() bool {
 		status, err := ask.Status(c.t.Context(), &api.StatusRequest{})
 		_, unnamed := fmt.Sscanf(status.GetLeader(), "n%d", &leader)
@@ -153,7 +170,7 @@ func (c *cluster) signal(node int, signal syscall.Signal) {
 
 // awaitVerdict waits until a node says that a chip of the run is named.
 func (c *cluster) awaitVerdict(node int, run string) {
-	ask := client.Node(c.addresses[node])
+	ask := client.NodeAs(c.load(c.t, "reader-bo"), c.addresses[node])
 	fixture.Eventually(c.t, "a chip is named", func() bool {
 		verdicts, _ := ask.Verdicts(c.t.Context(), &api.VerdictsRequest{Run: run})
 		return len(verdicts.GetVerdicts()) > 0

@@ -52,7 +52,7 @@ func anyNodeFlag(cmd *cobra.Command) func(try func(*ledger.Remote) error) error 
 	return func(try func(*ledger.Remote) error) (err error) {
 		for address := range strings.SplitSeq(service(), ",") {
 			var node *ledger.Remote
-			if node, err = ledger.NewRemote(strings.TrimSpace(address)); err == nil {
+			if node, err = ledger.NewRemote(strings.TrimSpace(address), own); err == nil {
 				err = try(node)
 			}
 			if !errors.Is(err, ledger.ErrUnavailable) {
@@ -68,7 +68,7 @@ func onPeerPort(cmd *cobra.Command, change func(node *ledger.Remote, args []stri
 	peer := cmd.Flags().String("peer", "", "HOST:PORT of a running node's peer port, as 'ledger members' shows it")
 	cobra.CheckErr(cmd.MarkFlagRequired("peer"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		node, err := ledger.NewRemote(*peer)
+		node, err := ledger.NewRemote(*peer, own)
 		if err != nil {
 			return err
 		}

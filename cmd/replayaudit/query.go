@@ -42,7 +42,7 @@ func serviceAddresses(cmd *cobra.Command) func() string {
 
 func serviceFlag(cmd *cobra.Command) func() (*client.Client, error) {
 	addresses := serviceAddresses(cmd)
-	return func() (*client.Client, error) { return client.New(addresses()) }
+	return func() (*client.Client, error) { return client.NewAs(own, addresses()) }
 }
 
 // query is what the commands that ask the service have in common.
@@ -85,7 +85,7 @@ func ask[Request, Response any](ctx context.Context, q *query,
 			stale = response
 		case code == connect.CodeNotFound:
 			return nil, exitError{exitUnknownRun, fmt.Errorf("%s; 'replayaudit status' lists the runs", client.Message(err))}
-		case code == connect.CodeInvalidArgument:
+		case code == connect.CodeInvalidArgument, code == connect.CodePermissionDenied:
 			return nil, exitError{exitUsage, fmt.Errorf("%s", client.Message(err))}
 		case failure == nil || ctx.Err() == nil:
 			failure = err
@@ -97,7 +97,7 @@ func ask[Request, Response any](ctx context.Context, q *query,
 				return stale, nil
 			}
 			return nil, exitError{exitUnreachable, fmt.Errorf(
-				"the service did not answer (%s); start it with 'replayaudit serve', or give its address with --service", client.Message(failure))}
+				"the service did not answer (%s); start it with 'replayaudit serve', or give its address with --service and, if it has TLS, a --credential", client.Message(failure))}
 		}
 	}
 }

@@ -17,7 +17,7 @@ func init() {
 	var config server.Config
 	var data, listen, cluster string
 	var quotaGiB float64
-	var logJSON bool
+	var logJSON, insecure bool
 	cmd := &cobra.Command{
 		Use:   "serve --data DIR",
 		Short: "Run one node of the service",
@@ -26,7 +26,7 @@ func init() {
 Start a node with the same flags every time, whatever state its disk is in.`,
 		Example: `  replayaudit serve --data /var/lib/replayaudit
 
-  replayaudit serve --data /var/lib/replayaudit --listen n0:7300 \
+  replayaudit serve --data /var/lib/replayaudit --listen n0:7300 --credential secrets/node-n0 \
       --name n0 --peer-listen n0:7301 --cluster n0=n0:7301,n1=n1:7301,n2=n2:7301`,
 		Args: cobra.NoArgs,
 	}
@@ -39,11 +39,16 @@ Start a node with the same flags every time, whatever state its disk is in.`,
 	flags.Float64Var(&quotaGiB, "quota-gib", 8, "the most that the ledger may grow to")
 	flags.BoolVar(&config.NoFileChecks, "no-file-checks", false, "never read checkpoints on this machine; go by what agents report")
 	flags.BoolVar(&logJSON, "log-json", false, "log one JSON object a line")
+	flags.BoolVar(&insecure, "insecure", false, "listen beyond loopback without TLS")
 	cobra.CheckErr(cmd.MarkFlagRequired("data"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if node.Cluster, err = ledger.ParseCluster(cluster); err != nil {
 			return err
 		}
+		if err = checkExposure(insecure, listen, node.PeerListen); err != nil {
+			return err
+		}
+		node.Credential, config.Credential = own, own
 		if logJSON {
 			slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, nil)))
 		}

@@ -16,19 +16,24 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/credential"
 )
 
 // A paused node neither answers nor refuses. After this long the next node is asked as well.
 const patience = 800 * time.Millisecond
 
-// Node returns a client of the one node at HOST:PORT, with connections of its own.
-func Node(address string) apiconnect.AuditClient {
+// Node is NodeAs without TLS.
+func Node(address string) apiconnect.AuditClient { return NodeAs(nil, address) }
+
+// NodeAs returns a client of the one node at HOST:PORT, with connections of its own.
+func NodeAs(own *credential.Credential, address string) apiconnect.AuditClient {
 	transport := &http.Transport{
+		TLSClientConfig:     own.Client(),
 		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
 		MaxIdleConnsPerHost: 64,
 		IdleConnTimeout:     time.Minute,
 	}
-	return apiconnect.NewAuditClient(&http.Client{Transport: transport}, "http://"+address,
+	return apiconnect.NewAuditClient(&http.Client{Transport: transport}, own.URL(address),
 		connect.WithAcceptCompression("gzip", nil, nil))
 }
 
@@ -39,8 +44,11 @@ type Client struct {
 	preferred atomic.Int64
 }
 
-// New takes the nodes' addresses as HOST:PORT,HOST:PORT,...
-func New(service string) (*Client, error) {
+// New is NewAs without TLS.
+func New(service string) (*Client, error) { return NewAs(nil, service) }
+
+// NewAs takes the nodes' addresses as HOST:PORT,HOST:PORT,...
+func NewAs(own *credential.Credential, service string) (*Client, error) {
 	c := &Client{}
 	for address := range strings.SplitSeq(service, ",") {
 		address = strings.TrimPrefix(strings.TrimSpace(address), "http://")
@@ -48,7 +56,7 @@ func New(service string) (*Client, error) {
 			return nil, fmt.Errorf("the service's address %q is not HOST:PORT; give the nodes as A:7300,B:7300,C:7300", address)
 		}
 		c.addresses = append(c.addresses, address)
-		c.nodes = append(c.nodes, Node(address))
+		c.nodes = append(c.nodes, NodeAs(own, address))
 	}
 	c.preferred.Store(rand.Int64N(int64(len(c.nodes))))
 	return c, nil
@@ -93,7 +101,7 @@ func Call[Request, Response any](ctx context.Context, c *Client,
 			switch code := connect.CodeOf(r.err); {
 			case r.err == nil && IsStale(r.response):
 				stale = r.response
-			case r.err == nil, code == connect.CodeNotFound, code == connect.CodeInvalidArgument:
+			case r.err == nil, code == connect.CodeNotFound, code == connect.CodeInvalidArgument, code == connect.CodePermissionDenied:
 				c.preferred.Store(int64(r.node))
 				return r.response, r.err
 			default:

@@ -8,6 +8,8 @@ import (
 	"net"
 	"slices"
 	"strings"
+
+	"github.com/replayaudit/replayaudit/internal/credential"
 )
 
 // Config describes one node. It is the same at every start, whatever state the disk is in.
@@ -18,6 +20,8 @@ type Config struct {
 	Cluster    []Peer       // every node, this one included; empty for a node on its own
 	QuotaBytes int64        // appends fail with ErrFull beyond this; 8 GiB by default
 	Log        *slog.Logger // slog.Default() by default
+	// Credential secures the traffic between nodes. All nodes have one, or none has.
+	Credential *credential.Credential
 }
 
 // Peer is a node, and the HOST:PORT at which the others reach its peer port.

@@ -27,7 +27,7 @@ func (n *node) do(req request) (resp response) {
 func (n *node) status() Status { return n.do(request{}).Status }
 
 func (n *node) remote() *Remote {
-	r, err := NewRemote(n.PeerListen)
+	r, err := NewRemote(n.PeerListen, nil)
 	must(err)
 	return r
 }

@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -55,7 +56,7 @@ func Open(ctx context.Context, cfg Config) (*Ledger, error) {
 		return nil, err
 	}
 	l := &Ledger{
-		cfg: cfg, mux: http.NewServeMux(), done: make(chan struct{}), changed: make(chan struct{}),
+		cfg: cfg, net: peerNet{cfg.Credential}, mux: http.NewServeMux(), done: make(chan struct{}), changed: make(chan struct{}),
 		status: Status{Name: cfg.Name, Reason: "starting", Members: cfg.Cluster}, phase: busy,
 		backups: make(chan struct{}, maxBackups),
 	}
@@ -67,16 +68,16 @@ func Open(ctx context.Context, cfg Config) (*Ledger, error) {
 	}
 	l.routePeerPort()
 	server := &http.Server{
-		Handler: l.mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+		Handler: cfg.Credential.Require(peerRoles, l.mux), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
 		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
 	}
 	if cfg.PeerListen != "" {
-		listener, err := l.net.listen(cfg.PeerListen)
+		listener, err := net.Listen("tcp", cfg.PeerListen)
 		if err != nil {
 			l.disk.close()
 			return nil, fmt.Errorf("ledger: cannot use --peer-listen: %w", err)
 		}
-		go server.Serve(listener)
+		go server.Serve(cfg.Credential.Secure(listener))
 	}
 	ctx, l.stop = context.WithCancel(ctx)
 	go func() {

@@ -50,7 +50,7 @@ func (l *Ledger) serve(ctx context.Context, r roster) error {
 		return err
 	}
 	etcd, err := etcdserver.NewServer(config.ServerConfig{
-		Name: l.cfg.Name, DataDir: l.disk.path(currentDir), PeerURLs: urls, PeerTLSInfo: l.net.tls,
+		Name: l.cfg.Name, DataDir: l.disk.path(currentDir), PeerURLs: urls, PeerTLSInfo: l.net.etcdTLS(),
 		TickMs: heartbeatMs, ElectionTicks: electionTicks, PreVote: true,
 		SnapshotCount: 10_000, SnapshotCatchUpEntries: 5_000, MaxSnapFiles: 2, MaxWALFiles: 2,
 		AutoCompactionMode: "periodic", AutoCompactionRetention: 5 * time.Minute, // drops only old heads

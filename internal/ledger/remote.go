@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+
+	"github.com/replayaudit/replayaudit/internal/credential"
 )
 
 // Remote is an operator's handle on a running node. Members and Backup work on either of the node's
@@ -18,8 +20,8 @@ type Remote struct {
 }
 
 // NewRemote takes HOST:PORT.
-func NewRemote(addr string) (*Remote, error) {
-	var net peerNet
+func NewRemote(addr string, own *credential.Credential) (*Remote, error) {
+	net := peerNet{own}
 	client, err := net.client("operator")
 	if err != nil {
 		return nil, err

@@ -1,38 +1,48 @@
 package ledger
 
 import (
-	"net"
 	"net/http"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
+
+	"github.com/replayaudit/replayaudit/internal/credential"
 )
 
 // FromHeader names the node that sent a request to a peer port.
 const FromHeader = "X-Replayaudit-From"
 
 // peerNet is how nodes reach each other. Raft, admission and forwarding all take their listener,
-// scheme and client from here, so filling in tls secures them all.
+// scheme and client from here.
 type peerNet struct {
-	tls transport.TLSInfo
+	own *credential.Credential
 }
 
-func (n peerNet) url(addr string) string {
-	if n.tls.Empty() {
-		return "http://" + addr
+func (n peerNet) url(addr string) string { return n.own.URL(addr) }
+
+// etcdTLS is the same credential, for the connections that etcd dials itself.
+func (n peerNet) etcdTLS() transport.TLSInfo {
+	if n.own == nil {
+		return transport.TLSInfo{}
 	}
-	return "https://" + addr
+	return transport.TLSInfo{
+		CertFile: filepath.Join(n.own.Dir, credential.CertificateFile), KeyFile: filepath.Join(n.own.Dir, credential.KeyFile),
+		TrustedCAFile: filepath.Join(n.own.Dir, credential.AuthorityFile), ServerName: credential.NodeName,
+	}
 }
 
-func (n peerNet) listen(addr string) (net.Listener, error) {
-	if n.tls.Empty() {
-		return net.Listen("tcp", addr)
+// peerRoles says who may use a path of the peer port.
+func peerRoles(path string) []credential.Role {
+	if strings.HasPrefix(path, "/ledger/") {
+		return []credential.Role{credential.Operator, credential.Node}
 	}
-	return transport.NewListener(addr, "https", &n.tls)
+	return []credential.Role{credential.Node}
 }
 
 func (n peerNet) client(from string) (*http.Client, error) {
-	t, err := transport.NewTransport(n.tls, time.Second)
+	t, err := transport.NewTransport(n.etcdTLS(), time.Second)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -55,7 +56,7 @@ func (s *server) setOwner(peer ledger.Peer) {
 
 // Submit brings evidence to the owner, wherever that is.
 func (s *server) Submit(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
-	if err := s.mustBeCaughtUp(); err != nil {
+	if err := cmp.Or(checkSender(ctx, request), s.mustBeCaughtUp()); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)

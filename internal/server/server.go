@@ -21,6 +21,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/credential"
 	"github.com/replayaudit/replayaudit/internal/ledger"
 )
 
@@ -29,7 +30,9 @@ type Config struct {
 	// NoFileChecks is for a node that must not look at checkpoints, because they are too large or
 	// because their paths mean something else on its machine. It goes by what agents report.
 	NoFileChecks bool
-	Log          *slog.Logger
+	// Credential turns on TLS and roles.
+	Credential *credential.Credential
+	Log        *slog.Logger
 }
 
 type server struct {
@@ -68,18 +71,19 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	mux.HandleFunc("GET /readyz", s.readyz)
 	mux.Handle("/ledger/", l.AdminHandler())
 	web := &http.Server{
-		Handler: mux, Protocols: new(http.Protocols), MaxHeaderBytes: 64 << 10,
+		Handler: s.Credential.Require(rolesFor, mux), Protocols: new(http.Protocols), MaxHeaderBytes: 64 << 10,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute,
 		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
 	}
 	web.Protocols.SetHTTP1(true)
+	web.Protocols.SetHTTP2(true)
 	web.Protocols.SetUnencryptedHTTP2(true) // gRPC needs it.
 
 	group.Go(func() error { return s.follow(ctx) })
 	group.Go(func() error { s.trackOwner(ctx); return nil })
 	group.Go(func() error { <-ctx.Done(); return web.Close() })
 	group.Go(func() error {
-		if err := web.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := web.Serve(s.Credential.Secure(listener, "h2", "http/1.1")); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}
 		return nil

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/replayaudit/replayaudit/internal/credential"
+)
+
+// own is the credential that this process shows. It is nil without one.
+var own *credential.Credential
+
+func init() {
+	dir := root.PersistentFlags().String("credential", os.Getenv("REPLAYAUDIT_CREDENTIAL"),
+		"a folder made by 'replayaudit credentials'; turns on TLS (default $REPLAYAUDIT_CREDENTIAL)")
+	root.PersistentPreRunE = func(*cobra.Command, []string) (err error) {
+		own, err = credential.Load(*dir)
+		return err
+	}
+
+	cmd := &cobra.Command{
+		Use:   "credentials DIR",
+		Short: "Make the TLS credentials of a cluster, or add to them",
+		Long: `Make a folder DIR/ROLE-NAME for each name, and print it. Give each folder to its holder alone,
+who passes it as --credential. DIR/authority can make more, so keep it off the cluster.`,
+		Example: "  replayaudit credentials secrets --node n0,n1,n2 --host h0,h1,h2,h3 --reader prometheus --operator ana",
+		Args:    cobra.ExactArgs(1),
+	}
+	names := map[credential.Role]*[]string{}
+	for role, help := range map[credential.Role]string{
+		credential.Node:     "nodes of the service",
+		credential.Host:     "training hosts, named as their workers name them; each can submit only its own evidence",
+		credential.Reader:   "those who only read",
+		credential.Operator: "those who also change the cluster, take backups and record repairs",
+	} {
+		names[role] = cmd.Flags().StringSlice(string(role), nil, help)
+	}
+	days := cmd.Flags().Uint16("days", 825, "how long they last")
+	cmd.MarkFlagsOneRequired("node", "host", "reader", "operator")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		authority, err := credential.OpenAuthority(args[0])
+		if err != nil {
+			return err
+		}
+		for _, role := range credential.Roles {
+			for _, name := range *names[role] {
+				dir, err := authority.Issue(credential.Identity{Role: role, Name: name}, time.Duration(*days)*24*time.Hour)
+				if err != nil {
+					return err
+				}
+				fmt.Fprintln(cmd.OutOrStdout(), dir)
+			}
+		}
+		return nil
+	}
+	root.AddCommand(cmd)
+}
+
+// checkExposure refuses to let the network at a node that cannot tell who is calling.
+func checkExposure(insecure bool, addresses ...string) error {
+	if own != nil && own.Role != credential.Node {
+		return fmt.Errorf("serving takes a credential of role node, not %s", own.Role)
+	}
+	for _, address := range addresses {
+		resolved, err := net.ResolveTCPAddr("tcp", address)
+		if own == nil && !insecure && address != "" && err == nil && !resolved.IP.IsLoopback() {
+			return errors.New("whoever reaches " + address + " could have machines evicted; give --credential " +
+				"(see 'replayaudit credentials --help'), or --insecure on a network that you trust")
+		}
+	}
+	return nil
+}

@@ -1,0 +1,150 @@
+// Package credential says who is calling. Whoever can write evidence can evict machines, so every
+// connection is mutual TLS, and a certificate carries its holder's role and name.
+package credential
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// Role is what a credential may do. All roles may read.
+type Role string
+
+const (
+	Node     Role = "node"     // serves, and talks to other nodes
+	Host     Role = "host"     // submits the evidence of the one host that it names
+	Reader   Role = "reader"   // only reads
+	Operator Role = "operator" // also changes the cluster, takes backups and records repairs
+)
+
+// Roles lists them all.
+var Roles = []Role{Node, Host, Reader, Operator}
+
+// The files of a credential's folder.
+const (
+	AuthorityFile   = "ca.pem"
+	CertificateFile = "cert.pem"
+	KeyFile         = "key.pem"
+)
+
+// NodeName is in every node's certificate and in no other. Clients expect it whatever address they
+// dial, so nodes can move without new credentials.
+const NodeName = "node.replayaudit"
+
+// Identity is the holder of a credential.
+type Identity struct {
+	Role Role
+	Name string
+}
+
+// Credential is this process's own. A nil one means plain HTTP, on which everyone may do anything.
+type Credential struct {
+	Identity
+	Dir       string
+	pair      tls.Certificate
+	authority *x509.CertPool
+}
+
+// Load reads a credential's folder. It returns nil for the empty string.
+func Load(dir string) (*Credential, error) {
+	if dir == "" {
+		return nil, nil
+	}
+	c := &Credential{Dir: dir, authority: x509.NewCertPool()}
+	authority, err := os.ReadFile(filepath.Join(dir, AuthorityFile))
+	if err == nil {
+		c.pair, err = tls.LoadX509KeyPair(filepath.Join(dir, CertificateFile), filepath.Join(dir, KeyFile))
+	}
+	if err == nil {
+		c.authority.AppendCertsFromPEM(authority)
+		_, err = c.pair.Leaf.Verify(x509.VerifyOptions{Roots: c.authority, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a credential (%w); make one with 'replayaudit credentials'", dir, err)
+	}
+	c.Identity = identityOf(c.pair.Leaf)
+	return c, nil
+}
+
+func identityOf(certificate *x509.Certificate) Identity {
+	identity := Identity{Name: certificate.Subject.CommonName}
+	if units := certificate.Subject.OrganizationalUnit; len(units) == 1 {
+		identity.Role = Role(units[0])
+	}
+	return identity
+}
+
+// URL is the base URL of the node at HOST:PORT.
+func (c *Credential) URL(address string) string {
+	if c == nil {
+		return "http://" + address
+	}
+	return "https://" + address
+}
+
+// Client is how to dial a node.
+func (c *Credential) Client() *tls.Config {
+	if c == nil {
+		return nil
+	}
+	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.pair}, RootCAs: c.authority, ServerName: NodeName}
+}
+
+// Secure makes a listener speak TLS. It lets in callers without a credential, so that health checks
+// work: put everything else behind Require.
+func (c *Credential) Secure(listener net.Listener, protocols ...string) net.Listener {
+	if c == nil {
+		return listener
+	}
+	return tls.NewListener(listener, &tls.Config{
+		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.pair}, NextProtos: protocols,
+		ClientCAs: c.authority, ClientAuth: tls.VerifyClientCertIfGiven,
+	})
+}
+
+type callerKey struct{}
+
+// Require lets a request by only if its caller has one of the roles that allowed lists for its path.
+// A path for which it lists none is open to all.
+func (c *Credential) Require(allowed func(path string) []Role, next http.Handler) http.Handler {
+	if c == nil {
+		return next
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		roles := allowed(r.URL.Path)
+		if len(roles) == 0 {
+			next.ServeHTTP(w, r)
+			return
+		}
+		if r.TLS == nil || len(r.TLS.VerifiedChains) == 0 {
+			refuse(w, http.StatusUnauthorized, "unauthenticated", "give a credential with --credential")
+			return
+		}
+		caller := identityOf(r.TLS.VerifiedChains[0][0])
+		if !slices.Contains(roles, caller.Role) {
+			refuse(w, http.StatusForbidden, "permission_denied", fmt.Sprintf("this takes a credential of role %s, not %s", roles[0], caller.Role))
+			return
+		}
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller)))
+	})
+}
+
+// refuse answers in the form of the API's errors.
+func refuse(w http.ResponseWriter, status int, code, message string) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	fmt.Fprintf(w, `{"code": %q, "message": %q}`+"\n", code, message)
+}
+
+// Caller returns who sent the request that Require let by. It is false without TLS.
+func Caller(ctx context.Context) (Identity, bool) {
+	caller, known := ctx.Value(callerKey{}).(Identity)
+	return caller, known
+}

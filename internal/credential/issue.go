@@ -1,0 +1,97 @@
+package credential
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"time"
+)
+
+const authorityLife = 20 * 365 * 24 * time.Hour
+
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+
+// Authority signs the credentials of one cluster.
+type Authority struct {
+	dir  string
+	pair tls.Certificate
+}
+
+// OpenAuthority uses the authority in dir/authority, and makes it if there is none.
+func OpenAuthority(dir string) (*Authority, error) {
+	own := filepath.Join(dir, "authority")
+	if _, err := os.Stat(own); errors.Is(err, fs.ErrNotExist) {
+		template := &x509.Certificate{
+			Subject: pkix.Name{CommonName: "replayaudit"}, NotAfter: time.Now().Add(authorityLife),
+			IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
+		}
+		if err := create(own, template, nil); err != nil {
+			return nil, err
+		}
+	}
+	pair, err := tls.LoadX509KeyPair(filepath.Join(own, CertificateFile), filepath.Join(own, KeyFile))
+	return &Authority{dir: dir, pair: pair}, err
+}
+
+// Issue writes a new credential to the folder ROLE-NAME, which it returns. It never overwrites one.
+func (a *Authority) Issue(holder Identity, life time.Duration) (string, error) {
+	if !validName.MatchString(holder.Name) {
+		return "", fmt.Errorf("%q cannot be a name: use up to 64 letters, digits, '.', '_' and '-'", holder.Name)
+	}
+	template := &x509.Certificate{
+		Subject:  pkix.Name{CommonName: holder.Name, OrganizationalUnit: []string{string(holder.Role)}},
+		NotAfter: time.Now().Add(life), KeyUsage: x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if holder.Role == Node {
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+		template.DNSNames = []string{NodeName, holder.Name} // the second is for browsers
+	}
+	dir := filepath.Join(a.dir, fmt.Sprintf("%s-%s", holder.Role, holder.Name))
+	if _, err := os.Stat(dir); err == nil {
+		return "", fmt.Errorf("%s exists; remove it to issue it again", dir)
+	}
+	return dir, create(dir, template, &a.pair)
+}
+
+// create makes a key and its certificate, which signs itself if signer is nil.
+func create(dir string, template *x509.Certificate, signer *tls.Certificate) error {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return err
+	}
+	if signer == nil {
+		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	template.NotBefore = time.Now().Add(-7 * 24 * time.Hour) // clocks can be wrong
+	certificate, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
+	if err != nil {
+		return err
+	}
+	private, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	blocks := map[string]*pem.Block{
+		CertificateFile: {Type: "CERTIFICATE", Bytes: certificate},
+		KeyFile:         {Type: "PRIVATE KEY", Bytes: private},
+	}
+	if !template.IsCA {
+		blocks[AuthorityFile] = &pem.Block{Type: "CERTIFICATE", Bytes: signer.Leaf.Raw}
+	}
+	err = os.MkdirAll(dir, 0o700)
+	for name, block := range blocks {
+		err = errors.Join(err, os.WriteFile(filepath.Join(dir, name), pem.EncodeToMemory(block), 0o600))
+	}
+	return err
+}
