@@ -203,7 +203,7 @@ func (a *agent) dispatch(ctx context.Context, names []string) (busy bool) {
 func (a *agent) shipperOf(ctx context.Context, run string) *shipper {
 	if a.shippers[run] == nil && len(a.shippers) < maxRuns {
 		ctx, stop := context.WithCancel(ctx)
-		s := &shipper{agent: a, run: run, stop: stop, wake: make(chan struct{}, 1), addedAt: time.Now()}
+		s := &shipper{agent: a, spool: a.spool, run: run, stop: stop, wake: make(chan struct{}, 1), addedAt: time.Now()}
 		a.shippers[run] = s
 		a.running.Go(func() { s.ship(ctx) })
 	}

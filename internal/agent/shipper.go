@@ -36,9 +36,10 @@ const (
 // shipper ships one run's records, so that no run waits for another.
 type shipper struct {
 	*agent
-	run  string
-	stop context.CancelFunc
-	wake chan struct{}
+	spool outbox
+	run   string
+	stop  context.CancelFunc
+	wake  chan struct{}
 	// behind is set while there are records that the service may not have.
 	behind atomic.Bool
 
@@ -131,7 +132,7 @@ func (s *shipper) pause() time.Duration {
 }
 
 func (s *shipper) submit(ctx context.Context) error {
-	request := &api.SubmitRequest{Run: s.run, Agent: s.id, SetAside: s.spool.setAsideCount.Load(), Checked: s.checkFiles(ctx)}
+	request := &api.SubmitRequest{Run: s.run, Agent: s.id, SetAside: s.spool.asideCount(), Checked: s.checkFiles(ctx)}
 	batch, bytes := s.fill(request)
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(bytes)*time.Second/slowestBytesPerS)
 	defer cancel()

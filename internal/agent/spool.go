@@ -139,6 +139,8 @@ func (s *spool) setAside(name, reason string) {
 	s.countSetAside()
 }
 
+func (s *spool) asideCount() uint32 { return s.setAsideCount.Load() }
+
 func (s *spool) countSetAside() int {
 	entries, _ := os.ReadDir(s.aside)
 	s.setAsideCount.Store(uint32(len(entries)))

@@ -33,8 +33,8 @@ func NodeAs(own *credential.Credential, address string) apiconnect.AuditClient {
 		MaxIdleConnsPerHost: 64,
 		IdleConnTimeout:     time.Minute,
 	}
-	return apiconnect.NewAuditClient(&http.Client{Transport: transport}, own.URL(address),
-		connect.WithAcceptCompression("gzip", nil, nil))
+	return connected{apiconnect.NewAuditClient(&http.Client{Transport: transport}, own.URL(address),
+		connect.WithAcceptCompression("gzip", nil, nil)), transport}
 }
 
 // Client is safe for concurrent use.

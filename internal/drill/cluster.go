@@ -45,6 +45,13 @@ type outage struct {
 
 func newCluster(d *drill) (*cluster, error) {
 	c := &cluster{drill: d}
+	if d.Service != "" {
+		for i, address := range strings.Split(d.Service, ",") {
+			c.nodes = append(c.nodes, &node{name: fmt.Sprintf("n%d", i), address: address, conn: client.Node(address)})
+		}
+		_, err := client.New(d.Service)
+		return c, err
+	}
 	var peerPorts []string
 	for i := range d.scenario.Service.Nodes() {
 		n := &node{name: fmt.Sprintf("n%d", i)}
@@ -103,7 +110,9 @@ func (n *node) status(ctx context.Context, run string) (*api.StatusResponse, err
 func (c *cluster) start(ctx context.Context) error {
 	const patience = 60 * time.Second
 	for _, n := range c.nodes {
-		c.drill.keep(n.name, &n.Program, n.args...)
+		if n.args != nil {
+			c.drill.keep(n.name, &n.Program, n.args...)
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

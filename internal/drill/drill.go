@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -19,6 +20,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/drill/process"
 	"github.com/replayaudit/replayaudit/internal/drill/readers"
 	"github.com/replayaudit/replayaudit/internal/drill/scenario"
+	"github.com/replayaudit/replayaudit/internal/drill/synthetic"
 )
 
 // Options says where a drill finds its programs and leaves its results.
@@ -26,6 +28,10 @@ type Options struct {
 	Out    string    // The folder for history.jsonl, summary.json and the machines' disks and logs.
 	Binary string    // The replayaudit command. Python is looked for beside it.
 	Story  io.Writer // What happens is told here as it happens.
+	// Service, as HOST:PORT,..., is a running cluster to use. The drill cannot strike its nodes.
+	Service string
+	// Only, unless empty, lists the runs to play and maybe "reads", so that machines can share a load.
+	Only []string
 }
 
 type drill struct {
@@ -34,6 +40,7 @@ type drill struct {
 	network  *network.Network
 	cluster  *cluster
 	jobs     []*job
+	fleet    *synthetic.Fleet // Nil unless the hosts are generated.
 	history  *history.Writer
 	story    story
 	cues     cues
@@ -65,6 +72,10 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Summary, 
 	defer d.network.Close()
 	powered, switchOff := context.WithCancel(context.Background())
 	d.powered = powered
+	if s.Mode == "synthetic" {
+		d.fleet = &synthetic.Fleet{}
+		d.machines.Go(func() { <-powered.Done(); d.fleet.Stop() })
+	}
 	shutDown := func() { switchOff(); d.machines.Wait() }
 	defer shutDown()
 
@@ -75,12 +86,21 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Summary, 
 	if err := d.cluster.start(ctx); err != nil {
 		return nil, err
 	}
+	if err := d.startFleet(ctx); err != nil {
+		return nil, err
+	}
 	if d.history, err = history.Create(filepath.Join(d.Out, "history.jsonl")); err != nil {
 		return nil, err
 	}
 	d.story.setClock(d.history.Now)
 	d.story.tell("", "the service is up on %s", d.cluster.addresses())
+	for _, j := range d.jobs {
+		j.recordPreloaded()
+	}
 	timedOut, failure := d.play(ctx)
+	if failure == nil && d.fleet != nil {
+		failure = d.fleet.Err()
+	}
 	shutDown()
 	if err := d.history.Close(); err != nil {
 		return nil, err
@@ -131,10 +151,18 @@ func (d *drill) diskPath(names ...string) string {
 func (d *drill) logPath(name string) string { return filepath.Join(d.Out, "drill-logs", name+".log") }
 
 func (d *drill) build(trainers []trainer) (err error) {
+	for _, name := range d.Only {
+		if name != "reads" && len(d.scenario.RunsOf(name)) == 0 {
+			return fmt.Errorf("--only takes the ids of runs, and reads; %q is neither", name)
+		}
+	}
 	if d.cluster, err = newCluster(d); err != nil {
 		return err
 	}
 	for i, run := range d.scenario.Runs {
+		if len(d.Only) > 0 && !slices.ContainsFunc(d.Only, run.Is) {
+			continue
+		}
 		j, err := newJob(d, run, trainers[i])
 		if err != nil {
 			return err
@@ -170,10 +198,15 @@ func (d *drill) play(ctx context.Context) (timedOut bool, failure error) {
 	var watchers, events, jobs sync.WaitGroup
 	watchers.Go(func() { d.showProgress(watching) })
 	d.cluster.watchLeader(watching, &watchers)
-	for i := range d.scenario.Events {
-		events.Go(d.prepareEvent(live, i))
+	for i, e := range d.scenario.Events {
+		if slices.ContainsFunc(d.jobs, func(j *job) bool { return j.Is(e.Run) }) {
+			events.Go(d.prepareEvent(live, i))
+		}
 	}
 	for i := range d.scenario.Reads {
+		if len(d.Only) > 0 && !slices.Contains(d.Only, "reads") {
+			break
+		}
 		done := d.occupy()
 		events.Go(func() { defer done(); d.read(live, i) })
 	}

@@ -141,6 +141,10 @@ func (e *event) occur(ctx, period context.Context, release func()) {
 		m, _ := witness.wait(d.trained)
 		e.moment.job, e.moment.auditor = cmp.Or(m.job, e.moment.job), m.auditor
 	}
+	if d.Service != "" && slices.ContainsFunc(e.Targets(), func(t scenario.Target) bool { return t.Class == scenario.Node }) {
+		e.skip(errors.New("the nodes are not the drill's own"))
+		return
+	}
 	v, out, endOutage, err := e.takeTurn(period)
 	if err != nil {
 		e.skip(err)
@@ -218,7 +222,7 @@ func (e *event) duration() time.Duration {
 func (e *event) stage(ctx context.Context, s *staged, v victims, release func()) error {
 	switch e.Kind {
 	case "partition", "net_noise", "drop_evidence":
-		s.undos = append(s.undos, e.drill.network.Add(e.networkFault(v)))
+		e.drill.disturb(s, e.networkRule(v))
 		return nil
 	case "redeliver":
 		return e.redeliver(ctx, v)

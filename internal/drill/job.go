@@ -18,7 +18,8 @@ import (
 type job struct {
 	scenario.Run
 	drill       *drill
-	trainer     trainer
+	trainer     trainer    // Nil in a synthetic drill,
+	generated   *generated // and this is nil in a real one.
 	plan        []scenario.Corruption
 	anomalies   map[int]string
 	pauseOn     []string
@@ -56,6 +57,7 @@ type job struct {
 
 type host struct {
 	name, spool string
+	number      int
 	party       string // Its name on the network, where two runs' hosts must differ.
 	agent       process.Program
 	uplink      *network.Uplink // Nil if the scenario needs no proxies.
@@ -83,8 +85,12 @@ func newJob(d *drill, run scenario.Run, t trainer) (*job, error) {
 		return nil, err
 	}
 	for i := range run.Hosts + run.SpareHosts {
-		h := &host{name: scenario.HostName(i)}
+		h := &host{name: scenario.HostName(i), number: i}
 		h.party, h.spool = run.ID+"/"+h.name, j.path(h.name)
+		if d.fleet != nil {
+			h.workers, j.hosts = []*worker{{host: h, name: h.name}}, append(j.hosts, h)
+			continue
+		}
 		if err := os.MkdirAll(h.spool, 0o755); err != nil {
 			return nil, err
 		}
@@ -103,6 +109,9 @@ func newJob(d *drill, run scenario.Run, t trainer) (*job, error) {
 		j.hosts = append(j.hosts, h)
 	}
 	j.slots, j.spares = slices.Clone(j.hosts[:run.Hosts]), j.hosts[run.Hosts:]
+	if d.fleet != nil {
+		j.makeGenerated()
+	}
 	for i, e := range d.scenario.Events {
 		if run.Is(e.Run) {
 			j.pauseOn = append(j.pauseOn, pausesFor(e)...)

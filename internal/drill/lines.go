@@ -41,6 +41,14 @@ func (j *job) hear(w *worker, p *process.Process, text []byte) {
 		j.drill.story.note(j.ID+" output", "%s printed %q: %v", w.name, text, err)
 		return
 	}
+	j.heed(w, l)
+	if slices.Contains(j.pauseOn, l.Kind) {
+		_, _ = io.WriteString(p.Stdin, "\n") // The event may have killed it.
+	}
+}
+
+// heed returns once the events that the line sets off are staged.
+func (j *job) heed(w *worker, l line) {
 	l.Run = j.ID
 	j.mu.Lock()
 	m := j.learn(w, l)
@@ -48,9 +56,6 @@ func (j *job) hear(w *worker, p *process.Process, text []byte) {
 	if m.on != "" {
 		m.job = j
 		j.drill.cues.announce(m)
-	}
-	if slices.Contains(j.pauseOn, l.Kind) {
-		_, _ = io.WriteString(p.Stdin, "\n") // The event may have killed it.
 	}
 }
 

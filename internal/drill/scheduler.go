@@ -25,6 +25,7 @@ const (
 	refused // A worker would not take its input.
 	broken  // A worker hit a bug.
 	ordered // An event restarts the job.
+	void    // The generator could not put the load on.
 )
 
 // order is a restart that an event asks for.
@@ -54,15 +55,18 @@ func (j *job) run(ctx context.Context) (err error) {
 		defer j.mu.Unlock()
 		j.ended = why
 	}()
-	if j.Audit != "off" {
+	if j.Audit != "off" && j.generated == nil {
 		j.startAgents()
 	}
 	from := history.Record{}
 	for fruitless, furthest := 0, 0; ctx.Err() == nil; {
-		if err := j.trainer.prepare(j); err != nil {
+		launch := j.launch
+		if j.generated != nil {
+			launch = j.generate
+		} else if err := j.trainer.prepare(j); err != nil {
 			return err
 		}
-		result, detail := j.launch(ctx, from.Path)
+		result, detail := launch(ctx, from.Path)
 		if highest := locked(j, func() int { return j.highest }); highest > furthest {
 			fruitless, furthest = 0, highest
 		}
@@ -70,6 +74,9 @@ func (j *job) run(ctx context.Context) (err error) {
 		case finished:
 			why = "finished"
 			return nil
+		case void:
+			why = detail
+			return fmt.Errorf("run %s: %s", j.ID, detail)
 		case refused, broken:
 			j.drill.story.note(j.ID, "%s", detail)
 			if fruitless++; fruitless > maxFruitless || !locked(j, func() bool { return len(j.told) > 0 }) {

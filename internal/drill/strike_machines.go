@@ -28,6 +28,9 @@ func (e *event) strikeMachines(s *staged, machines []machine) error {
 	if !slices.ContainsFunc(machines, func(m machine) bool { return m.chip == "" || !m.job.isOver() }) {
 		return errors.New("the run had ended")
 	}
+	if e.drill.fleet != nil && slices.ContainsFunc(machines, func(m machine) bool { return m.host != nil }) {
+		return e.strikeGenerated(s, machines)
+	}
 	// Several machines die in the same instant: none may act on the death of another.
 	var thaws []func()
 	if !slices.Contains([]string{"stall", "clock_skew", "disk_full", "disk_slow"}, e.Kind) {
@@ -69,8 +72,7 @@ func (e *event) strike(s *staged, m machine) error {
 			return errors.New("no copy of its disk had been taken; copy_at_s must come first")
 		}
 	case "power_loss": // Its peers hear nothing, not even that their connections are closed.
-		silent := func(from, to string) bool { return from == m.party || to == m.party }
-		s.undos = append(s.undos, e.drill.network.Add(network.Fault{On: silent, Cut: true}))
+		e.drill.disturb(s, network.Rule{Struck: map[string]bool{m.party: true}, Cut: true})
 	}
 
 	restarts := each(m.programs, (*process.Program).Down)
@@ -102,7 +104,7 @@ func (e *event) copyDisks(ctx context.Context) {
 		return
 	}
 	for _, m := range e.drill.allMachines() {
-		if (m.node != nil) != (e.Target.Class == scenario.Node) || m.job != nil && !m.job.Is(e.Run) {
+		if (m.node != nil) != (e.Target.Class == scenario.Node) || m.job != nil && (!m.job.Is(e.Run) || m.job.generated != nil) {
 			continue
 		}
 		thaws := each(m.programs, (*process.Program).Freeze)

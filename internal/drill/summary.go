@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/drill/history"
+	"github.com/replayaudit/replayaudit/internal/drill/synthetic"
 )
 
 // Summary is the outcome of a drill. It is also written to summary.json.
@@ -25,6 +26,8 @@ type Summary struct {
 
 	// Waits are from a chip's first corruption until a client saw its verdict.
 	Waits history.Spread `json:"verdict_waits"`
+	// CleanWaits are from a sound checkpoint being written until a client saw it, or a newer one, clean.
+	CleanWaits history.Spread `json:"clean_waits"`
 	// CleanMoves and Rejoins are from a heal until a newer checkpoint is clean, and until a node serves.
 	CleanMoves history.Spread `json:"clean_moves"`
 	Rejoins    history.Spread `json:"rejoins"`
@@ -32,6 +35,10 @@ type Summary struct {
 	WallS float64 `json:"wall_s"`
 	// CPUS is the processor time of the workers, the agents, the nodes and the drill, and in all.
 	CPUS map[string]float64 `json:"cpu_s"`
+	// NodeMiB is the most memory that any node had at any time.
+	NodeMiB float64 `json:"node_mib"`
+	// Generated is the load of a synthetic drill.
+	Generated *synthetic.Load `json:"generated,omitempty"`
 }
 
 // RunSummary is the outcome of one run.
@@ -70,14 +77,20 @@ func (d *drill) summarize(wall time.Duration, timedOut bool) (*Summary, error) {
 	s.Violations = h.Check(each(d.jobs, func(j *job) history.Job {
 		return history.Job{ID: j.ID, Hosts: j.Hosts, Exact: j.Exact(), Blind: j.Retention == "newest"}
 	}))
-	var waits, moves []float64
+	for _, n := range d.cluster.nodes {
+		s.NodeMiB = max(s.NodeMiB, n.PeakMiB())
+	}
+	if d.fleet != nil {
+		s.Generated = d.fleet.Load()
+	}
+	var waits, cleanWaits, moves []float64
 	for _, j := range d.jobs {
 		s.Runs = append(s.Runs, j.summarize(h.Run(j.ID)))
 		if waits = append(waits, h.Run(j.ID).Waits()...); j.Exact() {
-			moves = append(moves, h.CleanMoves(j.ID)...)
+			moves, cleanWaits = append(moves, h.CleanMoves(j.ID)...), append(cleanWaits, h.Run(j.ID).CleanWaits(j.StartStep)...)
 		}
 	}
-	s.Waits, s.CleanMoves = history.SpreadOf(waits), history.SpreadOf(moves)
+	s.Waits, s.CleanWaits, s.CleanMoves = history.SpreadOf(waits), history.SpreadOf(cleanWaits), history.SpreadOf(moves)
 	for _, e := range h.Events {
 		if e.Skipped != "" {
 			s.Skipped = append(s.Skipped, strings.TrimSpace(e.Event+" "+e.Target)+": "+e.Skipped)
@@ -141,13 +154,18 @@ func (s *Summary) String() string {
 	for _, times := range []struct {
 		what string
 		history.Spread
-	}{{"corrupted step to verdict", s.Waits}, {"heal to a newer clean checkpoint", s.CleanMoves}, {"heal to a node serving", s.Rejoins}} {
+	}{{"corrupted step to verdict", s.Waits}, {"checkpoint to clean", s.CleanWaits}, {"heal to a newer clean checkpoint", s.CleanMoves}, {"heal to a node serving", s.Rejoins}} {
 		if times.Count > 0 {
 			line("%s: median %.2f s, slowest %.2f s, of %d", times.what, times.P50, times.Max, times.Count)
 		}
 	}
 	line("took %.1f s, and %.1f s of CPU: workers %.1f, agents %.1f, nodes %.1f, the drill %.1f",
 		s.WallS, s.CPUS["all"], s.CPUS["workers"], s.CPUS["agents"], s.CPUS["nodes"], s.CPUS["drill"])
+	if g := s.Generated; g != nil {
+		line("%d generated hosts made %d calls, sent %.0f MiB, got %.0f MiB, used %.1f s of CPU, and were at most %.2f s late",
+			g.Hosts, g.Calls, g.SentMiB, g.ReceivedMiB, g.CPUS, g.LateS)
+		line("the largest node took %.0f MiB; these figures show capacity, and nothing about detection", s.NodeMiB)
+	}
 	for _, skipped := range slices.Compact(slices.Sorted(slices.Values(s.Skipped))) {
 		line("skipped: %s", skipped)
 	}

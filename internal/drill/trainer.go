@@ -32,8 +32,8 @@ const (
 
 // trainersFor returns each run's trainer, or says why this build cannot play the scenario.
 func trainersFor(s *scenario.Scenario, binary string) ([]trainer, error) {
-	if s.Mode != "real" {
-		return nil, fmt.Errorf(`mode = %q cannot be run by this version; use "real"`, s.Mode)
+	if s.Mode == "synthetic" {
+		return make([]trainer, len(s.Runs)), nil
 	}
 	python, err := findPython(binary)
 	if err != nil {

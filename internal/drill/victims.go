@@ -140,7 +140,7 @@ func (e *event) resolve(t scenario.Target, taken map[string]bool) ([]machine, er
 			}
 			for chip := range j.WorkersPerHost {
 				if t.Pick != "" || chip == t.Chip {
-					all = append(all, j.chipMachine(scenario.ChipName(slices.Index(j.hosts, h), chip)))
+					all = append(all, j.chipMachine(scenario.ChipName(h.number, chip)))
 				}
 			}
 		}

@@ -36,6 +36,22 @@ func (r *Run) Waits() []float64 {
 	return waits
 }
 
+// CleanWaits lists, for each sound checkpoint from a step on, the time until a client saw it or a
+// newer one clean. If none ever did, that is the time until the last answer.
+func (r *Run) CleanWaits(fromStep int) (waits []float64) {
+	answers := r.Answers
+	for _, c := range r.Checkpoints {
+		if c.Step < fromStep || len(answers) == 0 || r.Corruption(c.Point()) != nil {
+			continue
+		}
+		for len(answers) > 1 && (answers[0].Grade != "clean" || answers[0].Compare(c.Point()) < 0) {
+			answers = answers[1:]
+		}
+		waits = append(waits, answers[0].T-c.T)
+	}
+	return waits
+}
+
 // Unnamed lists the chips that corrupted training and were never named.
 func (r *Run) Unnamed() []string {
 	known, chips := map[string]bool{}, []string{}

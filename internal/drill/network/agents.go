@@ -38,16 +38,22 @@ const (
 
 var errLost = connect.NewError(connect.CodeUnavailable, errors.New("connection reset"))
 
+// Link is for a host that calls Submit itself. It needs no proxy, and remembers no records.
+func (n *Network) Link(host string) *Uplink {
+	return &Uplink{network: n, host: host, late: make(chan struct{}, maxLateRequests)}
+}
+
 // ProxyAgent starts a proxy from a host to each node.
 func (n *Network) ProxyAgent(host string, names []string, nodes []apiconnect.AuditClient) (*Uplink, error) {
-	u := &Uplink{network: n, host: host, late: make(chan struct{}, maxLateRequests), seen: map[string]bool{}}
+	u := n.Link(host)
+	u.seen = map[string]bool{}
 	for i, node := range nodes {
 		listener, err := n.listen()
 		if err != nil {
 			return nil, err
 		}
 		submit := func(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
-			return u.submit(ctx, names[i], node, request)
+			return u.Submit(ctx, names[i], node, request)
 		}
 		server := &http.Server{Handler: connect.NewUnaryHandlerSimple(apiconnect.AuditSubmitProcedure, submit)}
 		n.closeAtEnd(server)
@@ -57,19 +63,22 @@ func (n *Network) ProxyAgent(host string, names []string, nodes []apiconnect.Aud
 	return u, nil
 }
 
-func (u *Uplink) submit(ctx context.Context, name string, node apiconnect.AuditClient, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+// Submit passes a call to the node of that name, as the faults allow.
+func (u *Uplink) Submit(ctx context.Context, name string, node apiconnect.AuditClient, request *api.SubmitRequest) (*api.SubmitResponse, error) {
 	there, ok := u.network.awaitOpen(ctx, u.host, name)
 	if !ok || !process.Sleep(ctx, there.latency) {
 		return nil, errLost
 	}
 	all, dropped := request.Records, make([]bool, len(request.Records))
-	request.Records = nil
+	request = &api.SubmitRequest{Run: request.Run, Agent: request.Agent, Checked: request.Checked, SetAside: request.SetAside}
 	for i, record := range all {
 		if dropped[i] = matches(record, there.drops); !dropped[i] {
 			request.Records = append(request.Records, record)
 		}
 	}
-	u.remember(request.Records)
+	if u.seen != nil {
+		u.remember(request.Records)
+	}
 	if there.duplicated || there.overtaken > 0 {
 		u.deliverLate(node, request, there.overtaken)
 	}

@@ -75,11 +75,6 @@ func (s *Scenario) NeedsProxies() bool {
 	})
 }
 
-// Covers tells whether a step lies from from_step to to_step.
-func (e Event) Covers(step int) bool {
-	return step >= e.FromStep && (e.ToStep == 0 || step <= e.ToStep)
-}
-
 func (s *Scenario) checkEvent(p *problems, e *Event) {
 	p.oneOf("kind", e.Kind, slices.Concat(machineKinds, networkKinds, jobKinds)...)
 	s.checkTrigger(p, e)

@@ -1,0 +1,107 @@
+package agent
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// outbox is what a shipper needs of a spool.
+type outbox interface {
+	read(name string) (run string, body []byte, ok bool)
+	remove(name string)
+	setAside(name, reason string)
+	asideCount() uint32
+	writeFeedback(run string, feedback *pb.Feedback) error
+}
+
+// As many as the library lets a spool hold.
+const maxMemoryRecords = 20_000
+
+// Memory is the agent of one run with its spool in memory, so that one process can stand for
+// thousands of hosts. It calls the service exactly as any other agent does.
+type Memory struct {
+	shipper    *shipper
+	onFeedback func(*pb.Feedback)
+
+	mu      sync.Mutex
+	records map[string][][]byte
+	added   int
+	aside   uint32
+}
+
+// NewMemory returns an agent that has yet to Ship.
+func NewMemory(run, id string, service *client.Client, onFeedback func(*pb.Feedback)) *Memory {
+	m := &Memory{onFeedback: onFeedback, records: map[string][][]byte{}}
+	a := &agent{Config: Config{Service: service, Log: slog.New(slog.DiscardHandler)}, id: id}
+	m.shipper = &shipper{agent: a, spool: m, run: run, wake: make(chan struct{}, 1), addedAt: time.Now()}
+	return m
+}
+
+// Ship runs until ctx ends. Like an agent that is restarted, it first sends all that it holds.
+func (m *Memory) Ship(ctx context.Context) {
+	m.shipper.resendAll()
+	m.shipper.ship(ctx)
+}
+
+// Add spools an encoded Evidence, given in parts that hosts may share, and returns its name.
+// A full spool drops it.
+func (m *Memory) Add(parts ...[]byte) (name string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(m.records) == maxMemoryRecords {
+		return ""
+	}
+	m.added++
+	name = strconv.Itoa(m.added)
+	m.records[name] = parts
+	m.shipper.add(name)
+	return name
+}
+
+// Withdraw deletes a record, if it is still there.
+func (m *Memory) Withdraw(name string) { m.remove(name) }
+
+// Wipe loses every record.
+func (m *Memory) Wipe() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	clear(m.records)
+}
+
+func (m *Memory) read(name string) (run string, body []byte, ok bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	parts, ok := m.records[name]
+	return m.shipper.run, slices.Concat(parts...), ok
+}
+
+func (m *Memory) remove(name string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.records, name)
+}
+
+func (m *Memory) setAside(name, _ string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.records, name)
+	m.aside++
+}
+
+func (m *Memory) asideCount() uint32 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.aside
+}
+
+func (m *Memory) writeFeedback(_ string, feedback *pb.Feedback) error {
+	m.onFeedback(feedback)
+	return nil
+}

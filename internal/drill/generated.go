@@ -1,0 +1,155 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/drill/history"
+	"github.com/replayaudit/replayaudit/internal/drill/network"
+	"github.com/replayaudit/replayaudit/internal/drill/process"
+	"github.com/replayaudit/replayaudit/internal/drill/synthetic"
+)
+
+// generated is a job of a synthetic drill. Faults of its hosts hold it up between steps.
+type generated struct {
+	*synthetic.Job
+	// preloaded is the lines of its history up to start_step, until it goes on from there.
+	preloaded []history.Record
+	waiting   atomic.Int64 // For this many faults to be healed.
+	peerLost  atomic.Bool
+}
+
+func (j *job) makeGenerated() {
+	j.generated = &generated{Job: synthetic.NewJob(j.drill.scenario, j.Run, j.path("checkpoints"), j.drill.fleet)}
+	j.generated.Tell = func(r history.Record, convicted []string) {
+		j.heed(j.hosts[0].workers[0], line{Record: r, Convicted: convicted})
+	}
+}
+
+func (j *job) slotNumbers() []int {
+	return each(j.activeHosts(), func(h *host) int { return h.number })
+}
+
+// startFleet comes before the history's clock starts.
+func (d *drill) startFleet(ctx context.Context) error {
+	if d.fleet == nil {
+		return nil
+	}
+	d.story.say("The hosts are generated. This shows what the service can carry, and nothing about detection.")
+	service, err := client.New(d.cluster.addresses())
+	for _, j := range d.jobs {
+		if err == nil && j.StartStep > 0 {
+			j.generated.preloaded, err = j.generated.Preload(ctx, j.slotNumbers(), service)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	nodes := each(d.cluster.nodes, func(n *node) synthetic.Node { return synthetic.Node{Name: n.name, Address: n.address} })
+	command := process.Command{Args: []string{d.Binary, "generated-hosts"}, Log: d.logPath("hosts"), Env: []string{"GOMAXPROCS=4"}}
+	return d.fleet.Start(ctx, command, nodes, d.scenario.Seed)
+}
+
+func (j *job) recordPreloaded() {
+	if j.generated != nil {
+		for _, r := range j.generated.preloaded {
+			j.generated.Tell(r, nil)
+		}
+	}
+}
+
+// generate is launch for a generated job.
+func (j *job) generate(ctx context.Context, resume string) (result outcome, detail string) {
+	g := j.generated
+	defer j.killWorkers()
+	joined := g.preloaded != nil
+	if g.preloaded = nil; joined {
+		g.Wake()
+	} else if err := g.Load(resume); err != nil {
+		return refused, err.Error()
+	}
+	for ctx.Err() == nil {
+		var halted bool
+		var err error
+		switch {
+		case locked(j, func() bool { return j.order != nil }):
+			return ordered, ""
+		case g.peerLost.Swap(false) && joined:
+			if joined = false; j.OnWorkerLoss != "rejoin" {
+				return lost, ""
+			}
+		case g.waiting.Load() > 0:
+			process.Sleep(ctx, 10*time.Millisecond)
+			g.Wake()
+		case !joined:
+			joined, err = true, g.Join(j.slotNumbers())
+		case g.Done():
+			g.Finish()
+			return finished, ""
+		default:
+			halted, err = g.Step(ctx)
+			halted = halted || locked(j, j.mustEvict)
+		}
+		if err != nil && ctx.Err() == nil {
+			return void, err.Error()
+		} else if halted {
+			return stopped, ""
+		}
+	}
+	return running, ""
+}
+
+// strikeGenerated stages the events of processes and disks on generated hosts.
+func (e *event) strikeGenerated(s *staged, machines []machine) error {
+	if !slices.Contains([]string{"crash", "stall", "power_loss", "disk_loss"}, e.Kind) {
+		return errors.New("a generated host has no disk and no clock")
+	}
+	forGood := e.For == nil && e.Every == 0 && (e.Kind == "crash" || e.Kind == "power_loss")
+	for _, j := range e.drill.jobs {
+		var replaced, returning []int
+		struck, working := false, map[*host]bool{}
+		for _, h := range j.activeHosts() {
+			working[h] = true
+		}
+		for _, m := range machines {
+			if struck = struck || m.job == j && working[m.host]; m.job != j || m.chip != "" {
+				continue
+			}
+			if forGood && j.replace(m.host) {
+				replaced = append(replaced, m.host.number)
+			} else {
+				returning = append(returning, m.host.number)
+			}
+		}
+		e.drill.fleet.Down(j.ID, replaced, true)
+		s.undos = append(s.undos, e.drill.fleet.Down(j.ID, returning, forGood || e.Kind == "disk_loss"))
+		if g := j.generated; struck {
+			g.waiting.Add(1)
+			g.peerLost.CompareAndSwap(false, e.Kind != "stall")
+			s.undos = append(s.undos, func() { g.waiting.Add(-1) })
+		}
+	}
+	return nil
+}
+
+func (e *event) redeliverGenerated(v victims) error {
+	struck := map[string]bool{}
+	for _, m := range v.machines {
+		struck[m.party], struck[""] = true, struck[""] || m.node != nil
+	}
+	from := func(run string, host int) bool { return struck[""] || struck[fmt.Sprintf("%s/h%d", run, host)] }
+	return e.drill.fleet.Redeliver(e.concerns(v), from, e.draws)
+}
+
+// disturb begins a fault of the network, in the drill's proxies and in generated hosts.
+func (d *drill) disturb(s *staged, rule network.Rule) {
+	s.undos = append(s.undos, d.network.Add(rule.Fault()))
+	if d.fleet != nil {
+		s.undos = append(s.undos, d.fleet.Disturb(rule))
+	}
+}

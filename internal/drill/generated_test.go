@@ -1,0 +1,39 @@
+package drill_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/replayaudit/replayaudit/internal/drill"
+	"github.com/replayaudit/replayaudit/internal/drill/scenario"
+)
+
+func TestGeneratedHosts(t *testing.T) {
+	t.Parallel()
+	summary, _ := play(t, load(t, "generated"))
+	for i, want := range []struct{ named, clean int }{{3, 1100}, {8, 100}, {1, 34}} {
+		got := summary.Runs[i]
+		if len(got.Named) != want.named || got.NewestClean.Step != want.clean || !got.NewestClean.Available || got.Open+got.Unresolved > 0 {
+			t.Errorf("%v; want %d named, and checkpoint %d clean", got, want.named, want.clean)
+		}
+	}
+	if resumed := summary.Runs[0].Resumed; !slices.Equal(resumed, []int{1019, 1039, 1059}) || len(summary.Skipped) > 0 {
+		t.Errorf("resumed from %v, and skipped %v", resumed, summary.Skipped)
+	}
+}
+
+func TestAGeneratorThatFallsBehindVoidsTheRun(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Parse(`mode = "synthetic"
+		service = { ledger_nodes = 1 }
+		run = [{ id = "impossible", hosts = 3, steps = 1000000000, step_s = 1e-9, checkpoint_every = 100000 }]`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	path, _ := binary()
+	_, err = drill.Run(t.Context(), s, drill.Options{Out: t.TempDir(), Binary: path, Story: t.Output()})
+	if err == nil || !strings.Contains(err.Error(), "the run is void") {
+		t.Errorf("the drill ended with %v", err)
+	}
+}

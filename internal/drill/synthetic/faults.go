@@ -1,0 +1,98 @@
+package synthetic
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/replayaudit/replayaudit/internal/drill/history"
+	"github.com/replayaudit/replayaudit/internal/drill/scenario"
+)
+
+// faults says which chips go wrong in which step.
+type faults struct {
+	seed      uint64
+	oneOffs   map[int][]*scenario.Corruption // By step.
+	recurring []*scenario.Corruption
+	fired     map[firing]bool
+	// forCheckpoint waits for the next checkpoint to be written.
+	forCheckpoint []strike
+}
+
+type firing struct {
+	*scenario.Corruption
+	step int
+}
+
+// strike is one corruption of one chip's work.
+type strike struct {
+	chip
+	id, output string
+	inReplay   bool
+}
+
+func newFaults(plan []scenario.Corruption, seed uint64) *faults {
+	f := &faults{seed: seed, oneOffs: map[int][]*scenario.Corruption{}, fired: map[firing]bool{}}
+	for i, c := range plan {
+		for _, step := range c.Steps {
+			f.oneOffs[int(step)] = append(f.oneOffs[int(step)], &plan[i])
+		}
+		if len(c.Steps) == 0 {
+			f.recurring = append(f.recurring, &plan[i])
+		}
+	}
+	return f
+}
+
+func (f *faults) at(step int) []*scenario.Corruption {
+	due := slices.Clone(f.oneOffs[step])
+	for i, c := range f.recurring {
+		since := int64(step) - max(c.Onset, 1)
+		if since < 0 || c.Until > 0 && int64(step) > c.Until {
+			continue
+		}
+		drawn := c.Rate != nil && rand.New(rand.NewPCG(f.seed+uint64(i), uint64(step))).Float64() < *c.Rate
+		if since == 0 || drawn || c.Every > 0 && since%c.Every == 0 {
+			due = append(due, c)
+		}
+	}
+	return slices.DeleteFunc(due, func(c *scenario.Corruption) bool {
+		again := f.fired[firing{c, step}]
+		f.fired[firing{c, step}] = true
+		return again && c.OnRecompute == "correct"
+	})
+}
+
+// inject tells of a step's faults, and returns those that lead to an inquest.
+func (j *Job) inject(step int) (strikes []strike) {
+	struck := map[chip]bool{}
+	for _, c := range j.faults.at(step) {
+		for _, name := range c.Chips {
+			var t scenario.Target
+			_ = t.UnmarshalText([]byte(name)) // The plan made the name up.
+			s := strike{chip{t.First, t.Chip}, c.ID, c.Output, !slices.Contains(c.During, "train")}
+			if s.output == "any" {
+				s.output = "weight_grad"
+			}
+			if _, working := j.slotOf[s.host]; !working || struck[s.chip] {
+				continue
+			}
+			if s.output == "checkpoint" {
+				j.faults.forCheckpoint = append(j.faults.forCheckpoint, s)
+				continue
+			}
+			j.tellInjected(s, step)
+			if s.output != "tally" { // A damaged tally is counted again, and leaves no evidence.
+				struck[s.chip], strikes = true, append(strikes, s)
+			}
+		}
+	}
+	return strikes
+}
+
+func (j *Job) tellInjected(s strike, step int) {
+	during := "train"
+	if s.inReplay {
+		during = "replay"
+	}
+	j.tell(history.Record{Kind: "injected", Step: step, ID: s.id, Chip: s.name(), Output: s.output, During: during})
+}

@@ -1,0 +1,231 @@
+package synthetic
+
+import (
+	"cmp"
+	"context"
+	"encoding/gob"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/drill/network"
+	"github.com/replayaudit/replayaudit/internal/drill/process"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+const (
+	// A host may have a connection to every node, and a process may open only so many files.
+	hostsPerProcess = 2048
+	// A generator that is later than this has not put the scenario's load on the service.
+	maxLate = 3 * time.Second
+	// How many of the newest records can be delivered again.
+	maxRemembered = 20_000
+)
+
+// Fleet is the processes that stand for the hosts of all runs. The zero value is ready for NewJob.
+type Fleet struct {
+	jobs   []*Job
+	first  map[string]int // The fleet's number for each run's h0.
+	hosts  int
+	shards []*shard
+
+	lateNs  atomic.Int64
+	rules   atomic.Int64
+	failure atomic.Pointer[error]
+
+	mu   sync.Mutex
+	sent []sent
+}
+
+type sent struct {
+	*pb.Evidence
+	job   *Job
+	hosts []int
+	chip  int
+}
+
+// shard is one process of the fleet.
+type shard struct {
+	process.Program
+	status atomic.Pointer[status]
+
+	mu     sync.Mutex
+	orders *gob.Encoder
+}
+
+// Load is what the fleet has done.
+type Load struct {
+	Hosts       int     `json:"hosts"`
+	Calls       int64   `json:"calls"`
+	SentMiB     float64 `json:"sent_mib"`
+	ReceivedMiB float64 `json:"received_mib"`
+	// LateS is the most that the generator was ever behind its schedule.
+	LateS float64 `json:"late_s"`
+	CPUS  float64 `json:"cpu_s"`
+}
+
+func (f *Fleet) add(j *Job) {
+	if f.first == nil {
+		f.first = map[string]int{}
+	}
+	f.jobs, f.first[j.ID] = append(f.jobs, j), f.hosts
+	f.hosts += j.Hosts + j.SpareHosts
+}
+
+// Start runs command, which must call Serve, as often as it takes, and waits until all hosts exist.
+func (f *Fleet) Start(ctx context.Context, command process.Command, nodes []Node, seed int64) error {
+	for range (f.hosts + hostsPerProcess - 1) / hostsPerProcess {
+		s := &shard{}
+		command.OnLine = func(_ *process.Process, line []byte) { f.hear(s, line) }
+		started, err := s.Start(command)
+		if err != nil {
+			return err
+		}
+		go func() {
+			if <-started.Done; !started.Killed {
+				f.fail(fmt.Errorf("a process of generated hosts ended; see %s", command.Log))
+			}
+		}()
+		s.orders, f.shards = gob.NewEncoder(started.Stdin), append(f.shards, s)
+	}
+	for _, j := range f.jobs {
+		all := make([]int, j.Hosts+j.SpareHosts)
+		for host := range all {
+			all[host] = host
+		}
+		f.send(j.ID, all, order{Do: create, Nodes: nodes, Seed: seed})
+	}
+	for _, s := range f.shards {
+		s.send(order{Do: begin})
+	}
+	for slices.ContainsFunc(f.shards, func(s *shard) bool { return s.status.Load() == nil }) {
+		if !process.Sleep(ctx, 10*time.Millisecond) || f.Err() != nil {
+			return cmp.Or(f.Err(), ctx.Err())
+		}
+	}
+	return nil
+}
+
+// Stop ends the processes.
+func (f *Fleet) Stop() {
+	for _, s := range f.shards {
+		s.Kill()
+	}
+}
+
+func (f *Fleet) hear(s *shard, line []byte) {
+	var now status
+	if json.Unmarshal(line, &now) != nil {
+		return // It was killed in the middle of a line.
+	}
+	s.status.Store(&now)
+	f.noteLate(now.Late)
+	for _, j := range f.jobs {
+		if feedback := now.Feedback[j.ID]; feedback != nil {
+			j.feedback.Store(feedback)
+		}
+	}
+}
+
+func (f *Fleet) noteLate(late time.Duration) {
+	for old := f.lateNs.Load(); int64(late) > old && !f.lateNs.CompareAndSwap(old, int64(late)); {
+		old = f.lateNs.Load()
+	}
+	if late > maxLate {
+		f.fail(fmt.Errorf("the generator fell %.1f s behind its schedule; give it more cores or less load", late.Seconds()))
+	}
+}
+
+func (f *Fleet) fail(err error) {
+	err = fmt.Errorf("the run is void: %w", err)
+	f.failure.CompareAndSwap(nil, &err)
+}
+
+// Err says why the run is void, if it is.
+func (f *Fleet) Err() error {
+	if err := f.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Load is complete after Stop.
+func (f *Fleet) Load() *Load {
+	l := &Load{Hosts: f.hosts, LateS: time.Duration(f.lateNs.Load()).Seconds()}
+	for _, s := range f.shards {
+		last := cmp.Or(s.status.Load(), &status{})
+		l.Calls, l.CPUS = l.Calls+last.Calls, l.CPUS+s.CPU().Seconds()
+		l.SentMiB, l.ReceivedMiB = l.SentMiB+float64(last.SentBytes)/(1<<20), l.ReceivedMiB+float64(last.ReceivedBytes)/(1<<20)
+	}
+	return l
+}
+
+func (s *shard) send(o order) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_ = s.orders.Encode(o) // If the process has ended, the run is void.
+}
+
+// send gives each process the order for those of the hosts that it has.
+func (f *Fleet) send(run string, hosts []int, o order) {
+	byShard, first := map[int][]int{}, f.first[run]
+	for _, host := range hosts {
+		i := (first + host) / hostsPerProcess
+		byShard[i] = append(byShard[i], host)
+	}
+	o.Run, o.At = run, time.Now()
+	for i, hosts := range byShard {
+		o.Hosts = hosts
+		f.shards[i].send(o)
+	}
+}
+
+func (f *Fleet) spool(j *Job, hosts []int, chip int, e *pb.Evidence) {
+	f.mu.Lock()
+	f.sent = append(f.sent[max(0, len(f.sent)+1-maxRemembered):], sent{e, j, hosts, chip})
+	f.mu.Unlock()
+	progress := e.GetReport() != nil && e.GetReport().Checkpoint == nil
+	f.send(j.ID, hosts, order{Do: spool, Chip: chip, Record: encode(e), Progress: progress})
+}
+
+// Redeliver has hosts spool earlier records again, in a drawn order.
+func (f *Fleet) Redeliver(which *network.Selection, from func(run string, host int) bool, draws *rand.Rand) error {
+	f.mu.Lock()
+	all := slices.Clone(f.sent)
+	f.mu.Unlock()
+	err := errors.New("no such evidence had been sent")
+	for _, i := range draws.Perm(len(all)) {
+		s := all[i]
+		hosts := slices.DeleteFunc(slices.Clone(s.hosts), func(host int) bool {
+			return !from(s.Run, host) || !which.Has(&pb.Evidence{Run: s.Run, Sender: chip{host, s.chip}.of(s.Run), Body: s.Body})
+		})
+		if len(hosts) > 0 {
+			f.send(s.Run, hosts, order{Do: spool, Chip: s.chip, Record: encode(s.Evidence)})
+			err = nil
+		}
+	}
+	return err
+}
+
+// Disturb puts a fault on the hosts' links.
+func (f *Fleet) Disturb(rule network.Rule) (heal func()) {
+	id := f.rules.Add(1)
+	tellAll := func(o order) {
+		for _, s := range f.shards {
+			s.send(o)
+		}
+	}
+	tellAll(order{Do: disturb, RuleID: id, Rule: rule})
+	return func() { tellAll(order{Do: mend, RuleID: id}) }
+}
+
+// Down stops some hosts' agents, closes their connections, and may wipe their spools.
+func (f *Fleet) Down(run string, hosts []int, wipe bool) (undo func()) {
+	f.send(run, hosts, order{Do: down, Wipe: wipe})
+	return func() { f.send(run, hosts, order{Do: up}) }
+}

@@ -1,0 +1,211 @@
+package synthetic
+
+import (
+	"context"
+	"encoding/gob"
+	"encoding/json"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/replayaudit/replayaudit/internal/agent"
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/drill/network"
+	"github.com/replayaudit/replayaudit/internal/drill/process"
+	"github.com/replayaudit/replayaudit/internal/drill/scenario"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// Node is a node of the service.
+type Node struct{ Name, Address string }
+
+type verb int
+
+const (
+	create verb = iota
+	begin
+	spool
+	down
+	up
+	disturb
+	mend
+)
+
+// order is what a Fleet tells one of its processes.
+type order struct {
+	Do    verb
+	At    time.Time
+	Run   string
+	Hosts []int
+
+	Nodes []Node
+	Seed  int64
+
+	Chip     int
+	Record   []byte // An Evidence without its sender.
+	Progress bool   // A newer report without a checkpoint replaces this one.
+
+	Wipe   bool
+	RuleID int64
+	Rule   network.Rule
+}
+
+// status is what a process tells its Fleet several times a second.
+type status struct {
+	Late                            time.Duration
+	Calls, SentBytes, ReceivedBytes int64
+	Feedback                        map[string]*pb.Feedback // What has changed at each run's h0.
+}
+
+const statusPeriod = 100 * time.Millisecond
+
+type hostKey struct {
+	run    string
+	number int
+}
+
+// hosts is one process of a Fleet.
+type hosts struct {
+	network *network.Network
+	all     map[hostKey]*host
+	heals   map[int64]func()
+
+	mu     sync.Mutex
+	status status
+}
+
+type host struct {
+	*agent.Memory
+	hangUp   func()
+	progress string
+	started  bool // As with the library, no agent runs before the first record.
+	downs    int
+	stop     func()
+}
+
+// Serve carries out a Fleet's orders until they end.
+func Serve(ctx context.Context, orders io.Reader, statuses io.Writer) error {
+	p := &hosts{all: map[hostKey]*host{}, heals: map[int64]func(){}}
+	for decoder := gob.NewDecoder(orders); ; {
+		var o order
+		if err := decoder.Decode(&o); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		switch o.Do {
+		case begin:
+			go p.report(ctx, statuses)
+		case disturb:
+			p.heals[o.RuleID] = p.network.Add(o.Rule.Fault())
+		case mend:
+			p.heals[o.RuleID]()
+			delete(p.heals, o.RuleID)
+		}
+		for _, number := range o.Hosts {
+			p.obey(ctx, &o, hostKey{o.Run, number})
+		}
+		if o.Do == spool {
+			p.update(func(s *status) { s.Late = max(s.Late, time.Since(o.At)) })
+		}
+	}
+}
+
+func (p *hosts) obey(ctx context.Context, o *order, key hostKey) {
+	h := p.all[key]
+	switch o.Do {
+	case create:
+		p.create(o, key)
+		return
+	case spool:
+		name := h.Add(encode(&pb.Evidence{Sender: chip{key.number, o.Chip}.of(o.Run)}), o.Record)
+		if h.started = true; o.Progress {
+			h.Withdraw(h.progress)
+			h.progress = name
+		}
+	case down:
+		if h.downs++; o.Wipe {
+			h.Wipe()
+		}
+	case up:
+		h.downs--
+	}
+	if h.downs > 0 && h.stop != nil {
+		h.stop()
+		h.stop = nil
+	} else if h.downs == 0 && h.started && h.stop == nil {
+		shipping, cancel := context.WithCancel(ctx)
+		var done sync.WaitGroup
+		done.Go(func() { h.Ship(shipping) })
+		h.stop = func() { cancel(); done.Wait(); h.hangUp() }
+	}
+}
+
+func (p *hosts) create(o *order, key hostKey) {
+	if p.network == nil {
+		p.network = network.New(rand.New(rand.NewPCG(uint64(o.Seed), uint64(key.number))))
+	}
+	party := key.run + "/" + scenario.HostName(key.number)
+	var addresses []string
+	for _, n := range o.Nodes {
+		addresses = append(addresses, n.Address)
+	}
+	uplink := p.network.Link(party)
+	service, _ := client.New(strings.Join(addresses, ",")) // The drill has used these addresses.
+	hangUp := service.Wrap(func(i int, node apiconnect.AuditClient) apiconnect.AuditClient {
+		return link{node, p, uplink, o.Nodes[i].Name}
+	})
+	p.all[key] = &host{hangUp: hangUp, Memory: agent.NewMemory(key.run, party, service, func(feedback *pb.Feedback) {
+		if key.number == 0 {
+			p.update(func(s *status) { s.Feedback[key.run] = feedback })
+		}
+	})}
+}
+
+// link is one host's way to one node. It applies the network's faults, and counts.
+type link struct {
+	apiconnect.AuditClient
+	hosts  *hosts
+	uplink *network.Uplink
+	node   string
+}
+
+func (l link) Submit(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+	response, err := l.uplink.Submit(ctx, l.node, l.AuditClient, request)
+	sent, received := proto.Size(request), proto.Size(response)
+	l.hosts.update(func(s *status) {
+		s.Calls, s.SentBytes, s.ReceivedBytes = s.Calls+1, s.SentBytes+int64(sent), s.ReceivedBytes+int64(received)
+	})
+	return response, err
+}
+
+func (p *hosts) update(change func(*status)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.status.Feedback == nil {
+		p.status.Feedback = map[string]*pb.Feedback{}
+	}
+	change(&p.status)
+}
+
+// report also counts its own oversleeping, since agents that get no processor send nothing.
+func (p *hosts) report(ctx context.Context, out io.Writer) {
+	encoder := json.NewEncoder(out)
+	for due := time.Now(); process.Sleep(ctx, time.Until(due)); due = time.Now().Add(statusPeriod) {
+		var now status
+		p.update(func(s *status) {
+			s.Late = max(s.Late, time.Since(due))
+			now, s.Feedback = *s, nil
+		})
+		if encoder.Encode(now) != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,235 @@
+// Package synthetic generates hosts that speak the real protocol but do no arithmetic. A Job decides
+// what the workers of python/replayaudit would spool, and when. A Fleet of processes ships it with
+// the real agent's code, each host on connections of its own.
+//
+// Every fault is noticed by construction. So a synthetic drill shows what the service can carry,
+// and says nothing about detection.
+package synthetic
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/replayaudit/replayaudit/internal/drill/history"
+	"github.com/replayaudit/replayaudit/internal/drill/process"
+	"github.com/replayaudit/replayaudit/internal/drill/scenario"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// The library's own constants.
+const (
+	windowSteps  = 50
+	maxAncestors = 64
+	maxConvicted = 1024
+)
+
+// Job is one run. It never waits for the service. Its methods are for one goroutine.
+type Job struct {
+	scenario.Run
+	// Tell gets the lines that a trainer would print. The job's clock stands still meanwhile.
+	Tell func(line history.Record, convicted []string)
+
+	folder   string
+	fleet    *Fleet
+	faults   *faults
+	draws    *rand.Rand
+	feedback atomic.Pointer[pb.Feedback]
+
+	slots  []int       // Host numbers.
+	slotOf map[int]int // By host number.
+	due    time.Time
+	began  time.Time
+
+	lineage                *pb.Lineage
+	attempts               uint32
+	savedStep, rescuedStep int
+	convictionStep         int
+	onDisk                 []saved // Oldest first.
+}
+
+// NewJob adds a run's hosts to the fleet.
+func NewJob(s *scenario.Scenario, run scenario.Run, folder string, fleet *Fleet) *Job {
+	j := &Job{
+		Run: run, folder: folder, fleet: fleet, draws: s.Draws("witnesses " + run.ID),
+		faults: newFaults(s.Plan(run), s.Draws("injector "+run.ID).Uint64()),
+	}
+	j.MicroBatches = cmp.Or(j.MicroBatches, 4)
+	fleet.add(j)
+	return j
+}
+
+func digest(items ...any) string {
+	sum := sha256.Sum256(fmt.Appendln(nil, items...))
+	return hex.EncodeToString(sum[:16])
+}
+
+func orDefault[T any](value *T, otherwise T) T {
+	if value == nil {
+		return otherwise
+	}
+	return *value
+}
+
+func (j *Job) stepTime() time.Duration {
+	return cmp.Or(j.Run.Step, scenario.Seconds(1/j.Pace())).Duration()
+}
+
+func (j *Job) checkpointEvery() int { return max(orDefault(j.CheckpointEvery, 100), 1) }
+
+func (j *Job) step() int { return int(j.lineage.Step) }
+
+func (j *Job) startLineage() *pb.Lineage {
+	l := &pb.Lineage{State: digest(orDefault(j.ModelSeed, 0)), Grade: pb.Grade_clean}
+	l.ReplayShare = orDefault(j.ReplayShare, 1/float64(windowSteps*j.MicroBatches))
+	if j.Audit == "replay" && !j.Exact() {
+		l.Grade, l.ReplayShare = pb.Grade_sampled, orDefault(j.ReplayShare, 0.05)
+	} else if !j.Exact() {
+		l.Grade = pb.Grade_screened
+	}
+	return l
+}
+
+// Load sets the state that the next Join goes on from: a checkpoint's, or for "" that of step 0.
+func (j *Job) Load(path string) (err error) {
+	j.lineage, j.savedStep = j.startLineage(), -1
+	if path != "" {
+		if j.lineage, err = load(path); err != nil {
+			return fmt.Errorf("cannot resume from %s: %w", path, err)
+		}
+		j.savedStep = j.step()
+	}
+	return nil
+}
+
+// Join begins an attempt with these hosts in the slots.
+func (j *Job) Join(slots []int) error {
+	j.seat(slots)
+	j.Wake()
+	j.rescuedStep = -windowSteps
+	j.beginAttempt()
+	_, err := j.checkpointIfDue()
+	return err
+}
+
+func (j *Job) seat(slots []int) {
+	j.slots, j.slotOf = slots, make(map[int]int, len(slots))
+	for slot, host := range slots {
+		j.slotOf[host] = slot
+	}
+}
+
+// Wake sets the job's clock, after a pause that a fault has forced on it.
+func (j *Job) Wake() {
+	j.due = time.Now()
+	j.began = cmp.Or(j.began, j.due)
+}
+
+func (j *Job) beginAttempt() {
+	l, line := j.lineage, history.Record{Kind: "attempt", FromStep: j.step()}
+	if l.Attempt > 0 {
+		line.FromAttempt = new(int(l.Attempt))
+		l.Ancestors = append(l.Ancestors[max(0, len(l.Ancestors)+1-maxAncestors):], &pb.Point{Attempt: l.Attempt, Step: l.Step})
+	}
+	j.attempts++
+	l.Attempt = j.attempts
+	j.tell(line)
+}
+
+func (j *Job) tell(line history.Record, convicted ...string) {
+	start := time.Now()
+	line.Attempt = int(j.lineage.Attempt)
+	j.Tell(line, convicted)
+	if held := time.Since(start); held > 10*time.Millisecond { // An event was staged.
+		j.due = j.due.Add(held)
+	}
+}
+
+// work lets time pass on a fixed schedule, so a late step makes no later one late.
+func (j *Job) work(ctx context.Context, d time.Duration) error {
+	j.due = j.due.Add(d)
+	if wait := time.Until(j.due); wait > 0 {
+		process.Sleep(ctx, wait)
+	}
+	j.fleet.noteLate(time.Since(j.due))
+	return cmp.Or(ctx.Err(), j.fleet.Err())
+}
+
+// Done tells whether the last step has been taken.
+func (j *Job) Done() bool { return j.step() >= j.Steps }
+
+// Step trains one step. Faults strike as it begins and are noticed as it ends, which is the worst case.
+func (j *Job) Step(ctx context.Context) (stopped bool, err error) {
+	step := j.step() + 1
+	strikes := j.inject(step)
+	if err := j.work(ctx, j.stepTime()); err != nil {
+		return false, err
+	}
+	spoiled := false
+	if len(strikes) > 0 {
+		if spoiled, stopped, err = j.inquest(ctx, step, strikes); stopped || err != nil {
+			return stopped, err
+		}
+	}
+	j.advance(step, spoiled)
+	if saved, err := j.checkpointIfDue(); err != nil {
+		return false, err
+	} else if !saved && step%windowSteps == 0 {
+		j.spoolReport(nil)
+	}
+	j.tell(history.Record{Kind: "step", Step: step})
+	return false, nil
+}
+
+func (j *Job) advance(step int, spoiled bool) {
+	l := j.lineage
+	if spoiled && l.Grade != pb.Grade_tainted {
+		l.Grade, l.FirstBad = pb.Grade_tainted, &pb.Point{Attempt: l.Attempt, Step: uint32(step)}
+	}
+	l.Step = uint32(step)
+	l.State = digest(orDefault(j.ModelSeed, 0), step, l.FirstBad.GetAttempt(), l.FirstBad.GetStep())
+	l.Digest = digest(l.Digest, l.State)
+}
+
+// Finish reports the last step.
+func (j *Job) Finish() {
+	j.spoolReport(nil)
+	sum := sha256.Sum256([]byte(j.lineage.State))
+	j.tell(history.Record{Kind: "finished", Step: j.step(), SHA256: hex.EncodeToString(sum[:]), WallS: time.Since(j.began).Seconds()})
+}
+
+func (j *Job) report(c *pb.Checkpoint) *pb.Evidence {
+	chips := uint32(j.Hosts * j.WorkersPerHost)
+	report := &pb.Report{Lineage: proto.CloneOf(j.lineage), Hosts: uint32(j.Hosts), Chips: chips, ChipsCounted: chips, Checkpoint: c}
+	return &pb.Evidence{Run: j.ID, Body: &pb.Evidence_Report{Report: report}}
+}
+
+func (j *Job) spoolReport(c *pb.Checkpoint) { j.spool(j.slots, 0, j.report(c)) }
+
+// spool has chip number `chip` of each host write the same record.
+func (j *Job) spool(hosts []int, chip int, e *pb.Evidence) {
+	if j.Audit != "off" {
+		j.fleet.spool(j, hosts, chip, e)
+	}
+}
+
+// chip is one of a run's chips, by number.
+type chip struct{ host, index int }
+
+func (c chip) name() string { return scenario.ChipName(c.host, c.index) }
+
+func (c chip) of(run string) *pb.Chip {
+	return &pb.Chip{Host: scenario.HostName(c.host), Name: c.name(), Serial: run + "/" + c.name()}
+}
+
+func (j *Job) isConvicted(c chip) bool {
+	return slices.Contains(j.lineage.Convicted, c.of(j.ID).Serial)
+}
