@@ -44,5 +44,10 @@ a lost witness, a lost accused, a replaced host and a dead job.
 
 ## What it does not do
 
-A hop or an update cannot be heard again after a crash, because its inputs are gone. The step is then
-redone, so nothing wrong is certified, but that one fault may go unnamed.
+We first thought that a hop or an update could not be heard again after a crash, because its inputs are
+gone. An independent review then showed a chip that stayed unnamed because a bystander died in its step.
+The guess was wrong: the step is redone exactly, so the same inputs come back, and those cases are now
+reopened too. A worker whose exchange breaks off also examines its own gradient and hops before rejoining.
+
+What remains is a damaged *copy* of the sum in a step that a crash cuts short, and a chip that dies
+before it has made its claim. The step is redone, so nothing wrong is certified, but nobody is named.

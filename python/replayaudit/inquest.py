@@ -43,11 +43,9 @@ def own_alarm(crew: Crew, gradient: Gradient) -> Claim:
 
 def raise_alarm(crew: Crew, claim: Claim) -> None:
     """Puts this worker's claim on record at once, whatever happens to the tally or to the job."""
-    if _is_old_news(crew, [claim.chip]):
-        return
-    if claim.work.kind in (Work.micro_batch, Work.gradient):
+    if not _is_old_news(crew, [claim.chip]):
         crew.folder.keep_open(claim)
-    crew.spool.claim(claim)
+        crew.spool.claim(claim)
 
 
 class Inquest:
@@ -67,12 +65,26 @@ class Inquest:
     ) -> None:
         """Examines every gradient, sampled replay, hop and copy. Several may be wrong at once."""
         mine = [*self._own_gradient(gradient), *self._sample(gradient, sampled), *self._own_hops()]
-        cases = self._worth_hearing(cases_of([*reopened, *self._court.collect(mine)]))
+        mine += [claim for claim in reopened if self._can_reopen(claim)]
+        cases = self._worth_hearing(cases_of(self._court.collect(mine)))
         for case, ruling in zip(cases, self._court.hear(cases), strict=True):
             self._record(case, ruling)
         self._copies(total, claimed_checksum)
 
-    def into_update(self, mine: Claim) -> None:
+    def preserve(self, gradient: Gradient) -> None:
+        """For an exchange that broke off: raises the alarms that its tally would have led to."""
+        self._own_gradient(gradient)
+        self._own_hops()
+
+    def into_update(self, mine: Claim, reopened: Sequence[Claim]) -> None:
+        for case in cases_of(reopened):
+            again = Claim()
+            again.CopyFrom(mine)
+            again.work.CopyFrom(case.work)
+            panel, accused = self._panel(again), [claim.chip for claim in case.claims]
+            agreed = self._majority(panel).fingerprint
+            witnesses = [c for c in panel if c.fingerprint == agreed and c.chip not in accused]
+            self._vote([*case.claims[:MAX_DISSENTERS], *witnesses])
         panel = self._panel(mine)
         majority = self._majority(panel)
         dissents = mine.fingerprint != majority.fingerprint or mine.checks == Claim.failed
@@ -148,6 +160,15 @@ class Inquest:
                 raise_alarm(crew, claims[-1])
         return claims
 
+    def _can_reopen(self, claim: Claim) -> bool:
+        """The rank whose work it was brings it up, if it has just had the same inputs again."""
+        crew, work = self._crew, claim.work
+        if work.rank != crew.rank or work.kind != Work.hop:
+            return work.rank == crew.rank and work.inputs == crew.gradient_work(work.rank).inputs
+        hops, _ = crew.group.trace() or ([], [])
+        again = hops[work.part : work.part + 1]
+        return any(self._court.offer_hop(work.part, h.received).hex() == work.inputs for h in again)
+
     def _copies(self, total: Array, claimed_checksum: int) -> None:
         crew = self._crew
         crew.board.post(f"total/{crew.step}", total)
@@ -203,8 +224,8 @@ class Inquest:
         for claim in claims:
             if claim.chip == crew.chip:
                 if claim in ruling.right:
-                    crew.tell("replay_started", of=None)
-                crew.tell("replayed", of=None)
+                    crew.tell("replay_started", attempt=claim.work.attempt, of=None)
+                crew.tell("replayed", attempt=claim.work.attempt, of=None)
                 crew.spool.claim(claim)
         # A witness's claim may reach the judge by relay, so all must have told of theirs by then.
         crew.board.meet(b"")

@@ -36,7 +36,9 @@ class Stepper:
         self.crew, self._settings, self._sampling = crew, settings, sampling
         self.saved_step = crew.lineage.step if saved else -1
         self.chips_counted = 0
-        self._unheard = unheard
+        self._unheard: dict[int, list[Claim]] = {}  # by step
+        for claim in unheard:
+            self._unheard.setdefault(claim.work.step, []).append(claim)
         self._rescued_step = -MAX_WINDOW_STEPS
         self._unresolved_streak = 0
         self._quiet_until_step = 0
@@ -75,24 +77,29 @@ class Stepper:
         if failed and not self._quiet:
             raise_alarm(crew, own_alarm(crew, gradient))
         sampled, mismatch = self._replay_sample(gradient)
-        total = crew.group.exchange(step, gradient.values)
-
-        sums, sum_is_right = self._tally_sum(
-            whole.checksum,
-            total,
-            alarms=failed,
-            mismatch=mismatch,
-            unchecked=whole.checks == Claim.unchecked,
-            tolerant=whole.checks == Claim.within_tolerance,
-        )
+        try:
+            total = crew.group.exchange(step, gradient.values)
+            sums, sum_is_right = self._tally_sum(
+                whole.checksum,
+                total,
+                alarms=failed,
+                mismatch=mismatch,
+                unchecked=whole.checks == Claim.unchecked,
+                tolerant=whole.checks == Claim.within_tolerance,
+            )
+        except PeerLostError:
+            if not self._quiet:
+                Inquest(crew).preserve(gradient)
+            raise
         grade = Grade.screened if sums["tolerant"] else Grade.clean
         if sums["unchecked"] and self._sampling.share < 1:
             grade = Grade.sampled
+        reopened = self._reopen(Work.micro_batch, Work.gradient, Work.hop)
         reasons = {
             "a self-check failed": sums["alarms"],
             "a sampled replay differs": sums["mismatch"],
             "the sum is not the sum of the claims": not sum_is_right,
-            "a case was left open": (reopened := self._reopened()),
+            "a case was left open": reopened,
         }
         if not any(reasons.values()):
             if sampled:
@@ -138,11 +145,12 @@ class Stepper:
             raise PeerLostError("the workers disagree about the run's history or this step's data")
         return sums, crew.tally.unanimous(sums["copy"], draw(sums["claimed"]))
 
-    def _reopened(self) -> list[Claim]:
-        """Claims from before a crash that can be heard now, as this step has the same inputs."""
-        crew = self.crew
-        due = [claim for claim in self._unheard if claim.work.step == crew.step]
-        return [c for c in due if c.work.inputs == crew.gradient_work(c.work.rank).inputs]
+    def _reopen(self, *kinds: Work.Kind) -> list[Claim]:
+        """Takes the claims from before a crash that this step may let us hear."""
+        due = [claim for claim in self._unheard.get(self.crew.step, ()) if claim.work.kind in kinds]
+        for claim in due:
+            self._unheard[self.crew.step].remove(claim)
+        return due
 
     def _repair_total(self, inquest: Inquest, own: Gradient, total: Array) -> int:
         """Sums the right gradients over the side channel, so that no suspect hop is used again."""
@@ -176,14 +184,16 @@ class Stepper:
             raise_alarm(crew, self._update_claim(job.proposed(), checksum, outcome.checks))
         sums = crew.tally.take(chips=1, state=vote, alarms=failed)
         self.chips_counted = sums["chips"]
-        if crew.tally.unanimous(sums["state"], vote) and not sums["alarms"]:
+        inputs = digest(crew.lineage.state, checksum).hex()
+        reopened = [claim for claim in self._reopen(Work.update) if claim.work.inputs == inputs]
+        if crew.tally.unanimous(sums["state"], vote) and not (sums["alarms"] or reopened):
             job.commit()
             return outcome.fingerprint, grade
 
         # The next state is set aside, because the rescue checkpoint needs the old one.
         next_state = {name: array.copy() for name, array in job.proposed().items()}
         job.discard()
-        spoiled = self._settle_update(next_state, checksum, outcome.checks)
+        spoiled = self._settle_update(next_state, checksum, outcome.checks, reopened)
         if spoiled and self._settings.on_error == "repair":
             joining.begin_attempt(crew)
         elif spoiled:
@@ -193,14 +203,14 @@ class Stepper:
         return job.adopt(), grade  # the next tally compares it, as part of the lineage
 
     def _settle_update(
-        self, state: Mapping[str, Array], checksum: int, checks: Claim.Checks
+        self, state: Mapping[str, Array], checksum: int, checks: Claim.Checks, reopened: list[Claim]
     ) -> bool:
         """Makes `state` the majority's. Returns whether anyone's was wrong, or may have been."""
         crew, finding = self.crew, Finding(spoiled=True)
         mine = self._update_claim(state, checksum, checks)
         if not self._quiet:
-            inquest = self._open_inquest("the replicas' updates differ")
-            inquest.into_update(mine)
+            inquest = self._open_inquest("a case was left open" if reopened else "updates differ")
+            inquest.into_update(mine, reopened)
             finding = inquest.finding
         crew.offer(f"next/{crew.step}", state)
         voted = crew.board.meet(mine.fingerprint.encode() * (crew.rank == finding.reference))
@@ -228,7 +238,6 @@ class Stepper:
     def _respond(self, finding: Finding) -> None:
         """Remembers the finding, rescues the last finished step, and stops the job if it should."""
         crew, lineage, policy = self.crew, self.crew.lineage, self._settings.on_error
-        self._unheard = [claim for claim in self._unheard if claim not in self._reopened()]
         crew.named.update(finding.convicted)
         if finding.convicted:
             crew.conviction_step = crew.step

@@ -1,5 +1,6 @@
 """The protocol from end to end, on the stand-in, as far as the spool."""
 
+import threading
 import zlib
 from pathlib import Path
 
@@ -8,6 +9,7 @@ import pytest
 from replayaudit import PeerLostError
 from replayaudit.evidence_pb2 import Evidence, Grade
 from replayaudit.ruling import rule
+from standin.exchange import Butterfly
 from standin.local import train
 from standin.worker import FINISHED, STOPPED
 
@@ -204,6 +206,31 @@ def test_a_case_survives_the_group_breaking(tmp_path, fault_free, kind):
     assert all(hearing.work == alarm.work for hearing in run.hearings)
     assert run.grades[8] == "clean"
     assert run.sha256 == fault_free
+
+
+@pytest.mark.parametrize("output", ["grad_after_evidence", "reduction_sum", "weights"])
+def test_a_fault_is_heard_though_the_group_broke_before_its_tally(
+    tmp_path, fault_free, monkeypatch, output
+):
+    injected, broken, tally = threading.Event(), [], Butterfly.tally
+
+    def cut_off_once(group, phase, words):
+        if group.rank == 5 and injected.is_set() and not broken:
+            broken.append(phase)
+            raise PeerLostError("as if a peer had died")
+        return tally(group, phase, words)
+
+    def watch(line):
+        if line["kind"] == "injected":
+            injected.set()
+
+    monkeypatch.setattr(Butterfly, "tally", cut_off_once)
+    run = Run(tmp_path, fault(output), on_named="continue", watch=watch)
+    assert broken
+    assert run.convicted == {"h2w1"}
+    assert run.grades[8] == "clean"
+    assert run.sha256 == fault_free
+    assert not list(tmp_path.glob("r/open-claims/*"))
 
 
 def test_one_host_is_refused(tmp_path):
