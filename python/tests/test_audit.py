@@ -200,10 +200,11 @@ def test_a_case_survives_the_group_breaking(tmp_path, fault_free, kind):
     run = Run(tmp_path, fault("weight_grad"), on_named="repair", watch=break_once)
     assert broken
     assert run.convicted == {"h2w1"}
-    alarm = next(e.claim for e in run.evidence if e.HasField("claim"))
-    assert (alarm.chip.name, alarm.work.attempt) == ("h2w1", 1)
-    assert run.hearings
-    assert all(hearing.work == alarm.work for hearing in run.hearings)
+    # A sampled replay may have met the same fault, which makes a second case.
+    claims = [e.claim for e in run.evidence if e.HasField("claim")]
+    assert {str(h.work) for h in run.hearings} == {str(claim.work) for claim in claims}
+    assert {(c.work.attempt, c.work.step, c.work.rank) for c in claims} == {(1, 6, 5)}
+    assert {claim.chip.name for claim in claims if not claim.replay} == {"h2w1"}
     assert run.grades[8] == "clean"
     assert run.sha256 == fault_free
 
