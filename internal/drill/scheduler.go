@@ -84,8 +84,10 @@ func (j *job) run(ctx context.Context) (err error) {
 				return fmt.Errorf("run %s cannot go on: %s", j.ID, detail)
 			}
 			process.Sleep(ctx, 2*time.Second) // The service may not have seen the damage to a checkpoint yet.
+		case lost:
+			j.replaceNamed()
 		case stopped:
-			if j.replaceNamed(ctx) {
+			if j.awaitNaming(ctx); j.replaceNamed() {
 				fruitless = 0
 			} else if fruitless++; fruitless > maxFruitless {
 				why = "it keeps being stopped, and no host can be replaced"
@@ -227,17 +229,20 @@ func (j *job) lastWords(w *worker) string {
 	return fmt.Sprintf("%s ended with exit code %d: %s (%s)", w.name, w.started.Code, lines[len(lines)-1], path)
 }
 
-// replaceNamed waits for the service's word on the chips that the job convicted, and then swaps
-// every host with a named chip for a spare. It reports whether it swapped any.
-func (j *job) replaceNamed(ctx context.Context) (swapped bool) {
+// awaitNaming waits for the service's word on the chips that the job convicted.
+func (j *job) awaitNaming(ctx context.Context) {
 	j.consult(ctx, namingPatience, func(*api.NewestCleanResponse) bool {
 		return locked(j, func() bool {
 			return !slices.ContainsFunc(j.convicted, func(chip string) bool { return !j.named[chip] })
 		})
 	})
 	j.mu.Lock()
+	defer j.mu.Unlock()
 	j.convicted = nil
-	j.mu.Unlock()
+}
+
+// replaceNamed swaps every host with a named chip for a spare, and reports whether it swapped any.
+func (j *job) replaceNamed() (swapped bool) {
 	for j.OnNamed == "replace_and_resume" {
 		named := locked(j, j.namedHosts)
 		if len(named) == 0 || !j.replace(named[0]) {
@@ -265,7 +270,9 @@ func (j *job) nextStart(ctx context.Context) (from history.Record) {
 	case o.remap && !o.rollback || j.Audit == "off":
 		from, from.Reason = newest, "the newest"
 	default:
-		answer := j.consult(ctx, rescuePatience, func(a *api.NewestCleanResponse) bool { return a.Path == newest.Path })
+		answer := j.consult(ctx, rescuePatience, func(a *api.NewestCleanResponse) bool {
+			return a.Path == newest.Path || len(a.Lost) > 0 && a.Lost[0].Path == newest.Path
+		})
 		if from.Reason = "nothing is certified"; answer.GetAvailable() {
 			from = history.Record{Attempt: int(answer.Attempt), Step: int(answer.Step), Path: answer.Path, Reason: answer.Grade.String()}
 		} else if answer.GetPath() != "" {
