@@ -5,6 +5,7 @@ package drill_test
 import (
 	"flag"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -55,7 +56,7 @@ func TestChaos(t *testing.T) {
 						t.Errorf("after a heal, clean took %v s to move and a node %v s to serve", summary.CleanMoves.Max, summary.Rejoins.Max)
 					}
 					for _, note := range summary.Notes {
-						if !strings.HasPrefix(note, "n") || !strings.Contains(note, "is restarted") { // A node exits on a full disk.
+						if !nodeRestart.MatchString(note) && !damagedOnceChosen(h, note) {
 							t.Errorf("unexpected: %s", note)
 						}
 					}
@@ -80,6 +81,19 @@ func TestChaos(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A node exits when its disk is full.
+var nodeRestart = regexp.MustCompile(`^n\d ended by itself and is restarted`)
+
+// damagedOnceChosen tells whether a note is the trainer's refusal of a checkpoint that an event
+// damaged after the service had recommended it for the last time.
+func damagedOnceChosen(h *history.History, note string) bool {
+	return slices.ContainsFunc(h.Events, func(e history.Record) bool {
+		chosenLater := func(r history.Record) bool { return r.Path == e.Path && r.T > e.T }
+		return e.Path != "" && strings.Contains(note, "cannot resume from "+e.Path+":") &&
+			!slices.ContainsFunc(h.Run(e.Run).Resumed, chosenLater)
+	})
 }
 
 func TestChaosLeaderDeath(t *testing.T) {

@@ -1,0 +1,34 @@
+# How `make chaos` gets to a thousand faults
+
+**The problem.** Chance may not take a majority down, and a node counts as down until it serves again.
+So one cluster takes its faults nearly one at a time: the first drill staged 45 in 83 s, hosts
+included. And a chip is named only once in a run, so a long run soon has no verdicts in flight.
+
+**The choice.** Many short drills, five or six at once, each with its own seed, two runs and seven
+corruptions. One long drill was not built. The price is that no ledger grows old: a rejoining node here
+copies a minute of history, so the times below say nothing about a large ledger.
+
+**Results**, on one shared machine of 32 cores whose load average was between 20 and 120. Times are in
+seconds, as median / slowest 1% / slowest.
+
+| seeds | nodes | faults | heal to a newer clean checkpoint (limit 20) | heal to a node serving (limit 30) |
+|---|---|---|---|---|
+| 1–16 | 3 | 850 | 0.7 / 5.1 / 8.5 | 0.5 / 2.6 / 3.3 |
+| 1–16 | 5 | 961 | 0.8 / 6.9 / 18.0 | 0.8 / 5.3 / 13.8 |
+| 17–26 | 3 | 498 | 0.7 / 4.8 / 11.2 | 0.5 / 2.5 / 3.0 |
+| 17–26 | 5 | 519 | 0.7 / 4.2 / 9.0 | 0.6 / 4.4 / 5.5 |
+
+No promise broke, and every run ended on the fault-free state. The clock runs on through whatever fault
+comes next, the job's own restarts included, so the tails are upper bounds. The 18.0 s is too close to
+the limit and is **not explained**: the folders of passing drills were deleted. `CHAOS=-keep` now keeps them.
+
+A leader's death added at most 1.4 s to a verdict on 3 nodes and 1.1 s on 5 (six deaths each, by crash and
+by power loss, at the fault, the first replay and the proposal; 0.05 s when left alone).
+
+**What failed.** Seed 17 failed on both sizes, and the test was wrong. It took any refusal by the trainer
+for a bug. On 3 nodes the history shows `checkpoint_rot` striking the resume point 73 ms *after* the service
+had recommended it. The trainer refused the file, the service stopped offering it, and the job went on from
+the one before, which is all as it should be. The test now allows a refusal only of a checkpoint that an
+event damaged after it was last chosen. The same drill showed two faults in the drill's scheduler: it waited
+4 s for a checkpoint that the service had already listed as lost, and after losing a worker it restarted
+a host that was already named.
