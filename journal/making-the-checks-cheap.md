@@ -5,7 +5,7 @@ We aimed for checks and fingerprints under 1% of a step. **We got from 8.3% to b
 The measure is `bench/account.py`: one process with the shape of `scenarios/overhead.toml` (width 4,096, 2 layers,
 4 micro-batches of 1,024 rows), with audited and unaudited steps in turn. It leaves out the exchange, the
 tally and sampled replays. The products are the same calls on both sides, and their medians differed by up
-to 12% on our shared machine, so the figure is the added time outside products, over the unaudited step.
+to 8% on our shared machine, so the figure is the added time outside products, over the unaudited step.
 Other jobs were running throughout; a difference under half a point between two rows is within the noise.
 
 | commit | change | added ms | of the step |
@@ -43,7 +43,7 @@ The checks read 2.8 GB a step, at 20 to 40 GB/s. Only the total's 134 MB comes f
 - **Not reading beat reading faster.** That same sketch was the largest item, and it is gone: the
   projections already predict each micro-batch's sketch, so only the sum is read. The price is that a wrong
   weight gradient is disputed as a whole gradient, whose replay is four times as long as a micro-batch's.
-- **Other tile sizes.** Time outside products, with tiles of 32K, 64K, 96K, 128K and 256K elements, and with no
+- **Other tile sizes.** A step with its products stubbed out, with tiles of 32K, 64K, 96K, 128K and 256K elements, and with no
   tiles: 431, 385, 389, 424, 434 and 450 ms. Small tiles pay for Python, and large ones leave the cache.
 - **Clearing the update's outputs first**, so that they need not be fetched: 50 ms, as before. Streaming
   stores took 30 ms, but the checks would then read from memory, or check a copy and not what was stored.
