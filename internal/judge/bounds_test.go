@@ -34,7 +34,7 @@ func (s *session) certify(at *pb.Point, ancestors ...*pb.Point) pb.Grade {
 // TestFloods has a dispute in every step. The workers always report `clean`, so the grades are the
 // judge's own.
 func TestFloods(t *testing.T) {
-	const steps = 1200
+	const steps = 3000
 	for _, flood := range []struct {
 		name, claims string
 		repair       bool
@@ -92,7 +92,7 @@ func TestFloods(t *testing.T) {
 
 func TestAlarmsThatDoNotFitAreNotPassed(t *testing.T) {
 	s := newSession(t)
-	const alarms = maxHeldWeight + 2000
+	const alarms = 2*maxHeldWeight + 100
 	var batch []*pb.Evidence
 	for attempt := uint32(1); attempt <= alarms; attempt++ {
 		if batch = append(batch, inquest(attempt, 5, wrongChip)[0]); len(batch) == 4096 || attempt == alarms {

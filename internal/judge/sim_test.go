@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	schedules = flag.Uint64("schedules", 400, "how many schedules TestSimulation runs")
+	schedules = flag.Uint64("schedules", 500, "how many schedules TestSimulation runs")
 	onlySeed  = flag.Uint64("seed", 0, "run only this schedule, and log all that happens in it")
 )
 
@@ -129,7 +129,7 @@ func TestSimulation(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(5) {
+	for seed := range uint64(50) {
 		var logs [2][]string
 		for i := range logs {
 			simulate(seed, map[string]int{}, func(format string, args ...any) { logs[i] = append(logs[i], fmt.Sprintf(format, args...)) })
