@@ -177,11 +177,11 @@ func (a *agent) dispatch(ctx context.Context, names []string) (busy bool) {
 		if _, known := a.known.Load(name); known {
 			continue
 		}
-		if run, _, ok := a.spool.read(name); ok {
+		if run, body, ok := a.spool.read(name); ok {
 			busy = true
 			if s := a.shipperOf(ctx, run); s != nil {
 				a.known.Store(name, nil)
-				s.add(name)
+				s.add(name, crowdOf(body))
 			}
 		}
 	}

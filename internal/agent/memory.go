@@ -46,13 +46,13 @@ func NewMemory(run, id string, service *client.Client, onFeedback func(*pb.Feedb
 
 // Ship runs until ctx ends. Like an agent that is restarted, it first sends all that it holds.
 func (m *Memory) Ship(ctx context.Context) {
-	m.shipper.resendAll()
+	m.shipper.resendAll(0)
 	m.shipper.ship(ctx)
 }
 
 // Add spools an encoded Evidence, given in parts that hosts may share, and returns its name.
-// A full spool drops it.
-func (m *Memory) Add(parts ...[]byte) (name string) {
+// reportOfHosts is the size of the job for a report, and otherwise 0. A full spool drops it.
+func (m *Memory) Add(reportOfHosts uint32, parts ...[]byte) (name string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if len(m.records) == maxMemoryRecords {
@@ -61,7 +61,7 @@ func (m *Memory) Add(parts ...[]byte) (name string) {
 	m.added++
 	name = strconv.Itoa(m.added)
 	m.records[name] = parts
-	m.shipper.add(name)
+	m.shipper.add(name, crowd(reportOfHosts))
 	return name
 }
 

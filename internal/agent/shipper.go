@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,24 +47,28 @@ type shipper struct {
 	mu      sync.Mutex
 	records []*record // oldest first
 	addedAt time.Time
+	crowd   crowd // of the newest report
 
-	epoch    string
-	feedback *pb.Feedback
-	monitors map[string]*checkpoint.Monitor
+	epoch       string
+	feedback    *pb.Feedback
+	monitors    map[string]*checkpoint.Monitor
+	newMonitors bool // have yet to be reported on
 }
 
 // record's times belong to the shipper's own goroutine.
 type record struct {
 	name      string
+	crowd     crowd
 	heldSince time.Time // zero until the service has taken it
 	due       time.Time
 	done      bool
 }
 
-func (s *shipper) add(name string) {
+func (s *shipper) add(name string, c crowd) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.records, s.addedAt = append(s.records, &record{name: name}), time.Now()
+	s.addedAt, s.crowd = time.Now(), cmp.Or(c, s.crowd)
+	s.records = append(s.records, &record{name: name, crowd: c, due: s.addedAt.Add(c.turn())})
 	s.behind.Store(true)
 	signal(s.wake)
 }
@@ -91,44 +96,79 @@ func (s *shipper) waiting() (records []*record, sinceAdded time.Duration) {
 }
 
 func (s *shipper) ship(ctx context.Context) {
-	for failures := 0; ; {
+	failures, callAt := 0, time.Now()
+	if records, _ := s.waiting(); len(records) > 0 {
+		callAt = callAt.Add(maxRest)
+	}
+	for ; s.sleep(ctx, callAt); s.behind.Store(s.hasUnsent()) {
 		err := s.submit(ctx)
 		if ctx.Err() != nil {
 			return
 		}
-		s.behind.Store(err != nil && s.quietFor() == 0)
 		var pause time.Duration
 		if err != nil {
 			if failures++; failures == 1 {
 				s.Log.Warn("cannot reach the service; evidence stays in the spool", "run", s.run, "error", client.Message(err))
 			}
-			s.resendAll()
 			pause = min(time.Duration(failures)*50*time.Millisecond, urgentPause)
+			s.resendAll(jitter(pause))
 		} else {
 			if failures > 0 {
 				s.Log.Info("reached the service again", "run", s.run)
 			}
 			failures, pause = 0, s.pause()
 		}
-		// The jitter keeps a job's hosts from calling in step.
+		callAt = time.Now().Add(jitter(max(pause, s.rest())))
+	}
+}
+
+// jitter keeps a job's hosts from calling in step.
+func jitter(pause time.Duration) time.Duration { return pause - rand.N(pause/4+1) }
+
+// sleep waits until callAt, or until it is the turn of a record that the service does not have.
+func (s *shipper) sleep(ctx context.Context, callAt time.Time) bool {
+	for {
+		records, _ := s.waiting()
+		for _, r := range records {
+			if r.heldSince.IsZero() && r.due.Before(callAt) {
+				callAt = r.due
+			}
+		}
 		select {
-		case <-time.After(pause - rand.N(pause/4+1)):
+		case <-time.After(time.Until(callAt)):
+			return true
 		case <-s.wake:
 		case <-ctx.Done():
-			return
+			return false
 		}
 	}
+}
+
+func (s *shipper) hasUnsent() bool {
+	records, _ := s.waiting()
+	return slices.ContainsFunc(records, func(r *record) bool { return r.heldSince.IsZero() })
 }
 
 func (s *shipper) pause() time.Duration {
 	records, sinceAdded := s.waiting()
 	switch {
-	case slices.ContainsFunc(records, func(r *record) bool { return r.heldSince.IsZero() }):
+	case s.newMonitors:
 		return 0
 	case len(records) > 0 && sinceAdded < urgentFor, len(s.monitors) > 0:
 		return min(max(sinceAdded, minPause), urgentPause)
 	}
 	return min(max(2*sinceAdded, minPause), maxPause)
+}
+
+// rest holds back the agents of a large job, except those that check files or hold a part of a case.
+func (s *shipper) rest() time.Duration {
+	records, _ := s.waiting()
+	if len(s.monitors) > 0 || slices.ContainsFunc(records, func(r *record) bool { return r.crowd == 0 }) {
+		return 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.crowd.rest()
 }
 
 func (s *shipper) submit(ctx context.Context) error {
@@ -145,7 +185,7 @@ func (s *shipper) submit(ctx context.Context) error {
 	}
 	if response.Epoch != s.epoch {
 		s.epoch = response.Epoch
-		s.resendAll()
+		s.resendAll(0)
 	}
 	// Feedback first: whoever sees that a record is gone may rely on the feedback that came with it.
 	s.keep(response.Feedback)
@@ -157,14 +197,15 @@ func (s *shipper) submit(ctx context.Context) error {
 }
 
 // resendAll is for when the service may have forgotten what it held.
-func (s *shipper) resendAll() {
+func (s *shipper) resendAll(after time.Duration) {
 	records, _ := s.waiting()
 	for _, r := range records {
-		r.heldSince = time.Time{}
+		r.heldSince, r.due = time.Time{}, time.Now().Add(after+r.crowd.turn())
 	}
 }
 
-// fill takes the records that the service does not have, and then the held ones that are due.
+// fill takes the records that the service does not have, even before their turn, and then the
+// held ones that are due.
 func (s *shipper) fill(request *api.SubmitRequest) (batch []*record, bytes int) {
 	records, _ := s.waiting()
 	now := time.Now()
@@ -215,12 +256,13 @@ func (s *shipper) keep(feedback *pb.Feedback) {
 
 // monitor takes the list of checkpoints that the service wants looked at.
 func (s *shipper) monitor(checkpoints []*pb.Checkpoint) {
+	s.newMonitors = false
 	monitors := make(map[string]*checkpoint.Monitor, len(checkpoints))
 	for _, c := range checkpoints {
 		id := checkpoint.ID(c)
 		if monitors[id] = s.monitors[id]; monitors[id] == nil {
 			monitors[id] = checkpoint.NewMonitor(c)
-			signal(s.wake)
+			s.newMonitors = true
 		}
 	}
 	s.monitors = monitors

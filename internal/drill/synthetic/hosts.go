@@ -48,9 +48,10 @@ type order struct {
 	Nodes []Node
 	Seed  int64
 
-	Chip     int
-	Record   []byte // An Evidence without its sender.
-	Progress bool   // A newer report without a checkpoint replaces this one.
+	Chip          int
+	Record        []byte // An Evidence without its sender.
+	ReportOfHosts uint32
+	Progress      bool // A newer report without a checkpoint replaces this one.
 
 	Wipe   bool
 	RuleID int64
@@ -125,7 +126,7 @@ func (p *hosts) obey(ctx context.Context, o *order, key hostKey) {
 		p.create(o, key)
 		return
 	case spool:
-		name := h.Add(encode(&pb.Evidence{Sender: chip{key.number, o.Chip}.of(o.Run)}), o.Record)
+		name := h.Add(o.ReportOfHosts, encode(&pb.Evidence{Sender: chip{key.number, o.Chip}.of(o.Run)}), o.Record)
 		if h.started = true; o.Progress {
 			h.Withdraw(h.progress)
 			h.progress = name

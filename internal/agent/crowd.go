@@ -1,0 +1,38 @@
+package agent
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// All hosts of a job write the same report in the same instant, and the service needs three.
+// So the larger the job, the longer each agent takes. The first three still arrive within a few
+// milliseconds, and a job of any size makes about as many calls a second as one of a thousand hosts.
+// Claims and hearings never wait.
+const (
+	spreadPerHost = time.Millisecond
+	maxSpread     = 16 * time.Second
+	restPerHost   = 4 * time.Millisecond
+	maxRest       = 50 * time.Second // Less than an idle connection lives.
+)
+
+// crowd is how many hosts send a record: all of the job's for a report, and as good as none otherwise.
+type crowd uint32
+
+func crowdOf(record []byte) crowd {
+	var e pb.Evidence
+	_ = proto.Unmarshal(record, &e) // It was decoded when it was read.
+	return crowd(e.GetReport().GetHosts())
+}
+
+// turn draws how long this host lets the others go first.
+func (c crowd) turn() time.Duration {
+	return rand.N(min(time.Duration(c)*spreadPerHost, maxSpread) + 1)
+}
+
+// rest is the least time between two calls that only fetch feedback.
+func (c crowd) rest() time.Duration { return min(time.Duration(c)*restPerHost, maxRest) }
