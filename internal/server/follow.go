@@ -86,7 +86,7 @@ func (s *server) barrier(ctx context.Context) (stale bool, err error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
-	revision, err := s.ledger.Barrier(ctx)
+	revision, err := s.rounds.wait(ctx)
 	if err != nil {
 		return true, nil
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
@@ -92,5 +93,10 @@ func (s *server) submitTo(ctx context.Context, o *owner, request *api.SubmitRequ
 	case o.client == nil:
 		return nil, errors.New(s.problem())
 	}
+	leave, err := s.lanes.enter(ctx, request.Run, proto.Size(request))
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
 	return o.client.Submit(ctx, request)
 }

@@ -45,6 +45,8 @@ type server struct {
 	lagging  chan struct{}
 	watchers atomic.Int32
 	machines machines
+	rounds   rounds
+	lanes    lanes
 
 	mu   sync.RWMutex
 	runs map[string]*run
@@ -54,6 +56,7 @@ type server struct {
 func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	s := &server{Config: config, ledger: l, alive: ctx, lagging: make(chan struct{}, 1), runs: map[string]*run{}}
+	s.rounds.barrier = s.askMajority
 	s.followed.Store(&followed{replaced: make(chan struct{})})
 	s.setOwner(ledger.Peer{})
 
@@ -73,7 +76,8 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	web := &http.Server{
 		Handler: s.Credential.Require(rolesFor, mux), Protocols: new(http.Protocols), MaxHeaderBytes: 64 << 10,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute,
-		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
+		ConnState: newConnections().track,
+		ErrorLog:  slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
 	}
 	web.Protocols.SetHTTP1(true)
 	web.Protocols.SetHTTP2(true)

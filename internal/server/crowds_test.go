@@ -1,0 +1,83 @@
+package server
+
+import (
+	"container/list"
+	"context"
+	"net"
+	"net/http"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/replayaudit/replayaudit/internal/ledger"
+)
+
+func TestAReadNeverJoinsARoundThatHasBegun(t *testing.T) {
+	begun := make(chan chan ledger.Revision)
+	rs := &rounds{barrier: func() (ledger.Revision, error) {
+		result := make(chan ledger.Revision)
+		begun <- result
+		return <-result, nil
+	}}
+	go rs.wait(t.Context())
+	old, late := <-begun, make(chan ledger.Revision)
+	go func() {
+		revision, _ := rs.wait(t.Context())
+		late <- revision
+	}()
+	fresh := <-begun
+	old <- 1
+	fresh <- 2
+	if revision := <-late; revision != 2 {
+		t.Errorf("a read got revision %d, from a round that began before it", revision)
+	}
+}
+
+func TestAFullLaneHoldsUpOnlyItsOwnRun(t *testing.T) {
+	var ls lanes
+	var leaves []func()
+	enter := func(ctx context.Context, run string, bytes int) error {
+		leave, err := ls.enter(ctx, run, bytes)
+		if err == nil {
+			leaves = append(leaves, leave)
+		}
+		return err
+	}
+	for range laneWidth {
+		if err := enter(t.Context(), "storm", 1); err != nil {
+			t.Fatal(err)
+		}
+	}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if enter(ended, "storm", 1) == nil {
+		t.Error("a full lane took one more")
+	}
+	if err := enter(t.Context(), "storm", maxLaneBytes); connect.CodeOf(err) != connect.CodeResourceExhausted {
+		t.Errorf("past the bound: %v", err)
+	}
+	if err := enter(t.Context(), "other", 1); err != nil {
+		t.Error(err)
+	}
+	for _, leave := range leaves {
+		leave()
+	}
+	if len(ls.byRun) > 0 {
+		t.Errorf("%d lanes are left over", len(ls.byRun))
+	}
+}
+
+func TestIdleConnectionsMakeRoom(t *testing.T) {
+	c := &connections{limit: 2, busyLimit: 3, open: map[net.Conn]*list.Element{}}
+	conns := []net.Conn{&net.TCPConn{}, &net.TCPConn{}, &net.TCPConn{}, &net.TCPConn{}, &net.TCPConn{}}
+	for _, conn := range conns[:2] {
+		c.update(conn, http.StateNew)
+		c.update(conn, http.StateIdle)
+	}
+	c.update(conns[0], http.StateActive)
+	for i, closed := range []net.Conn{conns[1], nil, conns[4]} {
+		if got := c.update(conns[2+i], http.StateNew); got != closed {
+			t.Errorf("connection %d closed %p, want %p", 2+i, got, closed)
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"connectrpc.com/connect"
+)
+
+const (
+	// Each request that a node forwards takes a connection to the owner, and some of its time.
+	laneWidth = 32
+	// The bytes that wait for a lane are bounded as those that wait for a judge are.
+	maxLaneBytes = maxQueuedBytes
+)
+
+// lanes gives each run its own way to the owner, so that a storm waits here and behind itself.
+type lanes struct {
+	mu    sync.Mutex
+	byRun map[string]*lane // Only those in use.
+}
+
+type lane struct {
+	places chan struct{}
+	bytes  int
+}
+
+// enter waits for a place in the run's lane.
+func (ls *lanes) enter(ctx context.Context, run string, bytes int) (leave func(), err error) {
+	bytes += requestCostBytes
+	l, waiting := ls.count(run, bytes)
+	if waiting > maxLaneBytes {
+		err = connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("too much of run %.140q's evidence is waiting", run))
+	} else {
+		select {
+		case l.places <- struct{}{}:
+			return func() { <-l.places; ls.count(run, -bytes) }, nil
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	ls.count(run, -bytes)
+	return nil, err
+}
+
+func (ls *lanes) count(run string, bytes int) (l *lane, waiting int) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if ls.byRun == nil {
+		ls.byRun = map[string]*lane{}
+	}
+	if l = ls.byRun[run]; l == nil {
+		l = &lane{places: make(chan struct{}, laneWidth)}
+		ls.byRun[run] = l
+	}
+	if l.bytes += bytes; l.bytes == 0 {
+		delete(ls.byRun, run)
+	}
+	return l, l.bytes
+}
