@@ -25,14 +25,16 @@ def contents(
     """The files that the writer of `shard` is to write, each as a list of pieces."""
     files = {_shard_name(shard): _pieces(state, shard, shards)}
     if shard == 0:
-        manifest = {
-            "lineage": json_format.MessageToDict(lineage, preserving_proto_field_name=True),
-            "arrays": _layout(state),
-            "shards": shards,
-        }
-        text = json.dumps({**manifest, "digest": _seal(manifest)}, indent=1, sort_keys=True)
-        files[MANIFEST] = [np.frombuffer(text.encode(), np.uint8)]
+        text = manifest_text(lineage, arrays=_layout(state), shards=shards)
+        files[MANIFEST] = [np.frombuffer(text, np.uint8)]
     return files
+
+
+def manifest_text(lineage: Lineage, **facts: Any) -> bytes:
+    """JSON with a digest of its own, so that `read_manifest` notices damage."""
+    manifest = {"lineage": json_format.MessageToDict(lineage, preserving_proto_field_name=True)}
+    manifest |= facts
+    return json.dumps({**manifest, "digest": _seal(manifest)}, indent=1, sort_keys=True).encode()
 
 
 def write_shard(path: Path, job: Job, lineage: Lineage, shard: int, shards: int) -> None:
@@ -62,12 +64,12 @@ def read_back(path: Path, pieces: list[Array]) -> File:
 
 
 def read_lineage(path: Path) -> Lineage:
-    return json_format.ParseDict(_read_manifest(path)["lineage"], Lineage())
+    return json_format.ParseDict(read_manifest(path)["lineage"], Lineage())
 
 
 def load(path: Path, job: Job) -> Lineage:
     """Loads a checkpoint into the job. Raises ValueError unless it is the state that was voted."""
-    manifest, state = _read_manifest(path), job.state()
+    manifest, state = read_manifest(path), job.state()
     if manifest["arrays"] != _layout(state):
         raise ValueError(f"{path} is a checkpoint of another model")
     for shard in range(manifest["shards"]):
@@ -77,24 +79,24 @@ def load(path: Path, job: Job) -> Lineage:
                 if any(file.readinto(piece) != len(piece) for piece in pieces):
                     raise OSError("a shard is cut short")
         except OSError as error:
-            raise _unusable(path, error) from error
+            raise unusable(path, error) from error
     lineage, fingerprint = read_lineage(path), job.adopt().hex()
     if lineage.state and lineage.state != fingerprint:  # an unaudited job records none
-        raise _unusable(path, "its contents are not the state that was voted")
+        raise unusable(path, "its contents are not the state that was voted")
     return lineage
 
 
-def _read_manifest(path: Path) -> dict[str, Any]:
+def read_manifest(path: Path, name: str = MANIFEST) -> dict[str, Any]:
     try:
-        manifest = dict(json.loads((path / MANIFEST).read_bytes()))
+        manifest = dict(json.loads((path / name).read_bytes()))
     except (OSError, ValueError, TypeError) as error:
-        raise _unusable(path, error) from error
+        raise unusable(path, error) from error
     if manifest.pop("digest", None) != _seal(manifest):
-        raise _unusable(path, "its manifest is damaged")
+        raise unusable(path, "its manifest is damaged")
     return manifest
 
 
-def _unusable(path: Path, reason: object) -> ValueError:
+def unusable(path: Path, reason: object) -> ValueError:
     return ValueError(f"cannot resume from {path}: {reason}; ask `replayaudit resume` for another")
 
 

@@ -100,23 +100,25 @@ class Court:
         return chosen
 
     def _replay(self, case: Hearing, on_record: bool) -> Claim:
-        crew, job, work = self._crew, self._crew.job, case.work
-        pieces = self._fetch_hop(work) if work.kind == Work.hop else None
+        crew, work = self._crew, case.work
         disputed = [claim.chip for claim in case.claims] or [crew.roster.chips[work.rank]]
         crew.tell("replay_started", attempt=work.attempt, of=disputed[0].name)
-        if pieces is not None:
-            outcome = hop_outcome(crew, list(pieces), job.add(work.step, list(pieces)))
-        elif work.kind == Work.micro_batch:
-            outcome = job.replay_part(work.step, work.rank, work.part)
-        else:
-            gradient = job.replay_gradient(work.step, work.rank)
-            crew.board.post(f"gradient/{work.step}/{work.rank}", gradient.values)
-            outcome = gradient.whole
-        claim = crew.claim(work, outcome, replay=True)
+        claim = crew.claim(work, self._redo(work), replay=True)
         announce_replay(crew, work, disputed)
         if on_record:
             crew.spool.claim(claim)
         return claim
+
+    def _redo(self, work: Work) -> Outcome:
+        crew, job = self._crew, self._crew.job
+        if work.kind == Work.hop:
+            pieces = list(self._fetch_hop(work))
+            return hop_outcome(crew, pieces, job.add(work.step, pieces))
+        if work.kind == Work.micro_batch:
+            return job.replay_part(work.step, work.rank, work.part)
+        gradient = job.replay_gradient(work.step, work.rank)
+        crew.board.post(f"gradient/{work.step}/{work.rank}", gradient.values)
+        return gradient.whole
 
     def _fetch_hop(self, work: Work) -> Array:
         name = f"hop/{work.step}/{work.part}"
