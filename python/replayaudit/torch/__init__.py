@@ -1,1 +1,7 @@
-"""Auditing for PyTorch jobs."""
+"""The audit for PyTorch jobs. See docs/pytorch.md."""
+
+from replayaudit.stepping import StoppedError
+from replayaudit.torch.audit import Audit
+from replayaudit.torch.preflight import SetupError
+
+__all__ = ["Audit", "SetupError", "StoppedError"]

@@ -1,0 +1,293 @@
+"""The audit as a PyTorch job sees it: count steps with `steps`, and mark the `gradient`."""
+
+import contextlib
+import functools
+import json
+import logging
+import shutil
+import subprocess
+import sys
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import replace
+from pathlib import Path
+from typing import Any, ParamSpec, TypeVar, cast
+
+from torch import nn
+from torch.optim import Optimizer
+
+from replayaudit import joining
+from replayaudit import saving as reporting
+from replayaudit.board import Board
+from replayaudit.crew import Crew, Observer
+from replayaudit.digest import digest
+from replayaudit.evidence_pb2 import Chip, Grade, Lineage
+from replayaudit.folder import RunFolder
+from replayaudit.inquest import Finding
+from replayaudit.job import Job, PeerLostError
+from replayaudit.roster import Roster
+from replayaudit.sampling import MAX_WINDOW_STEPS
+from replayaudit.spool import Spool
+from replayaudit.stepping import StoppedError
+from replayaudit.tally import Tally
+from replayaudit.torch import preflight, saving, trail
+from replayaudit.torch.group import GlooGroup
+from replayaudit.torch.replaying import Beneath, Player
+from replayaudit.torch.screen import Report
+from replayaudit.torch.settings import TorchSettings, this_chip
+from replayaudit.torch.state import State
+from replayaudit.torch.stepping import Stepper
+from replayaudit.torch.trail import Trail
+from replayaudit.torch.verifying import Proof, Verifier
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+log = logging.getLogger("replayaudit")
+
+
+class Audit:
+    """Make it on every rank, once the model is wrapped or sharded and has its optimizer.
+
+    `extra` holds what else a restart needs, such as a scheduler: anything with `state_dict` and
+    `load_state_dict`. `options` are the fields of `TorchSettings`, of which `run` is required.
+    """
+
+    def __init__(
+        self,
+        model: nn.Module | Sequence[nn.Module],
+        optimizer: Optimizer | Sequence[Optimizer],
+        *,
+        folder: Path | str,
+        extra: Mapping[str, Any] | None = None,
+        chip: Chip | None = None,
+        observer: Observer = lambda _kind, _fields: None,
+        beneath: Beneath = lambda _step, _during: contextlib.nullcontext(),
+        **options: Any,
+    ) -> None:
+        models = [model] if isinstance(model, nn.Module) else list(model)
+        optimizers = [optimizer] if isinstance(optimizer, Optimizer) else list(optimizer)
+        self._state = state = State(models, optimizers, extra or {})
+        self._group = GlooGroup(options.get("deadline_s", TorchSettings.deadline_s))
+        chip = chip or this_chip(state.device)
+        self._settings = settings = TorchSettings.of(chip, folder, options)
+        self._crew = crew = _form_crew(self._group, chip, settings, observer)
+        preflight.refuse(crew, preflight.unsupported(state))
+        setup = preflight.environment(state.device)
+        first = json.loads(crew.board.meet(json.dumps(setup).encode() * (crew.rank == 0)))
+        preflight.refuse(crew, preflight.difference(setup, first, crew.roster.chips[0].name))
+        setup |= _program(models)
+
+        self._proof = (
+            Proof(crew, Path(settings.verify).absolute(), setup) if settings.verify else None
+        )
+        start = self._proof.start if self._proof else self._resume_point()
+        if start:
+            crew.lineage, problem = saving.load(crew, state, start)
+            preflight.refuse(crew, problem)
+        crew.named.update(crew.lineage.convicted)
+        if chip.serial in crew.named:
+            log.warning("%s has been named; replace its host", chip.name)
+        parts = Player(crew, beneath), state, settings, beneath
+        since = Trail(start.name if start else "", chip, setup)
+        self._stepper = (
+            Verifier(*parts, since, self._proof) if self._proof else Stepper(*parts, since)
+        )
+        self._stepper.rescue = self._rescue
+        self._stepper.settle()
+        self._saved_step = self._rescued_step = crew.lineage.step if start else -1
+        self._rest: dict[str, Any] = {}
+        self._due = False  # the step has begun, and its gradient is still to come
+        for each in optimizers:
+            each.register_step_post_hook(self._stepped)
+
+    @property
+    def lineage(self) -> Lineage:
+        """The last state that a tally vouched for. It may be one step behind the job."""
+        return self._crew.lineage
+
+    @property
+    def report(self) -> Report | None:
+        """The coverage and tolerance of the last step's self-check on this rank."""
+        return self._stepper.report
+
+    def steps(self, count: int) -> Iterator[int]:
+        """Like `range(count)`, but it starts where the job resumes, and writes the checkpoints."""
+        crew, stepper, proof = self._crew, self._stepper, self._proof
+        if not proof:
+            joining.begin_attempt(crew)
+            self._checkpoint_if_due(crew.lineage.step)
+        for done in range(crew.lineage.step, proof.lineage.step if proof else count):
+            self._rest, self._due = self._state.rest(), True
+            with stepper.guard if stepper.alone else contextlib.nullcontext():
+                try:
+                    yield done
+                finally:
+                    stepper.close_update()
+            if self._due:
+                raise RuntimeError("call the function marked with audit.gradient in every step")
+            if not proof:
+                self._checkpoint_if_due(done + 1)
+        with self._stopping():
+            stepper.settle()
+            if proof:
+                self._certify(proof)
+        self._finish()
+        if proof:
+            raise SystemExit(0)  # the rest of the script is for the end of training
+
+    def gradient(self, function: Callable[P, T]) -> Callable[P, T]:
+        """Marks the function that runs forward and backward over all of a step's micro-batches.
+
+        The audit may call it again with the same arguments. Raises `StoppedError` on every rank if
+        the step is wrong and is not to be applied.
+        """
+
+        @functools.wraps(function)
+        def audited(*args: P.args, **kwargs: P.kwargs) -> T:
+            if not self._due:
+                raise RuntimeError(
+                    "call the audited function once in each turn of audit.steps; "
+                    "accumulate micro-batches inside it"
+                )
+            self._due = False
+            with self._stopping():
+                result: T = self._stepper.gradient(function, (args, kwargs))
+            if self.lineage.step % MAX_WINDOW_STEPS == 0 and not self._proof:
+                reporting.report(self._crew, self._stepper.chips_counted)
+            return result
+
+        if hasattr(function, "_torchdynamo_orig_callable"):
+            raise preflight.SetupError("the audit would turn torch.compile off; leave it out")
+        return audited
+
+    def _stepped(self, optimizer: Optimizer, *_: Any) -> None:
+        if self._stepper.update and self._stepper.update.stepped(optimizer):
+            self._stepper.close_update()
+
+    @contextlib.contextmanager
+    def _stopping(self) -> Iterator[None]:
+        try:
+            yield
+        except StoppedError as stop:
+            chips = {c.serial: c for c in self._crew.roster.chips if c.name in stop.convicted}
+            if chips and not self._proof:
+                newest = self._stepper.trail.previous
+                stop.add_note(trail.advice(self._crew, self._settings.run, newest, chips))
+            with contextlib.suppress(PeerLostError):
+                self._finish()
+            raise
+        except PeerLostError:
+            self._crew.board.close()  # so that peers who wait for this worker fail at once
+            raise
+
+    def _finish(self) -> None:
+        if not self._proof:
+            reporting.report(self._crew, self._stepper.chips_counted)
+        self._group.gather(b"")  # nobody hangs up while a peer may still need its board
+        self._crew.board.close()
+
+    def _checkpoint_if_due(self, step: int) -> None:
+        if step % self._settings.checkpoint_every == 0 and step != self._saved_step:
+            self._rest = self._state.rest()
+            with self._stopping():
+                self._stepper.settle()
+                self._save(rescue=False)
+
+    def _rescue(self) -> None:
+        lineage, settings = self.lineage, self._settings
+        recent = lineage.step < self._rescued_step + MAX_WINDOW_STEPS and self._rescued_step > 0
+        needless = lineage.step == self._saved_step or lineage.grade == Grade.tainted
+        if settings.rescue and not needless and (settings.on_error == "stop" or not recent):
+            self._save(rescue=True)
+            self._rescued_step = lineage.step
+
+    def _save(self, rescue: bool) -> None:
+        crew, stepper, settings = self._crew, self._stepper, self._settings
+        path = crew.folder.checkpoint_path(crew.lineage.attempt, crew.lineage.step)
+        stepper.trail.write(crew, path.name, saving.rest_print(self._rest))
+        saving.save(crew, self._group, self._state, stepper.held, self._rest, path, rescue)
+        stepper.trail = replace(stepper.trail, previous=path.name, entries=[])
+        self._saved_step = crew.lineage.step
+        if crew.rank == 0 and settings.checkpoint_keep:
+            feedback = crew.spool.feedback() if settings.honour_pin else None
+            if feedback:  # every proof starts from one of these, or from a proved checkpoint
+                feedback.pinned.extend(map(str, crew.folder.path.glob("attempt-*-step-0")))
+            crew.folder.prune(settings.checkpoint_keep, feedback)
+
+    def _certify(self, proof: Proof) -> None:
+        """Writes the state that both runs reached, beside the original and under its lineage."""
+        crew, rest = self._crew, self._state.rest()
+        alike = saving.rest_print(rest) == proof.trails[-1].rest
+        if (
+            crew.tally.take(differs=not alike)["differs"]
+            or crew.lineage.state != proof.lineage.state
+        ):
+            reason = (
+                "all steps match, but not the random state, learning rates or `extra` after them"
+            )
+            raise StoppedError(Finding(unresolved=reason))
+        crew.lineage.CopyFrom(proof.lineage)
+        crew.lineage.grade = Grade.clean
+        path = proof.target.with_name(proof.target.name + trail.VERIFIED)
+        saving.save(crew, self._group, self._state, self._stepper.held, rest, path, rescue=False)
+
+    def _resume_point(self) -> Path | None:
+        crew, settings, path, problem = self._crew, self._settings, "", ""
+        if settings.resume != "recommended":
+            return Path(settings.resume).absolute() if settings.resume else None
+        if crew.rank == 0 and any(crew.folder.path.glob("attempt-*-step-[1-9]*")):
+            path, problem = _recommendation(settings)
+        preflight.refuse(crew, problem)
+        path = crew.board.meet(path.encode()).decode()
+        return Path(path) if path else None
+
+
+def _form_crew(group: GlooGroup, chip: Chip, settings: TorchSettings, observer: Observer) -> Crew:
+    folder = RunFolder(settings.folder)
+    key, spool = folder.key(), Spool(settings.spool, settings.run, chip, settings.service)
+    spool.ensure_agent()
+    board = Board(settings.listen_host, key, settings.deadline_s)
+    named = list(spool.feedback().named) if group.rank < 64 else []
+    plan = digest(key, repr(replace(settings, spool=Path(), service="", listen_host=""))).hex()
+    mine = joining.Greeting(chip.host, chip.name, chip.serial, board.address, None, named, plan)
+    everyone = joining.greet(group, mine)
+    board.introduce(group.rank, [(each.board[0], each.board[1]) for each in everyone])
+    return Crew(
+        job=cast(Job, None),  # only the exact protocol asks a job for replays; here tapes do that
+        group=group,
+        board=board,
+        tally=Tally(group, board, digest(key, str(everyone[0].board))),
+        roster=Roster([Chip(host=e.host, name=e.name, serial=e.serial) for e in everyone]),
+        spool=spool,
+        folder=folder,
+        observer=observer,
+        lineage=Lineage(grade=Grade.screened if settings.screen else Grade.sampled),
+        named={serial for each in everyone for serial in each.named},
+    )
+
+
+def _program(models: Sequence[nn.Module]) -> dict[str, str]:
+    """Changed code would differ from the trail on a healthy chip."""
+    script = Path(getattr(sys.modules["__main__"], "__file__", ""))
+    return {
+        "the training script": digest(script.read_bytes() if script.is_file() else b"").hex(),
+        "the model": digest(*(type(each).__name__ for m in models for each in m.modules())).hex(),
+    }
+
+
+def _recommendation(settings: TorchSettings) -> tuple[str, str]:
+    """The path that the service recommends, or why there is none."""
+    how = "give resume=PATH, or resume=None to start again"
+    if not settings.service:
+        return "", f"{settings.folder} has checkpoints, but no service is set to choose one; {how}"
+    binary = shutil.which("replayaudit", path=Path(sys.executable).parent) or "replayaudit"
+    command = [binary, "resume", settings.run, "--accept", settings.accept]
+    try:
+        asked = subprocess.run([*command, "--service", settings.service], capture_output=True)
+    except OSError as error:
+        return "", f"cannot ask the service where to resume: {error}; {how}"
+    said = asked.stderr.decode().strip()
+    if not asked.stdout:
+        return "", f"{said}. Set REPLAYAUDIT_ACCEPT=screened, run `replayaudit verify`, or {how}"
+    log.warning("%s", said)
+    return asked.stdout.decode().strip(), ""

@@ -1,0 +1,168 @@
+"""What a collective takes and gives, and the checks that all ranks together can make of it."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from torch import Tensor
+from torch._ops import OpOverload
+from torch.distributed.distributed_c10d import _resolve_process_group
+
+from replayaudit.digest import draw
+from replayaudit.torch.prints import Print, fingerprint, tensors_in, unwatched
+
+NAMESPACES = {"c10d", "_c10d_functional", "_dtensor"}
+#: They move no values.
+IDLE = {"barrier", "monitored_barrier_", "check_for_nan", "mesh_get_process_group"}
+IDLE |= {"wait_tensor", "wait_tensors", "_wrap_tensor_autograd"}
+
+_RESULT = -1
+#: Each operator's pattern, the argument that it sends, and the one that it fills.
+_OPERATORS: dict[str, tuple[str, int | None, int | None]] = {
+    name: shape
+    for names, shape in {
+        "allreduce_ allreduce_coalesced_ all_reduce_ all_reduce_coalesced_": ("reduce", 0, 0),
+        "all_reduce all_reduce_coalesced": ("reduce", 0, _RESULT),
+        "reduce_scatter_ _reduce_scatter_base_ reduce_scatter_tensor_coalesced_": ("scatter", 1, 0),
+        "reduce_scatter_tensor reduce_scatter_tensor_coalesced": ("scatter", 0, _RESULT),
+        "allgather_ _allgather_base_ allgather_into_tensor_coalesced_": ("gather", 1, 0),
+        "all_gather_into_tensor all_gather_into_tensor_coalesced": ("gather", 0, _RESULT),
+        "broadcast_": ("broadcast", 0, 0),
+        "broadcast": ("broadcast", 0, _RESULT),
+        "send": ("pass", 0, None),
+        "recv_": ("pass", None, 0),
+        "scatter_ gather_ alltoall_ alltoall_base_": ("other", 1, 0),
+        "all_to_all_single shard_dim_alltoall": ("other", 0, _RESULT),
+    }.items()
+    for name in names.split()
+}
+_SUM, _AVERAGE = 0, 1
+_BUCKETS = 4096
+
+
+class Collective:
+    """One call of a collective, on one rank."""
+
+    def __init__(self, func: OpOverload, args: Sequence[Any], kwargs: dict[str, Any]) -> None:
+        if func._opname not in _OPERATORS:
+            raise NotImplementedError(f"replayaudit cannot follow {func}; see docs/pytorch.md")
+        self.pattern, source, self._target = _OPERATORS[func._opname]
+        named = dict(zip((a.name for a in func._schema.arguments), args, strict=False)) | kwargs
+        group: Any = named.get("process_group", named.get("group_name"))
+        if isinstance(group, torch.ScriptObject):
+            group = dist.ProcessGroup.unbox(group)
+        elif isinstance(group, str):
+            group = _resolve_process_group(group)  # type: ignore[arg-type]
+        self.size, self.index = group.size(), group.rank()
+        self.functional = func.namespace != "c10d"
+        if self.pattern == "broadcast" and self.index != named.get("root_rank", named.get("src")):
+            source = None
+        self.sent = [] if source is None else list(tensors_in(args[source]))
+        self.received: list[Tensor] = []
+        self._args = args
+        reduction: Any = named.get("reduce_op")
+        reduction = reduction.op() if hasattr(reduction, "op") else reduction
+        #: What undoes an average. None unless this is a floating-point sum.
+        self.scale = {_SUM: 1, "sum": 1, _AVERAGE: self.size, "avg": self.size}.get(reduction)
+        if not all(tensor.is_floating_point() for tensor in self.sent):
+            self.scale = None
+
+    def started(self, result: Any) -> None:
+        if self._target is not None:
+            filled = result if self._target == _RESULT else self._args[self._target]
+            self.received = list(tensors_in(filled))
+
+
+@dataclass(slots=True)
+class Balance:
+    """Prints with weights, chosen so that all ranks' terms cancel if every copy is exact."""
+
+    prints: list[Print]
+    weights: list[int]
+
+    def add(self, prints: Sequence[Print], weight: int) -> None:
+        self.prints += prints
+        self.weights += [weight] * len(prints)
+
+    def alike(self, prints: Sequence[Print], index: int, size: int) -> None:
+        """These should be the same on `size` ranks, of which this one is number `index`."""
+        self.add(prints, 1 if index else 1 - size)
+
+    def sent(self, call: Collective, prints: Sequence[Print]) -> None:
+        if call.pattern in ("broadcast", "pass", "gather"):
+            self.add(prints, -call.size if call.pattern == "broadcast" else -1)
+
+    def received(self, call: Collective, prints: Sequence[Print]) -> None:
+        if call.pattern in ("broadcast", "pass"):
+            self.add(prints, 1)
+        elif call.pattern in ("reduce", "gather"):
+            self.alike(prints, call.index, call.size)
+        if call.pattern == "gather" and len(call.received) > len(call.sent):
+            self.add(prints[call.index :: call.size], 1)
+        elif call.pattern == "gather":
+            with unwatched():
+                own = [each.reshape(call.size, -1)[call.index] for each in call.received]
+            self.add([fingerprint(piece) for piece in own], 1)
+
+    def total(self) -> int:
+        return sum(
+            draw(int(p)) * weight for p, weight in zip(self.prints, self.weights, strict=True)
+        )
+
+
+class Sums:
+    """Checks that what the reducing collectives gave is the sum of what they took.
+
+    Element i of every tensor goes into bucket i mod 4096. The bound on a bucket is the worst that
+    rounding can do, so it never fails a right sum, and sees only errors that are large.
+    """
+
+    def __init__(self, device: torch.device) -> None:
+        with unwatched():
+            self._books = torch.zeros(2, _BUCKETS, dtype=torch.float64, device=device)
+
+    def sent(self, call: Collective) -> None:
+        if not self._covers(call):
+            return
+        split = call.size if call.pattern == "scatter" else 1
+        with unwatched():
+            for tensor in call.sent:
+                pieces, limits = tensor.detach().reshape(split, -1), torch.finfo(tensor.dtype)
+                size = _fold(pieces.abs()).double()
+                # The collective rounds once for each rank, and the two folds once for each term.
+                terms = pieces.numel() // _BUCKETS + split
+                rounding = (call.size + 1) * limits.eps + 2 * terms * torch.finfo(torch.float32).eps
+                bound = size * rounding + terms * call.size * limits.tiny
+                self._books[0] += _fold(pieces)
+                self._books[1] += bound.where(size * call.size < limits.max / 2, torch.inf)
+
+    def received(self, call: Collective) -> None:
+        if self._covers(call) and call.scale:
+            share = call.scale / (call.size if call.pattern == "reduce" else 1)
+            with unwatched():
+                for tensor in call.received:
+                    self._books[0] -= _fold(tensor.detach().reshape(1, -1)).double() * share
+
+    def wrong(self) -> Print:
+        """A collective. On a GPU it does not wait."""
+        with unwatched():
+            dist.all_reduce(self._books)
+            excess, bound = self._books
+            return torch.sum(bound.isfinite() & ~(excess.abs() <= bound))
+
+    def _covers(self, call: Collective) -> bool:
+        # Lists of as many tensors as ranks could be pieces of one sum, or several sums.
+        unclear = call.pattern == "scatter" and len(call.sent) >= call.size
+        here = all(each.device == self._books.device for each in call.sent)
+        return bool(call.scale) and here and not unclear
+
+
+def _fold(pieces: Tensor) -> Tensor:
+    dtype = torch.promote_types(pieces.dtype, torch.float32)
+    rows, rest = divmod(pieces.shape[1], _BUCKETS)
+    body = pieces[:, : rows * _BUCKETS].unflatten(1, (rows, _BUCKETS))
+    folded: Tensor = body.sum((0, 1), dtype=dtype)
+    folded[:rest] += pieces[:, rows * _BUCKETS :].sum(0, dtype=dtype)
+    return folded

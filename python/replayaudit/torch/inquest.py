@@ -1,0 +1,201 @@
+"""The inquest of a PyTorch job: whose outputs were wrong although its inputs were right?
+
+Every worker makes the same calls, in the same order.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from replayaudit.court import announce_replay, cases_of
+from replayaudit.digest import digest
+from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
+from replayaudit.inquest import MAX_SUSPECTS, Finding
+from replayaudit.ruling import Ruling, rule
+from replayaudit.torch.preflight import refuse
+from replayaudit.torch.replaying import Player, Sample, TapeCourt, outcome
+from replayaudit.torch.watch import Record, Watch
+
+#: Replicas whose claims stand for the majority.
+PANEL = 7
+_SAMPLED = 1  # the `part` of work that was sampled
+
+
+@dataclass(frozen=True, slots=True)
+class Statement:
+    """What a chip did in training. `verify` reads it from a trail, and another chip speaks."""
+
+    chip: Chip
+    record: Record
+    failed: bool
+
+
+def sampled_work(player: Player, kind: Work.Kind, step: int) -> Work:
+    work = player.crew.work(kind, b"", player.crew.rank, _SAMPLED)
+    work.step = step
+    return work
+
+
+class Inquest:
+    def __init__(self, player: Player, reason: str) -> None:
+        self._player, self._crew, self._court = player, player.crew, TapeCourt(player)
+        self._heard: list[tuple[Hearing, Ruling]] = []
+        self._suspects: list[Chip] = []
+        self._doubt = ""
+        if self._crew.rank == 0:
+            self._crew.tell("alarm", reason=reason)
+
+    @property
+    def explained(self) -> bool:
+        return any(ruling.spoils_training for _, ruling in self._heard)
+
+    def anyone(self, mine: bool) -> bool:
+        return bool(self._crew.board.meet(b"y" * mine, lambda items: max(items)))
+
+    def into_samples(self, sample: Sample, first: bool) -> None:
+        """In a job's `first` steps, a difference that repeats is the set-up's, and is refused."""
+        crew, own = self._crew, sample.own
+        if sample.dispute:
+            theirs, mine = sample.dispute
+            announce_replay(crew, mine.work, [theirs.chip])
+            if first and crew.claim(mine.work, self._player.replay(mine.work), replay=True) != mine:
+                mine.checks = Claim.failed
+        replays = self._court.collect(sample.dispute[1:])
+        against = [claim for claim in replays if claim.work.rank == crew.rank]
+        problem, claims = "", []
+        if against and own and sample.tape:
+            faithful, repeats = self._player.play_own(sample.tape, own.work.step)
+            claims = [own, *against] if faithful else []
+            if not faithful:
+                problem = (
+                    "a tensor changed between two operators; register custom kernels with "
+                    "torch.library, and do not write to tensors through NumPy or pointers"
+                )
+            elif first and repeats and Claim.failed not in (own.checks, against[0].checks):
+                problem = (
+                    f"it and {against[0].chip.name} each get their own result from the same "
+                    "operators, every time; their kernels differ, or one is broken for good"
+                )
+        if first:
+            refuse(crew, problem)
+        self.doubt("a value changed between two operators", crew.chip if problem else None)
+        self._hear(claims)
+
+    def into_gradients(
+        self, said: Statement, rerun: Callable[[bool], Watch], vouch: bool = False
+    ) -> bool:
+        """Runs the step again, with a tape on each chip that it accuses.
+
+        Returns whether every chip's second run was just like its first.
+        """
+        wanted, taped = said.failed, False
+        for _ in range(2):
+            again = rerun(wanted)
+            self.into_tape(Work.gradient, said if wanted else None, again, vouch)
+            taped |= wanted
+            turns = said.record.turns_alike(again.record())
+            wanted = not taped and said.record.made[:turns] != again.record().made[:turns]
+            if not self.anyone(wanted):
+                break
+        return not self.anyone(said.record != again.record())
+
+    def into_tape(self, kind: Work.Kind, said: Statement | None, work: Watch, vouch: bool) -> None:
+        """Hears what a chip made, for as long as it was given what the tape was given.
+
+        With `vouch` the tape is another chip's than the accused's. A fault of that chip would be
+        on the tape, and turn every witness against a healthy one, so it is checked first.
+        """
+        crew, tape, claims, problem = self._crew, work.tape, [], ""
+        if not said or not tape:
+            pass
+        elif not tape.whole:
+            problem = "the disputed work does not fit in max_tape_bytes"
+        elif said.record.course != work.record().course:
+            problem = "the step took another course when it was run again"
+        elif tape.thorough and not self._player.play_own(tape, crew.step)[0]:
+            problem = "a value changed between two operators"
+        if vouch:
+            mine = tape if said and not problem else None
+            sample = self._player.cross_check(mine, sampled_work(self._player, kind, 0), 0, False)
+            if any(c.work.rank == crew.rank for c in self._court.collect(sample.dispute[1:])):
+                problem = f"the replay by {crew.chip.name} was not borne out"
+        if said and tape and not problem:
+            turns = work.probes_by_turn()[: said.record.turns_alike(work.record())]
+            if turns:
+                checks = Claim.failed if said.failed else Claim.unchecked
+                made = outcome(said.record.made[: len(turns)], checks)
+                inputs = self._player.offer(tape, turns)
+                claims = [crew.claim(crew.work(kind, inputs, crew.rank), made)]
+                claims[0].chip.CopyFrom(said.chip)
+        self.doubt(problem, said.chip if said and problem else None)
+        self._hear(claims)
+
+    def into_replicas(self, record: Record, replicas: Sequence[int]) -> set[int]:
+        """Compares updates that several ranks did alike. Returns the ranks that dissent."""
+        crew = self._crew
+        work = crew.work(Work.update, digest(*record.given), replicas[0])
+        mine = crew.claim(work, outcome(record.made, Claim.unchecked))
+        crew.board.post(f"replica/{crew.step}", mine.SerializeToString())
+        members = set(replicas)
+        spread = [rank for rank in crew.roster.spread if rank in members]
+        spread.sort(key=lambda rank: crew.roster.chips[rank].serial in crew.named)
+        panel = [
+            Claim.FromString(crew.board.fetch(rank, f"replica/{crew.step}"))
+            for rank in spread[:PANEL]
+        ]
+        usual = Counter(claim.fingerprint for claim in panel).most_common(1)[0][0]
+        dissents = mine.fingerprint != usual
+        dissenters = self._court.collect([mine] if dissents else [])
+        alike = [claim for claim in panel if claim.work == work]
+        for case in cases_of(self._court.collect([mine, *alike] if dissents else [])):
+            if any(claim.chip == crew.chip for claim in case.claims):
+                crew.tell("replay_started", of=None)
+                crew.tell("replayed", of=None)
+            ruling = rule(case.claims, crew.named)
+            if ruling.spoils_training:
+                self._heard.append((case, ruling))
+        if dissenters:
+            self._doubt = self._doubt or "the replicas' states differ"
+            self._suspects += [claim.chip for claim in dissenters]
+        return {crew.roster.rank_of[claim.chip.serial] for claim in dissenters}
+
+    def doubt(self, reason: str, suspect: Chip | None) -> None:
+        """A collective. If any rank has a suspect, the step is wrong unless a hearing says why."""
+        mine = Hearing(suspects=[suspect], note=reason).SerializeToString() if suspect else b""
+        merged = self._crew.board.meet(mine, lambda items: b"".join(items[:MAX_SUSPECTS]))
+        doubts = Hearing.FromString(merged)
+        self._doubt = self._doubt or doubts.note
+        self._suspects += doubts.suspects
+
+    def blame_exchange(self) -> None:
+        self._doubt = self._doubt or "a collective gave a wrong result, and hides whose it is"
+
+    def close(self) -> Finding:
+        """Puts the cases on record. Nothing is spooled before, so all can still be dropped."""
+        crew, finding = self._crew, Finding()
+        # A witness's claim reaches the judge by relay, so all must have told of theirs by then.
+        crew.board.meet(b"")
+        convicted = {claim.chip.serial for _, ruling in self._heard for claim in ruling.convicted}
+        if 2 * len(convicted) > len(crew.roster.chips):
+            self._heard, self._doubt = [], "most chips differ from replays; is the job repeatable?"
+        for case, ruling in self._heard:
+            finding.convicted.update((claim.chip.serial, claim.chip) for claim in ruling.convicted)
+            if ruling.unresolved:
+                case.note = "no two replays on other hosts agree"
+                case.suspects.extend(claim.chip for claim in ruling.unproven[:MAX_SUSPECTS])
+                finding.unresolved = case.note
+            self._court.close(case)
+        if self._court.overflowed:
+            self._doubt = "too many chips raised an alarm for all to be heard"
+        if self._doubt and not self.explained and not finding.unresolved:
+            finding.unresolved = self._doubt
+            suspects = list({chip.serial: chip for chip in self._suspects}.values())
+            work = crew.work(Work.exchange, digest(crew.lineage.state))
+            suspects = list(suspects or crew.roster.chips)[:MAX_SUSPECTS]
+            self._court.close(Hearing(work=work, suspects=suspects, note=self._doubt))
+        finding.spoiled = self.explained or bool(finding.unresolved)
+        return finding
+
+    def _hear(self, mine: Sequence[Claim]) -> None:
+        cases = cases_of(self._court.collect(mine))
+        self._heard += zip(cases, self._court.hear(cases, on_record=False), strict=True)

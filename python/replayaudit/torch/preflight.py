@@ -1,0 +1,136 @@
+"""Refuses a job whose right answers could differ, since that could get a healthy chip named."""
+
+import os
+import platform
+from pathlib import Path
+
+import torch
+from torch import nn
+from torch.distributed.fsdp import FullyShardedDataParallel
+from torch.nn import functional
+from torch.nn.parallel import DistributedDataParallel
+
+from replayaudit.crew import Crew
+from replayaudit.digest import digest
+from replayaudit.torch.prints import combine, fingerprint
+from replayaudit.torch.state import State, resolved
+
+#: These choose kernels, or the order in which they add.
+_VARIABLES = (
+    "ATEN_CPU_CAPABILITY",
+    "ONEDNN_MAX_CPU_ISA",
+    "DNNL_MAX_CPU_ISA",
+    "MKL_CBWR",
+    "MKL_ENABLE_INSTRUCTIONS",
+    "CUBLAS_WORKSPACE_CONFIG",
+    "NVIDIA_TF32_OVERRIDE",
+)
+_VECTOR_UNITS = ("avx", "amx", "fma", "sve", "bf16", "asimd", "i8mm", "sme")
+
+
+class SetupError(ValueError):
+    """The job cannot be audited as it is. The message says what to change."""
+
+
+def refuse(crew: Crew, reason: str) -> None:
+    """A collective. If any rank gives a reason, all of them raise it."""
+    mine = f"{crew.chip.name}: {reason}".encode() if reason else b""
+    if first := crew.board.meet(mine, lambda reasons: next(filter(None, reasons), b"")):
+        raise SetupError(first.decode())
+
+
+def unsupported(state: State) -> str:
+    """Why this job cannot be audited, or ""."""
+    modules = [module for model in state.models for module in model.modules()]
+    if state.device.type not in ("cpu", "cuda"):
+        return f"the model is on {state.device}; only cpu and cuda are supported"
+    if state.device.type == "cuda" and state.device.index != torch.cuda.current_device():
+        return f"call torch.cuda.set_device({state.device.index}), the model's device"
+    if not (
+        torch.are_deterministic_algorithms_enabled()
+        and not torch.is_deterministic_algorithms_warn_only_enabled()
+        and torch.utils.deterministic.fill_uninitialized_memory  # type: ignore[attr-defined]
+    ):
+        return (
+            "replays need repeatable kernels; call torch.use_deterministic_algorithms(True), "
+            "and leave fill_uninitialized_memory on"
+        )
+    if state.device.type == "cuda" and torch.backends.cudnn.benchmark:
+        return "torch.backends.cudnn.benchmark picks kernels by timing; turn it off"
+    if (
+        state.device.type == "cuda"
+        and torch.backends.cuda.matmul.allow_bf16_reduced_precision_reduction
+    ):
+        return (
+            "no tolerance can be derived while products may add in bfloat16; set "
+            "torch.backends.cuda.matmul.allow_bf16_reduced_precision_reduction = False"
+        )
+    if any(map(_compiled, modules)):
+        return "the audit would turn torch.compile off without a word; leave the model uncompiled"
+    if any(isinstance(each, FullyShardedDataParallel) for each in modules):
+        return "the first FSDP is not supported; use torch.distributed.fsdp.fully_shard"
+    if any(isinstance(each, DistributedDataParallel) and each._comm_hooks for each in modules):
+        return "DDP's communication hooks compute on other threads, in no fixed order; remove them"
+    if any(hasattr(each, "consolidate_state_dict") for each in state.optimizers):
+        return "ZeroRedundancyOptimizer hides its state; use torch.distributed.fsdp.fully_shard"
+    if any(isinstance(each, torch.optim.LBFGS) for each in state.optimizers):
+        return "LBFGS computes gradients inside its update; use another optimizer"
+    return ""
+
+
+def environment(device: torch.device) -> dict[str, str]:
+    """All that is known to change a right answer's bits, and the answers to a few exercises."""
+    facts: dict[str, object] = {
+        "the version of torch": torch.__version__,
+        "the type of device": device.type,
+        "float32 matmul precision": [
+            backend.matmul.fp32_precision
+            for backend in (torch.backends.cuda, torch.backends.mkldnn)
+        ],
+        **{name: os.environ.get(name) for name in _VARIABLES},
+    }
+    if device.type == "cuda":
+        gpu = torch.cuda.get_device_properties(device)
+        facts["the GPU"] = gpu.name, gpu.multi_processor_count
+        facts["the version of cuDNN"] = torch.backends.cudnn.version()
+    else:
+        facts["the number of threads (OMP_NUM_THREADS)"] = torch.get_num_threads()
+        facts["the processor"] = _processor()
+    facts["the results of their kernels"] = _exercise(device)
+    return {name: str(value) for name, value in facts.items()}
+
+
+def difference(mine: dict[str, str], theirs: dict[str, str], whose: str) -> str:
+    for name, value in mine.items():
+        if theirs.get(name) != value:
+            return (
+                f"it and {whose} differ in {name}: {value} against {theirs.get(name)}. Replays "
+                "would differ on healthy chips; make them alike, or leave one of them out"
+            )
+    return ""
+
+
+def _compiled(module: nn.Module) -> bool:
+    wrapped = hasattr(module.forward, "_torchdynamo_orig_callable")
+    return wrapped or hasattr(module, "_orig_mod") or module._compiled_call_impl is not None
+
+
+def _processor() -> str:
+    """Libraries choose kernels by the model, and block their sums by the size of its caches."""
+    info = Path("/proc/cpuinfo")
+    lines = info.read_text().split("\n\n")[0].splitlines() if info.exists() else []
+    facts = {key.strip(): value.strip() for key, _, value in (s.partition(":") for s in lines)}
+    flags = (facts.get("flags") or facts.get("Features", "")).split()
+    units = digest(*sorted(flag for flag in flags if flag.startswith(_VECTOR_UNITS))).hex()[:8]
+    return f"{facts.get('model name', platform.processor())} {facts.get('model', '')} {units}"
+
+
+def _exercise(device: torch.device) -> int:
+    numbers = torch.randn(256, 512, generator=torch.Generator().manual_seed(0), device="cpu")
+    results = []
+    for dtype in (torch.float32, torch.bfloat16):
+        x = numbers.to(device, dtype)
+        heads = x.view(1, 4, -1, 64)
+        results += [x @ x.T, x.softmax(1), x.sum(), functional.silu(x), x.abs().rsqrt()]
+        results += [functional.scaled_dot_product_attention(heads, heads, heads, is_causal=True)]
+    return combine(resolved([fingerprint(each) for each in results]))

@@ -1,0 +1,97 @@
+"""Fingerprints of tensors, taken on their own device without waiting for it."""
+
+import ctypes
+import functools
+from collections.abc import Iterator
+from contextlib import AbstractContextManager
+from typing import Any
+
+import torch
+import xxhash
+from torch import Tensor
+from torch.distributed.tensor import DTensor
+
+from replayaudit.digest import draw
+
+#: A number, or one that is still on the device. `resolve` turns the second kind into the first.
+Print = int | Tensor
+
+_ROW_WORDS = 4096
+_CHUNK_ROWS = 4096
+_WORD = {1: torch.uint8, 2: torch.int16}
+
+
+def unwatched() -> AbstractContextManager[Any]:
+    """Keeps the audit's own operators out of every dispatch mode."""
+    return torch._C._DisableTorchDispatch()
+
+
+def local(tensor: Tensor) -> Tensor:
+    """The part of a tensor that this chip holds."""
+    return tensor._local_tensor if isinstance(tensor, DTensor) else tensor
+
+
+def tensors_in(value: Any) -> Iterator[Tensor]:
+    if isinstance(value, Tensor):
+        yield value
+    elif isinstance(value, list | tuple):
+        for item in value:
+            yield from tensors_in(item)
+
+
+def fingerprint(tensor: Tensor) -> Print:
+    """Depends on every bit and its place. Prints compare only within one type of device."""
+    with unwatched():
+        tensor = local(tensor).detach()
+        tensor = (tensor if tensor.layout == torch.strided else tensor.to_dense()).contiguous()
+        if tensor.is_cpu or not tensor.numel():
+            return xxhash.xxh3_64_intdigest(host_bytes(tensor))
+        words = tensor.reshape(-1).as_strided([tensor.numel()], [1])
+        words = words.view(_WORD.get(tensor.element_size(), torch.int32))
+        return _on_device(words)
+
+
+def host_bytes(tensor: Tensor) -> memoryview:
+    """The bytes of a contiguous CPU tensor, for as long as the tensor lives."""
+    if not tensor.numel():
+        return memoryview(b"")
+    return memoryview((ctypes.c_ubyte * tensor.nbytes).from_address(tensor.data_ptr()))
+
+
+def resolve(*lists: list[Print]) -> None:
+    """Brings prints to the host, in place. This is the step's one wait for the device."""
+    places = [
+        (each, i) for each in lists for i, item in enumerate(each) if isinstance(item, Tensor)
+    ]
+    if places:
+        with unwatched():
+            values = [torch.as_tensor(each[i]) for each, i in places]
+            device = next((value.device for value in values if not value.is_cpu), "cpu")
+            stack = torch.stack([v.to(device, torch.int64, non_blocking=True) for v in values])
+            for (each, i), value in zip(places, stack.tolist(), strict=True):
+                each[i] = value
+
+
+def combine(prints: list[Print]) -> int:
+    """One number for a list of resolved prints."""
+    return draw(*map(int, prints))
+
+
+def _on_device(words: Tensor) -> Tensor:
+    """Sums the words modulo 2^64, each times an odd weight for its row and one for its column."""
+    columns, rows = _weights(words.device)
+    total = words.new_zeros((), dtype=torch.int64)
+    for chunk in words.split(_ROW_WORDS * _CHUNK_ROWS):
+        whole = len(chunk) // _ROW_WORDS
+        body, rest = chunk[: whole * _ROW_WORDS], chunk[whole * _ROW_WORDS :]
+        total = total * rows[-1] + (rest * columns[: len(rest)]).sum()
+        if whole:
+            total += ((body.view(whole, -1) * columns).sum(1) * rows[:whole]).sum()
+    return total
+
+
+@functools.cache
+def _weights(device: torch.device) -> tuple[Tensor, Tensor]:
+    odd = [draw("weight", i) * 4 + 1 for i in range(_ROW_WORDS + _CHUNK_ROWS + 1)]
+    weights = torch.tensor(odd, device=device)
+    return weights[:_ROW_WORDS], weights[_ROW_WORDS:]

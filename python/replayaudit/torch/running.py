@@ -1,0 +1,150 @@
+"""The two halves of a step on one chip: the gradient, which can be run again, and the update."""
+
+import contextlib
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import torch
+from torch import Tensor
+from torch.utils._pytree import tree_map_only
+
+from replayaudit.torch.exchange import Sums
+from replayaudit.torch.prints import Print, fingerprint, local, unwatched
+from replayaudit.torch.replaying import Beneath
+from replayaudit.torch.screen import Screen
+from replayaudit.torch.state import State, prints_of, versions
+from replayaudit.torch.tape import Tape, play
+from replayaudit.torch.watch import MISPLACED_WRITE, Watch
+
+
+@dataclass(slots=True)
+class Run:
+    """One run of the job's gradient function. Its prints may still be on the device."""
+
+    result: Any
+    watch: Watch
+    gradients: list[Print]
+
+
+class Gradient:
+    """A call of the job's gradient function, with all that it takes to make the same call again."""
+
+    def __init__(
+        self, state: State, beneath: Beneath, step: int, function: Callable[..., Any], call: Any
+    ) -> None:
+        self._state, self._beneath, self._step, self._function = state, beneath, step, function
+        self._call, self._first_call = tree_map_only(Tensor, _clone, call), call
+        self._chance = state.chance()
+        self._buffers = {name: _clone(local(each)) for name, each in state.buffers().items()}
+        self._gradients = [parameter.grad for parameter in state.parameters.values()]
+        self._runs = 0
+
+    def run(self, during: str, tape: Tape | None = None, screen: Screen | None = None) -> Run:
+        """A collective. The caller must `keep` what an earlier run left, if that is to stand."""
+        state = self._state
+        if self._runs:
+            self.rewind()
+        self._runs += 1
+        args, kwargs = self._first_call or tree_map_only(Tensor, _clone, self._call)
+        self._first_call = None
+        watch = Watch(tape, Sums(state.device) if screen else None)
+        watch.given(prints_of([args, kwargs, self._chance["torch"], state.buffers()]))
+        with self._beneath(self._step, during), screen or contextlib.nullcontext(), watch:
+            result = self._function(*args, **kwargs)
+        watch.land()
+        outputs = [*state.gradients(), *state.buffers().values()]
+        prints = [fingerprint(each) for each in outputs]
+        watch.probe(outputs)
+        watch.made(prints)
+        return Run(result, watch, prints[: len(state.gradients())])
+
+    def rewind(self) -> None:
+        state = self._state
+        state.set_chance(self._chance)
+        state.set_buffers(self._buffers)
+        torch.clear_autocast_cache()
+        for parameter, gradient in zip(state.parameters.values(), self._gradients, strict=True):
+            parameter.grad = gradient if gradient is None else gradient.detach().zero_()
+
+    @contextlib.contextmanager
+    def keep(self) -> Iterator[None]:
+        """Whatever runs within this, the job goes on with what the last run before it left."""
+        state, parameters = self._state, self._state.parameters.values()
+        gradients = [None if p.grad is None else _clone(p.grad) for p in parameters]
+        buffers = {name: _clone(local(each)) for name, each in state.buffers().items()}
+        chance = state.chance()
+        yield
+        for parameter, gradient in zip(parameters, gradients, strict=True):
+            if gradient is None or parameter.grad is None:
+                parameter.grad = gradient
+            else:  # in place, because it may be a view of DDP's bucket
+                local(parameter.grad).copy_(local(gradient))
+        state.set_buffers(buffers)
+        state.set_chance(chance)
+
+
+class Update:
+    """All from the gradient to the end of the last `optimizer.step`: unscaling, clipping, descent.
+
+    It works in place, so it cannot be run again. A tape keeps its inputs until the next step.
+    """
+
+    def __init__(
+        self,
+        state: State,
+        context: contextlib.AbstractContextManager[object],
+        inputs: int,
+        tape: Tape | None,
+        screen: Screen | None,
+    ) -> None:
+        self._state, self._screen = state, screen
+        self.watch = Watch(tape, None)
+        self.watch.given([inputs])
+        if tape:  # its copies are taken now, so that later damage to the originals shows
+            for tensor in (*state.gradients(), *state.tensors().values()):
+                tape.probe(local(tensor))
+        self.flag: Print = 0
+        self._to_step = set(map(id, state.optimizers))
+        self._versions: list[tuple[int, int]] | None = None
+        self._modes = contextlib.ExitStack()
+        for mode in (context, screen or contextlib.nullcontext(), self.watch):
+            self._modes.enter_context(mode)
+
+    def stepped(self, optimizer: torch.optim.Optimizer) -> bool:
+        """Returns whether that was the last one."""
+        if id(optimizer) not in self._to_step or self._versions is not None:
+            raise RuntimeError("step each optimizer at most once after each audited gradient")
+        self._to_step.remove(id(optimizer))
+        return not self._to_step
+
+    def close(self) -> None:
+        """Ends the update, also one that the job skipped."""
+        if self._versions is not None:
+            return
+        self._modes.close()
+        state, tensors = self._state, list(self._state.tensors().values())
+        self._versions = versions(tensors)
+        self.watch.land()
+        self.watch.given(prints_of([len(self._to_step), state.settings()]))
+        self.watch.probe(tensors)
+        if self._screen:
+            self.flag = self._screen.flag()
+
+    def reached(self, held: list[Print]) -> None:
+        """Takes the prints of the state as it is now, after its use, for the update's result."""
+        if versions(list(self._state.tensors().values())) != self._versions:
+            raise RuntimeError(MISPLACED_WRITE)
+        self.watch.made(held)
+
+    def again(self) -> list[Print]:
+        """Does the update once more, on copies, and returns what its probes see."""
+        tape = self.watch.tape
+        return play(tape.program, tape.leaves.__getitem__) if tape else []
+
+
+def _clone(tensor: Tensor) -> Tensor:
+    if type(tensor) is not Tensor:
+        return tensor.detach().clone()
+    with unwatched():
+        return tensor.detach().clone().requires_grad_(tensor.requires_grad)

@@ -1,0 +1,179 @@
+"""The training state that this rank holds, and who else holds the same."""
+
+import copy
+import random
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import numpy as np
+import torch
+import torch.distributed as dist
+from torch import Tensor, nn
+from torch.distributed.tensor import DTensor
+from torch.nn.parallel import DistributedDataParallel
+from torch.optim import Optimizer
+
+from replayaudit.digest import draw
+from replayaudit.torch.prints import Print, fingerprint, local, resolve
+from replayaudit.torch.tape import default_generator
+
+
+class State:
+    def __init__(
+        self, models: Sequence[nn.Module], optimizers: Sequence[Optimizer], extra: Mapping[str, Any]
+    ) -> None:
+        self.models, self.optimizers, self._extra = models, optimizers, extra
+        self._inner = [m.module if isinstance(m, DistributedDataParallel) else m for m in models]
+        named = [(_plain(n), p) for model in self._inner for n, p in model.named_parameters()]
+        self.parameters = dict(named)
+        self._names = {id(parameter): name for name, parameter in named}
+        if not named or len(self.parameters) < len(named):
+            raise ValueError("give the audit models that have parameters, each with its own name")
+        trained = [p for each in optimizers for group in each.param_groups for p in group["params"]]
+        if not trained or any(id(parameter) not in self._names for parameter in trained):
+            raise ValueError(
+                "the optimizer must train the model's own parameters; shard the model first, "
+                "then make the optimizer, then the audit"
+            )
+        self.device = local(named[0][1]).device
+
+    def tensors(self) -> dict[str, Tensor]:
+        """Weights and optimizer state, under the names that distributed checkpoints use."""
+        tensors: dict[str, Tensor] = {f"model.{name}": p for name, p in self.parameters.items()}
+        for name, _, entries in self._optimizer_state():
+            for key in sorted(entries):
+                if isinstance(entries[key], Tensor):
+                    tensors[f"optimizer.state.{name}.{key}"] = entries[key]
+        return tensors
+
+    def buffers(self) -> dict[str, Tensor]:
+        return {_plain(n): b for model in self._inner for n, b in model.named_buffers()}
+
+    def gradients(self) -> list[Tensor]:
+        return [p.grad for p in self.parameters.values() if p.grad is not None]
+
+    def replicas(self) -> list[int]:
+        """The ranks that hold all that this one holds, with this one."""
+        groups = set()
+        for model in self.models:
+            if isinstance(model, DistributedDataParallel) and not model.parameters_to_ignore:
+                groups.add(tuple(dist.get_process_group_ranks(model.process_group)))
+            else:
+                groups |= {_replicas_of(parameter) for parameter in model.parameters()}
+        return list(groups.pop()) if len(groups) == 1 else [dist.get_rank()]
+
+    def chance(self) -> dict[str, Any]:
+        """The state of every global random generator."""
+        kind, words, *more = np.random.get_state()
+        devices = {"cpu": torch.device("cpu"), self.device.type: self.device}
+        return {
+            "torch": {name: default_generator(each).get_state() for name, each in devices.items()},
+            "python": random.getstate(),
+            "numpy": (kind, np.asarray(words).tolist(), *more),
+        }
+
+    def set_chance(self, chance: dict[str, Any]) -> None:
+        for name, state in chance["torch"].items():
+            default_generator(torch.device(name)).set_state(state)
+        random.setstate(chance["python"])
+        np.random.set_state(chance["numpy"])
+
+    def settings(self) -> list[list[dict[str, Any]]]:
+        """Each optimizer's learning rates and the like."""
+        return [
+            [{key: group[key] for key in group.keys() - {"params"}} for group in each.param_groups]
+            for each in self.optimizers
+        ]
+
+    def rest(self) -> dict[str, Any]:
+        """A copy of the small things, beside `tensors`, that a restart needs."""
+        return {
+            "chance": self.chance(),
+            "buffers": {name: local(each).clone() for name, each in self.buffers().items()},
+            "settings": copy.deepcopy(self.settings()),
+            "extra": {n: copy.deepcopy(each.state_dict()) for n, each in self._extra.items()},
+        }
+
+    def set_rest(self, rest: dict[str, Any]) -> None:
+        if rest["extra"].keys() != self._extra.keys():
+            raise ValueError(f"it was written with `extra` for {sorted(rest['extra'])}")
+        for name, each in self._extra.items():
+            each.load_state_dict(rest["extra"][name])
+        for optimizer, groups in zip(self.optimizers, rest["settings"], strict=True):
+            for group, settings in zip(optimizer.param_groups, groups, strict=True):
+                group.update(settings)
+        self.set_buffers(rest["buffers"])
+        self.set_chance(rest["chance"])
+
+    def set_buffers(self, values: Mapping[str, Tensor]) -> None:
+        for name, buffer in self.buffers().items():
+            local(buffer).detach().copy_(values[name])
+
+    def layout(self) -> dict[str, dict[str, Any]]:
+        """The optimizers' state with its tensors described. They make it only as they step."""
+
+        def describe(value: Any) -> Any:
+            if not isinstance(value, Tensor):
+                return {"value": value}
+            sharded = isinstance(value, DTensor)
+            return {"tensor": (sharded, list(value.shape), value.dtype, value.is_cpu)}
+
+        return {
+            name: {key: describe(value) for key, value in entries.items()}
+            for name, _, entries in self._optimizer_state()
+        }
+
+    def set_layout(self, layout: dict[str, dict[str, Any]]) -> None:
+        for name, parameter, entries in self._optimizer_state(create=True):
+            for key, described in layout.get(name, {}).items():
+                match described:
+                    case {"value": value}:
+                        entries[key] = value
+                    case {"tensor": (True, _, dtype, _)}:
+                        entries[key] = torch.zeros_like(parameter, dtype=dtype)
+                    case {"tensor": (_, shape, dtype, on_cpu)}:
+                        device = "cpu" if on_cpu else self.device
+                        entries[key] = torch.zeros(shape, dtype=dtype, device=device)
+
+    def _optimizer_state(self, create: bool = False) -> list[tuple[str, Tensor, dict[str, Any]]]:
+        return [
+            (self._names[id(parameter)], parameter, each.state[parameter])
+            for each in self.optimizers
+            for group in each.param_groups
+            for parameter in group["params"]
+            if create or parameter in each.state
+        ]
+
+
+def prints_of(value: Any) -> list[Print]:
+    """Covers the tensors and plain values in nested lists and mappings, such as a batch."""
+    if isinstance(value, Tensor):
+        return [fingerprint(value)]
+    if isinstance(value, np.ndarray):
+        return [draw(value.tobytes())]
+    if isinstance(value, Mapping):
+        return [each for key in sorted(value, key=str) for each in prints_of(value[key])]
+    if isinstance(value, list | tuple):
+        plain = all(isinstance(leaf, int | float | str) for leaf in value)
+        return [draw(repr(list(value)))] if plain else [p for v in value for p in prints_of(v)]
+    return [draw(repr(value))] if isinstance(value, int | float | str | bytes) else []
+
+
+def resolved(prints: list[Print]) -> list[Print]:
+    resolve(prints)
+    return prints
+
+
+def versions(tensors: Sequence[Tensor]) -> list[tuple[int, int]]:
+    """Numbers that change when one of these tensors is written in place, or given other data."""
+    return [(tensor._version, local(tensor).data_ptr()) for tensor in tensors]
+
+
+def _replicas_of(parameter: Tensor) -> tuple[int, ...]:
+    if isinstance(parameter, DTensor) and parameter.placements[0].is_replicate():
+        return tuple(dist.get_process_group_ranks(parameter.device_mesh.get_group(0)))
+    return (dist.get_rank(),)
+
+
+def _plain(name: str) -> str:
+    return name.replace("_checkpoint_wrapped_module.", "")

@@ -1,0 +1,337 @@
+"""One audited step of a PyTorch job. See docs/pytorch.md.
+
+A step has one tally, between its gradient and its update. So an update is judged at the next step's
+tally, or at a checkpoint's, by the state as it is then.
+"""
+
+import logging
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any
+
+from replayaudit import joining
+from replayaudit.digest import digest, draw
+from replayaudit.evidence_pb2 import Grade, Point, Work
+from replayaudit.inquest import Finding
+from replayaudit.job import PeerLostError
+from replayaudit.sampling import Sampling
+from replayaudit.stepping import MAX_CONVICTED, MAX_QUIET_STEPS, PATIENCE, StoppedError
+from replayaudit.torch.exchange import Balance
+from replayaudit.torch.inquest import Inquest, Statement, sampled_work
+from replayaudit.torch.preflight import refuse
+from replayaudit.torch.prints import Print, combine, fingerprint, resolve
+from replayaudit.torch.replaying import Beneath, Player, Sample
+from replayaudit.torch.running import Gradient, Run, Update
+from replayaudit.torch.screen import Report, Screen
+from replayaudit.torch.settings import TorchSettings
+from replayaudit.torch.state import State
+from replayaudit.torch.tape import Tape
+from replayaudit.torch.trail import Entry, Trail
+from replayaudit.torch.watch import Guard, Record, Watch
+
+#: Unless `replay_share` asks for more, a sample is this share of one step's operators.
+SAMPLED_STRETCH = 1 / 8
+#: Lazy set-up, such as DDP's new buckets, changes the first runs. Two in a row must then be alike.
+MAX_TRIAL_RUNS = 5
+
+log = logging.getLogger("replayaudit")
+
+
+@dataclass(slots=True)
+class Doubts:
+    """This rank's share of a tally about one half of a step. All sum to 0 if that was sound."""
+
+    alarms: int = 0
+    disputes: int = 0
+    exchange: int = 0
+    replicas: int = 0
+    strays: int = 0  #: under `verify`: it differs from the trail
+    sample: Sample | None = field(default=None)
+
+    def fields(self, half: str) -> dict[str, int]:
+        names = ("alarms", "disputes", "exchange", "replicas", "strays")
+        return {f"{half} {name}": getattr(self, name) for name in names}
+
+
+_REASONS = {
+    "alarms": "a self-check failed",
+    "disputes": "a sampled replay differs",
+    "exchange": "a collective gave a wrong result",
+    "replicas": "the replicas differ",
+    "strays": "it differs from the original run",
+}
+
+
+class Stepper:
+    def __init__(
+        self, player: Player, state: State, settings: TorchSettings, beneath: Beneath, trail: Trail
+    ) -> None:
+        self.crew, self.trail = player.crew, trail
+        self._player, self._state, self._settings, self._beneath = player, state, settings, beneath
+        key, share = self.crew.folder.key(), settings.replay_share
+        self._key, self._sampling = key, Sampling(key, 1, share, settings.checkpoint_every)
+        self._stretch = 1.0 if share else SAMPLED_STRETCH
+        self._screen = Screen(settings.screen) if settings.screen else None
+        self._update_screen = Screen(settings.screen) if settings.screen else None
+        self._replicas = state.replicas()
+        #: The prints of the state, as of the last tally.
+        self.held: list[Print] = []
+        self.update: Update | None = None
+        self.guard = Guard()
+        self.report: Report | None = None
+        self.chips_counted = 0
+        #: Called before the job stops or goes on tainted, while the state is still the voted one.
+        self.rescue: Callable[[], None] = lambda: None
+        self._gradient_record = Record([], [], 0, 0)
+        self._spoiled = False
+        self._first_step = self.crew.step
+        self._unresolved_streak = self._quiet_until_step = 0
+
+    def gradient(self, function: Callable[..., Any], call: Any) -> Any:
+        """Runs the job's gradient function, settles the step before, and begins the update."""
+        self.crew.board.turn_page()
+        step = self.crew.step + bool(self.update)
+        gradient = Gradient(self._state, self._beneath, step, function, call)
+        if step == self._first_step > 1:
+            self._rehearse(gradient, excused=False)  # so as to go on just like an unbroken run
+        run, finding = self._try(gradient, step, self._sample_tape(step))
+        if finding.spoiled and self._settings.on_error == "repair":
+            joining.begin_attempt(self.crew)
+            run, again = self._try(gradient, step, self._tape(), repairing=True)
+            if again.spoiled:
+                raise StoppedError(finding)
+            finding = again
+        self._spoiled = finding.spoiled
+        self._gradient_record = run.watch.record()
+        sampled = step == self._first_step or self._sampling.at(step) is not None
+        tape = self._update_tape(sampled)
+        inputs = combine([*self.held, *run.gradients])
+        context, screen = self._beneath(step, "update"), self._update_screen if tape else None
+        self.guard.protect([])
+        self.update = Update(self._state, context, inputs, tape, screen)
+        return run.result
+
+    def close_update(self) -> None:
+        if self.update:
+            self.update.close()
+            self.guard.protect(self._state.tensors().values())
+
+    @property
+    def alone(self) -> bool:
+        """Replicas on three hosts check each other's updates. Any other is done twice, by tape."""
+        chips = self.crew.roster.chips
+        return len({chips[rank].host for rank in self._replicas}) < min(
+            3, self.crew.roster.host_count
+        )
+
+    def settle(self) -> None:
+        """Takes a tally of the state alone, as a checkpoint and the job's end need."""
+        self._tally(None, [], Doubts)
+
+    def _try(
+        self, gradient: Gradient, step: int, tape: Tape | None, repairing: bool = False
+    ) -> tuple[Run, Finding]:
+        crew, screen = self.crew, self._screen
+        run = gradient.run("train", tape, screen)
+        watch, first = run.watch, step == self._first_step
+        flags: list[Print] = (
+            [screen.flag(), watch.sums.wrong()] if screen and watch.sums else [0, 0]
+        )
+
+        def doubt() -> Doubts:
+            if screen:
+                self.report = screen.finish()
+                for finding in self.report.findings[:1]:
+                    log.warning("%s, step %d: %s", crew.chip.name, step, finding)
+            if step == 1 and not repairing:
+                with gradient.keep():
+                    self._rehearse(gradient, excused=bool(flags[0]))
+            doubts = Doubts(alarms=bool(flags[0]), exchange=watch.balance.total() + int(flags[1]))
+            doubts.replicas = self._vote(combine(run.gradients))
+            doubts.strays = self._strays(step, "gradient", watch)
+            if tape:
+                self._cross_check(doubts, tape, Work.micro_batch, step)
+            return doubts
+
+        waiting = [watch.prints, watch.balance.prints, run.gradients, flags]
+        doubts, reasons = self._tally("gradient", waiting, doubt)
+        if first and tape:  # what does not fit on this tape will not fit on later ones
+            self._limit_samples(1.0 if tape.whole else tape.operators / watch.operators)
+        if not reasons or self._quiet:
+            self._unresolved_streak *= not tape
+            return run, Finding(spoiled=bool(reasons))
+
+        inquest = Inquest(self._player, _REASONS[reasons[0]])
+        if doubts.sample:
+            inquest.into_samples(doubts.sample, first)
+        if reasons != ["disputes"] and not (step == 1 and inquest.explained):
+            self._examine_gradient(inquest, gradient, watch, bool(doubts.alarms), reasons)
+        finding = inquest.close()
+        self._respond(finding, repairable=not repairing)
+        return run, finding
+
+    def _examine_gradient(
+        self, inquest: Inquest, gradient: Gradient, watch: Watch, failed: bool, reasons: list[str]
+    ) -> None:
+        def rerun(taped: bool) -> Watch:
+            with gradient.keep():
+                again = gradient.run("train", self._tape() if taped else None).watch
+            resolve(again.prints)
+            return again
+
+        said = Statement(self.crew.chip, watch.record(), failed)
+        if self.crew.step == 1:  # DDP would sum in other buckets now, but the step is on a tape
+            inquest.into_tape(Work.gradient, said if failed else None, watch, vouch=False)
+        elif not inquest.into_gradients(said, rerun):
+            inquest.blame_exchange()
+        if {"exchange", "replicas"} & set(reasons):
+            inquest.blame_exchange()
+
+    def _tally(
+        self, half: str | None, waiting: list[list[Print]], doubt: Callable[[], Doubts]
+    ) -> tuple[Doubts, list[str]]:
+        """Waits for the device, takes the tally, and commits the last update if there is one."""
+        crew, update = self.crew, self.update
+        self.held = [fingerprint(tensor) for tensor in self._state.tensors().values()]
+        if update:
+            update.reached(self.held)
+            with self._beneath(crew.step, "update"):
+                again, flags = update.again(), [update.flag]
+            waiting += [update.watch.prints, update.watch.balance.prints, again, flags]
+        resolve(self.held, *waiting)
+        earlier = self._doubt_update(update.watch, again, bool(flags[0])) if update else Doubts()
+        doubts = doubt()
+
+        premises = draw(crew.lineage.SerializeToString())
+        sums = crew.tally.take(
+            premises=premises,
+            chips=1,
+            state=draw(crew.rank, combine(self.held)),
+            **earlier.fields("update"),
+            **doubts.fields("gradient"),
+        )
+        if not crew.tally.unanimous(sums["premises"], premises):
+            raise PeerLostError("the workers disagree about the run's history")
+        self.chips_counted, state = sums["chips"], f"{sums['state']:016x}"
+        if update:
+            reasons = [name for name in _REASONS if sums[f"update {name}"]]
+            if reasons and not self._quiet:
+                self._spoiled |= self._examine_update(update.watch, earlier, reasons).spoiled
+            self._spoiled |= bool(reasons) and self._quiet
+            self._commit(state, update.watch.record())
+        elif crew.lineage.state not in ("", state):
+            refuse(crew, "the weights or the optimizer's state are not those that were voted")
+        crew.lineage.state = state
+        return doubts, [name for name in _REASONS if half and sums[f"{half} {name}"]]
+
+    def _doubt_update(self, watch: Watch, again: list[Print], flagged: bool) -> Doubts:
+        doubts = Doubts(exchange=watch.balance.total(), replicas=self._vote(combine(self.held)))
+        doubts.strays = self._strays(self.crew.step, "update", watch)
+        if watch.tape:
+            if self._update_screen:
+                self._update_screen.finish()
+            made = [combine([again[i] for i in turn]) for turn in watch.probes_by_turn()]
+            doubts.alarms = flagged or made != watch.record().made
+        step = self.crew.step
+        if step == self._first_step or self._sampling.at(step):
+            self._cross_check(doubts, watch.tape, Work.update, step)
+        return doubts
+
+    def _examine_update(self, watch: Watch, doubts: Doubts, reasons: list[str]) -> Finding:
+        crew, inquest = self.crew, Inquest(self._player, _REASONS[reasons[0]])
+        if doubts.sample:
+            inquest.into_samples(doubts.sample, first=crew.step == self._first_step)
+        said = Statement(crew.chip, watch.record(), failed=bool(doubts.alarms))
+        inquest.into_tape(Work.update, said if said.failed else None, watch, vouch=False)
+        if "replicas" in reasons:
+            # If the job goes on, those that differ are nobody's replica any more.
+            dissenters = inquest.into_replicas(said.record, self._replicas)
+            others = [rank for rank in self._replicas if rank not in dissenters]
+            self._replicas = [crew.rank] if crew.rank in dissenters else others
+        if "exchange" in reasons:
+            inquest.blame_exchange()
+        finding = inquest.close()
+        self._respond(finding, repairable=False)
+        return finding
+
+    def _commit(self, state: str, update: Record) -> None:
+        crew, lineage = self.crew, self.crew.lineage
+        grade = Grade.screened if self._screen else Grade.sampled
+        if self._spoiled and lineage.grade != Grade.tainted:
+            lineage.first_bad.CopyFrom(Point(attempt=lineage.attempt, step=crew.step))
+        lineage.grade = min(lineage.grade, Grade.tainted if self._spoiled else grade)
+        lineage.digest, lineage.step = digest(lineage.digest, state).hex(), crew.step
+        self.trail.entries.append(Entry(lineage.attempt, self._gradient_record, update))
+        self.update, self._spoiled = None, False
+
+    def _respond(self, finding: Finding, repairable: bool) -> None:
+        crew, lineage, policy = self.crew, self.crew.lineage, self._settings.on_error
+        crew.named.update(finding.convicted)
+        lineage.convicted.extend(sorted(finding.convicted.keys() - set(lineage.convicted)))
+        del lineage.convicted[:-MAX_CONVICTED]
+        self._unresolved_streak = self._unresolved_streak + 1 if finding.unresolved else 0
+        if self._unresolved_streak >= PATIENCE and lineage.grade == Grade.tainted:
+            self._quiet_until_step = crew.step + min(2**self._unresolved_streak, MAX_QUIET_STEPS)
+        at_fault = finding.spoiled or bool(finding.convicted)
+        beyond_repair = policy == "repair" and finding.spoiled and not repairable
+        if at_fault and not self.update:
+            self.rescue()
+        if (policy == "stop" and at_fault) or beyond_repair:
+            raise StoppedError(finding)
+
+    def _rehearse(self, gradient: Gradient, excused: bool) -> None:
+        """Refuses a job whose step gives other results when it is run again."""
+        tally, last = self.crew.tally, None
+        for _ in range(MAX_TRIAL_RUNS):
+            watch = gradient.run("preflight").watch
+            resolve(watch.prints)
+            differs, last = watch.record() != last, watch.record()
+            sums = tally.take(differs=differs, excused=excused)
+            if not sums["differs"] or sums["excused"]:
+                return
+        advice = (
+            "the same step gives other results each time. Pass the batch to the audited function "
+            "as an argument, and keep counters, clocks and private random generators out of it"
+        )
+        refuse(self.crew, advice if differs else "")
+
+    def _vote(self, value: int) -> int:
+        balance = Balance([], [])
+        balance.alike([value], self._replicas.index(self.crew.rank), len(self._replicas))
+        return balance.total()
+
+    def _cross_check(self, doubts: Doubts, tape: Tape | None, kind: Work.Kind, step: int) -> None:
+        work, pairing = sampled_work(self._player, kind, step), draw(self._key, "pairing", step)
+        doubts.sample = self._player.cross_check(tape, work, pairing, bool(doubts.alarms))
+        doubts.disputes = bool(doubts.sample.dispute)
+
+    def _strays(self, step: int, half: str, watch: Watch) -> bool:
+        return False
+
+    def _tape(self, operators: range | None = None) -> Tape:
+        return Tape(True, self._settings.max_tape_bytes, operators)
+
+    def _limit_samples(self, stretch: float) -> None:
+        mine = f"{min(stretch, self._stretch):.6f}".encode()
+        self._stretch = float(self.crew.board.meet(mine, min))
+        self.crew.lineage.replay_share = self._sampling.share * self._stretch
+
+    def _sample_tape(self, step: int) -> Tape | None:
+        if step == self._first_step:
+            return self._tape()
+        if not self._sampling.at(step):
+            return None
+        if self._stretch == 1:
+            return self._tape()
+        count = self._gradient_record.operators
+        length = max(1, round(count * self._stretch))
+        start = draw(self._key, "stretch", step) % (count + length) - length + 1
+        return self._tape(range(start + 1, start + 1 + length))
+
+    def _update_tape(self, sampled: bool) -> Tape | None:
+        return Tape(sampled, float("inf")) if self.alone else None
+
+    @property
+    def _quiet(self) -> bool:
+        """Only ever true once the lineage is tainted, when there is nothing left to certify."""
+        return self.crew.step < self._quiet_until_step

@@ -1,0 +1,284 @@
+"""A tape: the operators that one chip ran, and the values that came to it from outside.
+
+Any chip can play a tape by itself, with no model, data loader or collective. That is how a witness
+redoes the work of one shard or one stage, which no other rank holds. Tensors are written down as
+views of numbered storages, so that aliases, writes in place and alignment come out the same.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+import torch
+from torch import Tensor
+from torch._ops import OpOverload
+from torch.multiprocessing.reductions import StorageWeakRef
+
+from replayaudit.torch.prints import Print, fingerprint, tensors_in, unwatched
+
+#: An instruction is ["load", view, leaf], ["probe", view], or
+#: ["call", operator, args, kwargs, outputs' views, the generator's device and leaf]. All is JSON.
+Instruction = list[Any]
+Span = tuple[int, int]
+
+#: These write their first argument without reading it.
+_OVERWRITING = {"copy_", "_foreach_copy_", "fill_", "zero_", "_foreach_zero_"}
+
+
+class _OpaqueError(TypeError):
+    """An argument cannot be written down."""
+
+
+@dataclass(slots=True)
+class _Storage:
+    number: int
+    alive: StorageWeakRef  #: keeps its address from being used for another storage
+    known: list[Span] = field(default_factory=list)  #: bytes that a player has too
+
+
+def reads_values(func: OpOverload) -> bool:
+    """False for operators that look only at the shape of their arguments."""
+    return not (func._opname.endswith("_like") or func._opname.startswith("new_"))
+
+
+def span_of(tensor: Tensor) -> Span:
+    """The bytes of its storage between a tensor's first element and its last."""
+    reach = sum((size - 1) * step for size, step in zip(tensor.shape, tensor.stride(), strict=True))
+    start = int(tensor.storage_offset()) * tensor.element_size()
+    return start, start + (reach + 1) * tensor.element_size() * bool(tensor.numel())
+
+
+class Tape:
+    """A `thorough` tape fingerprints what each operator read and wrote, and is kept on the host.
+
+    Recording ends early once the leaves fill `max_bytes`. The tape is then no longer `whole`.
+    """
+
+    def __init__(self, thorough: bool, max_bytes: float, operators: range | None = None) -> None:
+        self.thorough, self.whole = thorough, operators is None
+        self.program: list[Instruction] = []
+        self.leaves: list[Tensor] = []
+        #: What each probe saw as it was recorded, and which of them were of fresh results.
+        self.prints: list[Print] = []
+        self.results: set[int] = set()
+        self.operators = 0
+        self._wanted, self._room_bytes = operators, max_bytes
+        self._storages: dict[int, _Storage] = {}
+
+    def wants(self, operator: int) -> bool:
+        return self._room_bytes >= 0 and (self._wanted is None or operator in self._wanted)
+
+    def probe(self, tensor: Tensor) -> int:
+        """Has players fingerprint a tensor at this point. Returns the probe's number."""
+        self.program.append(["probe", self._read(tensor)])
+        self.prints.append(fingerprint(tensor) if self.thorough else 0)
+        return len(self.prints) - 1
+
+    def forget(self, tensor: Tensor) -> None:
+        """Something that is not on the tape wrote this tensor, so its next reader loads it."""
+        if tensor.layout == torch.strided:
+            self._storage(tensor).known.clear()
+
+    def call(self, func: OpOverload, args: Sequence[Any], kwargs: dict[str, Any]) -> Any:
+        """Runs an operator, and writes it down."""
+        self.operators += 1
+        read, written = roles(func, args, kwargs)
+        try:
+            call = ["call", str(func), self._encode(args), self._encode(list(kwargs.items()))]
+        except _OpaqueError:
+            for tensor in written:
+                self.forget(tensor)
+            return func(*args, **kwargs)
+        for tensor in read:
+            self.probe(tensor) if self.thorough else self._read(tensor)
+        chance = None
+        if torch.Tag.nondeterministic_seeded in func.tags:
+            devices = (tensor.device for tensor in (*read, *written))
+            device = torch.device(kwargs.get("device") or next(devices, "cpu"))
+            given = (a for a in (*args, *kwargs.values()) if isinstance(a, torch.Generator))
+            with unwatched():
+                state = (next(given, None) or default_generator(device)).get_state()
+            chance = [device.type, self._keep(state)]
+
+        result = func(*args, **kwargs)
+        outputs = list(tensors_in(result))
+        self.program.append(
+            [*call, [self._view(t) if _plain(t) else None for t in outputs], chance]
+        )
+        for tensor in filter(_plain, {id(t): t for t in (*outputs, *written)}.values()):
+            self._storage(tensor).known[:] = _union(self._storage(tensor).known, span_of(tensor))
+            if self.thorough:
+                self.results.add(self.probe(tensor))
+        return result
+
+    def _storage(self, tensor: Tensor) -> _Storage:
+        storage = tensor.untyped_storage()
+        if storage._cdata not in self._storages:
+            self._storages[storage._cdata] = _Storage(len(self._storages), StorageWeakRef(storage))
+        return self._storages[storage._cdata]
+
+    def _view(self, tensor: Tensor) -> dict[str, Any]:
+        if not _plain(tensor):
+            raise _OpaqueError
+        size_bytes = max(tensor.untyped_storage().nbytes(), span_of(tensor)[1])
+        place = [tensor.storage_offset(), list(tensor.shape), list(tensor.stride())]
+        kind = [tensor.device.type, size_bytes, _name(tensor.dtype)]
+        return {"view": [self._storage(tensor).number, *kind, *place]}
+
+    def _read(self, tensor: Tensor) -> dict[str, Any]:
+        """Makes a leaf of each stretch of the tensor that a player would not have."""
+        storage = self._storage(tensor)
+        for start, stop in _gaps(storage.known, span_of(tensor)):
+            with unwatched():
+                raw = torch.empty(0, dtype=torch.uint8, device=tensor.device)
+                raw.set_(tensor.untyped_storage(), start, [stop - start], [1])
+            self.program.append(["load", self._view(raw), self._keep(raw)])
+            storage.known[:] = _union(storage.known, (start, stop))
+        return self._view(tensor)
+
+    def _keep(self, raw: Tensor) -> int:
+        with unwatched():
+            device = "cpu" if self.thorough else raw.device
+            self.leaves.append(raw.to(device, non_blocking=True, copy=True))
+        self._room_bytes -= len(raw)
+        self.whole &= self._room_bytes >= 0
+        return len(self.leaves) - 1
+
+    def _encode(self, value: Any) -> Any:
+        if value is None or isinstance(value, bool | int | float | str):
+            return value
+        if isinstance(value, Tensor):
+            return self._view(value)
+        if isinstance(value, list | tuple):
+            return [self._encode(item) for item in value]
+        if isinstance(value, torch.dtype | torch.layout | torch.memory_format):
+            return {"torch": _name(value)}
+        if isinstance(value, torch.device):
+            return {"device": value.type}
+        if isinstance(value, torch.Generator):
+            return None  # a player gives its state to the default generator
+        raise _OpaqueError
+
+
+def play(program: Sequence[Instruction], leaf: Callable[[int], Tensor]) -> list[Print]:
+    """Runs a tape on this chip, and returns what its probes see."""
+    storages: dict[int, torch.UntypedStorage] = {}
+    last_use = {number: i for i, each in enumerate(program) for number in _storages_in(each)}
+
+    def decode(value: Any) -> Any:
+        match value:
+            case list():
+                return [decode(item) for item in value]
+            case {"torch": name}:
+                return getattr(torch, name)
+            case {"device": kind}:
+                return torch.device(kind)
+            case {"view": [number, device, size_bytes, dtype, *place]}:
+                with unwatched():
+                    if number not in storages:
+                        storages[number] = torch.UntypedStorage(size_bytes, device=device)
+                    elif storages[number].nbytes() < size_bytes:
+                        storages[number].resize_(size_bytes)
+                    empty = torch.empty(0, dtype=getattr(torch, dtype), device=device)
+                    return empty.set_(storages[number], *place)
+        return value
+
+    prints = []
+    with torch.no_grad(), torch._C._DisableAutocast():
+        for index, instruction in enumerate(program):
+            match instruction:
+                case ["probe", view]:
+                    prints.append(fingerprint(decode(view)))
+                case ["load", view, number]:
+                    with unwatched():
+                        decode(view).copy_(leaf(number), non_blocking=True)
+                case ["call", name, args, kwargs, outputs, chance]:
+                    state = chance and (torch.device(chance[0]), leaf(chance[1]))
+                    result = _call(name, decode(args), dict(decode(kwargs)), state)
+                    for view, tensor in zip(outputs, tensors_in(result), strict=True):
+                        if view:
+                            storages[view["view"][0]] = tensor.untyped_storage()
+            for number in _storages_in(instruction):
+                if last_use[number] == index:
+                    storages.pop(number, None)
+    return prints
+
+
+def default_generator(device: torch.device) -> torch.Generator:
+    if device.type == "cpu":
+        return torch.default_generator
+    generators: Sequence[torch.Generator] = torch.cuda.default_generators
+    return generators[torch.cuda.current_device()]
+
+
+def _call(name: str, args: Any, kwargs: Any, chance: tuple[torch.device, Tensor] | None) -> Any:
+    namespace, operator, overload = name.split(".")
+    func = getattr(getattr(getattr(torch.ops, namespace), operator), overload)
+    if not chance:
+        return func(*args, **kwargs)
+    generator = default_generator(chance[0])
+    with unwatched():
+        own = generator.get_state()
+        generator.set_state(chance[1])
+    try:
+        return func(*args, **kwargs)
+    finally:
+        with unwatched():
+            generator.set_state(own)
+
+
+def roles(
+    func: OpOverload, args: Sequence[Any], kwargs: dict[str, Any]
+) -> tuple[list[Tensor], list[Tensor]]:
+    """The tensors whose values an operator reads, and those that it writes."""
+    read: list[Tensor] = []
+    written: list[Tensor] = []
+    for index, formal in enumerate(func._schema.arguments):
+        tensors = list(tensors_in(args[index] if index < len(args) else kwargs.get(formal.name)))
+        writes = bool(formal.alias_info and formal.alias_info.is_write)
+        written += tensors if writes else []
+        if writes and (formal.kwarg_only or func._opname in _OVERWRITING):
+            read += [tensor for tensor in tensors if not _dense(tensor)]  # its gaps must be kept
+        elif reads_values(func):
+            read += tensors
+    return read, written
+
+
+def _plain(tensor: Tensor) -> bool:
+    unusual = tensor.is_meta or tensor.is_nested or tensor.is_conj() or tensor.is_neg()
+    return tensor.layout == torch.strided and not unusual
+
+
+def _dense(tensor: Tensor) -> bool:
+    return _plain(tensor) and span_of(tensor)[1] - span_of(tensor)[0] <= tensor.nbytes
+
+
+def _name(value: object) -> str:
+    return str(value).removeprefix("torch.")
+
+
+def _gaps(known: list[Span], wanted: Span) -> list[Span]:
+    gaps, (start, stop) = [], wanted
+    for low, high in known:
+        if start < min(low, stop):
+            gaps.append((start, min(low, stop)))
+        start = max(start, high)
+    return [*gaps, (start, stop)] if start < stop else gaps
+
+
+def _union(known: list[Span], new: Span) -> list[Span]:
+    merged: list[Span] = []
+    for low, high in sorted([*known, new]):
+        if merged and low <= merged[-1][1]:
+            merged[-1] = merged[-1][0], max(high, merged[-1][1])
+        else:
+            merged.append((low, high))
+    return merged
+
+
+def _storages_in(value: Any) -> Iterator[int]:
+    if isinstance(value, list):
+        for item in value:
+            yield from _storages_in(item)
+    elif isinstance(value, dict) and "view" in value:
+        yield value["view"][0]

@@ -1,0 +1,115 @@
+"""The trail: each rank's record of each step, kept so that other chips can prove them later.
+
+A trail covers the steps from one checkpoint to the next. It outlives both.
+"""
+
+import logging
+from collections.abc import Iterator
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import Any
+
+from google.protobuf import json_format
+
+from replayaudit import checkpoint
+from replayaudit.crew import Crew
+from replayaudit.evidence_pb2 import Chip, Lineage
+from replayaudit.files import write_file
+from replayaudit.torch.watch import Record
+
+#: Ends the name of the copy that `verify` writes of a checkpoint that it has proved.
+VERIFIED = "-verified"
+MAX_LINKS = 100_000
+
+log = logging.getLogger("replayaudit")
+
+
+@dataclass(frozen=True, slots=True)
+class Entry:
+    attempt: int
+    gradient: Record
+    update: Record
+
+
+@dataclass(slots=True)
+class Trail:
+    previous: str  #: the checkpoint that these steps began at; "" for checkpoint 0
+    chip: Chip
+    setup: dict[str, str]  #: what must be the same for a right answer to have the same bits
+    entries: list[Entry] = field(default_factory=list)
+    #: Set as it is written or read.
+    lineage: Lineage = field(default_factory=Lineage)
+    rest: int = 0
+    serials: list[str] = field(default_factory=list)  #: of all chips, in rank 0's trail only
+
+    def write(self, crew: Crew, name: str, rest: int) -> None:
+        text = checkpoint.manifest_text(
+            crew.lineage,
+            previous=self.previous,
+            chip=json_format.MessageToDict(self.chip),
+            setup=self.setup,
+            entries=[asdict(entry) for entry in self.entries],
+            rest=rest,
+            serials=[chip.serial for chip in crew.roster.chips] if crew.rank == 0 else [],
+        )
+        folder = crew.folder.path / "trails" / name
+        try:
+            folder.mkdir(parents=True, exist_ok=True)
+            write_file(folder / f"{crew.rank}.json", text)
+        except OSError as error:
+            log.warning("%s can never be verified: %s", name, error)
+
+    @classmethod
+    def read(cls, folder: Path, name: str, rank: int) -> "Trail":
+        try:
+            kept: dict[str, Any] = checkpoint.read_manifest(
+                folder / "trails" / name, f"{rank}.json"
+            )
+        except ValueError:
+            raise ValueError(f"rank {rank}'s trail to {name} is missing or damaged") from None
+        entries = [
+            Entry(each["attempt"], Record(**each["gradient"]), Record(**each["update"]))
+            for each in kept["entries"]
+        ]
+        lineage = json_format.ParseDict(kept["lineage"], Lineage())
+        chip = Chip(**kept["chip"])
+        return cls(
+            kept["previous"], chip, kept["setup"], entries, lineage, kept["rest"], kept["serials"]
+        )
+
+
+def has_proof(path: Path) -> bool:
+    return (path.with_name(path.name + VERIFIED) / checkpoint.MANIFEST).exists()
+
+
+def unproved(folder: Path, name: str, rank: int) -> Iterator[tuple[str, Trail]]:
+    """The checkpoints from `name` back to the last one that is proved, which is left out."""
+    for _ in range(MAX_LINKS):
+        if name.endswith(VERIFIED) or has_proof(folder / name):
+            return
+        trail = Trail.read(folder, name, rank)
+        if not trail.previous:
+            return
+        yield name, trail
+        name = trail.previous
+
+
+def advice(crew: Crew, run: str, newest: str, convicted: dict[str, Chip]) -> str:
+    """Which checkpoints a convicted chip had a hand in, and what would prove them."""
+    touched: list[str] = []
+    since_touch: list[str] = []
+    try:
+        for name, trail in unproved(crew.folder.path, newest, 0):
+            since_touch.append(name)
+            if not convicted.keys().isdisjoint(trail.serials):
+                touched, since_touch = touched + since_touch, []
+    except ValueError as error:
+        return f"It is not known which checkpoints it touched: {error}."
+    if not touched:
+        return "It touched no checkpoint that is still unproved."
+    span = touched[0] if len(touched) == 1 else f"{touched[-1]} to {touched[0]}"
+    return (
+        f"It touched {span}, where an error within the screen's tolerance would be unseen. To "
+        f"prove them, run on other machines: replayaudit verify {run} --checkpoint "
+        f"{crew.folder.path / touched[0]} -- YOUR TORCHRUN COMMAND"
+    )

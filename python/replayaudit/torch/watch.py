@@ -1,0 +1,188 @@
+"""Watches one chip work, and fingerprints all that comes to it and all that it gives to others."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from itertools import groupby
+from typing import Any
+
+import torch
+import xxhash
+from torch import Tensor
+from torch._ops import OpOverload
+from torch.utils._python_dispatch import TorchDispatchMode, is_traceable_wrapper_subclass_type
+
+from replayaudit.torch import exchange
+from replayaudit.torch.exchange import Balance, Collective, Sums
+from replayaudit.torch.prints import Print, combine, fingerprint, local, tensors_in, unwatched
+from replayaudit.torch.tape import Tape, reads_values, roles, span_of
+
+MISPLACED_WRITE = (
+    "the weights or the optimizer's state changed where the audit cannot check it; "
+    "change them only between the audited gradient and the end of optimizer.step"
+)
+
+_FAKE = torch._C._TorchDispatchModeKey.FAKE
+
+
+@dataclass(frozen=True, slots=True)
+class Record:
+    """A chip's work as a dialogue: it got `given[0]`, made `made[0]`, got `given[1]`, and so on.
+
+    A chip answers only for what it made before it was first given something wrong.
+    """
+
+    given: list[int]
+    made: list[int]
+    operators: int
+    #: Covers the operators' names and the constants that the job's own code gave them.
+    course: int
+
+    def turns_alike(self, other: "Record") -> int:
+        """For how many turns both were given the same."""
+        pairs = list(zip(self.given, other.given, strict=False))
+        return next((turn for turn, (a, b) in enumerate(pairs) if a != b), len(pairs))
+
+
+class Watch(TorchDispatchMode):
+    """It lies above every other mode, and beneath DTensor, so it sees a job's local operators."""
+
+    def __init__(self, tape: Tape | None, sums: Sums | None) -> None:
+        super().__init__()  # type: ignore[no-untyped-call]
+        self.tape, self.sums, self.balance = tape, sums, Balance([], [])
+        self.prints: list[Print] = []
+        self.operators = 0
+        self._course = xxhash.xxh3_64()
+        self._was_made: list[bool] = []
+        self._probes: list[int] = []
+        self._in_flight: list[Collective] = []
+
+    def given(self, prints: Sequence[Print]) -> None:
+        self.prints += prints
+        self._was_made += [False] * len(prints)
+
+    def made(self, prints: Sequence[Print]) -> None:
+        """Notes outputs, in the order in which they were `probe`d."""
+        self.prints += prints
+        self._was_made += [True] * len(prints)
+
+    def probe(self, tensors: Iterable[Tensor]) -> None:
+        for tensor in tensors:
+            if self.tape and self.tape.whole:
+                self._probes.append(self.tape.probe(local(tensor)))
+
+    def land(self) -> None:
+        """Notes what came from the collectives whose results nobody has read."""
+        for call in list(self._in_flight):
+            self._arrived(call)
+
+    def record(self) -> Record:
+        """The prints must have been resolved."""
+        turns: dict[bool, list[int]] = {False: [], True: []}
+        for made, marks in groupby(zip(self._was_made, self.prints, strict=True), lambda m: m[0]):
+            turns[made].append(combine([each for _, each in marks]))
+        return Record(turns[False], turns[True], self.operators, self._course.intdigest())
+
+    def probes_by_turn(self) -> list[list[int]]:
+        """Which of the tape's probes make up each item of the record's `made`."""
+        probes = iter(self._probes)
+        return [[next(probes) for _ in run] for made, run in groupby(self._was_made) if made]
+
+    def __torch_dispatch__(
+        self, func: OpOverload, types: Any, args: Any = (), kwargs: Any = None
+    ) -> Any:
+        kwargs = kwargs or {}
+        if torch._C._get_dispatch_mode(_FAKE):  # DTensor is working out a shape
+            return func(*args, **kwargs)
+        if any(kind is not Tensor for kind in types):
+            return NotImplemented
+        if func is torch.ops.aten.lift_fresh.default and args[0].is_cpu:  # as in torch.tensor(...)
+            self._course.update(b"%d" % fingerprint(args[0]))
+        if func.is_view or torch.Tag.inplace_view in func.tags or func.namespace == "profiler":
+            return func(*args, **kwargs)
+        collective = func.namespace in exchange.NAMESPACES
+        if collective and func._opname in exchange.IDLE:
+            return func(*args, **kwargs)
+        if self._in_flight and reads_values(func):
+            if self._completes_scatter(func, args):
+                with unwatched():
+                    return func(*args, **kwargs)
+            # A job waits for a collective before it touches the result, so it is there by now.
+            for tensor in tensors_in([args, list(kwargs.values())]):
+                for call in [c for c in self._in_flight if _overlaps(c, tensor)]:
+                    self._arrived(call)
+        self.operators += 1
+        if collective:
+            return self._communicate(func, args, kwargs)
+        constants = [each for each in (*args, *kwargs.values()) if type(each) in (int, float)]
+        self._course.update(f"{func._opname}{constants}".encode())
+        if self.tape and self.tape.wants(self.operators):
+            return self.tape.call(func, args, kwargs)
+        return func(*args, **kwargs)
+
+    def _communicate(self, func: OpOverload, args: Any, kwargs: dict[str, Any]) -> Any:
+        call = Collective(func, args, kwargs)
+        prints = [fingerprint(tensor) for tensor in call.sent]
+        self.probe(call.sent)
+        self.made(prints)
+        self.balance.sent(call, prints)
+        if self.sums:
+            self.sums.sent(call)
+        result = func(*args, **kwargs)
+        call.started(result)
+        if call.received:
+            self._in_flight.append(call)
+        return result
+
+    def _arrived(self, call: Collective) -> None:
+        self._in_flight.remove(call)
+        for tensor in call.received:
+            if call.functional:
+                with unwatched():
+                    torch.ops._c10d_functional.wait_tensor(tensor)
+            if self.tape:
+                self.tape.forget(tensor)
+        prints = [fingerprint(tensor) for tensor in call.received]
+        self.given(prints)
+        self.balance.received(call, prints)
+        if self.sums:
+            self.sums.received(call)
+
+    def _completes_scatter(self, func: OpOverload, args: Any) -> bool:
+        """Gloo's reduce-scatter copies its result into place when the job waits for it."""
+        if func is not torch.ops.aten.copy_.default or not args[0].is_cpu:
+            return False
+        return any(c.pattern == "scatter" and _overlaps(c, args[0]) for c in self._in_flight)
+
+
+class Guard(TorchDispatchMode):
+    """Refuses a write to the state outside the update, which would look just like a fault."""
+
+    def __init__(self) -> None:
+        super().__init__()  # type: ignore[no-untyped-call]
+        self._storages: set[int] = set()
+
+    def protect(self, tensors: Iterable[Tensor]) -> None:
+        self._storages = {local(tensor).untyped_storage()._cdata for tensor in tensors}
+
+    def __torch_dispatch__(
+        self, func: OpOverload, types: Any, args: Any = (), kwargs: Any = None
+    ) -> Any:
+        kwargs = kwargs or {}
+        if any(map(is_traceable_wrapper_subclass_type, types)):
+            return NotImplemented
+        if func._schema.is_mutable:
+            written = (
+                each for each in roles(func, args, kwargs)[1] if each.layout == torch.strided
+            )
+            if any(each.untyped_storage()._cdata in self._storages for each in written):
+                raise RuntimeError(MISPLACED_WRITE)
+        return func(*args, **kwargs)
+
+
+def _overlaps(call: Collective, tensor: Tensor) -> bool:
+    for received in call.received:
+        if torch._C._is_alias_of(received, tensor):  # type: ignore[attr-defined]
+            (start, stop), (low, high) = span_of(received), span_of(tensor)
+            if start < high and low < stop:
+                return True
+    return False
