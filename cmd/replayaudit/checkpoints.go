@@ -28,21 +28,29 @@ Exit codes:
 	}
 	limit := cmd.Flags().Uint32("limit", 100, "list at most this many")
 	addQuery(cmd, func(ctx context.Context, q *query, args []string) error {
-		all := &api.CheckpointsResponse{}
-		for left := *limit; left > 0; left = *limit - uint32(len(all.Checkpoints)) {
-			page, err := ask(ctx, q, apiconnect.AuditClient.Checkpoints,
-				&api.CheckpointsRequest{Run: args[0], PageSize: left, PageToken: all.NextPageToken})
-			if err != nil {
-				return err
-			}
-			all.Checkpoints, all.Stale = append(all.Checkpoints, page.Checkpoints...), all.Stale || page.Stale
-			if all.NextPageToken = page.NextPageToken; all.NextPageToken == "" {
-				break
-			}
+		all, err := listCheckpoints(ctx, q, args[0], *limit)
+		if err != nil {
+			return err
 		}
 		usable := slices.ContainsFunc(all.Checkpoints, (*api.CheckpointStatus).GetAvailable)
 		return q.print(all, func() { printCheckpoints(q.out, all) }, findingIf(!usable))
 	})
+}
+
+func listCheckpoints(ctx context.Context, q *query, run string, limit uint32) (*api.CheckpointsResponse, error) {
+	all := &api.CheckpointsResponse{}
+	for left := limit; left > 0; left = limit - uint32(len(all.Checkpoints)) {
+		page, err := ask(ctx, q, apiconnect.AuditClient.Checkpoints,
+			&api.CheckpointsRequest{Run: run, PageSize: left, PageToken: all.NextPageToken})
+		if err != nil {
+			return nil, err
+		}
+		all.Checkpoints, all.Stale = append(all.Checkpoints, page.Checkpoints...), all.Stale || page.Stale
+		if all.NextPageToken = page.NextPageToken; all.NextPageToken == "" {
+			break
+		}
+	}
+	return all, nil
 }
 
 func printCheckpoints(out io.Writer, all *api.CheckpointsResponse) {
