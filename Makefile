@@ -4,7 +4,7 @@ export PATH := $(CURDIR)/.venv/bin:$(PATH)
 NATIVE := go.mod go.sum $(wildcard python/*/*.[ch]) \
 	$(shell find cmd internal -type f -not -name '*_test.go' -not -path '*/testdata/*' 2>/dev/null)
 
-.PHONY: all test lint test-python test-go demo proto lock clean
+.PHONY: all torch test lint test-python test-go demo proto lock clean
 
 all: .venv/.built
 
@@ -23,6 +23,8 @@ all: .venv/.built
 .venv/.torch: .venv/.locked requirements-torch.lock
 	.venv/bin/python -m pip install -q --disable-pip-version-check -r requirements.lock -r requirements-torch.lock
 	touch $@
+
+torch: all .venv/.torch
 
 test: lint test-python test-go
 

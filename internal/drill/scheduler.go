@@ -161,7 +161,7 @@ func (j *job) review(resume string, mayStart bool) (result outcome, detail strin
 			return broken, j.lastWords(w), 0
 		}
 	}
-	mayRejoin := j.OnWorkerLoss == "rejoin" && j.Audit != "off" && holders > 0 && exits[exitFinished] == nil
+	mayRejoin := j.OnWorkerLoss == "rejoin" && j.Audit != "off" && !j.UsesTorch() && holders > 0 && exits[exitFinished] == nil
 	switch {
 	case len(missing) == 0 && j.mustEvict():
 		return stopped, "", 0

@@ -41,11 +41,14 @@ func trainersFor(s *scenario.Scenario, binary string) ([]trainer, error) {
 	}
 	var trainers []trainer
 	for _, r := range s.Runs {
-		switch {
-		case r.Workload != "standin":
-			return nil, fmt.Errorf(`run %q: workload = %q cannot be run by this version; use "standin"`, r.ID, r.Workload)
-		case r.Exchange != "sockets":
-			return nil, fmt.Errorf(`run %q: exchange = %q cannot be run by this version; use "sockets"`, r.ID, r.Exchange)
+		if r.UsesTorch() {
+			if r.Pack {
+				return nil, fmt.Errorf("run %q: torch.distributed needs a process for each chip; leave out pack", r.ID)
+			}
+			const probe = "import importlib.util as u, sys; sys.exit(not (u.find_spec('torch') and u.find_spec('transformers')))"
+			if exec.Command(python, "-c", probe).Run() != nil {
+				return nil, fmt.Errorf("run %q needs PyTorch; run 'make torch', or pip install 'replayaudit[llama]'", r.ID)
+			}
 		}
 		trainers = append(trainers, standin{python})
 	}

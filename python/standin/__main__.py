@@ -21,9 +21,9 @@ def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m standin", description=__doc__)
     add = parser.add_argument
     add("job", type=Path, help="the job, as JSON")
-    add("--host", required=True, help="this machine's name")
-    add("--slot", type=int, required=True, help="its place among the job's hosts, from 0")
-    add("--coordinator", required=True, metavar="HOST:PORT", help="where slot 0 listens")
+    add("--host", help="this machine's name")
+    add("--slot", type=int, help="its place among the job's hosts, from 0")
+    add("--coordinator", metavar="HOST:PORT", help="where slot 0 listens")
     add("--spool", type=Path, default=Path("spool"), help="a folder on this machine's own disk")
     add("--service", default="", metavar="A,B,C", help="the service's nodes")
     add("--resume", type=Path, help="a checkpoint to start from")
@@ -37,6 +37,17 @@ def parse() -> argparse.Namespace:
 
 def run(args: argparse.Namespace) -> int:
     config = Config.load(args.job)
+    if "TORCHELASTIC_RUN_ID" in os.environ:  # torchrun starts each chip, and says which it is
+        args.slot, args.chip = divmod(int(os.environ["RANK"]), config.workers_per_host)
+        args.coordinator = "{MASTER_ADDR}:{MASTER_PORT}".format(**os.environ)
+        args.host = (args.host or "h{slot}").format(slot=args.slot)
+        args.spool /= args.host
+        if not config.uses_torch or int(os.environ["WORLD_SIZE"]) != config.chips:
+            raise ValueError(f'under torchrun, give "exchange": "torch" and {config.chips} ranks')
+    if None in (args.host, args.slot, args.coordinator):
+        raise ValueError("give --host, --slot and --coordinator, or start it with torchrun")
+    if args.pack and config.uses_torch:
+        raise ValueError("torch.distributed needs a process for each chip; leave out --pack")
     name, _, port = args.coordinator.rpartition(":")
     if not port.isdigit():
         raise ValueError(f"--coordinator {args.coordinator}: give HOST:PORT")
@@ -60,6 +71,10 @@ def run(args: argparse.Namespace) -> int:
             if line["kind"] in args.pause_on.split(","):
                 sys.stdin.readline()
 
+    if args.chip is not None and config.workload == "llama":
+        from standin.llama_worker import LlamaWorker  # PyTorch is optional
+
+        return LlamaWorker(config, host, args.chip, output).run()
     if args.chip is not None:
         return Worker(config, host, args.chip, output).run()
 

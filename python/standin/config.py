@@ -19,6 +19,10 @@ BIAS_LIMIT = 1 << 18
 _SMALLEST_LIMIT = 7
 _CHOICES = {
     "audit": ("off", "replay", "full"),
+    "workload": ("standin", "llama"),
+    "dtype": ("float32", "bfloat16", "float16"),
+    "parallel": ("ddp", "fsdp", "hsdp", "tp", "pp"),
+    "exchange": ("sockets", "torch"),
     "retention": ("honour_pin", "newest"),
     "on_named": ("continue", "repair", "replace_and_resume"),
     "on_worker_loss": ("rejoin", "resume_recommended"),
@@ -51,6 +55,10 @@ class Config:
     layers: int = 2
     rows: int = 16  #: in a micro-batch
     features: Sequence[str] = ()
+    workload: str = "standin"
+    dtype: str = "float32"  #: of a Llama, like `parallel`
+    parallel: str = "ddp"
+    exchange: str = "sockets"
     audit: str = "full"
     replay_share: float | None = None  #: None leaves it to the library
     checkpoint_every: int = 100
@@ -92,7 +100,7 @@ class Config:
         self._need("anomalies", known, f"a map from steps to {', '.join(ANOMALIES)}")
         self._set("features", tuple(self.features))
         self._set("anomalies", {int(step): kind for step, kind in self.anomalies.items()})
-        if self.limit < _SMALLEST_LIMIT:
+        if self.workload == "standin" and self.limit < _SMALLEST_LIMIT:
             raise ValueError(
                 f"a step of {self.rows_per_step} rows cannot be summed exactly in 32 bits; "
                 "use fewer rows, micro_batches or chips"
@@ -114,6 +122,10 @@ class Config:
     @property
     def chips(self) -> int:
         return self.hosts * self.workers_per_host
+
+    @property
+    def uses_torch(self) -> bool:
+        return self.workload == "llama" or self.exchange == "torch"
 
     @property
     def rows_per_step(self) -> int:

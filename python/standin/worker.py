@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Literal
+from typing import TYPE_CHECKING, Any, Literal
 
 from replayaudit import Audit, Chip, PeerLostError, RunFolder, Settings, StoppedError
 from standin import links
@@ -15,6 +15,9 @@ from standin.exchange import Butterfly
 from standin.injector import Injector
 from standin.model import Model
 from standin.unaudited import Unaudited
+
+if TYPE_CHECKING:
+    from standin.gloo import Gloo
 
 FINISHED, BAD_INPUT, STOPPED, PEER_LOST = 0, 2, 3, 4
 #: Rejoins in a row with no step between them. More means that something else is wrong.
@@ -43,85 +46,47 @@ class Host:
     faults: Path | None = None
 
 
-class Worker:
+class Seat:
+    """A chip's place in a job, and the lines that it prints. Both workloads build on it."""
+
     def __init__(
         self, config: Config, host: Host, index: int, output: Callable[[Line], None]
     ) -> None:
-        self._config, self._host, self._output = config, host, output
-        self._name = f"{host.name}w{index}"
-        self._rank = host.slot * config.workers_per_host + index
-        self._attempt = 0
+        self.config, self.host, self._output = config, host, output
+        name = f"{host.name}w{index}"
+        self.chip = Chip(host=host.name, name=name, serial=f"{config.fleet}/{name}")
+        self.rank = host.slot * config.workers_per_host + index
+        self._attempt, self._due = 0, 0.0
         self._began: tuple[float, float] | None = None
-
-        def injected(**fields: Any) -> None:
-            self.tell("injected", fields)
-
-        injector = Injector(host.faults, self._name, host.name, injected) if host.faults else None
-        self._model = Model(config, RunFolder(config.folder).key(), injector)
-        self._group = Butterfly(host.coordinator, config.id, self._rank, config.chips, injector)
-        self._trainer: Audit | Unaudited
-        if config.audit == "off":
-            self._trainer = Unaudited(self._model, config, host.resume, self.tell)
-        else:
-            serial = f"{config.fleet or config.id}/{self._name}"
-            chip = Chip(host=host.name, name=self._name, serial=serial)
-            self._trainer = Audit(self._model, chip, self._settings(), host.resume, self.tell)
-
-    def run(self) -> int:
-        """Trains, and returns the exit code."""
-        may_rejoin = self._config.on_worker_loss == "rejoin" and self._config.audit != "off"
-        fruitless = 0
-        while fruitless < MAX_FRUITLESS_REJOINS:
-            before = self._trainer.lineage.step
-            try:
-                self._group.form()
-                self._trainer.join(self._group)
-                self._train()
-                return FINISHED
-            except StoppedError as stop:
-                step = self._trainer.lineage.step + 1
-                self.tell(
-                    "stopped", {"step": step, "convicted": stop.convicted, "reason": str(stop)}
-                )
-                return STOPPED
-            except PeerLostError as error:
-                print(f"{self._name}: {error}", file=sys.stderr)
-                if not may_rejoin:
-                    break
-                fruitless = fruitless + 1 if self._trainer.lineage.step == before else 0
-            finally:
-                self._trainer.leave()
-                self._group.close()
-        return PEER_LOST
 
     def tell(self, kind: str, fields: dict[str, Any]) -> None:
         if kind == "attempt":
             self._attempt = fields["attempt"]
-        line = {"kind": kind, "run": self._config.id, "attempt": self._attempt, "chip": self._name}
-        self._output({**line, "time": time.time(), **fields})
+        line = {"kind": kind, "run": self.config.id, "attempt": self._attempt}
+        self._output({**line, "chip": self.chip.name, "time": time.time(), **fields})
 
-    def _train(self) -> None:
-        config, trainer = self._config, self._trainer
+    def injected(self, **fields: Any) -> None:
+        self.tell("injected", fields)
+
+    def stopped(self, step: int, stop: StoppedError) -> None:
+        self.tell("stopped", {"step": step, "convicted": stop.convicted, "reason": str(stop)})
+
+    def keep_pace(self) -> None:
+        """Call it before each step."""
         self._began = self._began or (time.monotonic(), time.process_time())
-        due = time.monotonic()
-        while trainer.lineage.step < config.steps:
-            if (early_s := due - time.monotonic()) > 0:
-                time.sleep(early_s)
-            due = max(due, time.monotonic() - 0.002) + 1 / config.max_steps_per_s
-            trainer.step()
-            if self._rank == 0:
-                self.tell("step", {"step": trainer.lineage.step, "loss": self._model.loss})
-        if self._rank == 0:
-            wall_s, cpu_s = time.monotonic() - self._began[0], time.process_time() - self._began[1]
-            state = hashlib.sha256()
-            for array in self._model.state().values():
-                state.update(array.data)
-            result = {"sha256": state.hexdigest(), "wall_s": wall_s, "cpu_s": cpu_s}
-            self.tell("finished", {"step": config.steps, **result})
-        trainer.finish()
+        if (early_s := self._due - time.monotonic()) > 0:
+            time.sleep(early_s)
+        self._due = max(self._due, time.monotonic() - 0.002) + 1 / self.config.max_steps_per_s
 
-    def _settings(self) -> Settings:
-        config, host = self._config, self._host
+    def finished(self, sha256: Callable[[], str]) -> None:
+        now = time.monotonic(), time.process_time()
+        wall_s, cpu_s = (end - start for end, start in zip(now, self._began or now, strict=True))
+        result = {"sha256": sha256(), "wall_s": wall_s, "cpu_s": cpu_s}
+        if self.rank == 0:
+            self.tell("finished", {"step": self.config.steps, **result})
+
+    def settings(self) -> Settings:
+        config, host = self.config, self.host
         usual_share = 0.05 if config.audit == "replay" else 0.0
         return Settings(
             run=config.id,
@@ -136,3 +101,68 @@ class Worker:
             honour_pin=config.retention == "honour_pin",
             rescue=config.rescue,
         )
+
+
+class Worker(Seat):
+    def __init__(
+        self, config: Config, host: Host, index: int, output: Callable[[Line], None]
+    ) -> None:
+        super().__init__(config, host, index, output)
+        name, faults = self.chip.name, host.faults
+        injector = Injector(faults, name, host.name, self.injected) if faults else None
+        self._model = Model(config, RunFolder(config.folder).key(), injector)
+        self._group: Butterfly | Gloo
+        if config.exchange == "torch":
+            from standin import gloo  # PyTorch is optional
+
+            self._group = gloo.Gloo(host.coordinator, self.rank, config.chips, injector)
+        else:
+            self._group = Butterfly(host.coordinator, config.id, self.rank, config.chips, injector)
+        self._trainer: Audit | Unaudited
+        if config.audit == "off":
+            self._trainer = Unaudited(self._model, config, host.resume, self.tell)
+        else:
+            self._trainer = Audit(self._model, self.chip, self.settings(), host.resume, self.tell)
+
+    def run(self) -> int:
+        """Trains, and returns the exit code."""
+        config = self.config
+        may_rejoin = config.on_worker_loss == "rejoin" and config.audit != "off"
+        may_rejoin &= not config.uses_torch
+        fruitless = 0
+        while fruitless < MAX_FRUITLESS_REJOINS:
+            before = self._trainer.lineage.step
+            try:
+                self._group.form()
+                self._trainer.join(self._group)
+                self._train()
+                return FINISHED
+            except StoppedError as stop:
+                self.stopped(self._trainer.lineage.step + 1, stop)
+                return STOPPED
+            except PeerLostError as error:
+                print(f"{self.chip.name}: {error}", file=sys.stderr)
+                if not may_rejoin:
+                    break
+                fruitless = fruitless + 1 if self._trainer.lineage.step == before else 0
+            finally:
+                self._trainer.leave()
+                self._group.close()
+        return PEER_LOST
+
+    def _train(self) -> None:
+        trainer = self._trainer
+        while trainer.lineage.step < self.config.steps:
+            self.keep_pace()
+            trainer.step()
+            if self.rank == 0:
+                self.tell("step", {"step": trainer.lineage.step, "loss": self._model.loss})
+        if self.rank == 0:
+            self.finished(self._sha256)
+        trainer.finish()
+
+    def _sha256(self) -> str:
+        state = hashlib.sha256()
+        for array in self._model.state().values():
+            state.update(array.data)
+        return state.hexdigest()

@@ -24,10 +24,10 @@ type Run struct {
 	Layers          int          `toml:"layers" json:"layers,omitempty"`
 	Rows            int          `toml:"rows" json:"rows,omitempty"`
 	Features        List[string] `toml:"features" json:"features,omitempty"`
-	Workload        string       `toml:"workload" json:"-"`
-	Dtype           string       `toml:"dtype" json:"-"`
-	Parallel        string       `toml:"parallel" json:"-"`
-	Exchange        string       `toml:"exchange" json:"-"`
+	Workload        string       `toml:"workload" json:"workload"`
+	Dtype           string       `toml:"dtype" json:"dtype"`
+	Parallel        string       `toml:"parallel" json:"parallel"`
+	Exchange        string       `toml:"exchange" json:"exchange"`
 	Audit           string       `toml:"audit" json:"audit"`
 	ReplayShare     *float64     `toml:"replay_share" json:"replay_share,omitempty"`
 	Accept          string       `toml:"accept" json:"-"`
@@ -49,6 +49,9 @@ func (r Run) Exact() bool {
 	replaysAll := r.ReplayShare != nil && *r.ReplayShare == 1
 	return r.Workload == "standin" && (r.Audit == "full" || r.Audit == "replay" && replaysAll)
 }
+
+// UsesTorch tells whether the workers meet in torch.distributed, where a lost one cannot rejoin.
+func (r Run) UsesTorch() bool { return r.Workload == "llama" || r.Exchange == "torch" }
 
 // Pace is the most steps that the run takes in a second.
 func (r Run) Pace() float64 {

@@ -1,0 +1,138 @@
+"""An ordinary training step of a Llama, under each kind of parallelism. It knows of no audit."""
+
+import contextlib
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from torch import Tensor, nn
+from torch.distributed import pipelining
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+from torch.distributed.tensor import DTensor, Replicate
+from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
+from torch.nn import functional
+from torch.nn.parallel import DistributedDataParallel
+
+from standin import llama
+from standin.config import Config
+
+MAX_LENGTH = 512
+#: What each anomaly multiplies the loss by. A step whose loss overflows is skipped.
+_SCALES = {"overflow": float("inf"), "loss_spike": 1e4, "zero_grad": 0.0, "denormal": 1e-38}
+
+
+class LlamaJob:
+    def __init__(self, config: Config) -> None:
+        self._config, self._rank, chips = config, dist.get_rank(), config.chips
+        parallel, dtype = config.parallel, getattr(torch, config.dtype)
+        layers = max(config.layers, chips) if parallel == "pp" else config.layers
+        whole: Any = llama.model(config.width, layers, dtype, config.model_seed % 2**63)
+        for layer in whole.model.layers:
+            layer.self_attn.attention_dropout = 0.1 * ("dropout" in config.features)
+        self.model: nn.Module = whole
+        self._scale = 1.0
+        if parallel == "ddp":
+            self.model = DistributedDataParallel(whole)
+        elif parallel == "tp":
+            _split_tensors(whole, chips)
+        elif parallel == "pp":
+            self.model = _Stage(whole, self._rank, chips)
+            stage = pipelining.PipelineStage(self.model, self._rank, chips, torch.device("cpu"))
+            self._schedule = pipelining.ScheduleGPipe(stage, config.micro_batches, self._loss)
+        else:
+            within = config.workers_per_host if config.workers_per_host > 1 else 2 - chips % 2
+            shape = (chips,) if parallel == "fsdp" else (chips // within, within)
+            mesh = init_device_mesh("cpu", shape, mesh_dim_names=("copy", "shard")[-len(shape) :])
+            for module in (*whole.model.layers, whole):
+                fully_shard(module, mesh=mesh)
+        eps = 1e-4 if dtype == torch.float16 else 1e-8
+        self.optimizer = torch.optim.AdamW(self.model.parameters(), 1e-3, eps=eps)
+        self._share = 0 if parallel in ("tp", "pp") else self._rank
+        torch.manual_seed((config.model_seed + self._share) % 2**63)
+
+    def batches(self, step: int) -> tuple[list[Tensor], float]:
+        """This rank's micro-batches, and what to multiply the loss by."""
+        config, count = self._config, self._config.micro_batches
+        length = min(config.rows, MAX_LENGTH)
+        uneven = "uneven_batches" in config.features and config.parallel != "pp"
+        batches = []
+        for index in range(self._share * count, (self._share + 1) * count):
+            rows = config.rows // length + uneven * ((step + index) % 2)
+            batches.append(llama.batch(step, index, rows, length + 1, config.data_seed))
+        return batches, _SCALES.get(config.anomalies.get(step, ""), 1.0)
+
+    def gradient(self, batches: list[Tensor], scale: float) -> float:
+        """Returns the loss, where this rank knows it."""
+        self._scale, losses = scale, list[Tensor]()
+        if self._config.parallel == "pp":
+            tokens, last = torch.cat(batches), self._rank == self._config.chips - 1
+            inputs = [tokens[:, :-1]] if self._rank == 0 else []
+            self._schedule.step(*inputs, target=tokens[:, 1:] if last else None, losses=losses)
+        else:
+            for tokens in batches:
+                hold = isinstance(self.model, DistributedDataParallel) and tokens is not batches[-1]
+                with self.model.no_sync() if hold else contextlib.nullcontext():  # type: ignore[operator]
+                    losses.append(self._loss(self.model(tokens[:, :-1]).logits, tokens[:, 1:]))
+                    torch.autograd.backward(losses[-1] / len(batches))
+        return sum(loss.item() for loss in losses) / len(batches)
+
+    def update(self) -> None:
+        if self._scale != _SCALES["overflow"]:
+            if "grad_clip" in self._config.features:
+                self._clip()
+            self.optimizer.step()
+        self.optimizer.zero_grad()
+
+    def _loss(self, logits: Tensor, targets: Tensor) -> Tensor:
+        loss = functional.cross_entropy(logits.float().flatten(0, 1), targets.flatten())
+        return loss * self._scale
+
+    def _clip(self) -> None:
+        parameters = list(self.model.parameters())
+        if self._config.parallel not in ("tp", "pp"):
+            nn.utils.clip_grad_norm_(parameters, 1.0)
+            return
+        # PyTorch's own cannot mix whole tensors with split ones, or see other stages.
+        norms = [p.grad.norm() for p in parameters if p.grad is not None]
+        squares = (
+            torch.stack([n.full_tensor() if isinstance(n, DTensor) else n for n in norms]) ** 2
+        )
+        total = squares.float().sum()
+        if self._config.parallel == "pp":
+            dist.all_reduce(total)
+        nn.utils.clip_grads_with_norm_(parameters, 1.0, total.sqrt(), foreach=False)
+
+
+def _split_tensors(model: Any, chips: int) -> None:
+    by_head = model.config.num_key_value_heads % chips == 0
+    whole = None if by_head else Replicate()  # then every chip attends with all heads
+    plan: dict[str, Any] = {
+        **{f"self_attn.{x}_proj": ColwiseParallel(output_layouts=whole) for x in "qkv"},
+        "self_attn.o_proj": RowwiseParallel(input_layouts=whole),
+        **{f"mlp.{x}_proj": ColwiseParallel(use_local_output=False) for x in ("gate", "up")},
+        "mlp.down_proj": RowwiseParallel(),
+    }
+    mesh = init_device_mesh("cpu", (chips,))
+    for layer in model.model.layers:
+        parallelize_module(layer, mesh, plan)
+
+
+class _Stage(nn.Module):
+    """Some of a Llama's own layers."""
+
+    def __init__(self, whole: Any, stage: int, stages: int) -> None:
+        super().__init__()
+        inner = whole.model
+        first, end = (len(inner.layers) * i // stages for i in (stage, stage + 1))
+        self.embed = inner.embed_tokens if stage == 0 else nn.Identity()
+        self.rotary = inner.rotary_emb
+        self.layers = nn.ModuleDict({str(i): inner.layers[i] for i in range(first, end)})
+        self.head = nn.Sequential(*[inner.norm, whole.lm_head] * (stage == stages - 1))
+
+    def forward(self, hidden: Tensor) -> Any:
+        hidden = self.embed(hidden)
+        positions = self.rotary(hidden, torch.arange(hidden.shape[1])[None])
+        for layer in self.layers.values():
+            hidden = layer(hidden, position_embeddings=positions)
+        return self.head(hidden)

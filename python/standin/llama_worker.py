@@ -1,0 +1,208 @@
+"""One chip of `workload = "llama"`. It prints the same lines as the stand-in's worker."""
+
+import contextlib
+import hashlib
+import json
+import sys
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from torch.utils._python_dispatch import TorchDispatchMode, is_traceable_wrapper_subclass_type
+
+from replayaudit import PeerLostError, RunFolder, StoppedError
+from replayaudit.torch import Audit
+from replayaudit.torch.prints import host_bytes, local, tensors_in
+from replayaudit.torch.state import State
+from standin import gloo
+from standin.config import Config
+from standin.llama_job import LlamaJob
+from standin.torch_injector import TorchInjector
+from standin.worker import FINISHED, PEER_LOST, STOPPED, Host, Line, Seat
+
+_OUT_OF_REACH = {"evidence", "tally", "checkpoint"}
+
+
+class LlamaWorker(Seat):
+    def __init__(
+        self, config: Config, host: Host, index: int, output: Callable[[Line], None]
+    ) -> None:
+        super().__init__(config, host, index, output)
+        plan = json.loads(host.faults.read_text()) if host.faults else {}
+        self._outputs = {each.get("output") for each in plan.get("corruptions") or ()}
+        if unreachable := self._outputs & _OUT_OF_REACH:
+            raise ValueError(f"output {min(unreachable)!r} cannot be corrupted in a Llama")
+        self._injector = TorchInjector(host.faults, self.chip.name, host.name, self.injected)
+        torch.set_num_threads(1)  # a chip is one core
+        torch.use_deterministic_algorithms(True)
+
+    def run(self) -> int:
+        try:
+            gloo.connect(self.host.coordinator, self.rank, self.config.chips)
+            self._train(LlamaJob(self.config))
+        except (PeerLostError, RuntimeError) as error:
+            # Gloo raises plain RuntimeErrors, which name its source files.
+            if not isinstance(error, PeerLostError | dist.DistError) and "gloo" not in str(error):
+                raise
+            print(f"{self.chip.name}: {error}", file=sys.stderr)
+            return PEER_LOST
+        except _Stopped:
+            return STOPPED
+        dist.destroy_process_group()
+        return FINISHED
+
+    def _train(self, job: LlamaJob) -> None:
+        config, state = self.config, State([job.model], [job.optimizer], {})
+        trainer: Audit | _Unaudited
+        if config.audit == "off":
+            trainer = _Unaudited(self, state, self._beneath)
+        else:
+            options = {**vars(self.settings()), "resume": self.host.resume}
+            options |= {"screen": None} if config.audit == "replay" else {}
+            trainer = Audit(
+                job.model,
+                job.optimizer,
+                chip=self.chip,
+                observer=self.tell,
+                beneath=self._beneath,
+                **options,
+            )
+        gradient = trainer.gradient(job.gradient)
+        try:
+            for done in trainer.steps(config.steps):
+                self.keep_pace()
+                loss = gradient(*job.batches(done + 1))
+                self._strike("reduced_grad", state.gradients(), done)
+                job.update()
+                named = state.tensors().items()
+                for output, prefix in ("weights", "model."), ("optimizer_state", "optimizer."):
+                    tensors = [t for name, t in named if name.startswith(prefix) and t.dim()]
+                    self._strike(output, tensors, done)
+                if self.rank == (config.chips - 1) * (config.parallel == "pp"):
+                    self.tell("step", {"step": done + 1, "loss": loss})
+        except StoppedError as stop:
+            self.stopped(trainer.lineage.step + 1, stop)  # type: ignore[union-attr]
+            print(*getattr(stop, "__notes__", []) * (self.rank == 0), end="", file=sys.stderr)
+            raise _Stopped from None
+        self.finished(lambda: _sha256(state))
+
+    def _strike(self, output: str, tensors: list[torch.Tensor], done: int) -> None:
+        if output in self._outputs and (held := [t for t in tensors if local(t).numel()]):
+            with torch._C._DisableTorchDispatch():
+                self._injector.strike(output, local(held[done % len(held)]).data)
+
+    @contextlib.contextmanager
+    def _beneath(self, step: int, during: str) -> Iterator[None]:
+        """The plan's steps are those that count, so the preflight's trial runs are spared."""
+        with contextlib.ExitStack() as stack:
+            if during in ("train", "replay"):
+                stack.enter_context(self._injector.working(step, during))
+            if during == "train" and self._outputs & {"reduction_sum", "grad_after_evidence"}:
+                stack.enter_context(_FaultySums(self._injector))
+            yield
+
+
+def _sha256(state: State) -> str:
+    mine = hashlib.sha256()
+    for tensor in state.tensors().values():
+        flat = local(tensor).detach().contiguous()
+        mine.update(host_bytes(flat))
+    everyone = [b""] * dist.get_world_size()
+    dist.all_gather_object(everyone, mine.digest())
+    return hashlib.sha256(b"".join(everyone)).hexdigest()
+
+
+class _Stopped(Exception):
+    """The worker has said why."""
+
+
+class _FaultySums(TorchDispatchMode):
+    """Gloo's own sums are out of reach, so each rank stands for the summer of one share."""
+
+    def __init__(self, injector: TorchInjector) -> None:
+        super().__init__()  # type: ignore[no-untyped-call]
+        self._injector = injector
+
+    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if any(map(is_traceable_wrapper_subclass_type, types)):
+            return NotImplemented
+        name = func.__name__.partition(".")[0]
+        if name not in ("allreduce_", "_reduce_scatter_base_", "all_reduce"):
+            return func(*args, **(kwargs or {}))
+        sent = next(tensors_in(args[name == "_reduce_scatter_base_"]))
+        if sent.is_floating_point():
+            self._injector.strike("grad_after_evidence", sent)
+        result = func(*args, **(kwargs or {}))
+        with torch._C._DisableTorchDispatch():
+            if name == "all_reduce":
+                total, group = torch.ops._c10d_functional.wait_tensor(result), dist.group.WORLD
+            else:
+                dist.Work.unbox(result[1]).wait()
+                total = next(tensors_in(args[0]))
+                group = dist.ProcessGroup.unbox(args[1 if name == "allreduce_" else 2])
+                done: Any = torch.futures.Future()
+                done.set_result([total])
+                result = (
+                    result[0],
+                    torch._C._distributed_c10d._create_work_from_future(done).boxed(),
+                )
+            if not total.is_floating_point() or not group:
+                return result
+            if name == "_reduce_scatter_base_":
+                self._injector.strike("reduction_sum", total)
+                return result
+            for index, share in enumerate(total.view(-1).chunk(group.size())):
+                if index == group.rank():
+                    self._injector.strike("reduction_sum", share)
+                dist.broadcast(share, group=group, group_src=index)
+        return result
+
+
+class _Unaudited:
+    """Training with `audit = "off"`. Each rank checkpoints its own tensors."""
+
+    def __init__(self, seat: Seat, state: State, beneath: Callable[[int, str], Any]) -> None:
+        self._seat, self._state, self._beneath = seat, state, beneath
+        self._folder, self._done = RunFolder(Path(seat.config.folder)), 0
+
+    def gradient(self, function: Callable[..., float]) -> Callable[..., float]:
+        def run(*args: Any) -> float:
+            with self._beneath(self._done + 1, "train"):
+                return function(*args)
+
+        return run
+
+    def steps(self, count: int) -> Iterator[int]:
+        seat, state, before = self._seat, self._state, None
+        if seat.host.resume:
+            saved = torch.load(seat.host.resume / f"{seat.rank}.pt")
+            before, self._done, rest, layout, tensors = saved
+            state.set_layout(layout)
+            state.set_rest(rest)
+            for tensor, value in zip(state.tensors().values(), tensors, strict=True):
+                local(tensor).detach().copy_(value)
+        number = [self._folder.new_attempt() if seat.rank == 0 else 0]
+        dist.broadcast_object_list(number)
+        start = {"from_attempt": before, "from_step": self._done}
+        seat.tell("attempt", {"attempt": number[0], "step": self._done + 1, **start})
+        if not before:
+            self._checkpoint(number[0])
+        while self._done < count:
+            yield self._done
+            self._done += 1
+            if self._done % seat.config.checkpoint_every == 0:
+                self._checkpoint(number[0])
+
+    def _checkpoint(self, attempt: int) -> None:
+        seat, state = self._seat, self._state
+        path = self._folder.checkpoint_path(attempt, self._done)
+        path.mkdir(exist_ok=True)
+        tensors = [local(tensor).detach() for tensor in state.tensors().values()]
+        saved = attempt, self._done, state.rest(), state.layout(), tensors
+        torch.save(saved, path / f"{seat.rank}.pt")
+        dist.barrier()
+        seat.tell("checkpoint", {"step": self._done, "path": str(path), "rescue": False})
+        if seat.rank == 0 and seat.config.checkpoint_keep:
+            self._folder.prune(seat.config.checkpoint_keep, None)

@@ -1,0 +1,45 @@
+"""Runs a function as the ranks of a job, each in its own process."""
+
+import multiprocessing
+import time
+import traceback
+from multiprocessing.connection import wait
+
+from standin.local import free_address
+
+PATIENCE_S = 180
+
+# Forking from a process that has imported PyTorch saves seconds for each rank.
+_CONTEXT = multiprocessing.get_context("forkserver")
+_CONTEXT.set_forkserver_preload(["standin.llama_worker"])
+
+
+def on_ranks(count, function, *args):
+    """Each rank calls `function(rank, coordinator, *args)`. Returns their results."""
+    coordinator, deadline = free_address(), time.monotonic() + PATIENCE_S
+    ranks, results = {}, {}
+    try:
+        for rank in range(count):
+            mine, theirs = _CONTEXT.Pipe()
+            call = theirs, function, rank, coordinator, *args
+            ranks[mine] = _CONTEXT.Process(target=_answer, args=call)
+            ranks[mine].start()
+            theirs.close()
+        while len(results) < count:
+            ready = wait(ranks.keys() - results.keys(), deadline - time.monotonic())
+            assert ready, "the job hangs"
+            failure, results[ready[0]] = ready[0].recv()
+            assert not failure, failure
+        return [results[pipe] for pipe in ranks]
+    finally:
+        for process in ranks.values():
+            process.kill()
+            process.join()
+
+
+def _answer(pipe, function, *args):
+    try:
+        pipe.send(("", function(*args)))
+    except Exception:
+        pipe.send((traceback.format_exc(), None))
+    pipe.poll(PATIENCE_S)  # slower ranks may still need this one's sockets

@@ -1,0 +1,79 @@
+"""The examples and the stand-in, under torchrun, as a user would start them."""
+
+import difflib
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from standin import local
+
+ROOT = Path(__file__).parents[2]
+TORCHRUN = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=3", "--standalone"]
+TORCHRUN += ["--local-addr=127.0.0.1"]
+#: Runs a script, but the first time its last rank dies in step 8.
+MORTAL = """
+import os, runpy, sys, torch.optim.optimizer as optimizers
+steps = []
+def count(*_):
+    steps.append(1)
+    if len(steps) == 8 and os.environ["RANK"] + os.environ["TORCHELASTIC_RESTART_COUNT"] == "20":
+        os._exit(1)
+optimizers.register_optimizer_step_pre_hook(count)
+sys.path.insert(0, os.path.dirname(sys.argv[1]))
+runpy.run_path(sys.argv[1], run_name="__main__")
+"""
+
+
+def torchrun(folder, *args, **env):
+    done = subprocess.run(
+        [*TORCHRUN, *args], cwd=folder, env=os.environ | env, capture_output=True, text=True
+    )
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+@pytest.mark.parametrize("name", ["ddp", "fsdp"])
+def test_the_guide_shows_each_change_and_there_are_few(name):
+    plain, audited = (ROOT / "examples" / f"{name}_{kind}.py" for kind in ("plain", "audited"))
+    diff = difflib.ndiff(plain.read_text().splitlines(), audited.read_text().splitlines())
+    changes = [line[0] + line[2:] for line in diff if line[0] in "+-"]
+    assert len(changes) <= 10
+    assert set(changes) <= set((ROOT / "examples" / "README.md").read_text().splitlines())
+
+
+@pytest.mark.parametrize("name", ["ddp", "fsdp"])
+def test_an_example_survives_a_crash_and_is_verified(tmp_path, service, name):
+    script, spools = ROOT / "examples" / f"{name}_audited.py", tmp_path / "spools"
+    env = {"REPLAYAUDIT_SPOOL": str(spools), "REPLAYAUDIT_SERVICE": service.address}
+    (tmp_path / "mortal.py").write_text(MORTAL)
+    expected = torchrun(tmp_path, ROOT / "examples" / f"{name}_plain.py")
+    restarting = "--max-restarts=1", "mortal.py", script
+    hosts = {"REPLAYAUDIT_HOST": "h{rank}", "REPLAYAUDIT_ACCEPT": "screened"}
+    assert torchrun(tmp_path, *restarting, **env, **hosts) == expected
+    service.catch_up(spools)
+    written = "attempt-1-step-0", "attempt-1-step-5", "attempt-2-step-10"
+    assert service.grades(name) == dict.fromkeys(written, "screened")
+    assert service.command("resume", name).returncode == 1
+
+    def verify(hosts):
+        others = os.environ | env | {"REPLAYAUDIT_HOST": hosts}
+        return service.command("verify", name, "--", *TORCHRUN, script, cwd=tmp_path, env=others)
+
+    if name == "ddp":
+        assert "give that rank to another host" in verify("h{rank}").stderr
+    proof = verify("v{rank}")
+    assert proof.stdout.endswith("attempt-2-step-10-verified\n"), proof.stderr
+    assert service.command("resume", name).stdout == proof.stdout
+
+
+def test_the_stand_in_reaches_the_same_state_on_gloo(tmp_path):
+    job = {"hosts": 3, "steps": 30, "features": ["momentum", "dropout"]}
+    expected = local.train({**job, "folder": str(tmp_path / "sockets")}, tmp_path / "spools")
+    (tmp_path / "job.json").write_text(json.dumps({**job, "exchange": "torch"}))
+    lines = map(json.loads, torchrun(tmp_path, "-m", "standin", "job.json").splitlines())
+    finished = next(line for line in lines if line["kind"] == "finished")
+    assert finished["sha256"] == expected.of("finished")[0]["sha256"]

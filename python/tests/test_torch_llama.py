@@ -1,0 +1,183 @@
+"""A Llama under each kind of parallelism, on real processes, judged by a real service."""
+
+import json
+import os
+import uuid
+
+import pytest
+from ranks import on_ranks
+
+from replayaudit.sampling import Sampling
+from standin.config import Config
+from standin.llama_worker import LlamaWorker
+from standin.local import Record
+from standin.worker import FINISHED, STOPPED, Host
+
+PARALLEL = ["ddp", "fsdp", "hsdp", "tp", "pp"]
+LARGE = {"output": "activation", "bits": [30]}
+#: Bits are scaled to the type, so these are both the top bit of the exponent.
+LARGE_IN_BFLOAT16 = {"output": "activation", "bits": [28]}
+#: It is far inside any tolerance, and in a weight's gradient it cannot be rounded away at once.
+LOWEST = {"output": "weight_grad", "bits": [0], "elements": 64}
+
+
+def chip(rank, coordinator, config, spools, faults, resume, verify):
+    os.environ["REPLAYAUDIT_VERIFY"] = str(verify or "")
+    name, lines = f"{'v' if verify else 'h'}{rank}", []
+    host = Host(
+        name=name,
+        slot=rank,
+        coordinator=coordinator,
+        spool=spools / name,
+        resume=resume,
+        faults=faults,
+    )
+    try:
+        return LlamaWorker(config, host, 0, lines.append).run(), lines
+    except SystemExit as proved:
+        return proved.code, lines
+
+
+class Job:
+    def __init__(self, root, service, parallel, **keys):
+        self.root, self.service, self.run = root, service, uuid.uuid4().hex
+        self.keys = {
+            **{"id": self.run, "workload": "llama", "parallel": parallel, "layers": 1, "steps": 4},
+            **{"hosts": 4 if parallel == "hsdp" else 3, "micro_batches": 2, "checkpoint_every": 2},
+            **{"features": ["dropout", "grad_clip"], "folder": str(root / "run"), **keys},
+        }
+
+    def train(self, *corruptions, resume=None, verify=None, **keys):
+        config, faults = Config(**self.keys | keys), self.root / f"{uuid.uuid4().hex}.json"
+        faults.write_text(json.dumps({"corruptions": corruptions}))
+        paths = [name and self.root / "run" / name for name in (resume, verify)]
+        results = on_ranks(config.chips, chip, config, self.root / "spools", faults, *paths)
+        if config.audit != "off":
+            self.service.catch_up(self.root / "spools")
+        lines = [line for _, printed in results for line in printed]
+        record = Record({code for code, _ in results}, lines)
+        assert {line["id"] for line in record.of("injected")} == {c["id"] for c in corruptions}
+        return record
+
+    def unaudited(self):
+        return final(self.train(audit="off", folder=str(self.root / "off")))
+
+    @property
+    def named(self):
+        return self.service.named(self.run)
+
+    @property
+    def grades(self):
+        return self.service.grades(self.run)
+
+
+def fault(chip, step, **how):
+    return {"id": chip, "chips": [chip], "steps": [step], **how}
+
+
+def final(record):
+    assert record.codes == {FINISHED}
+    return record.of("finished")[0]["sha256"]
+
+
+@pytest.mark.parametrize("parallel", PARALLEL)
+def test_a_faulty_chip_is_named_and_the_job_ends_as_if_unaudited(tmp_path, service, parallel):
+    job = Job(tmp_path, service, parallel, dtype="bfloat16", anomalies={"2": "overflow"})
+    expected = job.unaudited()
+    assert job.train(fault("h1w0", 4, **LARGE_IN_BFLOAT16)).codes == {STOPPED}
+    assert job.named == [("h1w0", 4)]
+    assert job.grades == {f"attempt-1-step-{step}": "screened" for step in (0, 2, 3)}
+    assert final(job.train(resume="attempt-1-step-3")) == expected
+
+
+@pytest.mark.parametrize("parallel", PARALLEL)
+def test_a_healthy_run_is_untouched_and_clean_only_once_verified(tmp_path, service, parallel):
+    job = Job(tmp_path, service, parallel, steps=2, replay_share=1)
+    record = job.train()
+    assert (final(record), record.of("alarm")) == (job.unaudited(), [])
+    assert set(job.grades.values()) == {"screened"}
+    assert job.train(verify="attempt-1-step-2").codes == {FINISHED}
+    assert job.grades["attempt-1-step-2-verified"] == "clean"
+    assert job.named == []
+
+
+@pytest.mark.parametrize("parallel", ["ddp", "fsdp"])
+def test_the_lowest_bit_of_an_update_names_its_chip(tmp_path, service, parallel):
+    job = Job(tmp_path, service, parallel)
+    assert job.train(fault("h2w0", 2, output="optimizer_state", bits=[0])).codes == {STOPPED}
+    assert job.named == [("h2w0", 2)]
+    assert list(job.grades) == ["attempt-1-step-0"]
+
+
+def test_a_fault_that_repeats_is_not_blamed_on_those_downstream(tmp_path, service):
+    job = Job(tmp_path, service, "tp", hosts=4, on_named="continue")
+    assert job.train(fault("h0w0", 3, on_recompute="identical", **LARGE)).codes == {FINISHED}
+    assert job.named == [("h0w0", 3)]
+    assert (job.grades["attempt-1-step-2"], job.grades["attempt-1-step-4"]) == (
+        "screened",
+        "tainted",
+    )
+
+
+def test_a_repaired_step_leaves_no_trace(tmp_path, service):
+    job = Job(tmp_path, service, "ddp", on_named="repair")
+    assert final(job.train(fault("h0w0", 3, **LARGE))) == job.unaudited()
+    assert (job.named, job.grades["attempt-2-step-4"]) == ([("h0w0", 3)], "screened")
+
+
+def test_a_wrong_auditor_is_named_instead_of_the_chip_that_it_audits(tmp_path, service):
+    job = Job(
+        tmp_path, service, "ddp", hosts=4, audit="replay", replay_share=1, on_named="continue"
+    )
+    job.train(fault("h2w0", 2, during="replay", **LARGE))
+    assert (job.named, job.grades["attempt-1-step-4"]) == ([("h2w0", 2)], "sampled")
+
+
+def test_a_sum_that_blows_up_stops_the_job_and_names_nobody(tmp_path, service):
+    job = Job(tmp_path, service, "fsdp")
+    record = job.train(fault("h1w0", 3, output="reduction_sum", bits=[30]))
+    assert record.codes == {STOPPED}
+    assert "collective" in record.of("stopped")[0]["reason"]
+    assert job.named == []
+
+
+@pytest.mark.parametrize(
+    ("parallel", "how", "named"),
+    [
+        ("ddp", LOWEST, [("h1w0", 4)]),
+        ("pp", LOWEST, [("h1w0", 4)]),
+        ("ddp", {"output": "reduction_sum", "bits": [0]}, []),
+    ],
+)
+def test_verify_finds_what_the_screen_misses(tmp_path, service, parallel, how, named):
+    job = Job(tmp_path, service, parallel, steps=6)
+    (tmp_path / "run").mkdir()
+    keys = (bytes([n]) * 16 for n in range(256))  # take one whose sample leaves step 4 alone
+    (tmp_path / "run" / "key").write_bytes(
+        next(key for key in keys if not Sampling(key, 1, 0, 2).at(4))
+    )
+    assert not job.train(fault("h1w0", 4, **how)).of("alarm")
+    assert job.train(verify="attempt-1-step-2").codes == {FINISHED}
+    record = job.train(verify="attempt-1-step-6")
+    assert (record.codes, record.of("stopped")[0]["step"]) == ({STOPPED}, 4)
+    assert job.named == named
+    clean = [name for name, grade in job.grades.items() if grade == "clean"]
+    assert clean == ["attempt-1-step-2-verified"]
+    offered = service.command("resume", job.run, "--accept", "screened").stdout
+    assert "attempt-1-step-2" in offered
+
+
+def test_a_sign_flipped_in_bfloat16_is_named_at_the_latest_by_verify(tmp_path, service):
+    job = Job(tmp_path, service, "tp", dtype="bfloat16", anomalies={"2": "overflow"})
+    if job.train(fault("h1w0", 4, output="activation", bits=[30])).codes == {FINISHED}:
+        assert job.train(verify="attempt-1-step-4").codes == {STOPPED}
+    assert job.named == [("h1w0", 4)]
+
+
+def test_a_faulty_verifier_gets_nobody_named_and_nothing_certified(tmp_path, service):
+    job = Job(tmp_path, service, "ddp", steps=2)
+    job.train()
+    wrong = fault("v1w0", 2, on_recompute="identical", **LOWEST)
+    assert job.train(wrong, verify="attempt-1-step-2").codes == {STOPPED}
+    assert (job.named, set(job.grades.values())) == ([], {"screened"})
+    assert "attempt-1-step-2" in service.command("resume", job.run, "--accept", "screened").stdout

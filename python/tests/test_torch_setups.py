@@ -1,0 +1,99 @@
+"""Set-ups that could get a healthy chip named are refused, with advice, and nothing is spooled."""
+
+import itertools
+import os
+
+import pytest
+import torch
+import torch.distributed.checkpoint as dcp
+from ranks import on_ranks
+from torch import nn
+from torch.distributed.fsdp import fully_shard
+from torch.nn.parallel import DistributedDataParallel
+
+from replayaudit import checkpoint
+from replayaudit.evidence_pb2 import Evidence
+from replayaudit.torch import Audit
+from standin import gloo
+
+
+@torch.library.custom_op("tests::double", mutates_args=())
+def double(x: torch.Tensor) -> torch.Tensor:
+    return x * (2 + 2**-20 * int(os.environ.get("ODD_KERNEL", 0)))
+
+
+def job(rank, coordinator, root, flaw, resume=None):
+    """Returns the error that ended it, or else its weights."""
+    os.environ |= {"REPLAYAUDIT_HOST": "h{rank}", "REPLAYAUDIT_SPOOL": str(root / "spools")}
+    os.environ["ODD_KERNEL"] = str(int(flaw == "kernel" and rank == 1))
+    torch.use_deterministic_algorithms(flaw != "nondeterministic")
+    torch.set_num_threads(1 + (flaw == "threads" and rank == 1))
+    torch.manual_seed(0)
+    gloo.connect(coordinator, rank, 3)
+    inner = nn.Sequential(nn.Linear(8, 8), nn.BatchNorm1d(8), nn.Dropout(), nn.Linear(8, 1))
+    model = fully_shard(inner) if flaw == "clamps" else DistributedDataParallel(inner)
+    optimizer = torch.optim.SGD(model.parameters(), 0.01, momentum=0.9)
+    scaler, calls = torch.amp.GradScaler("cpu", 2.0**127), itertools.count(1)
+    if flaw == "compiled":
+        inner.compile()
+    torch.manual_seed(rank)
+
+    def forward_backward(batch):
+        batch = double(batch) * (next(calls) if flaw == "counts" else 1)
+        if flaw == "bypasses":
+            batch.numpy()[0] += 1
+        scaler.scale(model(batch).square().mean() * 4).backward()
+
+    try:
+        options = {"checkpoint_every": 4, "extra": {"scaler": scaler}, "resume": resume}
+        audit = Audit(model, optimizer, run="r", folder=root / "run", **options)
+        audited = audit.gradient(forward_backward)
+        for _ in audit.steps(8):
+            audited(torch.randn(4, 8))
+            scaler.step(optimizer)
+            scaler.update()
+            optimizer.zero_grad(set_to_none=False)
+            if flaw == "clamps":
+                inner[0].weight.data.clamp_(-9, 9)
+    except (ValueError, RuntimeError) as error:
+        return str(error)
+    assert 2.0**119 < scaler.get_scale() < 2.0**127  # some steps were skipped, and some not
+    return {name: each.tolist() for name, each in inner.state_dict().items()}
+
+
+@pytest.mark.parametrize(
+    ("flaw", "advice"),
+    [
+        ("nondeterministic", "use_deterministic_algorithms"),
+        ("threads", "OMP_NUM_THREADS"),
+        ("kernel", "their kernels differ"),
+        ("counts", "other results each time"),
+        ("bypasses", "torch.library"),
+        ("compiled", "torch.compile"),
+        ("clamps", "optimizer.step"),
+    ],
+)
+def test_it_is_refused(tmp_path, flaw, advice):
+    for error in on_ranks(3, job, tmp_path, flaw):
+        assert advice in error
+    for path in tmp_path.glob("spools/*/outbox/*"):
+        assert Evidence.FromString(path.read_bytes()[8:]).HasField("report")
+
+
+def test_a_restart_goes_on_bit_for_bit_and_refuses_damage(tmp_path):
+    unbroken = on_ranks(3, job, tmp_path, "")
+    middle = tmp_path / "run" / "attempt-1-step-4"
+    assert on_ranks(3, job, tmp_path, "", middle) == unbroken
+
+    plain = {"model": {"0.weight": torch.empty(8, 8)}}
+    dcp.load(plain, checkpoint_id=middle.with_name("attempt-1-step-8"), no_dist=True)
+    assert plain["model"]["0.weight"].tolist() == unbroken[0]["0.weight"]
+
+    stored = dcp.FileSystemReader(middle).read_metadata().storage_data
+    name = next(at.relative_path for item, at in stored.items() if item.fqn == "model.0.weight")
+    dcp.load(plain, checkpoint_id=middle, no_dist=True)
+    right, raw = plain["model"]["0.weight"].numpy().tobytes(), (middle / name).read_bytes()
+    (middle / name).write_bytes(raw.replace(right, bytes([right[0] ^ 1]) + right[1:]))
+    assert checkpoint.read_lineage(middle).step == 4
+    for error in on_ranks(3, job, tmp_path, "", middle):
+        assert "not those that were voted" in error
