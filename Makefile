@@ -115,3 +115,10 @@ mutants:
 .PHONY: ledger-faults
 ledger-faults:
 	go test ./internal/ledger -v -timeout 2h -run TestHistoriesAreLinearizable -faults 500 -seed $(or $(SEED),1)
+
+# Hostile scenarios, checked by code that shares nothing with the drill; see docs/promises.md.
+# About 10 minutes. Other draws: make review REVIEW=61-200
+REVIEW ?= review/scenarios/*.toml 1-60
+.PHONY: review
+review: all
+	.venv/bin/python review/run.py $(REVIEW)
