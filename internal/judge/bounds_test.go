@@ -3,6 +3,7 @@ package judge
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -149,8 +150,9 @@ func TestProgressCostsTheLedgerNothing(t *testing.T) {
 	if len(s.ledger) != 1 || s.judge.Facts().GetChips() != 8 || len(s.spooled) > 0 || s.judge.Progress().Step != 150 {
 		t.Errorf("ledger %v, %d held, progress %v", s.ledger, len(s.spooled), s.judge.Progress())
 	}
-	if want := []Host{{"h0", 1, 150, 0}, {"h1", 1, 150, 3}}; !slices.Equal(s.judge.Hosts(), want) {
-		t.Errorf("hosts are %v", s.judge.Hosts())
+	hosts := slices.SortedFunc(s.judge.Hosts(), func(a, b Host) int { return strings.Compare(a.Name, b.Name) })
+	if want := []Host{{"h0", 1, 150, 0}, {"h1", 1, 150, 3}}; !slices.Equal(hosts, want) {
+		t.Errorf("hosts are %v", hosts)
 	}
 }
 

@@ -3,6 +3,8 @@ package judge
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -24,16 +26,20 @@ type shelf struct {
 	forgotten point
 }
 
-// put applies a Certificate entry.
+// put applies a Certificate entry, which it may change.
 func (s *shelf) put(cert *pb.Certificate) {
 	key := keyOfCertificate(cert)
+	folder, _ := proto.Marshal(&pb.Checkpoint{Path: cert.Path, Files: cert.Files}) // It was decoded from such bytes.
+	if cert.Grade != pb.Grade_pending {
+		cert.Files = nil
+	}
 	s.ofGrade[cert.Grade]++
 	if c := s.byKey[key]; c != nil {
 		s.unlist(c)
-		c.Certificate = cert
+		c.Certificate, c.folder = cert, folder
 		return
 	}
-	c := &Checkpoint{Certificate: cert}
+	c := &Checkpoint{Certificate: cert, folder: folder}
 	i := len(s.all)
 	for ; i > 0 && pointOf(s.all[i-1]).compare(key.point) > 0; i-- {
 		later := s.all[i-1]

@@ -1,10 +1,11 @@
 package judge
 
 import (
-	"cmp"
 	"iter"
 	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
@@ -19,6 +20,15 @@ type Checkpoint struct {
 	// Doubted says that a step before it was convicted or left unresolved after it was certified.
 	// That takes a tally that hid an alarm. The certificate stands, but nobody should resume from it.
 	Doubted bool
+	// folder is its path and files, encoded. That takes a third of the memory, and holds no pointers.
+	folder []byte
+}
+
+// Folder returns the checkpoint's path and files. The certificate's own Files are only kept while it is pending.
+func (c Checkpoint) Folder() *pb.Checkpoint {
+	folder := &pb.Checkpoint{}
+	_ = proto.Unmarshal(c.folder, folder) // The shelf encoded it.
+	return folder
 }
 
 // Progress is the newest report. It is one host's word, and not in the ledger.
@@ -115,10 +125,8 @@ func (j *Judge) Progress() Progress {
 	return j.progress
 }
 
-// Hosts returns the hosts that have submitted to this judge, by name.
-func (j *Judge) Hosts() []Host {
-	return slices.SortedFunc(maps.Values(j.hosts.values), func(a, b Host) int { return cmp.Compare(a.Name, b.Name) })
-}
+// Hosts yields the hosts that have submitted to this judge, in no order.
+func (j *Judge) Hosts() iter.Seq[Host] { return maps.Values(j.hosts.values) }
 
 // Held returns how many cases and certificates are in memory and not wholly in the ledger.
 func (j *Judge) Held() int { return len(j.inbox.byWork) + len(j.reports.drafts) }

@@ -86,7 +86,7 @@ func (s *server) survey(ctx context.Context, r *run, checked []*api.FileCheck) {
 		case errors.Is(err, checkpoint.ErrUnfinished):
 			continue
 		case errors.Is(err, checkpoint.ErrUnseen):
-			unseen = append(unseen, m.Checkpoint)
+			unseen = append(unseen, m.certified.Folder())
 			i := slices.IndexFunc(checked, func(c *api.FileCheck) bool { return c.Id == m.id })
 			if i < 0 {
 				continue

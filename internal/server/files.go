@@ -21,6 +21,9 @@ const (
 	// Nearly always one of the newest few checkpoints is usable, so those are fetched first.
 	fewCheckpoints = 8
 	maxMonitors    = 8192
+	// A monitor holds a whole list of files. It goes once this many newer ones have been made, unless it is in use.
+	keptMonitors = 256
+	inUseFor     = 10 * time.Second
 )
 
 // files knows whether a run's checkpoints are usable: by looking if this node can see them, and
@@ -33,13 +36,16 @@ type files struct {
 
 	mu       sync.Mutex
 	monitors map[string]*monitored // by the certificate's id
+	active   []*monitored          // those with a monitor, oldest first
 	pins     pins
 }
 
 type monitored struct {
-	*pb.Checkpoint
-	id      string
-	monitor *checkpoint.Monitor
+	certified judge.Checkpoint
+	id        string
+	// Guarded by files.mu.
+	monitor  *checkpoint.Monitor
+	lookedAt time.Time
 }
 
 func (f *files) init(s *server, run string) {
@@ -60,11 +66,29 @@ func (f *files) of(c judge.Checkpoint) *monitored {
 		if len(f.monitors) == maxMonitors {
 			clear(f.monitors)
 		}
-		m = &monitored{Checkpoint: &pb.Checkpoint{Path: c.Path, Files: c.Files}}
-		m.id, m.monitor = checkpoint.ID(m.Checkpoint), checkpoint.NewMonitor(m.Checkpoint)
+		m = &monitored{certified: c, id: checkpoint.ID(c.Folder())}
 		f.monitors[c.Id] = m
 	}
 	return m
+}
+
+func (f *files) monitorOf(m *monitored) *checkpoint.Monitor {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if m.lookedAt = time.Now(); m.monitor != nil {
+		return m.monitor
+	}
+	// Looking at two for each that is made lets the list shrink again.
+	for i := 0; i < 2 && len(f.active) >= keptMonitors; i++ {
+		old := f.active[0]
+		if f.active = f.active[1:]; time.Since(old.lookedAt) < inUseFor {
+			f.active = append(f.active, old)
+		} else {
+			old.monitor = nil
+		}
+	}
+	m.monitor, f.active = checkpoint.NewMonitor(m.certified.Folder()), append(f.active, m)
+	return m.monitor
 }
 
 // look is this node's own finding, as from checkpoint.Monitor.
@@ -74,7 +98,7 @@ func (f *files) look(ctx context.Context, m *monitored) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	return m.monitor.Check(ctx)
+	return f.monitorOf(m).Check(ctx)
 }
 
 // reported is the last finding in the ledger. Until there is one, the last to look was the host

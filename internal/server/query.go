@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/checkpoint"
@@ -39,21 +40,21 @@ func (s *server) NewestClean(ctx context.Context, request *api.NewestCleanReques
 	if err != nil {
 		return nil, err
 	}
-	response := r.newest(ctx, accept, unusable)
+	response := r.newest(ctx, accept, unusable, request.WithFiles)
 	response.Stale = response.Stale || stale
-	if !request.WithFiles {
-		response.Files = nil
-	}
 	return response, nil
 }
 
-func (r *run) newest(ctx context.Context, accept pb.Grade, unusable map[string]error) *api.NewestCleanResponse {
+func (r *run) newest(ctx context.Context, accept pb.Grade, unusable map[string]error, withFiles bool) *api.NewestCleanResponse {
 	response, unfinished := &api.NewestCleanResponse{}, 0
 	for c := range r.resumable(accept) {
 		err := cmp.Or(unusable[r.files.of(c).id], r.files.check(ctx, c))
 		if err == nil || response.Path == "" {
 			response.Attempt, response.Step, response.Grade, response.Path = c.Attempt, c.Step, c.Grade, c.Path
-			response.State, response.MissChance, response.Files = c.State, c.MissChance, c.Files
+			response.State, response.MissChance = c.State, c.MissChance
+			if withFiles {
+				response.Files = c.Folder().Files
+			}
 		}
 		if response.Available = err == nil; response.Available {
 			return response
@@ -108,23 +109,11 @@ func (s *server) Checkpoints(ctx context.Context, request *api.CheckpointsReques
 	if err != nil {
 		return nil, err
 	}
-	r.entries.RLock()
-	page := slices.Collect(r.judge.Checkpoints())
-	r.entries.RUnlock()
-	if request.PageToken != "" {
-		from := slices.IndexFunc(page, func(c judge.Checkpoint) bool { return c.Id == request.PageToken })
-		if from < 0 { // It has aged out of memory, and so have all that were to follow it.
-			from = len(page)
-		}
-		page = page[from:]
-	}
-	response := &api.CheckpointsResponse{Stale: stale}
-	if size := pageSize(request.PageSize, checkpointPageSize); len(page) > size {
-		page, response.NextPageToken = page[:size], page[size].Id
-	}
+	page, next := r.pageOfCheckpoints(request.PageToken, pageSize(request.PageSize, checkpointPageSize))
+	response := &api.CheckpointsResponse{Stale: stale, NextPageToken: next}
 	ctx, cancel := context.WithTimeout(ctx, maxUnfinished*checkTimeout)
 	defer cancel()
-	watched := r.watched()
+	watched := sync.OnceValue(r.watched)
 	for _, c := range page {
 		status := showCheckpoint(c.Certificate, r.whyNotResume(ctx, c, watched))
 		status.Available = status.Problem == ""
@@ -133,7 +122,22 @@ func (s *server) Checkpoints(ctx context.Context, request *api.CheckpointsReques
 	return response, nil
 }
 
-func (r *run) whyNotResume(ctx context.Context, c judge.Checkpoint, watched []*monitored) error {
+// pageOfCheckpoints is empty if first has aged out of memory, as have all that were to follow it.
+func (r *run) pageOfCheckpoints(first string, size int) (page []judge.Checkpoint, next string) {
+	r.entries.RLock()
+	defer r.entries.RUnlock()
+	for c := range r.judge.Checkpoints() {
+		if len(page) == size {
+			return page, c.Id
+		}
+		if len(page) > 0 || first == "" || c.Id == first {
+			page = append(page, c)
+		}
+	}
+	return page, ""
+}
+
+func (r *run) whyNotResume(ctx context.Context, c judge.Checkpoint, watched func() []*monitored) error {
 	switch {
 	case c.Grade < pb.Grade_sampled:
 		return errors.New(cmp.Or(c.Reason, "it is not certified"))
@@ -146,7 +150,7 @@ func (r *run) whyNotResume(ctx context.Context, c judge.Checkpoint, watched []*m
 	if err := r.files.look(ctx, m); !errors.Is(err, checkpoint.ErrUnseen) {
 		return err
 	}
-	if err := r.files.reported(m); err != nil || slices.Contains(watched, m) {
+	if err := r.files.reported(m); err != nil || slices.Contains(watched(), m) {
 		return err
 	}
 	return errors.New("not checked: it is old, and this node cannot see the run's folder")

@@ -81,7 +81,7 @@ func (r *run) status() *api.RunStatus {
 	}
 	attempt := r.judge.Facts().GetNotDeterministicAttempt()
 	status.NotDeterministic = attempt > 0 && attempt >= p.Attempt
-	for _, host := range r.judge.Hosts() {
+	for host := range r.judge.Hosts() {
 		status.Dropped += host.Dropped
 	}
 	for _, count := range r.setAside {
@@ -99,7 +99,7 @@ func (r *run) status() *api.RunStatus {
 
 func (r *run) bestResume(ctx context.Context) (resume *api.CheckpointStatus, lost []*api.CheckpointStatus) {
 	for _, grade := range []pb.Grade{pb.Grade_clean, pb.Grade_screened, pb.Grade_sampled} {
-		c := r.newest(ctx, grade, nil)
+		c := r.newest(ctx, grade, nil, false)
 		if lost = c.Lost; c.Available {
 			return &api.CheckpointStatus{
 				Attempt: c.Attempt, Step: c.Step, Grade: c.Grade, Path: c.Path, Available: true, State: c.State, MissChance: c.MissChance,
