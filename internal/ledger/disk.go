@@ -54,7 +54,13 @@ func openDisk(dir string, net peerNet, log *zap.Logger) (*disk, error) {
 	d.reserve.Store(128 << 20)
 	err := os.MkdirAll(dir, 0o700)
 	if err == nil {
-		d.lock, err = fileutil.TryLockFile(d.path("lock"), os.O_WRONLY|os.O_CREATE, 0o600)
+		// The last holder may be a process that is still dying, or a child that it was forking.
+		for deadline := time.Now().Add(2 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+			d.lock, err = fileutil.TryLockFile(d.path("lock"), os.O_WRONLY|os.O_CREATE, 0o600)
+			if !errors.Is(err, fileutil.ErrLocked) || time.Now().After(deadline) {
+				break
+			}
+		}
 	}
 	if errors.Is(err, fileutil.ErrLocked) {
 		return nil, fmt.Errorf("ledger: a running node is using %s; stop it, or give another --data", dir)

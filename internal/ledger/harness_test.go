@@ -92,10 +92,23 @@ func (c *cluster) grow() *node {
 
 var nextPort = func() *atomic.Int32 { p := new(atomic.Int32); p.Store(rand.Int32N(20_000)); return p }()
 
+// loopback is an address of this process's own, so that another test run cannot take the port of a
+// node while it is down. macOS has only the usual one.
+var loopback = sync.OnceValue(func() string {
+	pid := os.Getpid()
+	own := fmt.Sprintf("127.%d.%d.%d", 128+pid>>16&63, pid>>8&255, pid&255)
+	l, err := net.Listen("tcp", own+":0")
+	if err != nil {
+		return "127.0.0.1"
+	}
+	l.Close()
+	return own
+})
+
 // freeAddr stays below the ports that the kernel hands out, which a stopped node could lose.
 func freeAddr() string {
 	for range 1000 {
-		addr := fmt.Sprint("127.0.0.1:", 10_000+nextPort.Add(1)%20_000)
+		addr := fmt.Sprint(loopback(), ":", 10_000+nextPort.Add(1)%20_000)
 		conn, err := net.Dial("tcp", addr) // a trial listener could live on in a process being forked
 		if err != nil {
 			return addr

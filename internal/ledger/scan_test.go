@@ -20,10 +20,7 @@ func fill(t testing.TB, l *Ledger, appends, size int) map[string]Head {
 	heads := map[string]Head{}
 	for i := range appends {
 		stream := fmt.Sprint("s", i%3)
-		head, err := l.Append(t.Context(), stream, heads[stream], fmt.Appendf(nil, "entry %*d", size, i))
-		if heads[stream] = head; err != nil {
-			t.Fatal(err)
-		}
+		heads[stream] = appendSurely(t, l, stream, heads[stream], fmt.Appendf(nil, "entry %*d", size, i))
 	}
 	return heads
 }

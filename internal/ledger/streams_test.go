@@ -27,6 +27,23 @@ func openReady(t testing.TB, cfg Config) *Ledger {
 	return l
 }
 
+// appendSurely does what callers must: it repeats an append that got no answer in time.
+func appendSurely(t testing.TB, l *Ledger, stream string, after Head, entries ...[]byte) Head {
+	t.Helper()
+	want := after
+	for _, data := range entries {
+		want = want.Next(stream, data)
+	}
+	eventually(t, "an append", func() bool {
+		head, err := l.Append(t.Context(), stream, after, entries...)
+		if err != nil {
+			head, _ = l.Head(t.Context(), stream)
+		}
+		return head == want
+	})
+	return want
+}
+
 func TestAppendIsFencedOnTheHead(t *testing.T) {
 	l, ctx := openReady(t, Config{Dir: t.TempDir()}), t.Context()
 	first, err := l.Append(ctx, "run", Head{}, []byte("a"), []byte("b"))
@@ -79,8 +96,7 @@ func TestLimits(t *testing.T) {
 			t.Errorf("%.20q: got %v", stream, err)
 		}
 	}
-	head, err := l.Append(ctx, name, Head{}, largest...)
-	must(err)
+	head := appendSurely(t, l, name, Head{}, largest...)
 	l.runningMember().etcd.Backend().ForceCommit()
 	if _, err := l.Append(ctx, name, head, largest...); !errors.Is(err, ErrFull) {
 		t.Errorf("beyond the quota: got %v", err)
