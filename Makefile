@@ -42,8 +42,9 @@ test-python: all .venv/.torch
 test-go: all
 	go test -race ./...
 
+# To keep the dashboard up afterwards: make demo STAY=1
 demo: all
-	.venv/bin/replayaudit drill scenarios/demo.toml --out out/demo
+	.venv/bin/replayaudit drill scenarios/demo.toml --out out/demo $(if $(STAY),--stay)
 
 proto: .venv/.locked
 	proto/generate.sh

@@ -15,6 +15,7 @@ import (
 func init() {
 	var out, service string
 	var only []string
+	var stay bool
 	command := &cobra.Command{
 		Use:   "drill SCENARIO.toml",
 		Short: "Start a cluster, train under it, stage faults, and check that the promises held",
@@ -36,7 +37,7 @@ The exit code is 0 if the promises held, 1 if one broke, and 2 if the drill coul
 			if out == "" {
 				out = filepath.Join("out", filepath.Base(s.Name))
 			}
-			summary, err := drill.Run(cmd.Context(), s, drill.Options{Out: out, Binary: binary, Story: cmd.OutOrStdout(), Service: service, Only: only})
+			summary, err := drill.Run(cmd.Context(), s, drill.Options{Out: out, Binary: binary, Story: cmd.OutOrStdout(), Service: service, Only: only, Stay: stay})
 			if err == nil && len(summary.Violations) > 0 {
 				return exitError{1, errors.New("a promise was broken")}
 			}
@@ -46,6 +47,7 @@ The exit code is 0 if the promises held, 1 if one broke, and 2 if the drill coul
 	command.Flags().StringVar(&out, "out", "", "the folder for history.jsonl, summary.json, disks and logs (default out/NAME)")
 	command.Flags().StringVar(&service, "service", "", "use this running cluster, as HOST:PORT,...; events that strike nodes are skipped")
 	command.Flags().StringSliceVar(&only, "only", nil, `play only these runs, and the readers if "reads" is listed`)
+	command.Flags().BoolVar(&stay, "stay", false, "keep the service and its dashboard up afterwards, until interrupted")
 	root.AddCommand(command, &cobra.Command{
 		Use: "generated-hosts", Short: "Stand for some hosts of a synthetic drill", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -40,12 +40,16 @@ Start a node with the same flags every time, whatever state its disk is in.`,
 	flags.BoolVar(&config.NoFileChecks, "no-file-checks", false, "never read checkpoints on this machine; go by what agents report")
 	flags.BoolVar(&logJSON, "log-json", false, "log one JSON object a line")
 	flags.BoolVar(&insecure, "insecure", false, "listen beyond loopback without TLS")
+	hooks := hookFlags(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("data"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if node.Cluster, err = ledger.ParseCluster(cluster); err != nil {
 			return err
 		}
 		if err = checkExposure(insecure, listen, node.PeerListen); err != nil {
+			return err
+		}
+		if config.Hooks, err = hooks(); err != nil {
 			return err
 		}
 		node.Credential, config.Credential = own, own

@@ -427,8 +427,10 @@ type NewestCleanResponse struct {
 	// Why there is no usable checkpoint.
 	Problem string `protobuf:"bytes,9,opt,name=problem,proto3" json:"problem,omitempty"`
 	// Newer checkpoints of such a grade whose files are not usable, newest first; at most 16.
-	Lost          []*CheckpointStatus `protobuf:"bytes,10,rep,name=lost,proto3" json:"lost,omitempty"`
-	Files         []*pb.File          `protobuf:"bytes,11,rep,name=files,proto3" json:"files,omitempty"`
+	Lost  []*CheckpointStatus `protobuf:"bytes,10,rep,name=lost,proto3" json:"lost,omitempty"`
+	Files []*pb.File          `protobuf:"bytes,11,rep,name=files,proto3" json:"files,omitempty"`
+	// When it was graded.
+	Time          *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,6 +542,13 @@ func (x *NewestCleanResponse) GetFiles() []*pb.File {
 	return nil
 }
 
+func (x *NewestCleanResponse) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
 type CheckpointStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -549,10 +558,14 @@ type CheckpointStatus struct {
 	// It is certified and its files are intact. Not set in a Watch.
 	Available bool `protobuf:"varint,5,opt,name=available,proto3" json:"available,omitempty"`
 	// Why it is tainted, pending or not available.
-	Problem       string  `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
-	State         string  `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
-	Rescue        bool    `protobuf:"varint,8,opt,name=rescue,proto3" json:"rescue,omitempty"`
-	MissChance    float64 `protobuf:"fixed64,9,opt,name=miss_chance,json=missChance,proto3" json:"miss_chance,omitempty"`
+	Problem    string  `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
+	State      string  `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
+	Rescue     bool    `protobuf:"varint,8,opt,name=rescue,proto3" json:"rescue,omitempty"`
+	MissChance float64 `protobuf:"fixed64,9,opt,name=miss_chance,json=missChance,proto3" json:"miss_chance,omitempty"`
+	// When it was graded, by the clock of the node that wrote that. Not set in a Watch.
+	Time *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=time,proto3" json:"time,omitempty"`
+	// Where its attempt began. Absent if that was at step 0.
+	ResumedFrom   *pb.Point `protobuf:"bytes,11,opt,name=resumed_from,json=resumedFrom,proto3" json:"resumed_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -648,6 +661,20 @@ func (x *CheckpointStatus) GetMissChance() float64 {
 		return x.MissChance
 	}
 	return 0
+}
+
+func (x *CheckpointStatus) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *CheckpointStatus) GetResumedFrom() *pb.Point {
+	if x != nil {
+		return x.ResumedFrom
+	}
+	return nil
 }
 
 type VerdictsRequest struct {
@@ -791,7 +818,9 @@ type Verdict struct {
 	Replay bool            `protobuf:"varint,11,opt,name=replay,proto3" json:"replay,omitempty"`
 	Checks pb.Claim_Checks `protobuf:"varint,12,opt,name=checks,proto3,enum=replayaudit.Claim_Checks" json:"checks,omitempty"`
 	// By the clock of the node that wrote it.
-	Time          *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=time,proto3" json:"time,omitempty"`
+	Time *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=time,proto3" json:"time,omitempty"`
+	// An operator has since recorded a repair. Not set in a Watch.
+	Repaired      bool `protobuf:"varint,14,opt,name=repaired,proto3" json:"repaired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -915,6 +944,13 @@ func (x *Verdict) GetTime() *timestamppb.Timestamp {
 		return x.Time
 	}
 	return nil
+}
+
+func (x *Verdict) GetRepaired() bool {
+	if x != nil {
+		return x.Repaired
+	}
+	return false
 }
 
 type Witness struct {
@@ -1155,9 +1191,12 @@ func (x *MachineRequest) GetRun() string {
 type MachineResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Stale bool                   `protobuf:"varint,1,opt,name=stale,proto3" json:"stale,omitempty"`
-	Named bool                   `protobuf:"varint,2,opt,name=named,proto3" json:"named,omitempty"`
+	// A verdict stands that no repair has answered.
+	Named bool `protobuf:"varint,2,opt,name=named,proto3" json:"named,omitempty"`
 	// At most 1,000.
-	Verdicts      []*Verdict `protobuf:"bytes,3,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	Verdicts []*Verdict `protobuf:"bytes,3,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// The repairs that answer them.
+	Repairs       []*Repair `protobuf:"bytes,4,rep,name=repairs,proto3" json:"repairs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1213,6 +1252,443 @@ func (x *MachineResponse) GetVerdicts() []*Verdict {
 	return nil
 }
 
+func (x *MachineResponse) GetRepairs() []*Repair {
+	if x != nil {
+		return x.Repairs
+	}
+	return nil
+}
+
+type RepairRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in MachineRequest.
+	Machine string `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
+	// The ids of the verdicts that the repair answers, from Machine. A request that arrives late or
+	// twice therefore cannot clear a newer one.
+	Verdicts []string `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	// What was done, in at most 1,024 bytes.
+	Note          string `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairRequest) Reset() {
+	*x = RepairRequest{}
+	mi := &file_replayaudit_api_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairRequest) ProtoMessage() {}
+
+func (x *RepairRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
+func (*RepairRequest) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RepairRequest) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
+func (x *RepairRequest) GetVerdicts() []string {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
+func (x *RepairRequest) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+// Repair is an entry of the ledger's stream `repairs`.
+type Repair struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Machine  string                 `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
+	Verdicts []string               `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	Note     string                 `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	// The name in the operator's credential. Empty without TLS.
+	Operator      string                 `protobuf:"bytes,4,opt,name=operator,proto3" json:"operator,omitempty"`
+	Time          *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repair) Reset() {
+	*x = Repair{}
+	mi := &file_replayaudit_api_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repair) ProtoMessage() {}
+
+func (x *Repair) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repair.ProtoReflect.Descriptor instead.
+func (*Repair) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Repair) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
+}
+
+func (x *Repair) GetVerdicts() []string {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
+func (x *Repair) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+func (x *Repair) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *Repair) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+// Delivery is an entry of a stream `sent/HOOK`: a verdict is about to go to that hook, or has gone.
+type Delivery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Verdict       string                 `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Host          string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	Done          bool                   `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
+	Time          *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delivery) Reset() {
+	*x = Delivery{}
+	mi := &file_replayaudit_api_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delivery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delivery) ProtoMessage() {}
+
+func (x *Delivery) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
+func (*Delivery) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Delivery) GetVerdict() string {
+	if x != nil {
+		return x.Verdict
+	}
+	return ""
+}
+
+func (x *Delivery) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *Delivery) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+func (x *Delivery) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+type HostsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// Only hosts whose name, or whose named or suspected chip, contains this.
+	Search string `protobuf:"bytes,2,opt,name=search,proto3" json:"search,omitempty"`
+	// The default is 100, and the most 1,000.
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostsRequest) Reset() {
+	*x = HostsRequest{}
+	mi := &file_replayaudit_api_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostsRequest) ProtoMessage() {}
+
+func (x *HostsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostsRequest.ProtoReflect.Descriptor instead.
+func (*HostsRequest) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *HostsRequest) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *HostsRequest) GetSearch() string {
+	if x != nil {
+		return x.Search
+	}
+	return ""
+}
+
+func (x *HostsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+// The hosts that are in a verdict or an unresolved case, or that the judging node has heard from.
+type HostsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stale bool                   `protobuf:"varint,1,opt,name=stale,proto3" json:"stale,omitempty"`
+	Hosts []*Host                `protobuf:"bytes,2,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	// How many match the search.
+	Matched       uint32 `protobuf:"varint,3,opt,name=matched,proto3" json:"matched,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostsResponse) Reset() {
+	*x = HostsResponse{}
+	mi := &file_replayaudit_api_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostsResponse) ProtoMessage() {}
+
+func (x *HostsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostsResponse.ProtoReflect.Descriptor instead.
+func (*HostsResponse) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *HostsResponse) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+func (x *HostsResponse) GetHosts() []*Host {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *HostsResponse) GetMatched() uint32 {
+	if x != nil {
+		return x.Matched
+	}
+	return 0
+}
+
+type Host struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Its newest report; 0 if none was heard.
+	Attempt uint32 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Step    uint32 `protobuf:"varint,3,opt,name=step,proto3" json:"step,omitempty"`
+	// Its chips that are named in this run, and those that an unresolved case suspects.
+	Named     []string `protobuf:"bytes,4,rep,name=named,proto3" json:"named,omitempty"`
+	Suspected []string `protobuf:"bytes,5,rep,name=suspected,proto3" json:"suspected,omitempty"`
+	Dropped   uint32   `protobuf:"varint,6,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// It has reported neither of the run's last two checkpoints.
+	Silent        bool `protobuf:"varint,7,opt,name=silent,proto3" json:"silent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Host) Reset() {
+	*x = Host{}
+	mi := &file_replayaudit_api_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Host) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Host) ProtoMessage() {}
+
+func (x *Host) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Host.ProtoReflect.Descriptor instead.
+func (*Host) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Host) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Host) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Host) GetStep() uint32 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Host) GetNamed() []string {
+	if x != nil {
+		return x.Named
+	}
+	return nil
+}
+
+func (x *Host) GetSuspected() []string {
+	if x != nil {
+		return x.Suspected
+	}
+	return nil
+}
+
+func (x *Host) GetDropped() uint32 {
+	if x != nil {
+		return x.Dropped
+	}
+	return 0
+}
+
+func (x *Host) GetSilent() bool {
+	if x != nil {
+		return x.Silent
+	}
+	return false
+}
+
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only this run.
@@ -1223,7 +1699,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[15]
+	mi := &file_replayaudit_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1711,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[15]
+	mi := &file_replayaudit_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1724,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{15}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StatusRequest) GetRun() string {
@@ -1278,7 +1754,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[16]
+	mi := &file_replayaudit_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1766,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[16]
+	mi := &file_replayaudit_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1779,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{16}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StatusResponse) GetStale() bool {
@@ -1373,7 +1849,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_replayaudit_api_proto_msgTypes[17]
+	mi := &file_replayaudit_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1861,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[17]
+	mi := &file_replayaudit_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1874,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{17}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Member) GetName() string {
@@ -1440,14 +1916,18 @@ type RunStatus struct {
 	// The first step that the job applied though it was wrong or unresolved.
 	FirstBad *pb.Point `protobuf:"bytes,14,opt,name=first_bad,json=firstBad,proto3" json:"first_bad,omitempty"`
 	// Newer certified checkpoints than `resume` whose files are not usable, as in NewestCleanResponse.
-	Lost          []*CheckpointStatus `protobuf:"bytes,15,rep,name=lost,proto3" json:"lost,omitempty"`
+	Lost []*CheckpointStatus `protobuf:"bytes,15,rep,name=lost,proto3" json:"lost,omitempty"`
+	// The grade that the steps so far have earned, and the share of micro-batches that are replayed
+	// (0 until the judging node has heard a report). Both are one host's word.
+	Grade         pb.Grade `protobuf:"varint,16,opt,name=grade,proto3,enum=replayaudit.Grade" json:"grade,omitempty"`
+	ReplayShare   float64  `protobuf:"fixed64,17,opt,name=replay_share,json=replayShare,proto3" json:"replay_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunStatus) Reset() {
 	*x = RunStatus{}
-	mi := &file_replayaudit_api_proto_msgTypes[18]
+	mi := &file_replayaudit_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1939,7 @@ func (x *RunStatus) String() string {
 func (*RunStatus) ProtoMessage() {}
 
 func (x *RunStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[18]
+	mi := &file_replayaudit_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1952,7 @@ func (x *RunStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunStatus.ProtoReflect.Descriptor instead.
 func (*RunStatus) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{18}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RunStatus) GetRun() string {
@@ -1580,6 +2060,20 @@ func (x *RunStatus) GetLost() []*CheckpointStatus {
 	return nil
 }
 
+func (x *RunStatus) GetGrade() pb.Grade {
+	if x != nil {
+		return x.Grade
+	}
+	return pb.Grade(0)
+}
+
+func (x *RunStatus) GetReplayShare() float64 {
+	if x != nil {
+		return x.ReplayShare
+	}
+	return 0
+}
+
 type Case struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Work          *pb.Work               `protobuf:"bytes,1,opt,name=work,proto3" json:"work,omitempty"`
@@ -1591,7 +2085,7 @@ type Case struct {
 
 func (x *Case) Reset() {
 	*x = Case{}
-	mi := &file_replayaudit_api_proto_msgTypes[19]
+	mi := &file_replayaudit_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +2097,7 @@ func (x *Case) String() string {
 func (*Case) ProtoMessage() {}
 
 func (x *Case) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[19]
+	mi := &file_replayaudit_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +2110,7 @@ func (x *Case) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Case.ProtoReflect.Descriptor instead.
 func (*Case) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{19}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Case) GetWork() *pb.Work {
@@ -1651,7 +2145,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[20]
+	mi := &file_replayaudit_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +2157,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[20]
+	mi := &file_replayaudit_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +2170,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{20}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WatchRequest) GetRun() string {
@@ -1710,7 +2204,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[21]
+	mi := &file_replayaudit_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +2216,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[21]
+	mi := &file_replayaudit_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +2229,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{21}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WatchResponse) GetCursor() uint32 {
@@ -1839,7 +2333,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x06accept\x18\x02 \x01(\x0e2\x12.replayaudit.GradeR\x06accept\x12\x1d\n" +
 	"\n" +
 	"with_files\x18\x03 \x01(\bR\twithFiles\x126\n" +
-	"\bunusable\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\bunusable\"\xe6\x02\n" +
+	"\bunusable\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\bunusable\"\x96\x03\n" +
 	"\x13NewestCleanResponse\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -1853,7 +2347,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\aproblem\x18\t \x01(\tR\aproblem\x125\n" +
 	"\x04lost\x18\n" +
 	" \x03(\v2!.replayaudit.api.CheckpointStatusR\x04lost\x12'\n" +
-	"\x05files\x18\v \x03(\v2\x11.replayaudit.FileR\x05files\"\x85\x02\n" +
+	"\x05files\x18\v \x03(\v2\x11.replayaudit.FileR\x05files\x12.\n" +
+	"\x04time\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xec\x02\n" +
 	"\x10CheckpointStatus\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -1864,7 +2359,10 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x05state\x18\a \x01(\tR\x05state\x12\x16\n" +
 	"\x06rescue\x18\b \x01(\bR\x06rescue\x12\x1f\n" +
 	"\vmiss_chance\x18\t \x01(\x01R\n" +
-	"missChance\"_\n" +
+	"missChance\x12.\n" +
+	"\x04time\x18\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x125\n" +
+	"\fresumed_from\x18\v \x01(\v2\x12.replayaudit.PointR\vresumedFrom\"_\n" +
 	"\x0fVerdictsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
@@ -1873,7 +2371,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x10VerdictsResponse\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x124\n" +
 	"\bverdicts\x18\x02 \x03(\v2\x18.replayaudit.api.VerdictR\bverdicts\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\x8d\x03\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xa9\x03\n" +
 	"\aVerdict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x12\n" +
@@ -1888,7 +2386,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	" \x01(\v2\x11.replayaudit.WorkR\x04work\x12\x16\n" +
 	"\x06replay\x18\v \x01(\bR\x06replay\x121\n" +
 	"\x06checks\x18\f \x01(\x0e2\x19.replayaudit.Claim.ChecksR\x06checks\x12.\n" +
-	"\x04time\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"S\n" +
+	"\x04time\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1a\n" +
+	"\brepaired\x18\x0e \x01(\bR\brepaired\"S\n" +
 	"\aWitness\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04chip\x18\x02 \x01(\tR\x04chip\x12 \n" +
@@ -1904,11 +2403,43 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"<\n" +
 	"\x0eMachineRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\tR\x03run\"s\n" +
+	"\x03run\x18\x02 \x01(\tR\x03run\"\xa6\x01\n" +
 	"\x0fMachineResponse\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12\x14\n" +
 	"\x05named\x18\x02 \x01(\bR\x05named\x124\n" +
-	"\bverdicts\x18\x03 \x03(\v2\x18.replayaudit.api.VerdictR\bverdicts\"!\n" +
+	"\bverdicts\x18\x03 \x03(\v2\x18.replayaudit.api.VerdictR\bverdicts\x121\n" +
+	"\arepairs\x18\x04 \x03(\v2\x17.replayaudit.api.RepairR\arepairs\"Y\n" +
+	"\rRepairRequest\x12\x18\n" +
+	"\amachine\x18\x01 \x01(\tR\amachine\x12\x1a\n" +
+	"\bverdicts\x18\x02 \x03(\tR\bverdicts\x12\x12\n" +
+	"\x04note\x18\x03 \x01(\tR\x04note\"\x9e\x01\n" +
+	"\x06Repair\x12\x18\n" +
+	"\amachine\x18\x01 \x01(\tR\amachine\x12\x1a\n" +
+	"\bverdicts\x18\x02 \x03(\tR\bverdicts\x12\x12\n" +
+	"\x04note\x18\x03 \x01(\tR\x04note\x12\x1a\n" +
+	"\boperator\x18\x04 \x01(\tR\boperator\x12.\n" +
+	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"|\n" +
+	"\bDelivery\x12\x18\n" +
+	"\averdict\x18\x01 \x01(\tR\averdict\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12\x12\n" +
+	"\x04done\x18\x03 \x01(\bR\x04done\x12.\n" +
+	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"N\n" +
+	"\fHostsRequest\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
+	"\x06search\x18\x02 \x01(\tR\x06search\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"l\n" +
+	"\rHostsResponse\x12\x14\n" +
+	"\x05stale\x18\x01 \x01(\bR\x05stale\x12+\n" +
+	"\x05hosts\x18\x02 \x03(\v2\x15.replayaudit.api.HostR\x05hosts\x12\x18\n" +
+	"\amatched\x18\x03 \x01(\rR\amatched\"\xae\x01\n" +
+	"\x04Host\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x12\n" +
+	"\x04step\x18\x03 \x01(\rR\x04step\x12\x14\n" +
+	"\x05named\x18\x04 \x03(\tR\x05named\x12\x1c\n" +
+	"\tsuspected\x18\x05 \x03(\tR\tsuspected\x12\x18\n" +
+	"\adropped\x18\x06 \x01(\rR\adropped\x12\x16\n" +
+	"\x06silent\x18\a \x01(\bR\x06silent\"!\n" +
 	"\rStatusRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\"\x84\x02\n" +
 	"\x0eStatusResponse\x12\x14\n" +
@@ -1923,7 +2454,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"ledger_mib\x18\b \x01(\x01R\tledgerMib\"?\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\x8e\x04\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xdb\x04\n" +
 	"\tRunStatus\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x12\n" +
@@ -1942,7 +2473,9 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x06halted\x18\f \x01(\tR\x06halted\x12\x1b\n" +
 	"\tset_aside\x18\r \x01(\rR\bsetAside\x12/\n" +
 	"\tfirst_bad\x18\x0e \x01(\v2\x12.replayaudit.PointR\bfirstBad\x125\n" +
-	"\x04lost\x18\x0f \x03(\v2!.replayaudit.api.CheckpointStatusR\x04lost\"t\n" +
+	"\x04lost\x18\x0f \x03(\v2!.replayaudit.api.CheckpointStatusR\x04lost\x12(\n" +
+	"\x05grade\x18\x10 \x01(\x0e2\x12.replayaudit.GradeR\x05grade\x12!\n" +
+	"\freplay_share\x18\x11 \x01(\x01R\vreplayShare\"t\n" +
 	"\x04Case\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12-\n" +
@@ -1960,13 +2493,15 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\n" +
 	"unresolved\x18\x05 \x01(\v2\x15.replayaudit.api.CaseH\x00R\n" +
 	"unresolvedB\a\n" +
-	"\x05event2\xd3\x04\n" +
+	"\x05event2\xec\x05\n" +
 	"\x05Audit\x12I\n" +
 	"\x06Submit\x12\x1e.replayaudit.api.SubmitRequest\x1a\x1f.replayaudit.api.SubmitResponse\x12]\n" +
 	"\vNewestClean\x12#.replayaudit.api.NewestCleanRequest\x1a$.replayaudit.api.NewestCleanResponse\"\x03\x90\x02\x01\x12T\n" +
 	"\bVerdicts\x12 .replayaudit.api.VerdictsRequest\x1a!.replayaudit.api.VerdictsResponse\"\x03\x90\x02\x01\x12]\n" +
 	"\vCheckpoints\x12#.replayaudit.api.CheckpointsRequest\x1a$.replayaudit.api.CheckpointsResponse\"\x03\x90\x02\x01\x12Q\n" +
-	"\aMachine\x12\x1f.replayaudit.api.MachineRequest\x1a .replayaudit.api.MachineResponse\"\x03\x90\x02\x01\x12N\n" +
+	"\aMachine\x12\x1f.replayaudit.api.MachineRequest\x1a .replayaudit.api.MachineResponse\"\x03\x90\x02\x01\x12J\n" +
+	"\x06Repair\x12\x1e.replayaudit.api.RepairRequest\x1a .replayaudit.api.MachineResponse\x12K\n" +
+	"\x05Hosts\x12\x1d.replayaudit.api.HostsRequest\x1a\x1e.replayaudit.api.HostsResponse\"\x03\x90\x02\x01\x12N\n" +
 	"\x06Status\x12\x1e.replayaudit.api.StatusRequest\x1a\x1f.replayaudit.api.StatusResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\x05Watch\x12\x1d.replayaudit.api.WatchRequest\x1a\x1e.replayaudit.api.WatchResponse0\x01B1Z/github.com/replayaudit/replayaudit/internal/apib\x06proto3"
 
@@ -1983,7 +2518,7 @@ func file_replayaudit_api_proto_rawDescGZIP() []byte {
 }
 
 var file_replayaudit_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replayaudit_api_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_replayaudit_api_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_replayaudit_api_proto_goTypes = []any{
 	(Receipt_Outcome)(0),          // 0: replayaudit.api.Receipt.Outcome
 	(*SubmitRequest)(nil),         // 1: replayaudit.api.SubmitRequest
@@ -2001,73 +2536,91 @@ var file_replayaudit_api_proto_goTypes = []any{
 	(*CheckpointsResponse)(nil),   // 13: replayaudit.api.CheckpointsResponse
 	(*MachineRequest)(nil),        // 14: replayaudit.api.MachineRequest
 	(*MachineResponse)(nil),       // 15: replayaudit.api.MachineResponse
-	(*StatusRequest)(nil),         // 16: replayaudit.api.StatusRequest
-	(*StatusResponse)(nil),        // 17: replayaudit.api.StatusResponse
-	(*Member)(nil),                // 18: replayaudit.api.Member
-	(*RunStatus)(nil),             // 19: replayaudit.api.RunStatus
-	(*Case)(nil),                  // 20: replayaudit.api.Case
-	(*WatchRequest)(nil),          // 21: replayaudit.api.WatchRequest
-	(*WatchResponse)(nil),         // 22: replayaudit.api.WatchResponse
-	(*pb.Feedback)(nil),           // 23: replayaudit.Feedback
-	(*pb.Checkpoint)(nil),         // 24: replayaudit.Checkpoint
-	(pb.Grade)(0),                 // 25: replayaudit.Grade
-	(*pb.File)(nil),               // 26: replayaudit.File
-	(*pb.Work)(nil),               // 27: replayaudit.Work
-	(pb.Claim_Checks)(0),          // 28: replayaudit.Claim.Checks
-	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
-	(*pb.Point)(nil),              // 30: replayaudit.Point
-	(*pb.Chip)(nil),               // 31: replayaudit.Chip
+	(*RepairRequest)(nil),         // 16: replayaudit.api.RepairRequest
+	(*Repair)(nil),                // 17: replayaudit.api.Repair
+	(*Delivery)(nil),              // 18: replayaudit.api.Delivery
+	(*HostsRequest)(nil),          // 19: replayaudit.api.HostsRequest
+	(*HostsResponse)(nil),         // 20: replayaudit.api.HostsResponse
+	(*Host)(nil),                  // 21: replayaudit.api.Host
+	(*StatusRequest)(nil),         // 22: replayaudit.api.StatusRequest
+	(*StatusResponse)(nil),        // 23: replayaudit.api.StatusResponse
+	(*Member)(nil),                // 24: replayaudit.api.Member
+	(*RunStatus)(nil),             // 25: replayaudit.api.RunStatus
+	(*Case)(nil),                  // 26: replayaudit.api.Case
+	(*WatchRequest)(nil),          // 27: replayaudit.api.WatchRequest
+	(*WatchResponse)(nil),         // 28: replayaudit.api.WatchResponse
+	(*pb.Feedback)(nil),           // 29: replayaudit.Feedback
+	(*pb.Checkpoint)(nil),         // 30: replayaudit.Checkpoint
+	(pb.Grade)(0),                 // 31: replayaudit.Grade
+	(*pb.File)(nil),               // 32: replayaudit.File
+	(*timestamppb.Timestamp)(nil), // 33: google.protobuf.Timestamp
+	(*pb.Point)(nil),              // 34: replayaudit.Point
+	(*pb.Work)(nil),               // 35: replayaudit.Work
+	(pb.Claim_Checks)(0),          // 36: replayaudit.Claim.Checks
+	(*pb.Chip)(nil),               // 37: replayaudit.Chip
 }
 var file_replayaudit_api_proto_depIdxs = []int32{
 	4,  // 0: replayaudit.api.SubmitRequest.checked:type_name -> replayaudit.api.FileCheck
 	3,  // 1: replayaudit.api.SubmitResponse.receipts:type_name -> replayaudit.api.Receipt
-	23, // 2: replayaudit.api.SubmitResponse.feedback:type_name -> replayaudit.Feedback
-	24, // 3: replayaudit.api.SubmitResponse.check:type_name -> replayaudit.Checkpoint
+	29, // 2: replayaudit.api.SubmitResponse.feedback:type_name -> replayaudit.Feedback
+	30, // 3: replayaudit.api.SubmitResponse.check:type_name -> replayaudit.Checkpoint
 	0,  // 4: replayaudit.api.Receipt.outcome:type_name -> replayaudit.api.Receipt.Outcome
-	25, // 5: replayaudit.api.NewestCleanRequest.accept:type_name -> replayaudit.Grade
+	31, // 5: replayaudit.api.NewestCleanRequest.accept:type_name -> replayaudit.Grade
 	4,  // 6: replayaudit.api.NewestCleanRequest.unusable:type_name -> replayaudit.api.FileCheck
-	25, // 7: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
+	31, // 7: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
 	7,  // 8: replayaudit.api.NewestCleanResponse.lost:type_name -> replayaudit.api.CheckpointStatus
-	26, // 9: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
-	25, // 10: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
-	10, // 11: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
-	11, // 12: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
-	27, // 13: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
-	28, // 14: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
-	29, // 15: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
-	7,  // 16: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
-	10, // 17: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
-	18, // 18: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
-	19, // 19: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
-	7,  // 20: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
-	20, // 21: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
-	20, // 22: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
-	30, // 23: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
-	7,  // 24: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
-	27, // 25: replayaudit.api.Case.work:type_name -> replayaudit.Work
-	31, // 26: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
-	10, // 27: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
-	7,  // 28: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	20, // 29: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
-	1,  // 30: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
-	5,  // 31: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
-	8,  // 32: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
-	12, // 33: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
-	14, // 34: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
-	16, // 35: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
-	21, // 36: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
-	2,  // 37: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
-	6,  // 38: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
-	9,  // 39: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
-	13, // 40: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
-	15, // 41: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
-	17, // 42: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
-	22, // 43: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
-	37, // [37:44] is the sub-list for method output_type
-	30, // [30:37] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	32, // 9: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
+	33, // 10: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
+	31, // 11: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
+	33, // 12: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
+	34, // 13: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
+	10, // 14: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
+	11, // 15: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
+	35, // 16: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
+	36, // 17: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
+	33, // 18: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
+	7,  // 19: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
+	10, // 20: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
+	17, // 21: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
+	33, // 22: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
+	33, // 23: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
+	21, // 24: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
+	24, // 25: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
+	25, // 26: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
+	7,  // 27: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
+	26, // 28: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
+	26, // 29: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
+	34, // 30: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
+	7,  // 31: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
+	31, // 32: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
+	35, // 33: replayaudit.api.Case.work:type_name -> replayaudit.Work
+	37, // 34: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
+	10, // 35: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
+	7,  // 36: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	26, // 37: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
+	1,  // 38: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
+	5,  // 39: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
+	8,  // 40: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
+	12, // 41: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
+	14, // 42: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
+	16, // 43: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
+	19, // 44: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
+	22, // 45: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
+	27, // 46: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
+	2,  // 47: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
+	6,  // 48: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
+	9,  // 49: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
+	13, // 50: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
+	15, // 51: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
+	15, // 52: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
+	20, // 53: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
+	23, // 54: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
+	28, // 55: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
+	47, // [47:56] is the sub-list for method output_type
+	38, // [38:47] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_api_proto_init() }
@@ -2075,7 +2628,7 @@ func file_replayaudit_api_proto_init() {
 	if File_replayaudit_api_proto != nil {
 		return
 	}
-	file_replayaudit_api_proto_msgTypes[21].OneofWrappers = []any{
+	file_replayaudit_api_proto_msgTypes[27].OneofWrappers = []any{
 		(*WatchResponse_Verdict)(nil),
 		(*WatchResponse_Checkpoint)(nil),
 		(*WatchResponse_Unresolved)(nil),
@@ -2086,7 +2639,7 @@ func file_replayaudit_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_api_proto_rawDesc), len(file_replayaudit_api_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

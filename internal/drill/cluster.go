@@ -101,6 +101,8 @@ func (c *cluster) addresses() string {
 	return strings.Join(each(c.nodes, func(n *node) string { return n.address }), ",")
 }
 
+func (c *cluster) dashboard() string { return "http://" + c.nodes[0].address + "/" }
+
 func (n *node) status(ctx context.Context, run string) (*api.StatusResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, readers.Timeout)
 	defer cancel()

@@ -32,6 +32,8 @@ type Options struct {
 	Service string
 	// Only, unless empty, lists the runs to play and maybe "reads", so that machines can share a load.
 	Only []string
+	// Stay keeps the service up after the summary, to be looked at, until the context ends.
+	Stay bool
 }
 
 type drill struct {
@@ -94,6 +96,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Summary, 
 	}
 	d.story.setClock(d.history.Now)
 	d.story.tell("", "the service is up on %s", d.cluster.addresses())
+	d.story.tell("", "the dashboard is at %s", d.cluster.dashboard())
 	for _, j := range d.jobs {
 		j.recordPreloaded()
 	}
@@ -101,7 +104,9 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Summary, 
 	if failure == nil && d.fleet != nil {
 		failure = d.fleet.Err()
 	}
-	shutDown()
+	if !d.Stay {
+		shutDown()
+	}
 	if err := d.history.Close(); err != nil {
 		return nil, err
 	}
@@ -113,6 +118,10 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Summary, 
 		return nil, errors.Join(failure, err)
 	}
 	d.story.say("\n%s  history: %s", summary, filepath.Join(d.Out, "history.jsonl"))
+	if d.Stay {
+		d.story.say("\nThe dashboard stays up at %s until you press Ctrl-C.\nFor the other commands: export REPLAYAUDIT_SERVICE=%s", d.cluster.dashboard(), d.cluster.addresses())
+		<-ctx.Done()
+	}
 	return summary, nil
 }
 

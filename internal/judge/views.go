@@ -36,6 +36,7 @@ type Progress struct {
 	Attempt, Step, Hosts, Chips uint32
 	Grade                       pb.Grade
 	FirstBad                    *pb.Point
+	ReplayShare                 float64
 }
 
 func (p Progress) point() point { return point{p.Attempt, p.Step} }
@@ -56,7 +57,7 @@ func (j *Judge) notice(ev *pb.Evidence) {
 			h.Attempt, h.Step = l.Attempt, l.Step
 		}
 		if pointOf(l).compare(j.progress.point()) > 0 {
-			j.progress = Progress{l.Attempt, l.Step, r.Hosts, r.Chips, l.Grade, l.FirstBad}
+			j.progress = Progress{l.Attempt, l.Step, r.Hosts, r.Chips, l.Grade, l.FirstBad, l.ReplayShare}
 		}
 	}
 	j.hosts.put(h.Name, h)

@@ -66,6 +66,8 @@ func (s *server) catchUp(ctx context.Context) error {
 			group.Go(func() error { return s.recordedRun(name).entries.readUpTo(ctx, grown.Head) })
 		} else if name, ok := strings.CutPrefix(grown.Name, filesPrefix); ok {
 			group.Go(func() error { return s.recordedRun(name).files.checks.readUpTo(ctx, grown.Head) })
+		} else if grown.Name == repairsStream {
+			group.Go(func() error { return s.repairs.readUpTo(ctx, grown.Head) })
 		}
 	}
 	if err := group.Wait(); err != nil {

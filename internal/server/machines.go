@@ -4,21 +4,37 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/credential"
 )
 
-// Feedback lists at most this many named chips, the newest.
-const maxNamedSerials = 4096
+const (
+	// Feedback lists at most this many named chips, the newest.
+	maxNamedSerials = 4096
+	maxNoteBytes    = 1024
+)
 
-// machines holds the verdicts of all runs by machine. No other lock is taken under its own.
+// machines holds the verdicts of all runs by machine, and the repairs that answer them. A repair
+// lists its verdicts, so the order in which a node reads the two does not matter.
+// No other lock is taken under its own.
 type machines struct {
-	mu      sync.RWMutex
-	byName  map[string][]*api.Verdict // by host, by chip and by serial
-	named   map[string]bool           // by serial
-	serials []string                  // the keys of named; only ever appended to
+	mu       sync.RWMutex
+	byName   map[string][]*api.Verdict // by host, by chip and by serial
+	repaired map[string]*api.Repair    // by verdict
+
+	// These cover the verdicts that no repair has answered. Readers keep the slices, so they are
+	// appended to or replaced, and never changed.
+	standing []*api.Verdict
+	named    map[string]bool // by serial
+	serials  []string        // the keys of named
 }
 
 func (m *machines) add(v *api.Verdict) {
@@ -30,8 +46,32 @@ func (m *machines) add(v *api.Verdict) {
 	for name := range map[string]bool{v.Host: true, v.Chip: true, v.Serial: true} {
 		m.byName[name] = append(m.byName[name], v)
 	}
+	m.stand(v)
+}
+
+func (m *machines) stand(v *api.Verdict) {
+	if m.repaired[v.Id] != nil {
+		return
+	}
+	m.standing = append(m.standing, v)
 	if v.Serial != "" && !m.named[v.Serial] {
 		m.named[v.Serial], m.serials = true, append(m.serials, v.Serial)
+	}
+}
+
+func (m *machines) repair(r *api.Repair) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.repaired == nil {
+		m.repaired = map[string]*api.Repair{}
+	}
+	for _, id := range r.Verdicts {
+		m.repaired[id] = r
+	}
+	before := m.standing
+	m.standing, m.serials, m.named = nil, nil, map[string]bool{}
+	for _, v := range before {
+		m.stand(v)
 	}
 }
 
@@ -48,6 +88,44 @@ func (m *machines) namedSerials() []string {
 	return m.serials[max(0, len(m.serials)-maxNamedSerials):]
 }
 
+func (m *machines) standingVerdicts() []*api.Verdict {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.standing
+}
+
+// markRepaired leaves its argument as it is.
+func (m *machines) markRepaired(verdicts []*api.Verdict) []*api.Verdict {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	verdicts = slices.Clone(verdicts)
+	for i, v := range verdicts {
+		if m.repaired[v.Id] != nil {
+			verdicts[i] = proto.CloneOf(v)
+			verdicts[i].Repaired = true
+		}
+	}
+	return verdicts
+}
+
+func (m *machines) record(machine, run string) *api.MachineResponse {
+	record := &api.MachineResponse{}
+	m.mu.RLock()
+	verdicts := slices.DeleteFunc(slices.Clone(m.byName[machine]), func(v *api.Verdict) bool { return run != "" && v.Run != run })
+	// Nodes read different runs' streams in different orders, but must give the same answer.
+	slices.SortStableFunc(verdicts, func(a, b *api.Verdict) int { return cmp.Compare(a.Run, b.Run) })
+	for _, v := range verdicts {
+		if r := m.repaired[v.Id]; r == nil {
+			record.Named = true
+		} else if len(record.Repairs) < maxPageSize && !slices.Contains(record.Repairs, r) {
+			record.Repairs = append(record.Repairs, r)
+		}
+	}
+	m.mu.RUnlock()
+	record.Verdicts = m.markRepaired(verdicts[:min(len(verdicts), maxPageSize)])
+	return record
+}
+
 // Machine implements the API.
 func (s *server) Machine(ctx context.Context, request *api.MachineRequest) (*api.MachineResponse, error) {
 	if request.Machine == "" {
@@ -57,11 +135,37 @@ func (s *server) Machine(ctx context.Context, request *api.MachineRequest) (*api
 	if err != nil {
 		return nil, err
 	}
-	s.machines.mu.RLock()
-	verdicts := slices.Clone(s.machines.byName[request.Machine])
-	s.machines.mu.RUnlock()
-	verdicts = slices.DeleteFunc(verdicts, func(v *api.Verdict) bool { return request.Run != "" && v.Run != request.Run })
-	// Nodes read different runs' streams in different orders, but must give the same answer.
-	slices.SortStableFunc(verdicts, func(a, b *api.Verdict) int { return cmp.Compare(a.Run, b.Run) })
-	return &api.MachineResponse{Stale: stale, Named: len(verdicts) > 0, Verdicts: verdicts[:min(len(verdicts), maxPageSize)]}, nil
+	record := s.machines.record(request.Machine, request.Run)
+	record.Stale = stale
+	return record, nil
+}
+
+// Repair implements the API. Any node appends the entry itself.
+func (s *server) Repair(ctx context.Context, request *api.RepairRequest) (*api.MachineResponse, error) {
+	if request.Note == "" || len(request.Note) > maxNoteBytes || len(request.Verdicts) == 0 || len(request.Verdicts) > maxPageSize {
+		return nil, invalid(fmt.Errorf("give a note of 1 to %d bytes, and the ids of 1 to %d verdicts", maxNoteBytes, maxPageSize))
+	}
+	if stale, err := s.barrier(ctx); stale || err != nil {
+		return nil, unavailable("a repair cannot be recorded now: %s", s.problem())
+	}
+	after, record := s.repairs.end(), s.machines.record(request.Machine, "")
+	caller, _ := credential.Caller(ctx)
+	repair := &api.Repair{Machine: request.Machine, Note: request.Note, Operator: caller.Name, Time: timestamppb.Now()}
+	for _, id := range request.Verdicts {
+		i := slices.IndexFunc(record.Verdicts, func(v *api.Verdict) bool { return v.Id == id })
+		if i < 0 {
+			return nil, invalid(fmt.Errorf("%.140q is not a verdict against %.140q", id, request.Machine))
+		}
+		if !record.Verdicts[i].Repaired {
+			repair.Verdicts = append(repair.Verdicts, id)
+		}
+	}
+	if len(repair.Verdicts) == 0 {
+		return record, nil
+	}
+	if err := s.repairs.append(ctx, after, []*api.Repair{repair}); err != nil {
+		return nil, unavailable("the repair may not have been recorded; try again: %s", client.Message(err))
+	}
+	s.Log.Warn("repair recorded", "machine", repair.Machine, "operator", repair.Operator, "note", repair.Note)
+	return s.machines.record(request.Machine, ""), nil
 }

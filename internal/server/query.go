@@ -51,7 +51,7 @@ func (r *run) newest(ctx context.Context, accept pb.Grade, unusable map[string]e
 		err := cmp.Or(unusable[r.files.of(c).id], r.files.check(ctx, c))
 		if err == nil || response.Path == "" {
 			response.Attempt, response.Step, response.Grade, response.Path = c.Attempt, c.Step, c.Grade, c.Path
-			response.State, response.MissChance = c.State, c.MissChance
+			response.State, response.MissChance, response.Time = c.State, c.MissChance, c.Time
 			if withFiles {
 				response.Files = c.Folder().Files
 			}
@@ -98,6 +98,7 @@ func (s *server) Verdicts(ctx context.Context, request *api.VerdictsRequest) (*a
 	if size := pageSize(request.PageSize, maxPageSize); len(verdicts) > size {
 		response.Verdicts, response.NextPageToken = verdicts[:size], strconv.Itoa(from+size)
 	}
+	response.Verdicts = s.machines.markRepaired(response.Verdicts)
 	return response, nil
 }
 

@@ -22,6 +22,8 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/credential"
+	"github.com/replayaudit/replayaudit/internal/dashboard"
+	"github.com/replayaudit/replayaudit/internal/hook"
 	"github.com/replayaudit/replayaudit/internal/ledger"
 )
 
@@ -32,7 +34,9 @@ type Config struct {
 	NoFileChecks bool
 	// Credential turns on TLS and roles.
 	Credential *credential.Credential
-	Log        *slog.Logger
+	// Hooks are told of every verdict by the node that judges.
+	Hooks []hook.Hook
+	Log   *slog.Logger
 }
 
 type server struct {
@@ -45,6 +49,8 @@ type server struct {
 	lagging  chan struct{}
 	watchers atomic.Int32
 	machines machines
+	couriers []*courier
+	repairs  stream[*api.Repair]
 	rounds   rounds
 	lanes    lanes
 
@@ -59,12 +65,14 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	s.rounds.barrier = s.askMajority
 	s.followed.Store(&followed{replaced: make(chan struct{})})
 	s.setOwner(ledger.Peer{})
+	s.repairs.ledger, s.repairs.name, s.repairs.apply = l, repairsStream, s.machines.repair
 
 	options := connect.WithHandlerOptions(
 		connect.WithCodec(api.JSONCodec("json")), connect.WithCodec(api.JSONCodec("json; charset=utf-8")),
 		connect.WithReadMaxBytes(api.MaxMessageBytes), connect.WithCompressMinBytes(64<<10))
 	l.Handle(apiconnect.AuditSubmitProcedure, connect.NewUnaryHandlerSimple(apiconnect.AuditSubmitProcedure, s.submitHere, options))
 	l.Handle(apiconnect.AuditStatusProcedure, connect.NewUnaryHandlerSimple(apiconnect.AuditStatusProcedure, s.statusHere, options))
+	l.Handle(apiconnect.AuditHostsProcedure, connect.NewUnaryHandlerSimple(apiconnect.AuditHostsProcedure, s.hostsHere, options))
 
 	mux := http.NewServeMux()
 	path, handler := apiconnect.NewAuditHandler(s, options)
@@ -72,6 +80,8 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	mux.Handle(apiconnect.AuditWatchProcedure, dropSlowReaders(handler))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.readyz)
+	dashboard.Register(mux)
+	mux.Handle("GET /metrics", s.metricsHandler())
 	mux.Handle("/ledger/", l.AdminHandler())
 	web := &http.Server{
 		Handler: s.Credential.Require(rolesFor, mux), Protocols: new(http.Protocols), MaxHeaderBytes: 64 << 10,
@@ -85,6 +95,11 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 
 	group.Go(func() error { return s.follow(ctx) })
 	group.Go(func() error { s.trackOwner(ctx); return nil })
+	for _, h := range s.Hooks {
+		c := s.newCourier(h)
+		s.couriers = append(s.couriers, c)
+		group.Go(func() error { c.run(ctx); return nil })
+	}
 	group.Go(func() error { <-ctx.Done(); return web.Close() })
 	group.Go(func() error {
 		if err := web.Serve(s.Credential.Secure(listener, "h2", "http/1.1")); !errors.Is(err, http.ErrServerClosed) {

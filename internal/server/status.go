@@ -77,7 +77,7 @@ func (r *run) status() *api.RunStatus {
 	p := r.judge.Progress()
 	status := &api.RunStatus{
 		Run: r.name, Attempt: p.Attempt, Step: p.Step, Hosts: p.Hosts, Chips: p.Chips, FirstBad: p.FirstBad,
-		Named: uint32(len(r.verdicts)), Halted: r.judge.Halt().GetReason(),
+		Named: uint32(len(r.verdicts)), Halted: r.judge.Halt().GetReason(), Grade: p.Grade, ReplayShare: p.ReplayShare,
 	}
 	attempt := r.judge.Facts().GetNotDeterministicAttempt()
 	status.NotDeterministic = attempt > 0 && attempt >= p.Attempt
@@ -103,6 +103,7 @@ func (r *run) bestResume(ctx context.Context) (resume *api.CheckpointStatus, los
 		if lost = c.Lost; c.Available {
 			return &api.CheckpointStatus{
 				Attempt: c.Attempt, Step: c.Step, Grade: c.Grade, Path: c.Path, Available: true, State: c.State, MissChance: c.MissChance,
+				Time: c.Time,
 			}, lost
 		}
 	}

@@ -16,6 +16,12 @@ const (
 	filesPrefix = "files/"
 )
 
+// All runs share a stream of repairs, and one for each hook of the verdicts that it was told.
+const (
+	repairsStream = "repairs"
+	sentPrefix    = "sent/"
+)
+
 // stream applies each entry of one ledger stream to some state in memory, in order and once,
 // whether this node appended the entry or read it.
 type stream[M proto.Message] struct {

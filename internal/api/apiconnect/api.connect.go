@@ -46,6 +46,10 @@ const (
 	AuditCheckpointsProcedure = "/replayaudit.api.Audit/Checkpoints"
 	// AuditMachineProcedure is the fully-qualified name of the Audit's Machine RPC.
 	AuditMachineProcedure = "/replayaudit.api.Audit/Machine"
+	// AuditRepairProcedure is the fully-qualified name of the Audit's Repair RPC.
+	AuditRepairProcedure = "/replayaudit.api.Audit/Repair"
+	// AuditHostsProcedure is the fully-qualified name of the Audit's Hosts RPC.
+	AuditHostsProcedure = "/replayaudit.api.Audit/Hosts"
 	// AuditStatusProcedure is the fully-qualified name of the Audit's Status RPC.
 	AuditStatusProcedure = "/replayaudit.api.Audit/Status"
 	// AuditWatchProcedure is the fully-qualified name of the Audit's Watch RPC.
@@ -64,6 +68,10 @@ type AuditClient interface {
 	Checkpoints(context.Context, *api.CheckpointsRequest) (*api.CheckpointsResponse, error)
 	// The verdicts against one machine. A machine with none is not an error.
 	Machine(context.Context, *api.MachineRequest) (*api.MachineResponse, error)
+	// For operators: records that a machine was repaired, so that its verdicts so far no longer bar it.
+	Repair(context.Context, *api.RepairRequest) (*api.MachineResponse, error)
+	// A run's hosts, the troubled ones first.
+	Hosts(context.Context, *api.HostsRequest) (*api.HostsResponse, error)
 	// The runs, and the ledger's health.
 	Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error)
 	// A run's events in the ledger's order, and then new ones as they come. The run need not exist yet.
@@ -115,6 +123,19 @@ func NewAuditClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		repair: connect.NewClient[api.RepairRequest, api.MachineResponse](
+			httpClient,
+			baseURL+AuditRepairProcedure,
+			connect.WithSchema(auditMethods.ByName("Repair")),
+			connect.WithClientOptions(opts...),
+		),
+		hosts: connect.NewClient[api.HostsRequest, api.HostsResponse](
+			httpClient,
+			baseURL+AuditHostsProcedure,
+			connect.WithSchema(auditMethods.ByName("Hosts")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		status: connect.NewClient[api.StatusRequest, api.StatusResponse](
 			httpClient,
 			baseURL+AuditStatusProcedure,
@@ -138,6 +159,8 @@ type auditClient struct {
 	verdicts    *connect.Client[api.VerdictsRequest, api.VerdictsResponse]
 	checkpoints *connect.Client[api.CheckpointsRequest, api.CheckpointsResponse]
 	machine     *connect.Client[api.MachineRequest, api.MachineResponse]
+	repair      *connect.Client[api.RepairRequest, api.MachineResponse]
+	hosts       *connect.Client[api.HostsRequest, api.HostsResponse]
 	status      *connect.Client[api.StatusRequest, api.StatusResponse]
 	watch       *connect.Client[api.WatchRequest, api.WatchResponse]
 }
@@ -187,6 +210,24 @@ func (c *auditClient) Machine(ctx context.Context, req *api.MachineRequest) (*ap
 	return nil, err
 }
 
+// Repair calls replayaudit.api.Audit.Repair.
+func (c *auditClient) Repair(ctx context.Context, req *api.RepairRequest) (*api.MachineResponse, error) {
+	response, err := c.repair.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Hosts calls replayaudit.api.Audit.Hosts.
+func (c *auditClient) Hosts(ctx context.Context, req *api.HostsRequest) (*api.HostsResponse, error) {
+	response, err := c.hosts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Status calls replayaudit.api.Audit.Status.
 func (c *auditClient) Status(ctx context.Context, req *api.StatusRequest) (*api.StatusResponse, error) {
 	response, err := c.status.CallUnary(ctx, connect.NewRequest(req))
@@ -213,6 +254,10 @@ type AuditHandler interface {
 	Checkpoints(context.Context, *api.CheckpointsRequest) (*api.CheckpointsResponse, error)
 	// The verdicts against one machine. A machine with none is not an error.
 	Machine(context.Context, *api.MachineRequest) (*api.MachineResponse, error)
+	// For operators: records that a machine was repaired, so that its verdicts so far no longer bar it.
+	Repair(context.Context, *api.RepairRequest) (*api.MachineResponse, error)
+	// A run's hosts, the troubled ones first.
+	Hosts(context.Context, *api.HostsRequest) (*api.HostsResponse, error)
 	// The runs, and the ledger's health.
 	Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error)
 	// A run's events in the ledger's order, and then new ones as they come. The run need not exist yet.
@@ -260,6 +305,19 @@ func NewAuditHandler(svc AuditHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	auditRepairHandler := connect.NewUnaryHandlerSimple(
+		AuditRepairProcedure,
+		svc.Repair,
+		connect.WithSchema(auditMethods.ByName("Repair")),
+		connect.WithHandlerOptions(opts...),
+	)
+	auditHostsHandler := connect.NewUnaryHandlerSimple(
+		AuditHostsProcedure,
+		svc.Hosts,
+		connect.WithSchema(auditMethods.ByName("Hosts")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	auditStatusHandler := connect.NewUnaryHandlerSimple(
 		AuditStatusProcedure,
 		svc.Status,
@@ -285,6 +343,10 @@ func NewAuditHandler(svc AuditHandler, opts ...connect.HandlerOption) (string, h
 			auditCheckpointsHandler.ServeHTTP(w, r)
 		case AuditMachineProcedure:
 			auditMachineHandler.ServeHTTP(w, r)
+		case AuditRepairProcedure:
+			auditRepairHandler.ServeHTTP(w, r)
+		case AuditHostsProcedure:
+			auditHostsHandler.ServeHTTP(w, r)
 		case AuditStatusProcedure:
 			auditStatusHandler.ServeHTTP(w, r)
 		case AuditWatchProcedure:
@@ -316,6 +378,14 @@ func (UnimplementedAuditHandler) Checkpoints(context.Context, *api.CheckpointsRe
 
 func (UnimplementedAuditHandler) Machine(context.Context, *api.MachineRequest) (*api.MachineResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("replayaudit.api.Audit.Machine is not implemented"))
+}
+
+func (UnimplementedAuditHandler) Repair(context.Context, *api.RepairRequest) (*api.MachineResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("replayaudit.api.Audit.Repair is not implemented"))
+}
+
+func (UnimplementedAuditHandler) Hosts(context.Context, *api.HostsRequest) (*api.HostsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("replayaudit.api.Audit.Hosts is not implemented"))
 }
 
 func (UnimplementedAuditHandler) Status(context.Context, *api.StatusRequest) (*api.StatusResponse, error) {

@@ -1,0 +1,30 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/replayaudit/replayaudit/internal/hook"
+)
+
+func hookFlags(cmd *cobra.Command) func() ([]hook.Hook, error) {
+	webhook := cmd.Flags().String("webhook", "", "POST each verdict to this URL, at least once (default $REPLAYAUDIT_WEBHOOK)")
+	program := cmd.Flags().String("hook", "", "run this program for each verdict, at least once; see docs/operations.md")
+	limit := cmd.Flags().Int("hook-hosts-per-hour", 4, "run --hook for at most this many hosts in any hour; other verdicts wait")
+	return func() (hooks []hook.Hook, failure error) {
+		add := func(h hook.Hook, err error) { hooks, failure = append(hooks, h), cmp.Or(failure, err) }
+		if *limit < 1 {
+			return nil, errors.New("--hook-hosts-per-hour must be at least 1")
+		}
+		if address := cmp.Or(*webhook, os.Getenv("REPLAYAUDIT_WEBHOOK")); address != "" {
+			add(hook.Webhook(address))
+		}
+		if *program != "" {
+			add(hook.Command(*program, *limit))
+		}
+		return hooks, failure
+	}
+}

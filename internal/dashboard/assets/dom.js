@@ -1,0 +1,56 @@
+// Everything is built as nodes and text, never as markup: hosts choose their own names.
+
+function fill(node, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) node.setAttribute(name, value);
+  node.append(...children.flat(Infinity).filter(Boolean));
+  return node;
+}
+
+/** h("p.bad", "text", child, [more]). Children that are false or empty are left out. */
+export function h(tag, ...children) {
+  const [name, ...classes] = tag.split(".");
+  return fill(document.createElement(name), classes.length ? { class: classes.join(" ") } : {}, children);
+}
+
+export function svg(name, attributes, ...children) {
+  return fill(document.createElementNS("http://www.w3.org/2000/svg", name), attributes, children);
+}
+
+export const byId = (id) => document.getElementById(id);
+
+const drawn = new Map();
+
+/** Leaves a section alone if nothing changed, and otherwise keeps how far it was scrolled. */
+export function show(id, ...children) {
+  const fresh = h("div", children), section = byId(id);
+  if (drawn.get(id) === fresh.innerHTML) return;
+  drawn.set(id, fresh.innerHTML);
+  const scroller = () => section.querySelector(".scroll") ?? section;
+  const top = scroller().scrollTop;
+  section.replaceChildren(...fresh.childNodes);
+  scroller().scrollTop = top;
+}
+
+export function command(text) {
+  const code = h("code", text), button = h("button", "Copy");
+  button.onclick = async () => {
+    getSelection().selectAllChildren(code);
+    // A page without TLS has no navigator.clipboard.
+    const copied = await navigator.clipboard?.writeText(text).then(() => true, () => false) || document.execCommand("copy");
+    button.textContent = copied ? "Copied" : "Selected";
+    setTimeout(() => (button.textContent = "Copy"), 2000);
+  };
+  return h("div.command.spread", code, button);
+}
+
+export const quote = (word) => (/^[\w.:/][\w.:/-]*$/.test(word) ? word : `'${word.replaceAll("'", "'\\''")}'`);
+export const number = (n) => n.toLocaleString("en-US");
+export const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
+export const at = (point) => `step ${number(point.step)} of attempt ${point.attempt}`;
+export const some = (names, most) => names.slice(0, most).join(", ") + (names.length > most ? ` and ${number(names.length - most)} more` : "");
+
+export function age(time) {
+  const seconds = Math.max(0, Math.round((Date.now() - new Date(time)) / 1000));
+  if (seconds < 120) return `${seconds} s`;
+  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
+}

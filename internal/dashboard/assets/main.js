@@ -1,0 +1,106 @@
+// Asks the node that served the page, and draws what it says.
+
+import { age, byId, count, h, show } from "./dom.js";
+import { cases, figures, hosts, ledger, resume, troubled, verdict } from "./sections.js";
+import { timeline } from "./timeline.js";
+
+const POLL_MS = 1000;
+const TIMEOUT_MS = 4000;
+const CHECKPOINTS_SHOWN = 60;
+// Listing checkpoints makes the node look at their files, so that is not done at every poll.
+const DETAILS_FRESH_MS = 10000;
+const MAX_VERDICT_PAGES = 20;
+
+async function call(method, request) {
+  const response = await fetch(`replayaudit.api.Audit/${method}`, {
+    method: "POST",
+    headers: { "Content-Type": "application/json" },
+    body: JSON.stringify(request),
+    signal: AbortSignal.timeout(TIMEOUT_MS),
+  });
+  const answer = await response.json();
+  if (!response.ok) throw new Error(answer.message);
+  return answer;
+}
+
+async function allVerdicts(run) {
+  const all = { verdicts: [] };
+  for (let page = 0; page < MAX_VERDICT_PAGES && all.next_page_token !== ""; page++) {
+    const answer = await call("Verdicts", { run, page_token: all.next_page_token });
+    Object.assign(all, answer, { verdicts: all.verdicts.concat(answer.verdicts) });
+  }
+  return all;
+}
+
+let details = {};
+
+async function fetchDetails(run) {
+  const key = JSON.stringify([run.run, run.attempt, run.named, run.resume, run.lost, run.first_bad]);
+  if (key === details.key && !details.stale && Date.now() - details.time < DETAILS_FRESH_MS) return details;
+  const [named, graded] = await Promise.all([allVerdicts(run.run), call("Checkpoints", { run: run.run, page_size: CHECKPOINTS_SHOWN })]);
+  return (details = { key, time: Date.now(), verdicts: named.verdicts, checkpoints: graded.checkpoints, stale: named.stale || graded.stale });
+}
+
+const chosen = () => new URLSearchParams(location.hash.slice(1)).get("run");
+
+function drawRuns(runs) {
+  if (!chosen() && runs.length) history.replaceState(null, "", `#run=${(runs.find(troubled) ?? runs[0]).run}`);
+  show("run", runs.map((run) => new Option((troubled(run) ? "⚠ " : "") + run.run, run.run)));
+  if (byId("run").value !== chosen()) byId("run").value = chosen();
+  const others = runs.filter((run) => run.run !== chosen() && troubled(run));
+  show("others", others.length > 0 && h("span.warn", `⚠ ${count(others.length, "other run")} in trouble: `,
+    others.slice(0, 4).map((run) => Object.assign(h("a", run.run), { href: `#run=${run.run}` }))));
+}
+
+async function drawHosts() {
+  const request = { run: chosen(), search: byId("search").value.trim() };
+  const answer = await call("Hosts", request);
+  if (request.run === chosen() && request.search === byId("search").value.trim()) show("hosts", hosts(answer, request.search));
+}
+
+/** Returns why the page may be out of date, if it may. */
+async function draw() {
+  const status = await call("Status", {});
+  show("ledger", ledger(status));
+  if (status.stale && !status.runs.length) return status.problem;
+  drawRuns(status.runs);
+  const run = status.runs.find((each) => each.run === chosen());
+  if (run) {
+    const [{ verdicts, checkpoints, stale }] = await Promise.all([fetchDetails(run), drawHosts()]);
+    if (run.run !== chosen()) return status.problem;
+    show("verdict", verdict(run, verdicts));
+    show("resume", resume(run));
+    show("figures", figures(run));
+    show("timeline", timeline(run, checkpoints, verdicts));
+    show("cases", cases(run, verdicts));
+    document.title = `${troubled(run) ? "⚠ " : ""}${run.run} · replayaudit`;
+    if (stale) status.problem ||= "the node could not confirm its answers";
+  }
+  show("empty", status.runs.length ? `No run is called ${chosen()}. Choose one above.` : "No run has sent evidence yet.");
+  [byId("details").hidden, byId("empty").hidden] = [!run, !!run];
+  return status.problem;
+}
+
+let confirmedAt, timer, polling = false;
+
+async function poll() {
+  if (polling) return;
+  polling = true;
+  clearTimeout(timer);
+  const problem = await draw().catch((error) => `this node does not answer (${error.message}); try another`);
+  if (!problem) confirmedAt = Date.now();
+  byId("stale").hidden = !problem;
+  show("stale", problem && `⚠ Stale: ${problem}.`);
+  show("live", problem ? h("span.warn", "⚠ Stale", confirmedAt && ` for ${age(confirmedAt)}`) : h("span.good", "● Live"));
+  polling = false;
+  timer = setTimeout(poll, POLL_MS);
+}
+
+let typing;
+byId("search").oninput = () => {
+  clearTimeout(typing);
+  typing = setTimeout(() => drawHosts().catch(poll), 120);
+};
+byId("run").onchange = (event) => (location.hash = `run=${event.target.value}`);
+onhashchange = document.onvisibilitychange = poll;
+poll();

@@ -1,0 +1,126 @@
+// Each function turns answers of the API into one part of the page. A colour always comes with a
+// sign and a word.
+
+import { age, at, command, count, h, number, quote, some } from "./dom.js";
+
+const CASES_SHOWN = 50;
+
+const WORK = {
+  micro_batch: "micro-batch",
+  gradient: "gradient",
+  hop: "sum in the exchange",
+  copy: "copy of the exchanged sum",
+  update: "update",
+  exchange: "exchange",
+};
+
+const COVERAGE = {
+  clean: ["Every step, exactly", "verified bit for bit"],
+  screened: ["Every step, screened", "errors within tolerance go unseen"],
+  sampled: ["A sample", "errors outside it go unseen"],
+  tainted: ["Tainted", "a bad step was applied"],
+  pending: ["Pending", "evidence is still due"],
+};
+
+const warnings = (run) => [
+  run.halted && `Certified no more: ${run.halted}`,
+  run.not_deterministic && "The job is not deterministic: replays disagree with each other, so nobody can be named.",
+  run.first_bad && `Training is tainted from ${at(run.first_bad)}. Stop it, and resume.`,
+  run.unresolved.length > 0 && `${count(run.unresolved.length, "case")} unresolved; the newest: ${run.unresolved[0].reason}`,
+  run.dropped + run.set_aside > 0 && `${count(run.dropped + run.set_aside, "record")} of evidence dropped or set aside.`,
+].filter(Boolean);
+
+export const troubled = (run) => run.named > 0 || run.lost.length > 0 || warnings(run).length > 0;
+
+export function verdict(run, verdicts) {
+  const standing = verdicts.filter((v) => !v.repaired), first = standing[0], problems = warnings(run);
+  const names = [...new Set(standing.map((v) => v.host))];
+  let body;
+  if (first) {
+    body = [
+      h("p.headline.bad", standing.length === 1 ? `✖ Host ${first.host} computed wrong numbers` : `✖ ${count(standing.length, "chip")} on ${count(names.length, "host")} are named`),
+      standing.length > 1 && h("p", "Take out ", h("b", some(names, 6)), "."),
+      h("p", standing.length > 1 ? "First, chip " : "Chip ", h("b", first.chip), ` got a wrong ${WORK[first.work?.kind] ?? "result"} at ${at(first)}. `,
+        `Replays on ${some(first.witnesses.map((w) => w.host), 3)} agree with each other, against it.`,
+        first.replay && " It was checking another chip, so this did not harm training."),
+      command(`replayaudit verdicts ${quote(run.run)}`),
+    ];
+  } else if (problems.length) {
+    body = h("p.headline.warn", verdicts.length ? "⚠ This run needs attention" : "⚠ Nobody is named, but there is trouble");
+  } else if (run.open.length) {
+    body = [h("p.headline.warn", "○ An alarm is being looked into"), h("p", `Evidence is due in ${count(run.open.length, "case")}.`)];
+  } else {
+    body = [h("p.headline.good", verdicts.length ? "✔ Every named chip was repaired" : "✔ Nobody is named"), h("p", `No case is open or unresolved as of ${at(run)}.`)];
+  }
+  return [h("h2", "Verdict"), body, problems.map((text) => h("p.warn", `⚠ ${text}`))];
+}
+
+export function resume(run) {
+  const c = run.resume;
+  const lost = run.lost.slice(0, 2).map((l) => h("p.warn", `⚠ The ${l.grade} checkpoint at ${at(l)} cannot be used: ${l.problem}`));
+  if (!c) {
+    return [h("h2", "Resume point"), lost.length ? h("p.headline.bad", "✖ No checkpoint is usable") : h("p.headline.warn", "○ No checkpoint is certified"),
+      lost, command(`replayaudit checkpoints ${quote(run.run)}`)];
+  }
+  const clean = c.grade === "clean";
+  return [
+    h("h2", "Resume point"),
+    h(`p.headline.${clean ? "good" : "warn"}`, `${clean ? "✔" : "⚠"} Step ${number(c.step)} is ${clean ? "" : "only "}${c.grade}`),
+    h("p", `Attempt ${c.attempt}. `, c.grade === "sampled" && `A corrupted micro-batch had a ${(100 * c.miss_chance).toPrecision(3)}% chance of going unseen. `, h("code", c.path)),
+    command(`replayaudit resume ${quote(run.run)}${clean ? "" : ` --accept ${c.grade}`}`),
+    lost,
+  ];
+}
+
+export function figures(run) {
+  const figure = (name, value, note) => h("div", h("dt", name), h("dd", h("b", value), note));
+  const c = run.resume;
+  return [
+    figure("Progress", `Step ${number(run.step)}`, `${count(run.chips, "chip")} on ${count(run.hosts, "host")}`),
+    c ? figure(`Newest ${c.grade} checkpoint`, `${age(c.time)} old`, `${count(Math.max(0, run.step - c.step), "step")} reported since`)
+      : figure("Newest clean checkpoint", "None", "nothing to resume from"),
+    figure("Coverage", ...COVERAGE[run.grade]),
+    figure("Replay overhead", run.replay_share ? `${+(100 * run.replay_share).toPrecision(2)}% of micro-batches` : "None reported", "the checks' time is not included"),
+  ];
+}
+
+export function cases(run, verdicts) {
+  const claim = (tone, title, who, fingerprint) => h("div", h(`b.${tone}`, title), h("div", `${who.chip} on ${who.host}`), h("code", fingerprint));
+  const named = (v) => h("article",
+    h("h3", `${v.chip}: ${WORK[v.work?.kind] ?? "work"} at ${at(v)}`, v.repaired && h("span.good", " ✔ since repaired")),
+    h("div.claims", claim("bad", "≠ Claim", v, v.claimed), v.witnesses.slice(0, 2).map((w) => claim("good", "= Replay", w, w.fingerprint))),
+    h("p.quiet", v.checks === "failed" && "Its own checks failed too. ", v.witnesses.length > 2 && `${number(v.witnesses.length)} hosts agree. `,
+      `Serial ${v.serial}; verdict ${v.id}.`));
+  const undecided = (title) => (c) => h("article",
+    h("h3.warn", `${title}: ${WORK[c.work.kind] ?? "work"} at ${at(c.work)}`), h("p", c.reason),
+    c.suspects.length > 0 && h("p.quiet", `Suspects: ${some(c.suspects.map((chip) => chip.name), 16)}`));
+  const total = verdicts.length + run.unresolved.length + run.open.length;
+  const articles = [...verdicts.slice(0, CASES_SHOWN).map(named), ...run.unresolved.map(undecided("⚠ Unresolved")), ...run.open.map(undecided("○ Open"))];
+  if (!total) return h("p.quiet", "No work has been disputed. A named chip's claim appears here, beside the two replays that contradict it.");
+  return [articles, total > articles.length && h("p.quiet", `${count(total - articles.length, "more verdict")}: replayaudit verdicts ${run.run}`)];
+}
+
+export function hosts(answer, search) {
+  const state = (host) => {
+    if (host.named.length) return h("b.bad", `✖ Named: ${some(host.named, 4)}`);
+    if (host.suspected.length) return h("span.warn", `⚠ Suspected: ${some(host.suspected, 4)}`);
+    if (host.dropped) return h("span.warn", `⚠ Dropped ${count(host.dropped, "record")}`);
+    return host.silent ? h("span.warn", "○ Silent") : h("span.good", "✔ No complaint");
+  };
+  return [
+    h("div.scroll", h("table",
+      h("thead", h("tr", ["Host", "State", "Last report"].map((name) => h("th", name)))),
+      h("tbody", answer.hosts.map((host) => h("tr", h("td", host.name), h("td", state(host)), h("td.quiet", host.attempt ? at(host) : "none heard")))))),
+    h("p.quiet", `${number(answer.hosts.length)} of ${count(answer.matched, "host")}${search && ` matching "${search}"`}, troubled ones first.`,
+      answer.stale && " The judging node did not answer, so some may be missing."),
+  ];
+}
+
+export function ledger(status) {
+  const role = ({ name }) => name + (name === status.leader ? " (leads)" : "");
+  return [
+    h("h2", "Ledger"),
+    status.stale ? h("b.bad", `✖ Not healthy as ${status.node} sees it: ${status.problem}. `) : h("b.good", "✔ A majority answers. "),
+    h("span.quiet", `${count(status.members.length, "node")}: ${status.members.map(role).join(", ")}. ${status.ledger_mib.toFixed(2)} MiB. This page is served by ${status.node}.`),
+  ];
+}

@@ -1,0 +1,59 @@
+// Steps run left to right, with a lane for each attempt, since a restart uses step numbers again.
+
+import { at, h, number, svg } from "./dom.js";
+
+const WIDTH = 1200, LEFT = 96, RIGHT = 40, TOP = 34, LANE = 46, MAX_LANES = 6, MAX_FLAGS = 200;
+const LABEL_WIDTH = 130;
+
+const MARKS = { clean: ["●", "good"], screened: ["◆", "link"], sampled: ["▲", "link"], pending: ["○", "quiet"], tainted: ["✖", "bad"] };
+
+function ticks(from, to) {
+  const rough = Math.max(1, (to - from) / 10), power = 10 ** Math.floor(Math.log10(rough));
+  const gap = power * [1, 2, 5, 10].find((factor) => factor * power >= rough), first = Math.ceil(from / gap);
+  return Array.from({ length: Math.floor(to / gap) - first + 1 }, (_, i) => (first + i) * gap);
+}
+
+export function timeline(run, checkpoints, verdicts) {
+  const all = [run, ...checkpoints, ...verdicts.slice(0, MAX_FLAGS), run.resume, run.first_bad].filter(Boolean);
+  const attempts = [...new Set(all.map((p) => p.attempt))].sort((a, b) => a - b).slice(-MAX_LANES);
+  const shown = (point) => point && attempts.includes(point.attempt);
+  const steps = all.filter(shown).map((p) => p.step), last = Math.max(...steps, 1);
+  const first = Math.min(...steps) <= last / 2 ? 0 : Math.min(...steps) - 1;
+  const x = (step) => LEFT + ((WIDTH - LEFT - RIGHT) * (Math.max(step, first) - first)) / (last - first);
+  const y = (attempt) => TOP + LANE * attempts.indexOf(attempt);
+  const bottom = y(attempts.at(-1)) + 34;
+  const text = (left, top, kind, content, title) => svg("text", { x: left, y: top, class: kind, "text-anchor": "middle" }, content, title && svg("title", {}, title));
+
+  const lanes = attempts.map((attempt) => {
+    const from = checkpoints.find((c) => c.attempt === attempt)?.resumed_from;
+    const own = all.filter((p) => p.attempt === attempt).map((p) => p.step);
+    const start = x(from?.step ?? (attempt === 1 ? 0 : Math.min(...own)));
+    return [
+      svg("text", { x: 0, y: y(attempt) + 4, class: "quiet" }, `Attempt ${attempt}`),
+      svg("path", { class: "lane", d: `M${start} ${y(attempt)}H${x(Math.max(...own))}` }),
+      shown(from) && svg("path", { class: "restart", d: `M${start} ${y(from.attempt)}V${y(attempt)}` }, svg("title", {}, `Restarted from ${at(from)}`)),
+    ];
+  });
+  const marks = checkpoints.filter(shown).map((c) => text(x(c.step), y(c.attempt) + 5.5, `mark ${MARKS[c.grade][1]}`, MARKS[c.grade][0],
+    `${c.grade}${c.rescue ? " rescue" : ""} checkpoint at ${at(c)}${c.problem && `: ${c.problem}`}`));
+  const label = (point, below, kind, content) => text(Math.min(x(point.step), WIDTH - 60), y(point.attempt) + below, kind, content);
+  const labelled = [];
+  const flags = verdicts.slice(0, MAX_FLAGS).filter(shown).map((v) => {
+    const free = !labelled.some((other) => other.attempt === v.attempt && Math.abs(x(other.step) - x(v.step)) < LABEL_WIDTH);
+    if (free) labelled.push(v);
+    return [text(x(v.step), y(v.attempt) - 9, "bad", "▼", `${v.chip} was wrong at ${at(v)}`), free && label(v, -22, "bad", v.chip)];
+  });
+  const bad = run.first_bad, resume = run.resume;
+
+  return [
+    svg("svg", { viewBox: `0 0 ${WIDTH} ${bottom + 18}`, role: "img", "aria-label": `Checkpoints and restarts up to ${at(run)}` },
+      ticks(first, last).map((step) => [svg("path", { class: "grid", d: `M${x(step)} 4V${bottom}` }), text(x(step), bottom + 14, "quiet", number(step))]),
+      lanes, marks, flags,
+      shown(bad) && svg("text", { x: x(bad.step) - 1, y: y(bad.attempt) + 26, class: "bad" }, "▏first bad step"),
+      shown(resume) && [
+        svg("circle", { class: "ring", cx: x(resume.step), cy: y(resume.attempt), r: 10 }),
+        svg("text", { x: x(resume.step) - 6, y: y(resume.attempt) + 26, class: "link", "text-anchor": "end" }, "resume here"),
+      ]),
+    h("p.legend", Object.entries(MARKS).map(([grade, [sign, tone]]) => h(`span.${tone}`, `${sign} ${grade}`)), h("span.bad", "▼ chip named"), h("span.quiet", "┆ restart")),
+  ];
+}

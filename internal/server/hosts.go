@@ -1,0 +1,99 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+const hostPageSize = 100
+
+// Hosts implements the API. As with Status, only the owner hears from the hosts.
+func (s *server) Hosts(ctx context.Context, request *api.HostsRequest) (*api.HostsResponse, error) {
+	if o := s.owner.Load(); o.client != nil {
+		ctx, cancel := context.WithTimeout(ctx, ownerStatusTimeout)
+		defer cancel()
+		if theirs, err := o.client.Hosts(ctx, request); err == nil {
+			return theirs, nil
+		}
+	}
+	response, err := s.hostsHere(ctx, request)
+	if err == nil && !s.owner.Load().here {
+		response.Stale = true
+	}
+	return response, err
+}
+
+func (s *server) hostsHere(ctx context.Context, request *api.HostsRequest) (*api.HostsResponse, error) {
+	r, stale, err := s.runForReading(ctx, request.Run)
+	if err != nil {
+		return nil, err
+	}
+	matches := func(name string) bool { return strings.Contains(name, request.Search) }
+	var hosts []*api.Host
+	for _, h := range r.hosts() {
+		if matches(h.Name) || slices.ContainsFunc(h.Named, matches) || slices.ContainsFunc(h.Suspected, matches) {
+			hosts = append(hosts, h)
+		}
+	}
+	slices.SortFunc(hosts, func(a, b *api.Host) int { // Shorter names first, so that h9 comes before h10.
+		return cmp.Or(trouble(b)-trouble(a), len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name))
+	})
+	return &api.HostsResponse{Stale: stale, Matched: uint32(len(hosts)), Hosts: hosts[:min(len(hosts), pageSize(request.Limit, hostPageSize))]}, nil
+}
+
+func trouble(h *api.Host) int {
+	switch {
+	case len(h.Named) > 0:
+		return 3
+	case len(h.Suspected) > 0:
+		return 2
+	case h.Dropped > 0, h.Silent:
+		return 1
+	}
+	return 0
+}
+
+func (r *run) hosts() map[string]*api.Host {
+	r.entries.RLock()
+	heard, verdicts := slices.Collect(r.judge.Hosts()), r.verdicts
+	var suspects []*pb.Chip
+	for _, c := range r.judge.Cases() {
+		if c.Outcome == pb.Case_unresolved {
+			suspects = append(suspects, c.Suspects...)
+		}
+	}
+	var lastTwo []*pb.Certificate
+	for c := range r.judge.Checkpoints() {
+		if lastTwo = append(lastTwo, c.Certificate); len(lastTwo) == 2 {
+			break
+		}
+	}
+	r.entries.RUnlock()
+
+	hosts := make(map[string]*api.Host, len(heard))
+	host := func(name string) *api.Host {
+		if hosts[name] == nil {
+			hosts[name] = &api.Host{Name: name}
+		}
+		return hosts[name]
+	}
+	for _, each := range heard {
+		h := host(each.Name)
+		h.Attempt, h.Step, h.Dropped = each.Attempt, each.Step, each.Dropped
+		h.Silent = len(lastTwo) == 2 && cmp.Or(cmp.Compare(h.Attempt, lastTwo[1].Attempt), cmp.Compare(h.Step, lastTwo[1].Step)) < 0
+	}
+	for _, v := range verdicts {
+		host(v.Host).Named = append(host(v.Host).Named, v.Chip)
+	}
+	for _, chip := range suspects {
+		if h := host(chip.Host); !slices.Contains(h.Suspected, chip.Name) {
+			h.Suspected = append(h.Suspected, chip.Name)
+		}
+	}
+	return hosts
+}

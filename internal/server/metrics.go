@@ -1,0 +1,90 @@
+package server
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+)
+
+const (
+	scrapeTimeout = 4 * time.Second
+	maxScrapes    = 8
+)
+
+// metricsHandler works everything out when it is scraped, so that judging pays nothing for it.
+// Every node gives the same figures for the runs: an alert outlives the node that raised it.
+func (s *server) metricsHandler() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(metrics{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
+}
+
+type metrics struct{ *server }
+
+// Describe describes nothing, which lets Collect say what there is.
+func (metrics) Describe(chan<- *prometheus.Desc) {}
+
+func (s metrics) Collect(out chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(s.alive, scrapeTimeout)
+	defer cancel()
+	status, err := s.Status(ctx, &api.StatusRequest{})
+	if err != nil {
+		status = s.nodeStatus(true)
+	}
+	node := gauges{out: out}
+	node.flag("ready", "This node is caught up and in touch with a majority.", !status.Stale)
+	node.flag("leader", "This node judges.", s.owner.Load().here)
+	node.set("ledger_nodes", "The size of the cluster.", float64(len(status.Members)))
+	node.set("ledger_size_bytes", "The size of this node's copy of the ledger.", status.LedgerMib*(1<<20))
+	for _, c := range s.couriers {
+		gauges{out, prometheus.Labels{"hook": c.Name}}.set("hook_waiting_verdicts",
+			"Verdicts that the judging node has yet to deliver, because the hook fails or is at its limit.", float64(c.waiting.Load()))
+	}
+	named := s.machines.standingVerdicts()
+	for _, v := range named[max(0, len(named)-maxPageSize):] {
+		gauges{out, prometheus.Labels{"run": v.Run, "host": v.Host, "chip": v.Chip, "verdict": v.Id}}.set("machine_named",
+			"A verdict that no repair has answered; the newest 1,000.", 1)
+	}
+	for _, r := range status.Runs {
+		run := gauges{out, prometheus.Labels{"run": r.Run}}
+		run.set("run_step", "The newest step that was reported.", float64(r.Step))
+		run.set("run_attempt", "How many times the run has started.", float64(r.Attempt))
+		run.set("run_chips", "The size of the job.", float64(r.Chips))
+		run.set("run_named_chips", "Chips named in the run, repaired or not.", float64(r.Named))
+		run.set("run_unresolved_cases", "Cases that nobody could be named for, up to 100.", float64(len(r.Unresolved)))
+		run.set("run_open_cases", "Cases whose evidence is still due, up to 100.", float64(len(r.Open)))
+		run.set("run_lost_checkpoints", "Certified checkpoints newer than the resume point whose files are not usable, up to 16.", float64(len(r.Lost)))
+		run.set("run_lost_records", "Evidence that workers dropped or agents set aside.", float64(r.Dropped+r.SetAside))
+		run.flag("run_tainted", "The job has applied a step that was wrong or unresolved.", r.FirstBad != nil)
+		run.flag("run_halted", "The run is certified no more, or is not deterministic.", r.Halted != "" || r.NotDeterministic)
+		if c := r.Resume; c != nil {
+			resume := gauges{out, prometheus.Labels{"run": r.Run, "grade": c.Grade.String()}}
+			resume.set("resume_step", "The step of the checkpoint to resume from.", float64(c.Step))
+			resume.set("resume_timestamp_seconds", "When that checkpoint was certified.", float64(c.Time.GetSeconds()))
+		}
+	}
+}
+
+type gauges struct {
+	out    chan<- prometheus.Metric
+	labels prometheus.Labels
+}
+
+func (g gauges) set(name, help string, value float64) {
+	desc := prometheus.NewDesc("replayaudit_"+name, help, nil, g.labels)
+	metric, err := prometheus.NewConstMetric(desc, prometheus.GaugeValue, value)
+	if err != nil {
+		metric = prometheus.NewInvalidMetric(desc, err)
+	}
+	g.out <- metric
+}
+
+func (g gauges) flag(name, help string, holds bool) {
+	g.set(name, help, map[bool]float64{true: 1}[holds])
+}
