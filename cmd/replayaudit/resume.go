@@ -26,11 +26,11 @@ Exit codes:
   replayaudit resume my-run --accept sampled --json`,
 		Args: oneRun,
 	}
-	accept := cmd.Flags().String("accept", "clean", "the lowest grade to take: clean, screened or sampled")
+	accept := acceptFlag(cmd)
 	addQuery(cmd, func(ctx context.Context, q *query, args []string) error {
-		grade := pb.Grade(pb.Grade_value[*accept])
-		if grade < pb.Grade_sampled {
-			return fmt.Errorf("--accept takes clean, screened or sampled, not %q", *accept)
+		grade, err := accept()
+		if err != nil {
+			return err
 		}
 		answer, verified, err := client.Resume(args[0], grade, func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
 			return ask(ctx, q, apiconnect.AuditClient.NewestClean, request)
@@ -51,6 +51,17 @@ Exit codes:
 		}
 		return q.print(answer, func() { fmt.Fprintln(q.out, answer.Path) }, nil)
 	})
+}
+
+func acceptFlag(cmd *cobra.Command) func() (pb.Grade, error) {
+	accept := cmd.Flags().String("accept", "clean", "the lowest grade to take: clean, screened or sampled")
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("accept", cobra.FixedCompletions([]string{"clean", "screened", "sampled"}, cobra.ShellCompDirectiveNoFileComp)))
+	return func() (pb.Grade, error) {
+		if grade := pb.Grade(pb.Grade_value[*accept]); grade >= pb.Grade_sampled {
+			return grade, nil
+		}
+		return 0, fmt.Errorf("--accept takes clean, screened or sampled, not %q", *accept)
+	}
 }
 
 func explainGrade(grade pb.Grade, missChance float64) string {

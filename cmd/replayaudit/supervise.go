@@ -1,0 +1,62 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/supervisor"
+)
+
+func init() {
+	var config supervisor.Config
+	cmd := &cobra.Command{
+		Use:   "supervise RUN --hosts A,B,... --need N -- COMMAND...",
+		Short: "Run a job; when a chip is named, restart it without that host from the newest clean checkpoint",
+		Long: `Run a job. When a chip is named, stop the job, leave that host out, and start it again from the
+newest clean checkpoint. A job that fails for another reason is restarted too, up to twice from one place.
+
+COMMAND starts the whole job and ends with it. It finds in its environment:
+  REPLAYAUDIT_RUN     the run's name
+  REPLAYAUDIT_HOSTS   the hosts to use, as A,B,...
+  REPLAYAUDIT_RESUME  the checkpoint to resume from; empty for step 0
+
+Exit codes:
+  0  the job ended well, untainted, and with none of its hosts named
+  1  a person is needed; the last line says why
+  2  bad usage`,
+		Example: `  replayaudit supervise my-run --hosts h0,h1,h2,h3,h4,h5 --need 4 -- \
+      sh -c 'exec srun --nodelist "$REPLAYAUDIT_HOSTS" train.py --resume "$REPLAYAUDIT_RESUME"'`,
+	}
+	service, accept, flags := serviceFlag(cmd), acceptFlag(cmd), cmd.Flags()
+	flags.StringSliceVar(&config.Hosts, "hosts", nil, "the hosts that the job may use, spares last, named as their workers name them")
+	flags.IntVar(&config.Need, "need", 0, "how many of them it runs on")
+	flags.IntVar(&config.RemovalsPerHour, "removals-per-hour", 4, "give up rather than leave out more hosts than this in an hour")
+	flags.DurationVar(&config.Grace, "grace", 30*time.Second, "how long the job gets to stop by itself after a naming, and again after SIGTERM")
+	flags.DurationVar(&config.Settle, "settle", 5*time.Second, "how long evidence gets to reach the ledger after the job ends")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if cmd.ArgsLenAtDash() != 1 || len(args) < 2 {
+			return errors.New("give the run's name, then --, then the command that starts the job")
+		}
+		if distinct := len(slices.Compact(slices.Sorted(slices.Values(config.Hosts)))); config.Need < 1 || config.Need > distinct || distinct < len(config.Hosts) {
+			return errors.New("--need must be at least 1, and --hosts must list at least that many hosts, each once")
+		}
+		config.Run, config.Command, config.Log = args[0], args[1:], slog.Default()
+		if config.Service, err = service(); err != nil {
+			return err
+		}
+		if config.Accept, err = accept(); err != nil || api.CheckRun(config.Run) != nil {
+			return cmp.Or(err, api.CheckRun(config.Run))
+		}
+		if err := supervisor.Run(cmd.Context(), config); err != nil {
+			return exitError{exitFinding, err}
+		}
+		return nil
+	}
+	root.AddCommand(cmd)
+}

@@ -1,0 +1,76 @@
+# Every node reports the same runs, so the rules drop `instance`: an alert fires once, and outlives
+# any one node. Each has a section in docs/runbook.md.
+groups:
+  - name: replayaudit
+    rules:
+      - alert: MachineNamed
+        expr: max by (run, host, chip, verdict) (replayaudit_machine_named) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.chip }} on {{ $labels.host }} computed wrong numbers in run {{ $labels.run }}"
+          action: "Take {{ $labels.host }} out, and restart from: replayaudit resume {{ $labels.run }}"
+
+      # What a run has suffered stays on record, so these rules let go once it is an hour or a day old.
+      - alert: CaseUnresolved
+        expr: |
+          max by (run) (replayaudit_run_unresolved_cases) > 0
+          unless max by (run) (replayaudit_run_unresolved_cases) <= max by (run) (replayaudit_run_unresolved_cases offset 1h)
+        labels: { severity: page }
+        annotations:
+          summary: "Run {{ $labels.run }} has a dispute that nobody can be named for; nothing after it is clean"
+          action: "replayaudit status {{ $labels.run }} gives the reason and the suspects"
+
+      - alert: RunNotCertified
+        expr: |
+          max by (run) (replayaudit_run_tainted + replayaudit_run_halted) > 0
+          unless max by (run) (replayaudit_run_step) == max by (run) (replayaudit_run_step offset 1h)
+        labels: { severity: page }
+        annotations:
+          summary: "Run {{ $labels.run }} is tainted, halted or not deterministic"
+          action: "replayaudit status {{ $labels.run }} says which"
+
+      # A run that has ended stops stepping, and so stops counting. Set the hour to about three of
+      # your checkpoint intervals.
+      - alert: CleanPointAgeing
+        expr: |
+          max by (run) (replayaudit_run_step) != max by (run) (replayaudit_run_step offset 1h)
+          unless time() - max by (run) (replayaudit_resume_timestamp_seconds) < 3600
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "Run {{ $labels.run }} has trained for an hour without a newer resume point"
+          action: "replayaudit checkpoints {{ $labels.run }} says what the newer ones wait for"
+
+      - alert: CleanCheckpointAtRisk
+        expr: |
+          max by (run) (replayaudit_run_lost_checkpoints) > 0
+          unless max by (run) (replayaudit_run_step) == max by (run) (replayaudit_run_step offset 1d)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The newest certified checkpoint of run {{ $labels.run }} is missing or damaged"
+          action: "Stop whatever deletes checkpoints, and copy the one from: replayaudit resume {{ $labels.run }}"
+
+      - alert: NoQuorum
+        expr: absent(replayaudit_ready == 1)
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "No node can reach a majority of the ledger; nothing is named or certified"
+          action: "replayaudit status says what the nodes wait for. Training goes on meanwhile"
+
+      - alert: NodeMissing
+        expr: sum(replayaudit_ready) < max(replayaudit_ledger_nodes)
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A node of the ledger is down or cut off"
+          action: "Start it again with the same flags"
+
+      - alert: HookBehind
+        expr: max by (hook) (replayaudit_hook_waiting_verdicts) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Verdicts are waiting for the {{ $labels.hook }} hook"
+          action: "It fails, or is at its limit of hosts an hour; the leader's log says which"

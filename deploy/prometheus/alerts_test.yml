@@ -1,0 +1,35 @@
+# promtool test rules alerts_test.yml. The rules that take an hour are tested here, on made-up series.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'replayaudit_ready{instance="n0"}', values: 1x100 0x20 }
+      - { series: 'replayaudit_ready{instance="n1"}', values: 1x80 0x40 }
+      - { series: 'replayaudit_ledger_nodes{instance="n0"}', values: 2x120 }
+      - { series: 'replayaudit_run_step{run="well"}', values: 0+10x120 }
+      - { series: 'replayaudit_resume_timestamp_seconds{run="well"}', values: 0+60x120 }
+      - { series: 'replayaudit_run_step{run="ended"}', values: 7x120 }
+      - { series: 'replayaudit_resume_timestamp_seconds{run="ended"}', values: 0x120 }
+      - { series: 'replayaudit_run_step{run="ill"}', values: 0+10x120 }
+      - { series: 'replayaudit_resume_timestamp_seconds{run="ill"}', values: 0x120 }
+      - { series: 'replayaudit_run_unresolved_cases{run="ill"}', values: 0x10 1x110 }
+      - { series: 'replayaudit_run_lost_checkpoints{run="ill"}', values: 0x10 1x10 0x100 }
+      - { series: 'replayaudit_run_tainted{run="ill"}', values: 0x10 1x10 0x100 }
+      - { series: 'replayaudit_run_halted{run="ill"}', values: 0x120 }
+      - { series: 'replayaudit_hook_waiting_verdicts{hook="command"}', values: 0x10 1x10 0x100 }
+    promql_expr_test:
+      - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
+      - eval_time: 20m
+        expr: count by (alertname, run) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="CaseUnresolved", run="ill"}', value: 1 }
+          - { labels: '{alertname="CleanCheckpointAtRisk", run="ill"}', value: 1 }
+          - { labels: '{alertname="RunNotCertified", run="ill"}', value: 1 }
+          - { labels: '{alertname="HookBehind"}', value: 1 }
+      - eval_time: 110m
+        expr: count by (alertname, run) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - { labels: '{alertname="CleanPointAgeing", run="ill"}', value: 1 }
+          - { labels: '{alertname="NoQuorum"}', value: 1 }
+          - { labels: '{alertname="NodeMissing"}', value: 1 }

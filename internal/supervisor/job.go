@@ -1,0 +1,47 @@
+package supervisor
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// job is the command and all that it starts: a process group.
+type job struct {
+	cmd     *exec.Cmd
+	ended   chan struct{}
+	failure error // Set before ended is closed.
+}
+
+func (c Config) launch(s start) (*job, error) {
+	j := &job{cmd: exec.Command(c.Command[0], c.Command[1:]...), ended: make(chan struct{})}
+	j.cmd.Env = append(os.Environ(), "REPLAYAUDIT_RUN="+c.Run, "REPLAYAUDIT_HOSTS="+strings.Join(s.hosts, ","), "REPLAYAUDIT_RESUME="+s.resume)
+	j.cmd.Stdout, j.cmd.Stderr, j.cmd.SysProcAttr = os.Stdout, os.Stderr, &syscall.SysProcAttr{Setpgid: true}
+	if err := j.cmd.Start(); err != nil {
+		return nil, fmt.Errorf("cannot start the job: %w", err)
+	}
+	go func() {
+		j.failure = j.cmd.Wait()
+		close(j.ended)
+	}()
+	return j, nil
+}
+
+func (j *job) await(most time.Duration) {
+	select {
+	case <-j.ended:
+	case <-time.After(most):
+	}
+}
+
+// stop returns how the command ended. A signal fails only if the group is gone already.
+func (j *job) stop(grace time.Duration) error {
+	_ = syscall.Kill(-j.cmd.Process.Pid, syscall.SIGTERM)
+	j.await(grace)
+	_ = syscall.Kill(-j.cmd.Process.Pid, syscall.SIGKILL)
+	<-j.ended
+	return j.failure
+}

@@ -1,0 +1,116 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+const (
+	callTimeout = 10 * time.Second
+	retryPause  = time.Second
+	// While the service is away, one try in this many is logged.
+	triesPerLog = 30
+)
+
+// ask waits for an answer that is up to date, since a stale one could put a named host back to
+// work. A run that the ledger does not know yet gets an empty answer.
+func ask[Request, Response any](ctx context.Context, c Config,
+	method func(apiconnect.AuditClient, context.Context, *Request) (*Response, error), request *Request,
+) (*Response, error) {
+	for tries := 0; ; tries++ {
+		call, cancel := context.WithTimeout(ctx, callTimeout)
+		response, err := client.Call(call, c.Service, method, request)
+		cancel()
+		switch code := connect.CodeOf(err); {
+		case err == nil && !client.IsStale(response):
+			return response, nil
+		case code == connect.CodeNotFound:
+			return new(Response), nil
+		case code == connect.CodeInvalidArgument, code == connect.CodePermissionDenied:
+			return nil, err
+		case tries%triesPerLog == 1:
+			c.Log.Warn("waiting for the service to be up to date", "error", err)
+		}
+		if !sleep(ctx, retryPause) {
+			return nil, errors.New("interrupted")
+		}
+	}
+}
+
+func (c Config) verdicts(ctx context.Context) ([]*api.Verdict, error) {
+	all, err := client.AllVerdicts(ctx, c.Run, func(ctx context.Context, page *api.VerdictsRequest) (*api.VerdictsResponse, error) {
+		return ask(ctx, c, apiconnect.AuditClient.Verdicts, page)
+	})
+	return all.GetVerdicts(), err
+}
+
+// namedAmong returns one of the hosts that is named in this run, if any is.
+func (c Config) namedAmong(ctx context.Context, hosts []string) (string, error) {
+	verdicts, err := c.verdicts(ctx)
+	for _, v := range verdicts {
+		if slices.Contains(hosts, v.Host) {
+			return v.Host, nil
+		}
+	}
+	return "", err
+}
+
+func (c Config) firstBad(ctx context.Context) (*pb.Point, error) {
+	status, err := ask(ctx, c, apiconnect.AuditClient.Status, &api.StatusRequest{Run: c.Run})
+	if err != nil || len(status.Runs) == 0 {
+		return nil, err
+	}
+	return status.Runs[0].FirstBad, nil
+}
+
+func (c Config) plan(ctx context.Context) (s start, err error) {
+	if s.hosts, err = c.goodHosts(ctx); err == nil {
+		s.resume, err = c.resumePoint(ctx)
+	}
+	return s, err
+}
+
+// goodHosts passes over hosts that are named in any run. One that was named in this run stays out
+// even after a repair, because a run names a chip only once.
+func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
+	for _, host := range c.Hosts {
+		record, err := ask(ctx, c, apiconnect.AuditClient.Machine, &api.MachineRequest{Machine: host})
+		if err != nil {
+			return nil, err
+		}
+		if record.Named || slices.ContainsFunc(record.Verdicts, func(v *api.Verdict) bool { return v.Run == c.Run }) {
+			continue
+		}
+		if good = append(good, host); len(good) == c.Need {
+			return good, nil
+		}
+	}
+	return nil, fmt.Errorf("the job needs %d hosts, and only %d are not named; add spares to --hosts", c.Need, len(good))
+}
+
+// resumePoint goes back to step 0 only if nothing was ever certified. Throwing away a run's work is
+// for a person to decide.
+func (c Config) resumePoint(ctx context.Context) (string, error) {
+	newest := func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
+		return ask(ctx, c, apiconnect.AuditClient.NewestClean, request)
+	}
+	answer, _, err := client.Resume(c.Run, c.Accept, newest)
+	if err != nil || answer.Available {
+		return answer.GetPath(), err
+	}
+	lowest, err := newest(&api.NewestCleanRequest{Run: c.Run, Accept: pb.Grade_sampled})
+	if err != nil || lowest.Path == "" {
+		return "", err
+	}
+	return "", fmt.Errorf("there is nowhere to resume from: %s; see 'replayaudit checkpoints %s', and --accept", answer.Problem, c.Run)
+}

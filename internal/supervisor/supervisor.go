@@ -1,0 +1,132 @@
+// Package supervisor closes the loop: it runs a job, stops it when a chip is named, leaves that
+// chip's host out, and starts the job again from the recommended checkpoint.
+//
+// It keeps nothing that it needs on disk. Who is named and where to resume come from the ledger.
+package supervisor
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+const (
+	pollPeriod = 250 * time.Millisecond
+	// Starts in a row that resume from the same place on the same hosts.
+	maxFruitless = 3
+)
+
+// Config describes a supervised run.
+type Config struct {
+	Run     string
+	Service *client.Client
+	// Command starts the whole job, and ends when the job does.
+	Command []string
+	// Hosts are those that the job may use, best first. It takes Need of them.
+	Hosts []string
+	Need  int
+	// Accept is the lowest grade to resume from.
+	Accept pb.Grade
+	// RemovalsPerHour bounds the hosts left out. Many namings at once are more likely a bug or a
+	// bad rollout than many broken chips, and call for a person.
+	RemovalsPerHour int
+	// Grace is how long the job gets to stop by itself after a naming, and again after SIGTERM.
+	Grace time.Duration
+	// Settle is how long evidence gets to reach the ledger after the job ends.
+	Settle time.Duration
+
+	Log *slog.Logger
+}
+
+// start is how the job is started once.
+type start struct {
+	hosts  []string
+	resume string // Empty for step 0.
+}
+
+// Run returns nil once the job has ended well with none of its hosts named.
+func Run(ctx context.Context, c Config) error {
+	var last start
+	var removedAt []time.Time
+	for fruitless := 0; ; {
+		next, err := c.plan(ctx)
+		if err != nil {
+			return err
+		}
+		for _, host := range last.hosts {
+			if !slices.Contains(next.hosts, host) {
+				c.Log.Warn("leaving a host out", "host", host)
+				removedAt = append(removedAt, time.Now())
+			}
+		}
+		removedAt = slices.DeleteFunc(removedAt, func(at time.Time) bool { return time.Since(at) > time.Hour })
+		if len(removedAt) > c.RemovalsPerHour {
+			return fmt.Errorf("%d hosts would be left out within an hour, and the limit is %d; look at 'replayaudit verdicts %s', then start again",
+				len(removedAt), c.RemovalsPerHour, c.Run)
+		}
+		if fruitless++; next.resume != last.resume || !slices.Equal(next.hosts, last.hosts) {
+			fruitless = 0
+		} else if fruitless == maxFruitless {
+			return fmt.Errorf("the job failed %d times with no newer checkpoint and nobody named; see its output, and 'replayaudit status %s'", fruitless, c.Run)
+		}
+		c.Log.Info("starting the job", "hosts", len(next.hosts), "resume", next.resume)
+		if finished, err := c.attempt(ctx, next); finished || err != nil {
+			return err
+		}
+		last = next
+	}
+}
+
+// attempt runs the job once, and leaves none of its processes behind.
+func (c Config) attempt(ctx context.Context, s start) (finished bool, err error) {
+	j, err := c.launch(s)
+	if err != nil {
+		return false, err
+	}
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	named := make(chan struct{})
+	go func() {
+		for sleep(watching, pollPeriod) {
+			if host, _ := c.namedAmong(watching, s.hosts); host != "" {
+				close(named)
+				return
+			}
+		}
+	}()
+	select {
+	case <-j.ended:
+	case <-ctx.Done():
+	case <-named:
+		c.Log.Warn("a chip is named; stopping the job")
+		j.await(c.Grace) // It may be writing a rescue checkpoint.
+	}
+	failure := j.stop(c.Grace)
+	c.Log.Info("the job has ended", "error", failure)
+	sleep(ctx, c.Settle)
+
+	// A job that trains on tainted ends well too, so success takes the ledger's word as well.
+	host, err := c.namedAmong(ctx, s.hosts)
+	if err != nil || host != "" || failure != nil {
+		return false, err
+	}
+	bad, err := c.firstBad(ctx)
+	if bad != nil {
+		c.Log.Warn("the job ended tainted", "attempt", bad.Attempt, "step", bad.Step)
+	}
+	return err == nil && bad == nil, err
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
