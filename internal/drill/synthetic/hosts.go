@@ -32,6 +32,7 @@ const (
 	create verb = iota
 	begin
 	spool
+	claimAll
 	down
 	up
 	disturb
@@ -53,6 +54,7 @@ type order struct {
 	ReportOfHosts uint32
 	Progress      bool // A newer report without a checkpoint replaces this one.
 
+	Claim  *pb.Claim
 	Wipe   bool
 	RuleID int64
 	Rule   network.Rule
@@ -113,7 +115,7 @@ func Serve(ctx context.Context, orders io.Reader, statuses io.Writer) error {
 		for _, number := range o.Hosts {
 			p.obey(ctx, &o, hostKey{o.Run, number})
 		}
-		if o.Do == spool {
+		if o.Do == spool || o.Do == claimAll {
 			p.update(func(s *status) { s.Late = max(s.Late, time.Since(o.At)) })
 		}
 	}
@@ -130,6 +132,11 @@ func (p *hosts) obey(ctx context.Context, o *order, key hostKey) {
 		if h.started = true; o.Progress {
 			h.Withdraw(h.progress)
 			h.progress = name
+		}
+	case claimAll:
+		for index := range o.Chip {
+			o.Claim.Chip, o.Claim.Work.Rank = chip{key.number, index}.of(o.Run), uint32(key.number*o.Chip+index)
+			h.Add(0, encode(&pb.Evidence{Run: o.Run, Sender: o.Claim.Chip, Body: &pb.Evidence_Claim{Claim: o.Claim}}))
 		}
 	case down:
 		if h.downs++; o.Wipe {
