@@ -40,7 +40,6 @@ type run struct {
 	committing  chan struct{} // holds one token, so that one append at a time is in flight
 	queuedBytes atomic.Int64
 	files       files
-	steps       steps
 }
 
 func (s *server) newRun(name string) *run {

@@ -63,11 +63,9 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 		if r.queuedBytes.Add(costBytes) > maxQueuedBytes {
 			return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("too much of run %q's evidence is waiting", r.name))
 		}
-		if r.steps.count(evidence); len(evidence) > 0 {
-			r.hear(response.Receipts, evidence)
-			if err := s.commit(ctx, o, r); err != nil {
-				return nil, err
-			}
+		r.hear(response.Receipts, evidence)
+		if err := s.commit(ctx, o, r); err != nil {
+			return nil, err
 		}
 		r.settle(evidence)
 	}

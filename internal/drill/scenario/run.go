@@ -38,7 +38,6 @@ type Run struct {
 	OnNamed         string       `toml:"on_named" json:"on_named"`
 	OnWorkerLoss    string       `toml:"on_worker_loss" json:"on_worker_loss"`
 	Step            Seconds      `toml:"step_s" json:"-"`
-	EveryClaim      bool         `toml:"every_claim" json:"-"`
 	StartStep       int          `toml:"start_step" json:"-"`
 	ReplayCostSteps float64      `toml:"replay_cost_steps" json:"-"`
 

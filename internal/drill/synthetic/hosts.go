@@ -32,7 +32,6 @@ const (
 	create verb = iota
 	begin
 	spool
-	claimAll
 	down
 	up
 	disturb
@@ -54,7 +53,6 @@ type order struct {
 	ReportOfHosts uint32
 	Progress      bool // A newer report without a checkpoint replaces this one.
 
-	Claim  *pb.Claim
 	Wipe   bool
 	RuleID int64
 	Rule   network.Rule
@@ -115,7 +113,7 @@ func Serve(ctx context.Context, orders io.Reader, statuses io.Writer) error {
 		for _, number := range o.Hosts {
 			p.obey(ctx, &o, hostKey{o.Run, number})
 		}
-		if o.Do == spool || o.Do == claimAll {
+		if o.Do == spool {
 			p.update(func(s *status) { s.Late = max(s.Late, time.Since(o.At)) })
 		}
 	}
@@ -132,11 +130,6 @@ func (p *hosts) obey(ctx context.Context, o *order, key hostKey) {
 		if h.started = true; o.Progress {
 			h.Withdraw(h.progress)
 			h.progress = name
-		}
-	case claimAll:
-		for index := range o.Chip {
-			o.Claim.Chip, o.Claim.Work.Rank = chip{key.number, index}.of(o.Run), uint32(key.number*o.Chip+index)
-			h.Add(0, encode(&pb.Evidence{Run: o.Run, Sender: o.Claim.Chip, Body: &pb.Evidence_Claim{Claim: o.Claim}}))
 		}
 	case down:
 		if h.downs++; o.Wipe {

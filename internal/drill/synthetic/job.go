@@ -173,11 +173,6 @@ func (j *Job) Step(ctx context.Context) (stopped bool, err error) {
 	if err := j.work(ctx, j.stepTime()); err != nil {
 		return false, err
 	}
-	if j.EveryClaim {
-		claim := &pb.Claim{Work: &pb.Work{Attempt: j.lineage.Attempt, Step: uint32(step), Kind: pb.Work_gradient, Inputs: j.lineage.State}}
-		claim.Fingerprint, claim.Result, claim.Checks = j.lineage.State, j.lineage.State[:16], pb.Claim_passed
-		j.fleet.send(j.ID, j.slots, order{Do: claimAll, Chip: j.WorkersPerHost, Claim: claim})
-	}
 	spoiled := false
 	if len(strikes) > 0 {
 		if spoiled, stopped, err = j.inquest(ctx, step, strikes); stopped || err != nil {
