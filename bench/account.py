@@ -58,7 +58,6 @@ def meter_everything():
     meter(Kernels, "project", lambda of, _, tile: ("check: project", of.matrix[tile].nbytes))
     meter(Kernels, "dot", lambda a, b: ("check: dot", a.nbytes + b.nbytes))
     meter(Kernels, "requantised", lambda op, tile: ("check: requantise", buffers(op, tile)))
-    meter(Kernels, "descended", lambda op, tile: ("check: descent", 4 * op.gradient[tile].nbytes))
 
 
 def stepper(config):

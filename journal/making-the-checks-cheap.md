@@ -48,11 +48,32 @@ The checks read 2.8 GB a step, at 20 to 40 GB/s. Only the total's 134 MB comes f
 - **Clearing the update's outputs first**, so that they need not be fetched: 50 ms, as before. Streaming
   stores took 30 ms, but the checks would then read from memory, or check a copy and not what was stored.
 
+## Eight workers told another story
+
+One process hides two costs: eight share the memory's bandwidth, and all wait at a tally for the slowest.
+We timed each phase in eight pinned workers at width 4,096, with tiny micro-batches so that only the cost
+per step remained. These are means over 23 steps, in ms, from two runs each on a busy machine.
+
+| | update | wait at the second tally | total's sketch and first tally |
+|---|---|---|---|
+| audit off | 58, 70 | | |
+| with the update's relation and a sketch of the old momentum (d625a9b; one run) | 147 | 44 | 27 |
+| **without those two** | 111, 103 | 35, 28 | 27, 26 |
+| and with the weights updated in place, to be undone on an alarm | 95, 90 | 25, 26 | 26, 25 |
+
+Those two checks cost 50 ms, or 0.8% of a step, where one process had said 22. They were also redundant:
+every other replica replays the whole update, and the vote compares the results. They are gone. What we
+gave up is an error that every chip of the job makes alike, in the same step, and that keeps
+`next weights + next momentum = weights`.
+
+Updating in place may save 15 ms more, which one process could not show at all (53 to 60 ms added, against 45 to 65). But the
+last voted state would then exist only as something to be computed back, on the chips under suspicion.
+We kept the spare copy.
+
 ## What is left
 
-The update costs about 55 ms of the 152. Its relation and its sketch of the old momentum (about 22 ms) are
-redundant when replicas on other hosts vote on the result. We kept them, so that an error that every chip
-makes alike is still seen. Fusing the three passes of an elementwise check would save about a seventh of
+One tally in place of two would save about 20 ms, and needs a third spare buffer.
+Fusing the three passes of an elementwise check would save about a seventh of
 their instructions, by count; we did not build it.
 
 ## The baseline, and other shapes

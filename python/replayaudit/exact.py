@@ -15,9 +15,8 @@ must hold between them:
 
 import hashlib
 import struct
-from collections.abc import Callable
 from functools import cache
-from typing import Any, Protocol
+from typing import Protocol
 
 import numpy as np
 import xxhash
@@ -25,14 +24,12 @@ import xxhash
 from replayaudit.evidence_pb2 import Claim
 from replayaudit.job import PRIME, Array, Outcome
 from replayaudit.kernels import (
-    C_DESCENT,
     C_REQUANTISE,
     C_TILE,
     INSTRUCTION_SETS,
     KEY_BITS,
     MALFORMED,
     MAX_OPERAND_SIDE,
-    Descent,
     Kernels,
     Key,
     Keyed,
@@ -43,13 +40,11 @@ from replayaudit.kernels import (
 
 __all__ = [
     "ALL",
-    "C_DESCENT",
     "C_REQUANTISE",
     "C_TILE",
     "INSTRUCTION_SETS",
     "MAX_OPERAND_SIDE",
     "Check",
-    "Descent",
     "Kernels",
     "Key",
     "Keyed",
@@ -147,15 +142,15 @@ class Operand(Sketch):
 class Relation:
     """Checks an elementwise operation. Read its result's sketch before, and its inputs' after."""
 
-    __slots__ = ("_check", "_kernel", "_op", "energy")
+    __slots__ = ("_check", "_op", "energy")
 
-    def __init__(self, check: "Check", kernel: Callable[[Any, slice], int], op: object) -> None:
-        self._check, self._kernel, self._op = check, kernel, op
+    def __init__(self, check: "Check", op: Requantise) -> None:
+        self._check, self._op = check, op
         self.energy = 0  #: the sum of the squares of a `Requantise`'s result
 
     def read(self, tile: slice) -> None:
         if self._check.relations:
-            found = self._kernel(self._op, tile)
+            found = self._check.kernels.requantised(self._op, tile)
             self._check.require(found >= 0)
             self.energy += found
 
@@ -181,11 +176,7 @@ class Check:
         return operand
 
     def requantise(self, op: Requantise) -> Relation:
-        return Relation(self, self.kernels.requantised, op)
-
-    def descent(self, op: Descent) -> Relation:
-        """Leaves `weights = next_weights + next_momentum` to the caller, as sketches are linear."""
-        return Relation(self, self.kernels.descended, op)
+        return Relation(self, op)
 
     def dot(self, a: Array, b: Array) -> int:
         """The sketch that a product must have, from a projection of each factor."""

@@ -90,28 +90,6 @@ TARGET int64_t KERNEL(requantised)(TILE, const void *source, int is_float, const
 #undef AS
 }
 
-// Works backwards from the new momentum to the step, and asks whether the gradient rounds to it.
-TARGET int64_t KERNEL(descended)(TILE, const int32_t *gradient, const int32_t *weights, const int32_t *momentum,
-                                 const int32_t *next_weights, const int32_t *next_momentum, int32_t cap, int up,
-                                 int down, int decay, int32_t limit) {
-    CLIP_TILE;
-    int32_t least = 0, most = 0, lightest = 0, heaviest = 0;
-    int32_t unit = 1 << down, kept = (1 << decay) - 1, reach = ((cap << up) >> down) + 2;
-    for (int64_t i = start * columns; i < stop * columns; i++) {
-        int32_t carried = (SHIFTED(momentum[i], decay) - momentum[i] + (kept >> 1)) >> decay;
-        int32_t step = clamp(next_momentum[i] - carried, -reach, reach);
-        int32_t rest = SHIFTED(clamp(gradient[i], -cap, cap), up) + (unit >> 1) - SHIFTED(step, down);
-        int32_t weight = next_weights[i];
-        // A weight that stopped at its limit may have moved less than it was told to.
-        int32_t under = weight == limit ? 0 : rest, over = weight == -limit ? 0 : rest;
-        least = under < least ? under : least;
-        most = over > most ? over : most;
-        lightest = weight < lightest ? weight : lightest;
-        heaviest = weight > heaviest ? weight : heaviest;
-    }
-    return -(least < 0 || most >= unit || lightest < -limit || heaviest > limit);
-}
-
 #undef KERNEL
 #undef TARGET
 #undef LANES

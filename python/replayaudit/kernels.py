@@ -17,7 +17,6 @@ from replayaudit.job import Array
 #: C parameters: a tile's first row and last plus one, then the matrices' rows and columns.
 C_TILE = "int64_t, int64_t, int64_t, int64_t"
 C_REQUANTISE = "void *, int, void *, int, int32_t, int32_t, void *, void *, int, void *"
-C_DESCENT = "void *, void *, void *, void *, void *, int32_t, int, int, int, int32_t"
 
 _NAMES = ("portable", "avx2", "avx512")
 _ffi = cffi.FFI()
@@ -30,8 +29,7 @@ _ffi.cdef(
         f"""
         uint64_t sketch_{name}({C_TILE}, void *, int, void *, Key *);
         uint64_t project_{name}({C_TILE}, void *, int, void *, Key *, void *, void *);
-        int64_t requantised_{name}({C_TILE}, {C_REQUANTISE});
-        int64_t descended_{name}({C_TILE}, {C_DESCENT});"""
+        int64_t requantised_{name}({C_TILE}, {C_REQUANTISE});"""
         for name in _NAMES
     )
 )
@@ -149,38 +147,6 @@ class Requantise:
         )
 
 
-@dataclass(slots=True)
-class Descent:
-    """Gradient descent with momentum, on int32 matrices:
-
-        step          = round(clamp(gradient, -cap, cap) * 2**up / 2**down)
-        next_weights  = clamp(weights - step - momentum + round(momentum / 2**decay), -limit, limit)
-        next_momentum = weights - next_weights
-
-    `cap * 2**up` may be at most 2**29, `down` at most 28, and `limit * 2**decay` at most 2**29.
-    """
-
-    gradient: Array
-    weights: Array
-    momentum: Array
-    next_weights: Array
-    next_momentum: Array
-    cap: int
-    up: int
-    down: int
-    decay: int
-    limit: int
-    arguments: tuple[Any, ...] = field(init=False)
-
-    def __post_init__(self) -> None:
-        buffers = self.gradient, self.weights, self.momentum, self.next_weights, self.next_momentum
-        shape, settings = (
-            self.gradient.shape,
-            (self.cap, self.up, self.down, self.decay, self.limit),
-        )
-        self.arguments = (*shape, *_addresses(shape, *buffers), *settings)
-
-
 class Kernels:
     """Everything that a check computes. A fault injector can subclass it."""
 
@@ -189,7 +155,6 @@ class Kernels:
         self._sketch = getattr(_library, f"sketch_{isa}")
         self._project = getattr(_library, f"project_{isa}")
         self._requantised = getattr(_library, f"requantised_{isa}")
-        self._descended = getattr(_library, f"descended_{isa}")
 
     def sketch(self, keyed: Keyed, tile: slice) -> int:
         """These rows' share of `rows @ matrix @ columns` modulo the prime; perhaps MALFORMED."""
@@ -209,11 +174,6 @@ class Kernels:
     def requantised(self, op: Requantise, tile: slice) -> int:
         """-1 if the result is wrong; if not, the sum of its squares (0 for an int32 source)."""
         value: int = self._requantised(tile.start, tile.stop, *op.arguments)
-        return value
-
-    def descended(self, op: Descent, tile: slice) -> int:
-        """-1 if the next momentum is wrong or a weight is past its limit; if not, 0."""
-        value: int = self._descended(tile.start, tile.stop, *op.arguments)
         return value
 
     def digest(self, record: bytes) -> bytes:

@@ -13,7 +13,6 @@ import xxhash
 from replayaudit.exact import (
     ALL,
     Check,
-    Descent,
     Key,
     Operand,
     Reader,
@@ -24,6 +23,7 @@ from replayaudit.exact import (
     tiles,
 )
 from replayaudit.job import PRIME, Array, Outcome
+from standin.chip import Descent
 from standin.config import Config
 from standin.data import Dataset, Rows
 from standin.layout import Layout
@@ -207,7 +207,11 @@ class PartCheck:
 
 
 class UpdateCheck:
-    """The next state follows from the accepted one and the total."""
+    """The next weights and momentum add up to the accepted weights.
+
+    That catches an error in storing either. A wrong step that went into both alike is left to the
+    vote: every other replica replays the whole update, so checking it here again only costs time.
+    """
 
     def __init__(self, check: Check, keys: Keys) -> None:
         self._check, self._keys = check, keys
@@ -216,21 +220,19 @@ class UpdateCheck:
     def descent(self, layer: int, bias: bool, op: Descent) -> Readers:
         check, keys = self._check, self._keys
         rows = keys.biases[layer] if bias else keys.inputs[layer]
-        buffers = op.next_weights, op.next_momentum, op.momentum
+        buffers = op.next_weights, op.next_momentum
         self._sketches.append([check.sketch(buffer, rows, keys.outputs) for buffer in buffers])
-        weights, momentum, before = self._sketches[-1]
-        return (weights, momentum, check.descent(op), before)[: 4 if check.relations else 2]
+        return self._sketches[-1]
 
     def finish(
         self, state: StateSketch, data: DataSums, exponents: Array, expected: Scales
     ) -> tuple[StateSketch, Outcome]:
         check = self._check
-        weights, momentum, before = (
+        weights, momentum = (
             sum(sketch.value for sketch in column) % PRIME
             for column in zip(*self._sketches, strict=True)
         )
         after = StateSketch(weights, momentum, exponents.tolist())
         check.equal(weights + momentum, state.weights)
-        check.equal(before, state.momentum)
         check.require(after.exponents == expected.exponents())
         return after, after.outcome(check, data)

@@ -1,6 +1,7 @@
 """The trainer's arithmetic. Every value that a step stores is stored by a method of `Chip`."""
 
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -9,15 +10,15 @@ import numpy as np
 
 from replayaudit.exact import (
     ALL,
-    C_DESCENT,
     C_REQUANTISE,
     C_TILE,
     INSTRUCTION_SETS,
-    Descent,
     Requantise,
     instruction_set,
 )
 from replayaudit.job import Array
+
+_C_DESCENT = "void *, void *, void *, void *, void *, int32_t, int, int, int, int32_t"
 
 _ffi = cffi.FFI()
 _ffi.cdef(
@@ -26,7 +27,7 @@ _ffi.cdef(
         int64_t requantise_{name}({C_TILE}, {C_REQUANTISE}, void *);
         void widen_{name}({C_TILE}, void *, void *);
         int accumulate_{name}({C_TILE}, void *, void *, int, int);
-        void descend_{name}({C_TILE}, {C_DESCENT});"""
+        void descend_{name}({C_TILE}, {_C_DESCENT});"""
         for name in INSTRUCTION_SETS
     )
 )
@@ -43,6 +44,35 @@ def allocate(rows: int, columns: int, dtype: type) -> Array:
     memory.fill(0)
     start = -memory.ctypes.data % 64 // memory.itemsize
     return memory[start : start + rows * columns].reshape(rows, columns)
+
+
+@dataclass(slots=True)
+class Descent:
+    """Gradient descent with momentum, on int32 matrices:
+
+        step          = round(clamp(gradient, -cap, cap) * 2**up / 2**down)
+        next_weights  = clamp(weights - step - momentum + round(momentum / 2**decay), -limit, limit)
+        next_momentum = weights - next_weights
+
+    `cap * 2**up` may be at most 2**29, `down` at most 28, and `limit * 2**decay` at most 2**29.
+    """
+
+    gradient: Array
+    weights: Array
+    momentum: Array
+    next_weights: Array
+    next_momentum: Array
+    cap: int
+    up: int
+    down: int
+    decay: int
+    limit: int
+    arguments: tuple[Any, ...] = field(init=False)
+
+    def __post_init__(self) -> None:
+        buffers = self.gradient, self.weights, self.momentum, self.next_weights, self.next_momentum
+        settings = self.cap, self.up, self.down, self.decay, self.limit
+        self.arguments = (*self.gradient.shape, *map(_at, buffers), *settings)
 
 
 class Chip:

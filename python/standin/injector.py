@@ -10,7 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
-from replayaudit.exact import ALL, Descent, Kernels, Keyed, Projections, Requantise
+from replayaudit.exact import ALL, Kernels, Keyed, Projections, Requantise
 from replayaudit.job import Array
 from standin.buffers import Buffer
 from standin.config import Config
@@ -254,9 +254,6 @@ class FaultyKernels(Kernels):
 
     def requantised(self, op: Requantise, tile: slice) -> int:
         return self._offer("relation", super().requantised(op, tile), np.int64)
-
-    def descended(self, op: Descent, tile: slice) -> int:
-        return self._offer("relation", super().descended(op, tile), np.int64)
 
     def digest(self, record: bytes) -> bytes:
         if not self._injector.watches_checks:

@@ -6,10 +6,10 @@ buffers are not cut into tiles and no audit code runs.
 
 import numpy as np
 
-from replayaudit.exact import ALL, Descent, Requantise, tiles
+from replayaudit.exact import ALL, Requantise, tiles
 from replayaudit.job import Array
 from standin.checks import PartCheck, Readers, UpdateCheck, WeightsCheck
-from standin.chip import Chip, allocate
+from standin.chip import Chip, Descent, allocate
 from standin.config import BIAS_LIMIT, Config
 from standin.data import Batch, Dataset
 from standin.layout import Layout

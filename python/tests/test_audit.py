@@ -9,8 +9,10 @@ import pytest
 from replayaudit import PeerLostError
 from replayaudit.evidence_pb2 import Evidence, Grade
 from replayaudit.ruling import rule
+from standin.chip import Chip
 from standin.exchange import Butterfly
 from standin.local import train
+from standin.model import Model
 from standin.worker import FINISHED, STOPPED
 
 TRAINING = [
@@ -122,6 +124,35 @@ def test_continuing_taints_what_follows_and_blames_nobody_else(tmp_path, output)
     assert run.record.codes == {FINISHED}
     assert run.convicted == {"h2w1"}
     assert run.grades == {0: "clean", 4: "clean", 5: "clean", 8: "tainted"}
+
+
+@pytest.mark.parametrize("error", [1, -1, 2**20, -(2**24)])
+@pytest.mark.parametrize("where", ["old momentum", "step"])
+def test_an_update_that_adds_up_but_is_wrong_is_outvoted(
+    tmp_path, fault_free, monkeypatch, where, error
+):
+    """These errors keep weights = next weights + next momentum, so they pass the self-check."""
+    gradient, descend, victim = Model.gradient, Chip.descend, []
+
+    def begin(model, step, rank):
+        if (step, rank) == (6, 5):
+            victim.append(model._chip)
+        return gradient(model, step, rank)
+
+    def faulty(chip, names, op, tile):
+        hit = chip in victim and not victim.clear()
+        if hit and where == "old momentum":
+            op.momentum.flat[7] += 8 * error  # a smaller error can decay to nothing
+        descend(chip, names, op, tile)
+        if hit and where == "step":
+            op.next_weights.flat[7] += error
+            op.next_momentum.flat[7] -= error
+
+    monkeypatch.setattr(Model, "gradient", begin)
+    monkeypatch.setattr(Chip, "descend", faulty)
+    run = Run(tmp_path, on_named="repair")
+    assert run.convicted == {"h2w1"}
+    assert run.sha256 == fault_free
 
 
 def test_several_chips_wrong_in_one_step(tmp_path, fault_free):

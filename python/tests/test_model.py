@@ -153,13 +153,11 @@ def test_an_update_can_be_discarded_or_committed():
     assert (state_bytes(model), model.adopt()) == (proposed, outcome.fingerprint)
 
 
-@pytest.mark.parametrize("name", ["weights", "momentum", "scales"])
+@pytest.mark.parametrize("name", ["weights", "scales"])  # test_audit.py has the momentum
 def test_state_that_rots_between_steps_fails_a_check(name):
     model = train(ODD, 2)[0]
     model.state()[name].reshape(-1)[-1] ^= 1
-    gradient = model.gradient(3, 0)
-    update = model.update(3, gradient.values.copy())
-    assert (update if name == "momentum" else gradient.whole).checks == Claim.failed
+    assert model.gradient(3, 0).whole.checks == Claim.failed
 
 
 @pytest.mark.parametrize(
