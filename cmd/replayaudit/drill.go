@@ -37,7 +37,11 @@ The exit code is 0 if the promises held, 1 if one broke, and 2 if the drill coul
 			if out == "" {
 				out = filepath.Join("out", filepath.Base(s.Name))
 			}
-			summary, err := drill.Run(cmd.Context(), s, drill.Options{Out: out, Binary: binary, Story: cmd.OutOrStdout(), Service: service, Only: only, Stay: stay})
+			options := drill.Options{Out: out, Binary: binary, Story: cmd.OutOrStdout(), Service: service, Only: only, Stay: stay}
+			if service != "" {
+				options.Credential = own
+			}
+			summary, err := drill.Run(cmd.Context(), s, options)
 			if err == nil && len(summary.Violations) > 0 {
 				return exitError{1, errors.New("a promise was broken")}
 			}

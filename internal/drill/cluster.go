@@ -47,7 +47,7 @@ func newCluster(d *drill) (*cluster, error) {
 	c := &cluster{drill: d}
 	if d.Service != "" {
 		for i, address := range strings.Split(d.Service, ",") {
-			c.nodes = append(c.nodes, &node{name: fmt.Sprintf("n%d", i), address: address, conn: client.Node(address)})
+			c.nodes = append(c.nodes, &node{name: fmt.Sprintf("n%d", i), address: address, conn: client.NodeAs(d.Credential, address)})
 		}
 		_, err := client.New(d.Service)
 		return c, err

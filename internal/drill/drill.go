@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/replayaudit/replayaudit/internal/credential"
 	"github.com/replayaudit/replayaudit/internal/drill/history"
 	"github.com/replayaudit/replayaudit/internal/drill/network"
 	"github.com/replayaudit/replayaudit/internal/drill/process"
@@ -30,6 +31,9 @@ type Options struct {
 	Story  io.Writer // What happens is told here as it happens.
 	// Service, as HOST:PORT,..., is a running cluster to use. The drill cannot strike its nodes.
 	Service string
+	// Credential is what the drill's own clients show to that cluster, if it wants TLS. Generated hosts
+	// take theirs from the folders beside it.
+	Credential *credential.Credential
 	// Only, unless empty, lists the runs to play and maybe "reads", so that machines can share a load.
 	Only []string
 	// Stay keeps the service up after the summary, to be looked at, until the context ends.
@@ -160,6 +164,9 @@ func (d *drill) diskPath(names ...string) string {
 func (d *drill) logPath(name string) string { return filepath.Join(d.Out, "drill-logs", name+".log") }
 
 func (d *drill) build(trainers []trainer) (err error) {
+	if d.Credential != nil && (d.fleet == nil || slices.ContainsFunc(d.scenario.Runs, func(r scenario.Run) bool { return r.StartStep > 0 })) {
+		return errors.New("only a synthetic drill without start_step can use a credential")
+	}
 	for _, name := range d.Only {
 		if name != "reads" && len(d.scenario.RunsOf(name)) == 0 {
 			return fmt.Errorf("--only takes the ids of runs, and reads; %q is neither", name)
@@ -276,7 +283,7 @@ func (d *drill) read(ctx context.Context, index int) {
 	}
 	var nodes []readers.Node
 	for _, n := range d.cluster.nodes {
-		nodes = append(nodes, readers.Node{Name: n.name, Address: n.address})
+		nodes = append(nodes, readers.Node{Name: n.name, Address: n.address, Credential: d.Credential})
 	}
 	r := readers.Run(ctx, d.scenario, index, nodes, d.history)
 	d.story.tell("", "%d reads of %s, %d failed; half within %.1f ms, 99%% within %.1f ms", r.Count, r.Query, r.Errors, r.P50Ms, r.P99Ms)

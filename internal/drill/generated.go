@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -52,6 +53,9 @@ func (d *drill) startFleet(ctx context.Context) error {
 	}
 	nodes := each(d.cluster.nodes, func(n *node) synthetic.Node { return synthetic.Node{Name: n.name, Address: n.address} })
 	command := process.Command{Args: []string{d.Binary, "generated-hosts"}, Log: d.logPath("hosts"), Env: []string{"GOMAXPROCS=4"}}
+	if d.Credential != nil {
+		d.fleet.Credentials = filepath.Dir(filepath.Clean(d.Credential.Dir))
+	}
 	return d.fleet.Start(ctx, command, nodes, d.scenario.Seed)
 }
 

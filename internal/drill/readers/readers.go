@@ -16,13 +16,17 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/credential"
 	"github.com/replayaudit/replayaudit/internal/drill/history"
 	"github.com/replayaudit/replayaudit/internal/drill/process"
 	"github.com/replayaudit/replayaudit/internal/drill/scenario"
 )
 
 // Node is a node to ask. Its readers stand beside it, so every side of a partition has some.
-type Node struct{ Name, Address string }
+type Node struct {
+	Name, Address string
+	Credential    *credential.Credential
+}
 
 // load is one [[reads]] table at work.
 type load struct {
@@ -59,7 +63,7 @@ func Run(ctx context.Context, s *scenario.Scenario, index int, nodes []Node, rec
 		case i >= l.Clients:
 			clients.Go(func() { l.neverDrain(ctx, node, draws) })
 		case l.Query == "watch":
-			clients.Go(func() { l.watch(ctx, client.Node(node.Address), draws) })
+			clients.Go(func() { l.watch(ctx, client.NodeAs(node.Credential, node.Address), draws) })
 		default:
 			clients.Go(func() { l.read(ctx, name, node, record, draws) })
 		}
@@ -100,7 +104,7 @@ func (l *load) draw(draws *rand.Rand) key {
 // read keeps to its schedule whatever the node does. A read that is sent late is timed from when
 // it was due, and one that is later than the timeout has failed.
 func (l *load) read(ctx context.Context, name string, node Node, record *history.Writer, draws *rand.Rand) {
-	conn := client.Node(node.Address)
+	conn := client.NodeAs(node.Credential, node.Address)
 	askers, tokens := make([]*Asker, len(l.runs)), make([][]string, len(l.runs))
 	gap := time.Duration(float64(l.Clients) / l.PerSecond * float64(time.Second))
 	for due := time.Now().Add(time.Duration(draws.Float64() * float64(gap))); process.Sleep(ctx, time.Until(due)); due = due.Add(gap) {

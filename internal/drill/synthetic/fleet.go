@@ -29,6 +29,9 @@ const (
 
 // Fleet is the processes that stand for the hosts of all runs. The zero value is ready for NewJob.
 type Fleet struct {
+	// Credentials, for TLS, is a folder that has host-h0, host-h1 and so on.
+	Credentials string
+
 	jobs   []*Job
 	first  map[string]int // The fleet's number for each run's h0.
 	hosts  int
@@ -98,7 +101,7 @@ func (f *Fleet) Start(ctx context.Context, command process.Command, nodes []Node
 		for host := range all {
 			all[host] = host
 		}
-		f.send(j.ID, all, order{Do: create, Nodes: nodes, Seed: seed})
+		f.send(j.ID, all, order{Do: create, Nodes: nodes, Seed: seed, Credentials: f.Credentials})
 	}
 	for _, s := range f.shards {
 		s.send(order{Do: begin})

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/credential"
 	"github.com/replayaudit/replayaudit/internal/drill/network"
 	"github.com/replayaudit/replayaudit/internal/drill/process"
 	"github.com/replayaudit/replayaudit/internal/drill/scenario"
@@ -45,8 +47,9 @@ type order struct {
 	Run   string
 	Hosts []int
 
-	Nodes []Node
-	Seed  int64
+	Nodes       []Node
+	Seed        int64
+	Credentials string
 
 	Chip          int
 	Record        []byte // An Evidence without its sender.
@@ -111,7 +114,11 @@ func Serve(ctx context.Context, orders io.Reader, statuses io.Writer) error {
 			delete(p.heals, o.RuleID)
 		}
 		for _, number := range o.Hosts {
-			p.obey(ctx, &o, hostKey{o.Run, number})
+			if key := (hostKey{o.Run, number}); o.Do != create {
+				p.obey(ctx, &o, key)
+			} else if err := p.create(&o, key); err != nil {
+				return err
+			}
 		}
 		if o.Do == spool {
 			p.update(func(s *status) { s.Late = max(s.Late, time.Since(o.At)) })
@@ -122,9 +129,6 @@ func Serve(ctx context.Context, orders io.Reader, statuses io.Writer) error {
 func (p *hosts) obey(ctx context.Context, o *order, key hostKey) {
 	h := p.all[key]
 	switch o.Do {
-	case create:
-		p.create(o, key)
-		return
 	case spool:
 		name := h.Add(o.ReportOfHosts, encode(&pb.Evidence{Sender: chip{key.number, o.Chip}.of(o.Run)}), o.Record)
 		if h.started = true; o.Progress {
@@ -149,7 +153,7 @@ func (p *hosts) obey(ctx context.Context, o *order, key hostKey) {
 	}
 }
 
-func (p *hosts) create(o *order, key hostKey) {
+func (p *hosts) create(o *order, key hostKey) (err error) {
 	if p.network == nil {
 		p.network = network.New(rand.New(rand.NewPCG(uint64(o.Seed), uint64(key.number))))
 	}
@@ -159,7 +163,16 @@ func (p *hosts) create(o *order, key hostKey) {
 		addresses = append(addresses, n.Address)
 	}
 	uplink := p.network.Link(party)
-	service, _ := client.New(strings.Join(addresses, ",")) // The drill has used these addresses.
+	var own *credential.Credential
+	if o.Credentials != "" {
+		if own, err = credential.Load(filepath.Join(o.Credentials, "host-"+scenario.HostName(key.number))); err != nil {
+			return err
+		}
+	}
+	service, err := client.NewAs(own, strings.Join(addresses, ","))
+	if err != nil {
+		return err
+	}
 	hangUp := service.Wrap(func(i int, node apiconnect.AuditClient) apiconnect.AuditClient {
 		return link{node, p, uplink, o.Nodes[i].Name}
 	})
@@ -168,6 +181,7 @@ func (p *hosts) create(o *order, key hostKey) {
 			p.update(func(s *status) { s.Feedback[key.run] = feedback })
 		}
 	})}
+	return nil
 }
 
 // link is one host's way to one node. It applies the network's faults, and counts.
