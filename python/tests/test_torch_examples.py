@@ -70,6 +70,13 @@ def test_an_example_survives_a_crash_and_is_verified(tmp_path, service, name):
     assert service.command("resume", name).stdout == proof.stdout
 
 
+def test_a_drill_replaces_a_llamas_faulty_host(tmp_path):
+    drill = [Path(sys.executable).with_name("replayaudit"), "drill", ROOT / "scenarios/llama.toml"]
+    done = subprocess.run([*drill, "--out", tmp_path], capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+    assert "named h1w0; checkpoint 20 is screened" in done.stdout
+
+
 def test_the_stand_in_reaches_the_same_state_on_gloo(tmp_path):
     job = {"hosts": 3, "steps": 30, "features": ["momentum", "dropout"]}
     expected = local.train({**job, "folder": str(tmp_path / "sockets")}, tmp_path / "spools")

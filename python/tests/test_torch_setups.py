@@ -32,6 +32,8 @@ def job(rank, coordinator, root, flaw, resume=None):
     gloo.connect(coordinator, rank, 3)
     inner = nn.Sequential(nn.Linear(8, 8), nn.BatchNorm1d(8), nn.Dropout(), nn.Linear(8, 1))
     model = fully_shard(inner) if flaw == "clamps" else DistributedDataParallel(inner)
+    if flaw == "clashes":
+        nn.init.constant_(inner[0].weight, rank)
     optimizer = torch.optim.SGD(model.parameters(), 0.01, momentum=0.9)
     scaler, calls = torch.amp.GradScaler("cpu", 2.0**127), itertools.count(1)
     if flaw == "compiled":
@@ -69,6 +71,7 @@ def job(rank, coordinator, root, flaw, resume=None):
         ("kernel", "their kernels differ"),
         ("counts", "other results each time"),
         ("bypasses", "torch.library"),
+        ("clashes", "different weights called 0.weight"),
         ("compiled", "torch.compile"),
         ("clamps", "optimizer.step"),
     ],

@@ -40,6 +40,8 @@ _OPERATORS: dict[str, tuple[str, int | None, int | None]] = {
 }
 _SUM, _AVERAGE = 0, 1
 _BUCKETS = 4096
+#: A chunk stays in a CPU's cache between its two sums.
+_CHUNK_ROWS = {"cpu": 32, "cuda": 4096}
 
 
 class Collective:
@@ -129,13 +131,13 @@ class Sums:
         split = call.size if call.pattern == "scatter" else 1
         with unwatched():
             for tensor in call.sent:
-                pieces, limits = tensor.detach().reshape(split, -1), torch.finfo(tensor.dtype)
-                size = _fold(pieces.abs()).double()
-                # The collective rounds once for each rank, and the two folds once for each term.
-                terms = pieces.numel() // _BUCKETS + split
-                rounding = (call.size + 1) * limits.eps + 2 * terms * torch.finfo(torch.float32).eps
+                total, size = _fold(tensor.detach().reshape(split, -1), sizes=True)
+                # The collective rounds once for each rank, and the two folds once for each row.
+                limits, terms = torch.finfo(tensor.dtype), tensor.numel() // _BUCKETS + split
+                rows = min(terms, _CHUNK_ROWS[tensor.device.type])
+                rounding = (call.size + 1) * limits.eps + 2 * rows * torch.finfo(torch.float32).eps
                 bound = size * rounding + terms * call.size * limits.tiny
-                self._books[0] += _fold(pieces)
+                self._books[0] += total
                 self._books[1] += bound.where(size * call.size < limits.max / 2, torch.inf)
 
     def received(self, call: Collective) -> None:
@@ -143,7 +145,7 @@ class Sums:
             share = call.scale / (call.size if call.pattern == "reduce" else 1)
             with unwatched():
                 for tensor in call.received:
-                    self._books[0] -= _fold(tensor.detach().reshape(1, -1)).double() * share
+                    self._books[0] -= _fold(tensor.detach().reshape(1, -1), sizes=False)[0] * share
 
     def wrong(self) -> Print:
         """A collective. On a GPU it does not wait."""
@@ -159,10 +161,18 @@ class Sums:
         return bool(call.scale) and here and not unclear
 
 
-def _fold(pieces: Tensor) -> Tensor:
-    dtype = torch.promote_types(pieces.dtype, torch.float32)
-    rows, rest = divmod(pieces.shape[1], _BUCKETS)
+def _fold(pieces: Tensor, sizes: bool) -> Tensor:
+    """Each bucket's sum over all pieces and, with `sizes`, the sum of its absolute values."""
+    folded = pieces.new_zeros(2, _BUCKETS, dtype=torch.float64)
+    rows = pieces.shape[1] // _BUCKETS
     body = pieces[:, : rows * _BUCKETS].unflatten(1, (rows, _BUCKETS))
-    folded: Tensor = body.sum((0, 1), dtype=dtype)
-    folded[:rest] += pieces[:, rows * _BUCKETS :].sum(0, dtype=dtype)
+    most = _CHUNK_ROWS[pieces.device.type]
+    # Small pieces go together, and large ones in parts, so that no chunk has too many rows.
+    groups = body.split(max(1, most // max(1, rows)))
+    chunks = [chunk for group in groups for chunk in group.split(most, 1)]
+    for chunk in (*chunks, *pieces[:, None, rows * _BUCKETS :].split(most)):
+        wide = chunk.to(torch.promote_types(chunk.dtype, torch.float32))
+        folded[0, : chunk.shape[2]] += wide.sum((0, 1))
+        if sizes:
+            folded[1, : chunk.shape[2]] += wide.abs().sum((0, 1))
     return folded

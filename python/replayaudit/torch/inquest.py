@@ -108,8 +108,6 @@ class Inquest:
         crew, tape, claims, problem = self._crew, work.tape, [], ""
         if not said or not tape:
             pass
-        elif not tape.whole:
-            problem = "the disputed work does not fit in max_tape_bytes"
         elif said.record.course != work.record().course:
             problem = "the step took another course when it was run again"
         elif tape.thorough and not self._player.play_own(tape, crew.step)[0]:
@@ -127,6 +125,8 @@ class Inquest:
                 inputs = self._player.offer(tape, turns)
                 claims = [crew.claim(crew.work(kind, inputs, crew.rank), made)]
                 claims[0].chip.CopyFrom(said.chip)
+            if not tape.whole:  # then it can convict, but not acquit
+                problem = "the disputed work does not fit in max_tape_bytes"
         self.doubt(problem, said.chip if said and problem else None)
         self._hear(claims)
 

@@ -2,11 +2,14 @@
 
 import os
 import platform
+from collections import Counter
 from pathlib import Path
 
 import torch
+import torch.distributed as dist
 from torch import nn
 from torch.distributed.fsdp import FullyShardedDataParallel
+from torch.distributed.tensor import DTensor
 from torch.nn import functional
 from torch.nn.parallel import DistributedDataParallel
 
@@ -44,6 +47,8 @@ def unsupported(state: State) -> str:
     modules = [module for model in state.models for module in model.modules()]
     if state.device.type not in ("cpu", "cuda"):
         return f"the model is on {state.device}; only cpu and cuda are supported"
+    if state.device.type == "cpu" and "nccl" in dist.get_backend():
+        return "the weights are on the CPU while the job uses NCCL; offloading is not supported"
     if state.device.type == "cuda" and state.device.index != torch.cuda.current_device():
         return f"call torch.cuda.set_device({state.device.index}), the model's device"
     if not (
@@ -71,10 +76,31 @@ def unsupported(state: State) -> str:
         return "the first FSDP is not supported; use torch.distributed.fsdp.fully_shard"
     if any(isinstance(each, DistributedDataParallel) and each._comm_hooks for each in modules):
         return "DDP's communication hooks compute on other threads, in no fixed order; remove them"
+    if any(isinstance(each, DistributedDataParallel) and each.static_graph for each in modules):
+        return "with static_graph, the preflight's trial runs would change DDP's sums; turn it off"
     if any(hasattr(each, "consolidate_state_dict") for each in state.optimizers):
         return "ZeroRedundancyOptimizer hides its state; use torch.distributed.fsdp.fully_shard"
     if any(isinstance(each, torch.optim.LBFGS) for each in state.optimizers):
         return "LBFGS computes gradients inside its update; use another optimizer"
+    return ""
+
+
+def clash(crew: Crew, state: State) -> str:
+    """A collective. A distributed checkpoint keeps only one whole tensor of each name."""
+    whole = {name: p for name, p in state.parameters.items() if not isinstance(p, DTensor)}
+    prints = resolved([fingerprint(parameter) for parameter in whole.values()])
+    mine = "".join(f"{name} {value}\n" for name, value in zip(whole, prints, strict=True))
+
+    def distinct(items: list[bytes]) -> bytes:
+        return b"".join(sorted({line for item in items for line in item.splitlines(True)}))
+
+    lines = crew.board.meet(mine.encode(), distinct).decode().splitlines()
+    for name, count in Counter(line.rpartition(" ")[0] for line in lines).most_common(1):
+        if count > 1:
+            return (
+                f"ranks hold different weights called {name}. Give each pipeline stage's weights "
+                "their names in the whole model, and seed the copies of a weight alike"
+            )
     return ""
 
 

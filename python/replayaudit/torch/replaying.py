@@ -40,8 +40,6 @@ class Player:
 
     def offer(self, tape: Tape, turns: Sequence[Sequence[int]]) -> bytes:
         """Posts a tape, and which probes its claim is about. Returns a digest of all of it."""
-        if torch.cuda.is_initialized():
-            torch.cuda.synchronize()  # its leaves may still be on their way to the host
         leaves = [leaf.cpu().numpy() for leaf in tape.leaves]
         digests = [digest(leaf).hex() for leaf in leaves]
         header = json.dumps([tape.program, digests, turns]).encode()

@@ -103,7 +103,7 @@ class Update:
         self.watch.given([inputs])
         if tape:  # its copies are taken now, so that later damage to the originals shows
             for tensor in (*state.gradients(), *state.tensors().values()):
-                tape.probe(local(tensor))
+                tape.load(local(tensor))
         self.flag: Print = 0
         self._to_step = set(map(id, state.optimizers))
         self._versions: list[tuple[int, int]] | None = None

@@ -1,5 +1,6 @@
 """What a PyTorch job can choose about its audit, and where the defaults come from."""
 
+import contextlib
 import os
 import socket
 from dataclasses import dataclass, field
@@ -10,6 +11,7 @@ import torch
 import torch.distributed as dist
 
 from replayaudit.evidence_pb2 import Chip
+from replayaudit.job import Group
 from replayaudit.settings import Settings
 from replayaudit.torch.screen import DEFAULT_LEVEL, Level
 
@@ -23,13 +25,18 @@ class TorchSettings(Settings):
     resume: str | Path | None = "recommended"
     #: The lowest grade that a recommended checkpoint may have.
     accept: str = "clean"
-    #: Host memory for one tape. Work that needs more cannot be heard, so it names nobody.
-    max_tape_bytes: int = 32 << 30
+    #: Host memory for an accused chip's tape. What does not fit cannot be heard. None allows half
+    #: of what the host has free.
+    max_tape_bytes: int | None = None
+    #: Host memory for the tape of a sampled replay, which every chip makes at once.
+    max_sample_bytes: int = 4 << 30
     #: The checkpoint to prove instead of training. `replayaudit verify` sets it.
     verify: str = field(default_factory=lambda: os.environ.get("REPLAYAUDIT_VERIFY", ""))
 
     @classmethod
-    def of(cls, chip: Chip, folder: Path | str, options: dict[str, Any]) -> "TorchSettings":
+    def of(
+        cls, group: Group, chip: Chip, folder: Path | str, options: dict[str, Any]
+    ) -> "TorchSettings":
         """Fills in from the environment what `options` leaves out."""
         spools = os.environ.get("REPLAYAUDIT_SPOOL", f"/var/tmp/replayaudit-{os.getuid()}")
         defaults: dict[str, Any] = {
@@ -38,7 +45,7 @@ class TorchSettings(Settings):
             "accept": os.environ.get("REPLAYAUDIT_ACCEPT", "clean"),
         }
         if "listen_host" not in options:
-            defaults["listen_host"] = _own_address()
+            defaults["listen_host"] = _own_address(group)
         return cls(folder=Path(folder).absolute(), **defaults | options)
 
 
@@ -53,17 +60,23 @@ def this_chip(device: torch.device) -> Chip:
     return Chip(host=host, name=name, serial=name)
 
 
-def _own_address() -> str:
-    """This machine's address on the route to rank 0. No packet is sent."""
+def free_memory_bytes() -> int:
+    """Linux counts its page cache as used, so where it can be asked, ask what is available."""
+    with contextlib.suppress(OSError, IndexError):
+        return int(Path("/proc/meminfo").read_text().split("MemAvailable:")[1].split()[0]) << 10
+    return os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // 2
+
+
+def _own_address(group: Group) -> str:
+    """This machine's address on the route to rank 0, or from rank 0's machine to any other."""
+    address = _address_towards(os.environ.get("MASTER_ADDR", "127.0.0.1"))
+    remote = [each for each in group.gather(address.encode()) if not each.startswith(b"127.")]
+    return (
+        _address_towards(remote[0].decode()) if remote and address.startswith("127.") else address
+    )
+
+
+def _address_towards(host: str) -> str:
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
-        probe.connect((os.environ.get("MASTER_ADDR", "127.0.0.1"), 1))
-        address = str(probe.getsockname()[0])
-    # Rank 0's machine may know its own name as a loopback address, which no other host can reach.
-    addresses = [""] * dist.get_world_size()
-    dist.all_gather_object(addresses, address)
-    remote = [each for each in addresses if not each.startswith("127.")]
-    if remote and address.startswith("127."):
-        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
-            probe.connect((remote[0], 1))
-            address = str(probe.getsockname()[0])
-    return address
+        probe.connect((host, 1))  # no packet is sent
+        return str(probe.getsockname()[0])

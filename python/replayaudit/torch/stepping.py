@@ -23,7 +23,7 @@ from replayaudit.torch.prints import Print, combine, fingerprint, resolve
 from replayaudit.torch.replaying import Beneath, Player, Sample
 from replayaudit.torch.running import Gradient, Run, Update
 from replayaudit.torch.screen import Report, Screen
-from replayaudit.torch.settings import TorchSettings
+from replayaudit.torch.settings import TorchSettings, free_memory_bytes
 from replayaudit.torch.state import State
 from replayaudit.torch.tape import Tape
 from replayaudit.torch.trail import Entry, Trail
@@ -175,7 +175,7 @@ class Stepper:
     ) -> None:
         def rerun(taped: bool) -> Watch:
             with gradient.keep():
-                again = gradient.run("train", self._tape() if taped else None).watch
+                again = gradient.run("train", self._evidence_tape() if taped else None).watch
             resolve(again.prints)
             return again
 
@@ -309,7 +309,10 @@ class Stepper:
         return False
 
     def _tape(self, operators: range | None = None) -> Tape:
-        return Tape(True, self._settings.max_tape_bytes, operators)
+        return Tape(True, self._settings.max_sample_bytes, operators)
+
+    def _evidence_tape(self) -> Tape:
+        return Tape(True, self._settings.max_tape_bytes or free_memory_bytes() // 2)
 
     def _limit_samples(self, stretch: float) -> None:
         mine = f"{min(stretch, self._stretch):.6f}".encode()

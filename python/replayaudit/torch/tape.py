@@ -14,6 +14,7 @@ from torch import Tensor
 from torch._ops import OpOverload
 from torch.multiprocessing.reductions import StorageWeakRef
 
+from replayaudit.digest import digest
 from replayaudit.torch.prints import Print, fingerprint, tensors_in, unwatched
 
 #: An instruction is ["load", view, leaf], ["probe", view], or
@@ -64,15 +65,27 @@ class Tape:
         self.operators = 0
         self._wanted, self._room_bytes = operators, max_bytes
         self._storages: dict[int, _Storage] = {}
+        self._numbers: dict[bytes, int] = {}
 
     def wants(self, operator: int) -> bool:
         return self._room_bytes >= 0 and (self._wanted is None or operator in self._wanted)
 
     def probe(self, tensor: Tensor) -> int:
         """Has players fingerprint a tensor at this point. Returns the probe's number."""
-        self.program.append(["probe", self._read(tensor)])
+        self.program.append(["probe", self.load(tensor)])
         self.prints.append(fingerprint(tensor) if self.thorough else 0)
         return len(self.prints) - 1
+
+    def load(self, tensor: Tensor) -> dict[str, Any]:
+        """Makes a leaf of each stretch of the tensor that a player would not have."""
+        storage = self._storage(tensor)
+        for start, stop in _gaps(storage.known, span_of(tensor)):
+            with unwatched():
+                raw = torch.empty(0, dtype=torch.uint8, device=tensor.device)
+                raw.set_(tensor.untyped_storage(), start, [stop - start], [1])
+            self.program.append(["load", self._view(raw), self._keep(raw)])
+            storage.known[:] = _union(storage.known, (start, stop))
+        return self._view(tensor)
 
     def forget(self, tensor: Tensor) -> None:
         """Something that is not on the tape wrote this tensor, so its next reader loads it."""
@@ -90,7 +103,7 @@ class Tape:
                 self.forget(tensor)
             return func(*args, **kwargs)
         for tensor in read:
-            self.probe(tensor) if self.thorough else self._read(tensor)
+            self.probe(tensor) if self.thorough else self.load(tensor)
         chance = None
         if torch.Tag.nondeterministic_seeded in func.tags:
             devices = (tensor.device for tensor in (*read, *written))
@@ -125,21 +138,15 @@ class Tape:
         kind = [tensor.device.type, size_bytes, _name(tensor.dtype)]
         return {"view": [self._storage(tensor).number, *kind, *place]}
 
-    def _read(self, tensor: Tensor) -> dict[str, Any]:
-        """Makes a leaf of each stretch of the tensor that a player would not have."""
-        storage = self._storage(tensor)
-        for start, stop in _gaps(storage.known, span_of(tensor)):
-            with unwatched():
-                raw = torch.empty(0, dtype=torch.uint8, device=tensor.device)
-                raw.set_(tensor.untyped_storage(), start, [stop - start], [1])
-            self.program.append(["load", self._view(raw), self._keep(raw)])
-            storage.known[:] = _union(storage.known, (start, stop))
-        return self._view(tensor)
-
     def _keep(self, raw: Tensor) -> int:
         with unwatched():
-            device = "cpu" if self.thorough else raw.device
-            self.leaves.append(raw.to(device, non_blocking=True, copy=True))
+            leaf = raw.to("cpu" if self.thorough else raw.device, copy=True)
+        if self.thorough:  # FSDP2 gathers the same weights for each pass and each micro-batch
+            with unwatched():
+                number = self._numbers.setdefault(digest(leaf.numpy()), len(self.leaves))
+            if number < len(self.leaves):
+                return number
+        self.leaves.append(leaf)
         self._room_bytes -= len(raw)
         self.whole &= self._room_bytes >= 0
         return len(self.leaves) - 1

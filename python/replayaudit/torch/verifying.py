@@ -81,7 +81,7 @@ class Verifier(Stepper):
 
         def rerun(taped: bool) -> Watch:
             nonlocal steady
-            again = gradient.run("train", self._tape() if taped else None).watch
+            again = gradient.run("train", self._evidence_tape() if taped else None).watch
             resolve(again.prints)
             steady &= again.record() == watch.record()
             return again

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from itertools import groupby
+from itertools import accumulate, groupby, pairwise
 from typing import Any
 
 import torch
@@ -83,9 +83,10 @@ class Watch(TorchDispatchMode):
         return Record(turns[False], turns[True], self.operators, self._course.intdigest())
 
     def probes_by_turn(self) -> list[list[int]]:
-        """Which of the tape's probes make up each item of the record's `made`."""
-        probes = iter(self._probes)
-        return [[next(probes) for _ in run] for made, run in groupby(self._was_made) if made]
+        """Which probes make up each item of the record's `made`, as far as the tape goes."""
+        sizes = (len(list(run)) for made, run in groupby(self._was_made) if made)
+        spans = pairwise(accumulate(sizes, initial=0))
+        return [self._probes[start:stop] for start, stop in spans if stop <= len(self._probes)]
 
     def __torch_dispatch__(
         self, func: OpOverload, types: Any, args: Any = (), kwargs: Any = None

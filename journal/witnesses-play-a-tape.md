@@ -1,0 +1,67 @@
+# How a witness redoes a PyTorch chip's work
+
+## The problem
+
+In the exact job every worker holds the whole model, so a witness just computes another rank's batch.
+A large model is sharded. Under tensor or pipeline parallelism no other rank holds the accused's
+weights, or even its code, and its bad value reaches its neighbours within the step. A fault may also
+never recur, so the evidence has to be about the first run.
+
+## Options
+
+Only the last was built; the others were ruled out on paper.
+
+| option | why not |
+|---|---|
+| A witness calls the job's function with the accused's batch | Works for DDP, and for FSDP2 if all ranks do it at once. It has nothing for tensor or pipeline parallelism, and needs a hook for each wrapper |
+| Swap roles, and run the step again | Mesh coordinates and stages are fixed when the model is built |
+| Keep the failing operator's inputs, and redo that operator | The screen learns of a failure only at the step's one wait, when the inputs are gone. It also cannot name a chip for an error that the screen misses, which `verify` must |
+| **Fingerprint what crosses the chip's edge; on an alarm, run again and record a tape** | |
+
+The first run costs a fingerprint of each collective's input and output. The tape is plain operators on
+numbered storages, so one mechanism serves all five kinds of parallelism, sampled replay, the sharded
+update and `verify`. The Llama workload ended bit-identical to its unaudited run under all of them.
+
+The price: the job's gradient must be a function that can be called again; a tape holds every weight
+that its chip used; and the witnesses get their program from the accused. The last is sound while the
+job runs, since a chip that spoils its own tape is faulty either way. Under `verify` it is not, because
+the tape is another chip's. There a third host first checks every operator on it.
+
+## Ways to name a healthy chip, and what closes each
+
+| way | closed by |
+|---|---|
+| It was fed a bad value | It answers only for what it made before its inputs first differ between the runs |
+| A kernel outside the dispatcher is missing from the tape, so witnesses agree on a wrong result | Tapes fingerprint operators' inputs too. If an input differs first, nobody is named |
+| The function is not repeatable | The preflight runs it until two runs agree; later, a digest of its operators and constants must match |
+| Its kernels differ | The preflight compares set-ups, and refuses a first step on which two chips each repeat their own result |
+| The job edits its weights after the step | A mode that raises on such a write. Version counters were our first idea, but `.data` passes them |
+| `verify` runs changed code or data | The script's digest, the batch's print, and no naming if most chips differ |
+
+## What we got wrong
+
+- Gloo's reduce-scatter copies its result into place inside `wait()`, as an ordinary operator. We take a
+  result's print when it is first touched, which would have been before it arrived. We saw it in a trace
+  of FSDP2's operators, and let that one copy through.
+- The test of differing kernels named the odd chip at first. The check that an auditor repeats its own
+  result compared a raw fingerprint with a claim's, which is a digest of it, so no auditor ever repeated.
+- We took bit 30 for a large error in bfloat16. Scaled to that type it is the sign, and under tensor
+  parallelism the screen missed it. The checkpoint was still tainted, by accident: the ranks' copies of
+  the unsplit weights had drifted apart, and reading back saw that. `verify` names the chip, and a test
+  keeps that case.
+- DDP sums its first step in other buckets than later ones, which changes bits. So step 1 cannot be run
+  again to compare, and is taped as it happens. A resumed job throws away trial runs until the buckets
+  have settled, and so matches an unbroken run.
+- Seven more set-ups were tried by hand against their unaudited runs. Five matched and verified: bucket
+  views, unused parameters, reentrant checkpointing, fused AdamW, and FSDP2 over sequence and loss
+  parallelism. `static_graph` ended with other bits, presumably as it changes its buckets a step later.
+  Stages that reused names lost weights in the checkpoint, which reading back caught. Both are now refused.
+
+## Other decisions
+
+- **The update is judged a step late.** Stopping before a bad update needs a wait after the gradient,
+  and there is only one. The state's print at the next tally also covers damage while it sat in memory.
+- **A proof is a new folder.** Certificates never change, and one is keyed by point, path and state. A
+  new attempt would have sorted after the live job's checkpoints, and made retention delete them.
+- **Checkpoint 0 is `screened`,** like all that such a job reports while it runs. Proofs start from it
+  all the same, so a fault while the weights were drawn is not covered.
