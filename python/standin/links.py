@@ -2,9 +2,11 @@
 
 import contextlib
 import json
+import os
 import select
 import socket
 import struct
+import sys
 import time
 from collections.abc import Callable, Mapping, Sequence
 
@@ -92,10 +94,15 @@ def _advance(rest: list[memoryview], count: int) -> list[memoryview]:
     return rest
 
 
+def loopback_address() -> str:
+    """One that nothing else is likely to use."""
+    return ".".join(["127", *(str(2 + byte % 253) for byte in os.urandom(3))])
+
+
 def own_address(coordinator: Address) -> str:
     """This machine's address on the route to the coordinator. No packet is sent."""
-    if coordinator[0].startswith("127."):
-        return coordinator[0]
+    if coordinator[0].startswith("127.") and sys.platform == "linux":
+        return loopback_address()  # thousands of chips need more ports than one address has
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as probe:
         probe.connect(coordinator)
         return str(probe.getsockname()[0])

@@ -1,7 +1,6 @@
 """Runs a whole job as threads of this process, over real sockets. For tests and campaigns."""
 
 import json
-import os
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -9,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from standin.config import Config
-from standin.links import Address
+from standin.links import Address, loopback_address
 from standin.worker import Host, Line, Worker
 
 
@@ -24,7 +23,7 @@ class Record:
 
 def free_address() -> Address:
     """A loopback address of its own, and a port below those that the system hands out."""
-    return ".".join(["127", *(str(2 + byte % 253) for byte in os.urandom(3))]), 7400
+    return loopback_address(), 7400
 
 
 def train(
