@@ -49,5 +49,5 @@ gone. An independent review then showed a chip that stayed unnamed because a bys
 The guess was wrong: the step is redone exactly, so the same inputs come back, and those cases are now
 reopened too. A worker whose exchange breaks off also examines its own gradient and hops before rejoining.
 
-What remains is a damaged *copy* of the sum in a step that a crash cuts short, and a chip that dies
+What remains is a damaged *copy* of the sum in a step whose first tally a crash cuts short, and a chip that dies
 before it has made its claim. The step is redone, so nothing wrong is certified, but nobody is named.

@@ -119,6 +119,7 @@ class Audit:
         """Reports the last step, and waits until no peer needs this worker any more."""
         crew = self._joined().crew
         saving.report(crew, crew.tally.take(chips=1)["chips"])
+        self._spool.drain()
         # A peer with a damaged tally may still be asking for ours, so part by the group alone.
         with contextlib.suppress(PeerLostError):
             crew.group.gather(b"")

@@ -69,7 +69,7 @@ class Inquest:
         cases = self._worth_hearing(cases_of(self._court.collect(mine)))
         for case, ruling in zip(cases, self._court.hear(cases), strict=True):
             self._record(case, ruling)
-        self._copies(total, claimed_checksum)
+        self._copies(total, claimed_checksum, [c for c in reopened if c.work.kind == Work.copy])
 
     def preserve(self, gradient: Gradient) -> None:
         """For an exchange that broke off: raises the alarms that its tally would have led to."""
@@ -77,14 +77,7 @@ class Inquest:
         self._own_hops()
 
     def into_update(self, mine: Claim, reopened: Sequence[Claim]) -> None:
-        for case in cases_of(reopened):
-            again = Claim()
-            again.CopyFrom(mine)
-            again.work.CopyFrom(case.work)
-            panel, accused = self._panel(again), [claim.chip for claim in case.claims]
-            agreed = self._majority(panel).fingerprint
-            witnesses = [c for c in panel if c.fingerprint == agreed and c.chip not in accused]
-            self._vote([*case.claims[:MAX_DISSENTERS], *witnesses])
+        self._vote_again(mine, reopened)
         panel = self._panel(mine)
         majority = self._majority(panel)
         dissents = mine.fingerprint != majority.fingerprint or mine.checks == Claim.failed
@@ -169,17 +162,19 @@ class Inquest:
         again = hops[work.part : work.part + 1]
         return any(self._court.offer_hop(work.part, h.received).hex() == work.inputs for h in again)
 
-    def _copies(self, total: Array, claimed_checksum: int) -> None:
+    def _copies(self, total: Array, claimed_checksum: int, reopened: Sequence[Claim]) -> None:
         crew = self._crew
         crew.board.post(f"total/{crew.step}", total)
         work = crew.work(Work.copy, digest(crew.lineage.state, claimed_checksum))
         checksum = crew.job.checksum(total)
         mine = crew.claim(work, Outcome(digest(total), checksum, Claim.unchecked))
+        self._vote_again(mine, reopened)
         panel = self._panel(mine)
         majority = self._majority(panel)
         dissents = mine.fingerprint != majority.fingerprint
         if dissents and checksum != claimed_checksum % PRIME and self._damaged_own_copy(total):
             mine.checks = Claim.failed
+            raise_alarm(crew, mine)
         dissenters = self._court.collect([mine] if dissents else [])
         self._dissenters = [claim.chip for claim in dissenters]
         if accused := [claim for claim in dissenters if claim.checks == Claim.failed]:
@@ -212,6 +207,17 @@ class Inquest:
         majority = max(panel, key=standing)
         self.finding.reference = self._crew.roster.rank_of[majority.chip.serial]
         return majority
+
+    def _vote_again(self, mine: Claim, reopened: Sequence[Claim]) -> None:
+        """Hears cases from before a crash, about the work that all replicas have just redone."""
+        for case in cases_of(c for c in reopened if c.work.inputs == mine.work.inputs):
+            again = Claim()
+            again.CopyFrom(mine)
+            again.work.CopyFrom(case.work)
+            panel, accused = self._panel(again), [claim.chip for claim in case.claims]
+            agreed = self._majority(panel).fingerprint
+            witnesses = [c for c in panel if c.fingerprint == agreed and c.chip not in accused]
+            self._vote([*case.claims[:MAX_DISSENTERS], *witnesses])
 
     def _vote(self, claims: Sequence[Claim]) -> None:
         """Hears work that every replica did. The replays have been made already."""

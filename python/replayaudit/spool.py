@@ -1,6 +1,7 @@
 """The host's spool: evidence waits here, on local disk, until the agent has shipped it.
 
-Nothing in it ever stops training. What does not fit is dropped, counted and reported.
+Nothing in it ever stops training. What does not fit is counted and reported, and waits in memory,
+up to a bound, for room.
 """
 
 import contextlib
@@ -24,6 +25,9 @@ MAX_RECORDS = 20_000
 #: Reports stop short of the limit. A later report replaces a lost one, but not a lost claim.
 RESERVED_FOR_CASES = 4_000
 MAX_REPEATED_HEARINGS = 64
+MAX_WAITING_RECORDS = 1024
+RETRY_S = 0.25
+DRAIN_S = 30
 MAX_CLAIM_LOG_BYTES = 1 << 20
 
 log = logging.getLogger("replayaudit")
@@ -36,6 +40,8 @@ class Spool:
         self._last_progress: Path | None = None
         self._agent: subprocess.Popen[bytes] | None = None
         self._hearings: deque[tuple[Hearing, Path | None]] = deque(maxlen=MAX_REPEATED_HEARINGS)
+        self._waiting: deque[tuple[Evidence, int]] = deque()
+        self._retry_at_s = 0.0
         self._dropped = 0
         for name in ("outbox", "claims"):
             with contextlib.suppress(OSError):  # every write reports it
@@ -43,6 +49,8 @@ class Spool:
 
     def note(self, line: str) -> None:
         """Adds to this chip's log of recent claims, which stays on the host."""
+        if self._waiting and time.monotonic() >= self._retry_at_s:
+            self._retry()
         with contextlib.suppress(OSError):
             file = os.open(self._claim_log, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
             try:
@@ -63,13 +71,20 @@ class Spool:
         if not progress and report.lineage.grade != Grade.tainted:
             self._repeat_hearings()
         limit = MAX_RECORDS - RESERVED_FOR_CASES
-        path = self._write(Evidence(report=report), limit, sync=not progress)
+        path = self._write(Evidence(report=report), limit, keep=not progress)
         if path and progress:
             if self._last_progress:
                 with contextlib.suppress(OSError):
                     self._last_progress.unlink()
             self._last_progress = path
         self.ensure_agent()
+
+    def drain(self) -> None:
+        """Before the worker exits: gives a full disk a little time to take the waiting records."""
+        deadline_s = time.monotonic() + DRAIN_S
+        while self._waiting and time.monotonic() < deadline_s:
+            time.sleep(RETRY_S)
+            self._retry()
 
     def feedback(self) -> Feedback:
         """What the agent last heard from the service. It may be old, or empty."""
@@ -111,17 +126,31 @@ class Spool:
             elif (hearing.work.attempt, hearing.work.step) > (certified.attempt, certified.step):
                 self.hearing(hearing)
 
-    def _write(self, evidence: Evidence, max_records: int, sync: bool = True) -> Path | None:
-        evidence.MergeFrom(Evidence(run=self._run, sender=self._chip, dropped=self._dropped))
-        body = evidence.SerializeToString()
-        path = self._folder / "outbox" / f"{time.time_ns():020d}-{os.urandom(6).hex()}.ev"
+    def _write(self, evidence: Evidence, max_records: int, keep: bool = True) -> Path | None:
+        """A record to `keep` is synced, and waits in memory while it cannot be written."""
         try:
-            if len(os.listdir(path.parent)) >= max_records:
-                raise OSError("the spool is full; is the service reachable?")
-            write_file(path, b"RAE1" + zlib.crc32(body).to_bytes(4, "little") + body, sync=sync)
+            return self._store(evidence, max_records, keep)
         except OSError as error:
             self._dropped += 1
+            if keep and len(self._waiting) < MAX_WAITING_RECORDS:
+                self._waiting.append((evidence, max_records))
             if self._dropped.bit_count() == 1:
-                log.warning("%d records of evidence dropped: %s", self._dropped, error)
+                log.warning("%d records of evidence dropped or delayed: %s", self._dropped, error)
             return None
+
+    def _store(self, evidence: Evidence, max_records: int, sync: bool) -> Path:
+        evidence.MergeFrom(Evidence(run=self._run, sender=self._chip))
+        evidence.dropped = self._dropped
+        body = evidence.SerializeToString()
+        path = self._folder / "outbox" / f"{time.time_ns():020d}-{os.urandom(6).hex()}.ev"
+        if len(os.listdir(path.parent)) >= max_records:
+            raise OSError("the spool is full; is the service reachable?")
+        write_file(path, b"RAE1" + zlib.crc32(body).to_bytes(4, "little") + body, sync=sync)
         return path
+
+    def _retry(self) -> None:
+        self._retry_at_s = time.monotonic() + RETRY_S
+        with contextlib.suppress(OSError):
+            while self._waiting:
+                self._store(*self._waiting[0], sync=True)
+                self._waiting.popleft()

@@ -94,7 +94,7 @@ class Stepper:
         grade = Grade.screened if sums["tolerant"] else Grade.clean
         if sums["unchecked"] and self._sampling.share < 1:
             grade = Grade.sampled
-        reopened = self._reopen(Work.micro_batch, Work.gradient, Work.hop)
+        reopened = self._reopen(Work.micro_batch, Work.gradient, Work.hop, Work.copy)
         reasons = {
             "a self-check failed": sums["alarms"],
             "a sampled replay differs": sums["mismatch"],

@@ -13,6 +13,7 @@ from replayaudit.exact import (
     Keyed,
     Projections,
     Requantise,
+    checksum,
     draw_key,
 )
 from replayaudit.job import PRIME
@@ -134,6 +135,43 @@ def test_descent(isa, shape, cap, up, down, decay):
     expected = (weights - step - momentum + np.floor(momentum / 2**decay + 0.5)).clip(-limit, limit)
     assert np.array_equal(op.next_weights, expected)
     assert np.array_equal(op.next_momentum, weights - expected)
+
+
+@shapes
+def test_load_and_accumulate(isa, shape):
+    source, loaded = integers(shape, 127, np.int8), np.empty(shape, np.float32)
+    total = np.ones(shape, np.int32)
+    chip = Chip(isa=isa)
+    chip.load("", source, loaded, ALL)
+    for first in True, False, False:
+        assert chip.accumulate("", loaded, total, ALL, first, first)
+    assert np.array_equal(total, 3 * source.astype(np.int32))
+    for value in 0.5, -0.0, 1e-45, 3.0000002:
+        loaded.flat[rng.integers(loaded.size)] = value
+        assert not chip.accumulate("", loaded, total, ALL, False, True)
+        loaded.fill(1)
+
+
+def test_the_checksum_of_a_sum_is_the_sum_of_the_checksums(isa):
+    rows, columns = keys((9, 35))
+    for length in 0, 1, 34, 35, 36, 314, 315:
+        a, b = integers(length, 2**30 - 1, np.int32), integers(length, 2**30 - 1, np.int32)
+        of_a, of_b, of_sum = (checksum(Kernels(isa), v, rows, columns) for v in (a, b, a + b))
+        assert (of_a + of_b) % PRIME == of_sum
+        padded = np.pad(a, (0, 315 - length)).reshape(9, 35)
+        assert of_a == big(rows.values) @ big(padded) @ big(columns.values) % PRIME
+    with pytest.raises(ValueError, match="up to 315 int32"):
+        checksum(Kernels(isa), np.zeros(316, np.int32), rows, columns)
+
+
+def test_high_bits_do_not_cancel(isa):
+    """Modulo 2**32, a quarter or more of the keys would miss each of these."""
+    for run in range(300):
+        rows, columns = (draw_key(b"%d" % run, side, 32) for side in ("rows", "columns"))
+        for flipped in [(3, 5)], [(3, 5), (3, 6)], [(3, 5), (3, 6), (4, 5), (4, 6)]:
+            error = np.zeros((32, 32), np.int32)
+            error[tuple(zip(*flipped, strict=True))] = -(2**31)
+            assert Kernels(isa).sketch(Keyed(error, rows, columns), ALL) != 0
 
 
 @pytest.mark.parametrize("error", ["none", "one", "transposed", "operand"])

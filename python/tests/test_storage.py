@@ -32,6 +32,16 @@ def test_a_full_spool_drops_reports_first_and_says_so(tmp_path, monkeypatch):
     assert records(tmp_path)[-1].dropped == 7
 
 
+def test_records_wait_in_memory_while_the_disk_is_full(tmp_path):
+    mine = spool.Spool(tmp_path, "run", Chip(name="c"), "")
+    (tmp_path / "outbox").rmdir()
+    mine.claim(Claim(fingerprint="f"))
+    mine.report(Report(checkpoint=Checkpoint(path="/x")))
+    (tmp_path / "outbox").mkdir()
+    mine.note("the next step\n")
+    assert [e.WhichOneof("body") for e in records(tmp_path)] == ["claim", "report"]
+
+
 def test_a_newer_progress_report_replaces_the_last(tmp_path):
     mine = spool.Spool(tmp_path, "run", Chip(name="c"), "")
     for step in range(5):
