@@ -1,0 +1,57 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/replayaudit/replayaudit/internal/fixture"
+)
+
+func TestTheAlertRulesOnMadeUpSeries(t *testing.T) {
+	t.Parallel()
+	output, err := exec.Command(installed(t, "promtool"), "test", "rules", inRepository(t, "deploy/prometheus/alerts_test.yml")).CombinedOutput()
+	if err != nil {
+		t.Errorf("%v:\n%s", err, output)
+	}
+}
+
+func TestPrometheusScrapesADrillAndTheAlertFires(t *testing.T) {
+	t.Parallel()
+	program, dir := installed(t, "prometheus"), t.TempDir()
+	nodes, awaitLine, _ := startDemo(t)
+	config := fmt.Sprintf("global: {scrape_interval: 1s, evaluation_interval: 1s}\nrule_files: [%q]\n"+
+		"scrape_configs: [{job_name: replayaudit, static_configs: [{targets: ['%s']}]}]",
+		inRepository(t, "deploy/prometheus/alerts.yml"), strings.Join(nodes, "', '"))
+	fixture.Must(t, os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(config), 0o666))
+	address := freeAddresses(t, 1)[0]
+	prometheus := exec.Command(program, "--config.file", filepath.Join(dir, "prometheus.yml"), "--storage.tsdb.path", dir, "--web.listen-address", address)
+	fixture.Must(t, prometheus.Start())
+	defer kill(prometheus)
+	awaitAlerts := func(what string, holds func(alerts string) bool) {
+		fixture.Eventually(t, what, func() bool {
+			time.Sleep(100 * time.Millisecond)
+			return holds(get("http://" + address + "/api/v1/alerts"))
+		})
+	}
+
+	awaitLine("The dashboard stays up")
+	awaitAlerts("one alert fires, for h2w1", func(alerts string) bool {
+		return strings.Count(alerts, `"firing"`) == 1 && strings.Contains(alerts, "h2w1 on h2 computed wrong numbers in run larchmont")
+	})
+	// A rule on a misspelt metric would be silent for ever.
+	rules, err := os.ReadFile(inRepository(t, "deploy/prometheus/alerts.yml"))
+	fixture.Must(t, err)
+	scraped := get("http://" + address + "/api/v1/label/__name__/values")
+	for _, word := range strings.FieldsFunc(string(rules), func(r rune) bool { return strings.ContainsRune(" ()\n", r) }) {
+		if strings.HasPrefix(word, "replayaudit_") && !strings.Contains(word, "_hook_") && !strings.Contains(scraped, `"`+word+`"`) {
+			t.Errorf("the rules use %s, which was not scraped", word)
+		}
+	}
+	expect(t, "repair h2 --note swapped --service "+strings.Join(nodes, ","), 0)
+	awaitAlerts("the repair ends it", func(alerts string) bool { return strings.Contains(alerts, `"alerts":[]`) })
+}

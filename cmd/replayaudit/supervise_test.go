@@ -1,0 +1,96 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// inRepository returns the absolute path of one of the project's files.
+func inRepository(t *testing.T, name string) string {
+	path, err := filepath.Abs(filepath.Join("..", "..", name))
+	fixture.Must(t, err)
+	return path
+}
+
+func withPython(t *testing.T) string {
+	return "PATH=" + inRepository(t, ".venv/bin") + ":" + os.Getenv("PATH")
+}
+
+func TestASupervisedRunOutlivesTwoFaultyChips(t *testing.T) {
+	t.Parallel()
+	example := inRepository(t, "examples/supervised")
+	job, err := os.ReadFile(filepath.Join(example, "job.json"))
+	fixture.Must(t, err)
+	train := func(t *testing.T, onNamed string, faults ...string) (c *cluster, weights string) {
+		c = startCluster(t, 1)
+		for _, spare := range []string{"h4", "h5"} {
+			background(t, "agent", "--spool", c.spool(spare), c.service[1:])
+		}
+		fixture.Must(t, os.WriteFile(filepath.Join(c.dir, "job.json"), bytes.ReplaceAll(job, []byte("replace_and_resume"), []byte(onNamed)), 0o666))
+		args := strings.Fields("supervise supervised --hosts h0,h1,h2,h3,h4,h5 --need 4 --grace 1s --settle 1s" + c.service + " --")
+		cmd := command(append(append(args, filepath.Join(example, "launch.sh")), faults...)...)
+		// Without SERVICE the library starts no agents of its own, which would outlive the test.
+		cmd.Dir, cmd.Env = c.dir, append(cmd.Env, withPython(t), "SERVICE=", "COORDINATOR="+freeAddresses(t, 1)[0])
+		output, err := cmd.CombinedOutput()
+		finishes := regexp.MustCompile(`"sha256": "(\w+)"`).FindAllSubmatch(output, -1)
+		if err != nil || len(finishes) == 0 {
+			t.Fatalf("%v:\n%s", err, regexp.MustCompile(`.*"kind": "step".*\n`).ReplaceAll(output, nil))
+		}
+		return c, string(finishes[len(finishes)-1][1])
+	}
+	_, want := train(t, "replace_and_resume")
+	// In the first the job stops itself. In the second it trains on tainted, and has to be stopped.
+	for _, onNamed := range []string{"replace_and_resume", "continue"} {
+		t.Run(onNamed, func(t *testing.T) {
+			t.Parallel()
+			c, got := train(t, onNamed, "--faults", copyInto(t, t.TempDir(), filepath.Join(example, "faults.json")))
+			if got != want {
+				t.Errorf("the final weights are %s, and %s without faults", got, want)
+			}
+			expect(t, "verdicts supervised"+c.service, exitFinding, "h2w1 on host h2 computed", "h0w0 on host h0 computed")
+			expect(t, "status supervised"+c.service, exitFinding, "2 chips named")
+		})
+	}
+}
+
+func copyInto(t *testing.T, dir, path string) string {
+	data, err := os.ReadFile(path)
+	fixture.Must(t, err)
+	path = filepath.Join(dir, filepath.Base(path))
+	fixture.Must(t, os.WriteFile(path, data, 0o777))
+	return path
+}
+
+func TestASupervisorKnowsWhenToCallAPerson(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	supervise := func(run, flags, job string) string {
+		return fmt.Sprintf("supervise %s --hosts h0,h1,h2,h3 --grace 0s --settle 0s %s%s -- %s", run, flags, c.service, job)
+	}
+	expect(t, supervise("new", "--need 4", "false"), exitFinding, "failed 3 times")
+	expect(t, supervise("new", "--need 5", "true"), exitUsage, "--need")
+	c.certify("floats", 10, pb.Grade_screened)
+	expect(t, supervise("floats", "--need 4", "true"), exitFinding, "only screened")
+	expect(t, supervise("floats", "--need 4 --accept screened", "printenv REPLAYAUDIT_RESUME"), 0, "step-10")
+
+	cmd := command(strings.Fields(supervise("run", "--need 3 --removals-per-hour 0", "sh -c"))...)
+	cmd.Args = append(cmd.Args, "touch "+filepath.Join(c.dir, "started")+"; sleep 600")
+	var said strings.Builder
+	cmd.Stderr = &said
+	fixture.Must(t, cmd.Start())
+	fixture.Eventually(t, "the job runs", func() bool { _, err := os.Stat(filepath.Join(c.dir, "started")); return err == nil })
+	c.write(fixture.Inquest("run", 5, 2)...)
+	if cmd.Wait() == nil || !strings.Contains(said.String(), "the limit is 0") {
+		t.Errorf("past its limit, the supervisor said:\n%s", &said)
+	}
+	expect(t, supervise("next", "--need 3", "printenv REPLAYAUDIT_HOSTS"), 0, "h0,h1,h3")
+	expect(t, supervise("next", "--need 4", "true"), exitFinding, "only 3 are not named")
+}
