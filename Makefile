@@ -41,6 +41,8 @@ test-python: all .venv/.torch
 
 test-go: all
 	go test -race ./...
+	@command -v chromium >/dev/null || echo "SKIPPED: the dashboard's tests need chromium"
+	@command -v prometheus >/dev/null || echo "SKIPPED: the alerts' tests need prometheus and promtool"
 
 # To keep the dashboard up afterwards: make demo STAY=1
 demo: all

@@ -30,12 +30,16 @@ func TestPrometheusScrapesADrillAndTheAlertFires(t *testing.T) {
 	fixture.Must(t, os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(config), 0o666))
 	address := freeAddresses(t, 1)[0]
 	prometheus := exec.Command(program, "--config.file", filepath.Join(dir, "prometheus.yml"), "--storage.tsdb.path", dir, "--web.listen-address", address)
+	prometheus.Stderr = t.Output()
 	fixture.Must(t, prometheus.Start())
 	defer kill(prometheus)
 	awaitAlerts := func(what string, holds func(alerts string) bool) {
+		var alerts string
+		defer func() { t.Log(alerts) }()
 		fixture.Eventually(t, what, func() bool {
 			time.Sleep(100 * time.Millisecond)
-			return holds(get("http://" + address + "/api/v1/alerts"))
+			alerts = get("http://" + address + "/api/v1/alerts")
+			return holds(alerts)
 		})
 	}
 

@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/drill/network"
 	"github.com/replayaudit/replayaudit/internal/fixture"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
@@ -118,12 +118,14 @@ func launch(t testing.TB, size int, secrets string) *cluster {
 	return c
 }
 
+// freeAddresses stay this test's own even while nothing listens on them.
 func freeAddresses(t testing.TB, n int) (addresses []string) {
+	ports := network.New(nil)
+	t.Cleanup(ports.Close)
 	for range n {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		address, err := ports.Reserve()
 		fixture.Must(t, err)
-		defer listener.Close()
-		addresses = append(addresses, listener.Addr().String())
+		addresses = append(addresses, address)
 	}
 	return addresses
 }

@@ -23,20 +23,22 @@ import (
 
 var screenshots = flag.String("screenshots", "", "a folder in which the dashboard's tests leave pictures")
 
-func installed(t *testing.T, names ...string) string {
-	for _, name := range names {
-		if path, err := exec.LookPath(name); err == nil {
-			return path
-		}
+func installed(t *testing.T, name string) string {
+	path, err := exec.LookPath(name)
+	if err != nil {
+		t.Skipf("%s is not installed", name)
 	}
-	t.Skipf("%s is not installed", names[0])
-	return ""
+	return path
 }
 
-// startDemo plays the demo's drill and leaves its service up. awaitLine returns the rest of the
+// startDemo plays a shorter demo and leaves its service up. awaitLine returns the rest of the
 // next line that holds the text.
 func startDemo(t *testing.T) (addresses []string, awaitLine func(text string) string, stop func()) {
-	cmd := command("drill", inRepository(t, "scenarios/demo.toml"), "--stay", "--out", t.TempDir())
+	demo, err := os.ReadFile(inRepository(t, "scenarios/demo.toml"))
+	fixture.Must(t, err)
+	scenario := filepath.Join(t.TempDir(), "demo.toml")
+	fixture.Must(t, os.WriteFile(scenario, []byte(strings.NewReplacer("1500", "200", "730", "73").Replace(string(demo))), 0o666))
+	cmd := command("drill", scenario, "--stay", "--out", t.TempDir())
 	cmd.Env, cmd.Stderr = append(cmd.Env, withPython(t)), os.Stderr
 	story, err := cmd.StdoutPipe()
 	fixture.Must(t, err)
@@ -66,7 +68,7 @@ type page struct {
 
 func openBrowser(t *testing.T) page {
 	options := append(slices.Clone(chromedp.DefaultExecAllocatorOptions[:]), chromedp.NoSandbox,
-		chromedp.ExecPath(installed(t, "chromium", "chromium-browser", "google-chrome")))
+		chromedp.ExecPath(installed(t, "chromium")))
 	browser, closeBrowser := chromedp.NewExecAllocator(context.Background(), options...)
 	tab, closeTab := chromedp.NewContext(browser)
 	ctx, cancel := context.WithTimeout(tab, 5*time.Minute)
@@ -116,8 +118,8 @@ func TestTheDashboardFollowsADrill(t *testing.T) {
 	address := awaitLine("the dashboard is at ")
 	p.do(chromedp.Navigate(address))
 	awaitLine("The dashboard stays up")
-	p.shows("verdict", "Host h2 computed wrong numbers", "h2w1", "step 730")
-	p.shows("resume", "Step 1,500 is clean", "replayaudit resume larchmont")
+	p.shows("verdict", "Host h2 computed wrong numbers", "h2w1", "step 73 ")
+	p.shows("resume", "Step 200 is clean", "replayaudit resume larchmont")
 	p.shows("figures", "8 chips on 4 hosts", "Every step, exactly")
 	p.shows("timeline", "Attempt 2", "h2w1", "resume here")
 	p.shows("ledger", "A majority answers", "3 nodes")

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/replayaudit/replayaudit/internal/fixture"
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -39,6 +40,7 @@ func TestASupervisedRunOutlivesTwoFaultyChips(t *testing.T) {
 		cmd := command(append(append(args, filepath.Join(example, "launch.sh")), faults...)...)
 		// Without SERVICE the library starts no agents of its own, which would outlive the test.
 		cmd.Dir, cmd.Env = c.dir, append(cmd.Env, withPython(t), "SERVICE=", "COORDINATOR="+freeAddresses(t, 1)[0])
+		defer time.AfterFunc(3*time.Minute, func() { _ = cmd.Process.Signal(os.Interrupt) }).Stop()
 		output, err := cmd.CombinedOutput()
 		finishes := regexp.MustCompile(`"sha256": "(\w+)"`).FindAllSubmatch(output, -1)
 		if err != nil || len(finishes) == 0 {
