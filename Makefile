@@ -125,3 +125,10 @@ REVIEW ?= review/scenarios/*.toml 1-60
 .PHONY: review
 review: all
 	.venv/bin/python review/run.py $(REVIEW)
+
+# The service under generated hosts; see docs/scale.md. About 13 minutes on 16 cores.
+.PHONY: scale
+scale: all
+	for name in ceiling capacity storm forty-days; do \
+		.venv/bin/replayaudit drill scenarios/$$name.toml --out out/$$name || exit; \
+	done

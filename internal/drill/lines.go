@@ -117,7 +117,8 @@ func (j *job) learnInjection(l line) moment {
 	}
 	j.drill.history.Add(l.Record)
 	j.tell("fault", "fault: %s corrupts its %s in step %d (%s, during %s)", l.Chip, l.Output, l.Step, l.ID, l.During)
-	if !slices.ContainsFunc(j.faults, func(f fault) bool { return f.corruption == l.ID && f.chip == l.Chip }) {
+	if first := (fact{kind: "injected " + l.ID + " " + l.Chip}); !j.told[first] {
+		j.told[first] = true
 		j.faults, j.auditor = append(j.faults, fault{l.ID, l.Chip, l.Step, time.Now()}), ""
 		close(j.hurried)
 		j.hurried = make(chan struct{})
