@@ -85,11 +85,13 @@ class Audit:
         if start:
             crew.lineage, problem = saving.load(crew, state, start)
             preflight.refuse(crew, problem)
+        if self._proof:
+            preflight.refuse(crew, self._proof.gap(crew.lineage.state))
         crew.named.update(crew.lineage.convicted)
         if chip.serial in crew.named:
             log.warning("%s has been named; replace its host", chip.name)
         parts = Player(crew, beneath), state, settings, beneath
-        since = Trail(start.name if start else "", chip, setup)
+        since = Trail(start.name if start else "", crew.lineage.state, chip, setup)
         self._stepper = (
             Verifier(*parts, since, self._proof) if self._proof else Stepper(*parts, since)
         )
@@ -184,6 +186,8 @@ class Audit:
     def _finish(self) -> None:
         if not self._proof:
             reporting.report(self._crew, self._stepper.chips_counted)
+        if self.report and self._crew.rank == 0:
+            log.warning("replayaudit: in the last step, the screen %s", self.report.describe())
         self._group.gather(b"")  # nobody hangs up while a peer may still need its board
         self._crew.board.close()
 
@@ -207,7 +211,9 @@ class Audit:
         path = crew.folder.checkpoint_path(crew.lineage.attempt, crew.lineage.step)
         stepper.trail.write(crew, path.name, saving.rest_print(self._rest))
         saving.save(crew, self._group, self._state, stepper.held, self._rest, path, rescue)
-        stepper.trail = replace(stepper.trail, previous=path.name, entries=[])
+        stepper.trail = replace(
+            stepper.trail, previous=path.name, began=crew.lineage.state, entries=[]
+        )
         self._saved_step = crew.lineage.step
         if crew.rank == 0 and settings.checkpoint_keep:
             feedback = crew.spool.feedback() if settings.honour_pin else None

@@ -34,6 +34,7 @@ class Entry:
 @dataclass(slots=True)
 class Trail:
     previous: str  #: the checkpoint that these steps began at; "" for checkpoint 0
+    began: str  #: the state there
     chip: Chip
     setup: dict[str, str]  #: what must be the same for a right answer to have the same bits
     entries: list[Entry] = field(default_factory=list)
@@ -46,6 +47,7 @@ class Trail:
         text = checkpoint.manifest_text(
             crew.lineage,
             previous=self.previous,
+            began=self.began,
             chip=json_format.MessageToDict(self.chip),
             setup=self.setup,
             entries=[asdict(entry) for entry in self.entries],
@@ -73,9 +75,8 @@ class Trail:
         ]
         lineage = json_format.ParseDict(kept["lineage"], Lineage())
         chip = Chip(**kept["chip"])
-        return cls(
-            kept["previous"], chip, kept["setup"], entries, lineage, kept["rest"], kept["serials"]
-        )
+        start = kept["previous"], kept["began"]
+        return cls(*start, chip, kept["setup"], entries, lineage, kept["rest"], kept["serials"])
 
 
 def has_proof(path: Path) -> bool:

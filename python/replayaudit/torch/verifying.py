@@ -41,6 +41,14 @@ class Proof:
     def at(self, step: int) -> tuple[Trail, Entry]:
         return self._steps[step - self.lineage.step - 1]
 
+    def gap(self, loaded: str) -> str:
+        """Trails name checkpoints of this folder, but a job may have resumed from another's."""
+        ends = [loaded, *(trail.lineage.state for trail in self.trails)]
+        for trail, state in zip(self.trails, ends, strict=False):
+            if trail.began != state:
+                return f"the job went on from another {trail.previous} than this folder's"
+        return ""
+
     def _objection(self, crew: Crew, setup: dict[str, str]) -> str:
         if not self.trails:
             return f"{self.target} needs no proof: it has one, or it is the start"
