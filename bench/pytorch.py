@@ -20,7 +20,7 @@ from replayaudit.torch import Audit
 from standin.config import Config
 from standin.llama_job import LlamaJob
 
-DEFAULTS = {"parallel": "ddp", "dtype": "float32", "width": 2048, "rows": 1024, "steps": 9}
+DEFAULTS = {"parallel": "ddp", "dtype": "float32", "width": 2048, "rows": 1024, "steps": 12}
 
 parser = argparse.ArgumentParser(description=__doc__)
 for flag, default in DEFAULTS.items():
@@ -63,8 +63,8 @@ with tempfile.TemporaryDirectory() as own:
         ratios[-1] /= plain_s[-1]
 
 if dist.get_rank() == 0:
-    # The screen compiles its checks in the first two steps. A sampled update is replayed a step on.
-    sound = statistics.median(ratios[2 : sampled_step - 1])
+    # The screen compiles its checks in the first few steps. A sampled update is replayed a step on.
+    sound = statistics.median(ratios[3 : sampled_step - 1])
     sample = ratios[sampled_step - 1] + ratios[sampled_step] - 2 * sound
     print(
         f"{args}, screen {screen}: a plain step takes {statistics.median(plain_s):.2f} s. A sound "
