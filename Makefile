@@ -97,8 +97,8 @@ screen-quiet: all .venv/.torch
 	.venv/bin/python bench/screen/quiet.py $(ARGS)
 
 screen-overhead: all .venv/.torch
-	.venv/bin/python bench/screen/overhead.py --threads 4 --width 2048 $(ARGS)
-	.venv/bin/python bench/screen/overhead.py --threads 4 --width 8192 $(ARGS)
+	.venv/bin/python bench/screen/overhead.py --width 2048 $(ARGS)
+	.venv/bin/python bench/screen/overhead.py --width 8192 --rounds 2 --levels $(ARGS)
 
 # The judge under seeded faults. A failure prints the command that replays it.
 SCHEDULES ?= 100000

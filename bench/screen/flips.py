@@ -11,6 +11,7 @@ import torch
 from job import Guarded, Job, Screened, arguments
 from torch.utils._python_dispatch import TorchDispatchMode
 
+from replayaudit.torch.screen import DEFAULT_LEVEL
 from standin.torch_injector import computed
 
 WORDS = {2: torch.int16, 4: torch.int32}
@@ -78,7 +79,7 @@ def family(func):
 def main():
     parser = arguments(__doc__, width=256, layers=2, rows=2, length=128)
     parser.add_argument("--trials", type=int, default=3000)
-    parser.add_argument("--level", default="auto")
+    parser.add_argument("--level", default=DEFAULT_LEVEL)
     options = parser.parse_args()
     job, rng = Job(options), random.Random(options.seed)
     detectors = {"screen": Screened(options.level), "sdcguard": Guarded()}

@@ -10,7 +10,7 @@ from torch.distributed.tensor import DTensor, Replicate, Shard, init_device_mesh
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils.checkpoint import checkpoint, create_selective_checkpoint_contexts
 
-from replayaudit.torch.screen import Level, Screen, fusing
+from replayaudit.torch.screen import Level, Screen, fusing, products
 from standin import llama
 from standin.torch_injector import computed
 
@@ -219,6 +219,13 @@ def test_sees_the_local_tensors_of_a_dtensor(tmp_path):
         dist.destroy_process_group()
 
 
+def test_the_two_halves_that_a_gpu_multiplies_keep_16_bits_of_a_checksum():
+    b, signs = random(96, 200), random(products.TILE).sign().float()
+    whole, _ = products._checksums(b, signs)
+    high, low = products._split_checksums(b, signs)[0].float().chunk(2, -1)
+    assert ((high + low - whole).abs() <= whole.abs() * 2**-16).all()
+
+
 def test_coverage_counts_what_was_left_out():
     x = random(64, 64)
     report = screened(lambda: (x @ x, x * x, x.erf(), x.T), level="products")
@@ -253,5 +260,5 @@ def test_compiled_code_stays_compiled_and_the_report_says_so():
 
 
 def test_an_unknown_level_is_refused():
-    with pytest.raises(ValueError, match="must be auto, light"):
+    with pytest.raises(ValueError, match="must be one of light"):
         Screen("most")

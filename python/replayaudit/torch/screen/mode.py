@@ -12,7 +12,7 @@ from torch.utils._python_dispatch import TorchDispatchMode, is_traceable_wrapper
 from torch.utils._pytree import tree_map_only
 
 from replayaudit.torch.screen import elementwise, foreach, fusing, products, recomputed, scaling
-from replayaudit.torch.screen.report import AUTO, DEFAULT_LEVEL, LEVELS, Finding, Level, Report
+from replayaudit.torch.screen.report import DEFAULT_LEVEL, LEVELS, Finding, Level, Report
 from replayaudit.torch.screen.rounding import WIDER
 
 aten = torch.ops.aten
@@ -37,9 +37,9 @@ class Screen(TorchDispatchMode):
 
     def __init__(self, level: str | Level = DEFAULT_LEVEL) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        if isinstance(level, str) and level != DEFAULT_LEVEL and level not in LEVELS:
-            raise ValueError(f"level is {level!r}, but must be auto, {', '.join(LEVELS)}")
-        self._level = LEVELS.get(level) if isinstance(level, str) else level
+        if isinstance(level, str) and level not in LEVELS:
+            raise ValueError(f"level is {level!r}, but must be one of {', '.join(LEVELS)}")
+        self._level = LEVELS[level] if isinstance(level, str) else level
         # Every chip draws alike, or each step would wait for the one that drew the most work.
         self._random = random.Random(0)
         recomputed.listen()
@@ -76,7 +76,7 @@ class Screen(TorchDispatchMode):
         written = result
         if result is None and args and func._schema.is_mutable:
             written = kwargs.get("out", args[0])
-        outs = _listed(written)
+        outs: list[Any] = [out if isinstance(out, Tensor) else None for out in _listed(written)]
         values = sum(out.numel() for out in outs if _is_real(out) and out.is_floating_point())
         if values:
             self._operators += 1
@@ -139,8 +139,7 @@ class Screen(TorchDispatchMode):
         tensors = [x for arg in args for x in _listed(arg) if isinstance(x, Tensor)]
         if not (tensors and all(map(_is_real, tensors))):
             return False
-        level = self._level or LEVELS[AUTO["cuda" if tensors[0].is_cuda else "cpu"]]
-        share: float = getattr(level, kind)
+        share: float = getattr(self._level, kind)
         return self._random.random() < share
 
     def _check(

@@ -19,9 +19,8 @@ LEVELS = {
     "full": Level(products=1, attention=1, others=1),
 }
 
-#: Stands for the widest level that costs under 5% at width 8,192 on the tensors' own device.
-DEFAULT_LEVEL = "auto"
-AUTO = {"cpu": "standard", "cuda": "light"}
+#: The widest that costs under 5% at width 8,192, as measured on a CPU.
+DEFAULT_LEVEL = "standard"
 
 
 @dataclass(frozen=True, slots=True)
