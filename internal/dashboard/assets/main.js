@@ -7,8 +7,9 @@ import { timeline } from "./timeline.js";
 const POLL_MS = 1000;
 const TIMEOUT_MS = 4000;
 const CHECKPOINTS_SHOWN = 60;
-// Listing checkpoints makes the node look at their files, so that is not done at every poll.
-const DETAILS_FRESH_MS = 10000;
+// Listing checkpoints makes a node look at their files, and listing 16,384 hosts takes the judging
+// node tens of milliseconds. So they are fetched only this often, or when something has happened.
+const DETAILS_FRESH_MS = 5000;
 const MAX_VERDICT_PAGES = 20;
 
 async function call(method, request) {
@@ -35,9 +36,11 @@ async function allVerdicts(run) {
 let details = {};
 
 async function fetchDetails(run) {
-  const key = JSON.stringify([run.run, run.attempt, run.named, run.resume, run.lost, run.first_bad]);
+  const key = JSON.stringify([run.run, run.attempt, run.named, run.resume, run.lost, run.first_bad, run.unresolved.length]);
   if (key === details.key && !details.stale && Date.now() - details.time < DETAILS_FRESH_MS) return details;
-  const [named, graded] = await Promise.all([allVerdicts(run.run), call("Checkpoints", { run: run.run, page_size: CHECKPOINTS_SHOWN })]);
+  const [named, graded] = await Promise.all([
+    allVerdicts(run.run), call("Checkpoints", { run: run.run, page_size: CHECKPOINTS_SHOWN }), drawHosts(),
+  ]);
   return (details = { key, time: Date.now(), verdicts: named.verdicts, checkpoints: graded.checkpoints, stale: named.stale || graded.stale });
 }
 
@@ -66,7 +69,7 @@ async function draw() {
   drawRuns(status.runs);
   const run = status.runs.find((each) => each.run === chosen());
   if (run) {
-    const [{ verdicts, checkpoints, stale }] = await Promise.all([fetchDetails(run), drawHosts()]);
+    const { verdicts, checkpoints, stale } = await fetchDetails(run);
     if (run.run !== chosen()) return status.problem;
     show("verdict", verdict(run, verdicts));
     show("resume", resume(run));

@@ -34,7 +34,8 @@ export function timeline(run, checkpoints, verdicts) {
       shown(from) && svg("path", { class: "restart", d: `M${start} ${y(from.attempt)}V${y(attempt)}` }, svg("title", {}, `Restarted from ${at(from)}`)),
     ];
   });
-  const marks = checkpoints.filter(shown).map((c) => text(x(c.step), y(c.attempt) + 5.5, `mark ${MARKS[c.grade][1]}`, MARKS[c.grade][0],
+  const gone = (c) => (!c.available && !["pending", "tainted"].includes(c.grade) ? " gone" : "");
+  const marks = checkpoints.filter(shown).map((c) => text(x(c.step), y(c.attempt) + 5.5, `mark ${MARKS[c.grade][1]}${gone(c)}`, MARKS[c.grade][0],
     `${c.grade}${c.rescue ? " rescue" : ""} checkpoint at ${at(c)}${c.problem && `: ${c.problem}`}`));
   const label = (point, below, kind, content) => text(Math.min(x(point.step), WIDTH - 60), y(point.attempt) + below, kind, content);
   const labelled = [];
@@ -54,6 +55,7 @@ export function timeline(run, checkpoints, verdicts) {
         svg("circle", { class: "ring", cx: x(resume.step), cy: y(resume.attempt), r: 10 }),
         svg("text", { x: x(resume.step) - 6, y: y(resume.attempt) + 26, class: "link", "text-anchor": "end" }, "resume here"),
       ]),
-    h("p.legend", Object.entries(MARKS).map(([grade, [sign, tone]]) => h(`span.${tone}`, `${sign} ${grade}`)), h("span.bad", "▼ chip named"), h("span.quiet", "┆ restart")),
+    h("p.legend", Object.entries(MARKS).map(([grade, [sign, tone]]) => h(`span.${tone}`, `${sign} ${grade}`)), h("span.bad", "▼ chip named"), h("span.quiet", "┆ restart"),
+      h("span.quiet", "small: deleted or not usable")),
   ];
 }
