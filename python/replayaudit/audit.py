@@ -1,22 +1,18 @@
 """The audit as a trainer sees it: `join` a group, then `step` until done, then `finish`."""
 
 import contextlib
-from dataclasses import replace
 from pathlib import Path
 
 from replayaudit import checkpoint, joining, saving
 from replayaudit.board import Board
-from replayaudit.crew import Crew, Observer
-from replayaudit.digest import digest
+from replayaudit.crew import Observer
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Lineage
 from replayaudit.folder import RunFolder
 from replayaudit.job import Group, Job, PeerLostError
-from replayaudit.roster import Roster
 from replayaudit.sampling import MAX_WINDOW_STEPS, Sampling
 from replayaudit.settings import Settings
 from replayaudit.spool import Spool
 from replayaudit.stepping import Stepper, StoppedError
-from replayaudit.tally import Tally
 
 _NEW, _LOADED, _TRAINED = range(3)
 
@@ -37,8 +33,7 @@ class Audit:
         observer: Observer = lambda _kind, _fields: None,
     ) -> None:
         self._job, self._chip, self._settings, self._observer = job, chip, settings, observer
-        self._folder = RunFolder(settings.folder)
-        self._key = self._folder.key()
+        self._key = RunFolder(settings.folder).key()
         self._spool = Spool(settings.spool, settings.run, chip, settings.service)
         self._sampling = Sampling(
             self._key, job.micro_batches, settings.replay_share, settings.checkpoint_every
@@ -68,31 +63,11 @@ class Audit:
         job.discard()
         intact = job.adopt().hex() == held.state
         holds = (self._origin, held.attempt, held.step, held.digest, held.state) if intact else None
-        # Each host has heard the same from the service, or will; a few of them may speak for all.
-        named = list(self._spool.feedback().named) if group.rank < 64 else []
-        shared = replace(settings, spool=Path(), service="", listen_host="")
-        plan = digest(self._key, repr(shared), job.assignment(1, 0)).hex()
-        mine = joining.Greeting(
-            chip.host, chip.name, chip.serial, board.address, holds, named, plan
-        )
-        everyone = joining.greet(group, mine)
-        board.introduce(group.rank, [(each.board[0], each.board[1]) for each in everyone])
-        crew = Crew(
-            job=job,
-            group=group,
-            board=board,
-            tally=Tally(group, board, digest(self._key, str(everyone[0].board))),
-            roster=Roster([Chip(host=e.host, name=e.name, serial=e.serial) for e in everyone]),
-            spool=self._spool,
-            folder=self._folder,
-            observer=self._observer,
-            lineage=held,
-            named={serial for each in everyone for serial in each.named},
-        )
+        parts = job, group, board, self._spool, chip, settings, self._observer
+        crew, everyone = joining.form_crew(*parts, held, holds, job.assignment(1, 0))
         joining.share_state(crew, everyone)
         crew.named.update(crew.lineage.convicted)
-        earlier_share = crew.lineage.replay_share if crew.lineage.grade == Grade.sampled else 1
-        crew.lineage.replay_share = min(earlier_share, self._sampling.share)
+        crew.note_replay_share(self._sampling.share)
         on_disk = max(each.holds[0] for each in everyone if each.holds) == _LOADED
         reopened: list[Claim] = joining.open_claims(crew)
         self._stepper = Stepper(crew, settings, self._sampling, reopened, on_disk)

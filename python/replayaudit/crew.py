@@ -8,7 +8,7 @@ import numpy as np
 
 from replayaudit.board import Board
 from replayaudit.digest import digest
-from replayaudit.evidence_pb2 import Chip, Claim, Lineage, Work
+from replayaudit.evidence_pb2 import Chip, Claim, Grade, Lineage, Point, Work
 from replayaudit.folder import RunFolder
 from replayaudit.job import Array, Group, Job, Outcome
 from replayaudit.roster import Roster
@@ -51,6 +51,21 @@ class Crew:
 
     def tell(self, kind: str, **fields: Any) -> None:
         self.observer(kind, {"attempt": self.lineage.attempt, "step": self.step, **fields})
+
+    def advance(self, state: str, grade: Grade, *evidence: bytes | int | str) -> None:
+        """Commits the step in progress, which led to `state` and earned `grade`."""
+        lineage = self.lineage
+        if grade == Grade.tainted and lineage.grade != Grade.tainted:
+            lineage.first_bad.CopyFrom(Point(attempt=lineage.attempt, step=self.step))
+        lineage.digest = digest(lineage.digest, *evidence).hex()
+        lineage.grade = min(lineage.grade, grade)
+        lineage.state, lineage.step = state, self.step
+
+    def note_replay_share(self, share: float) -> None:
+        """A lineage that rests on samples is as weak as the thinnest of them."""
+        lineage = self.lineage
+        earlier = lineage.replay_share if lineage.step and lineage.grade == Grade.sampled else 1
+        lineage.replay_share = min(earlier, share)
 
     def work(self, kind: Work.Kind, inputs: bytes, rank: int = 0, part: int = 0) -> Work:
         attempt, step = self.lineage.attempt, self.step

@@ -3,11 +3,19 @@
 import json
 from collections import Counter
 from collections.abc import Sequence
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
+from pathlib import Path
 
-from replayaudit.crew import Crew
-from replayaudit.evidence_pb2 import Claim, Hearing, Lineage, Point
-from replayaudit.job import Group, PeerLostError
+from replayaudit.board import Board
+from replayaudit.crew import Crew, Observer
+from replayaudit.digest import digest
+from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Lineage, Point
+from replayaudit.folder import RunFolder
+from replayaudit.job import Group, Job, PeerLostError
+from replayaudit.roster import Roster
+from replayaudit.settings import Settings
+from replayaudit.spool import Spool
+from replayaudit.tally import Tally
 
 MAX_ANCESTORS = 64
 
@@ -28,7 +36,43 @@ class Greeting:
     plan: str
 
 
-def greet(group: Group, mine: Greeting) -> list[Greeting]:
+def form_crew(
+    job: Job,
+    group: Group,
+    board: Board,
+    spool: Spool,
+    chip: Chip,
+    settings: Settings,
+    observer: Observer,
+    lineage: Lineage,
+    holds: tuple[int, int, int, str, str] | None = None,
+    data: bytes = b"",
+) -> tuple[Crew, list[Greeting]]:
+    """`data` names the order of the data, where the job can tell it."""
+    folder = RunFolder(settings.folder)
+    key, shared = folder.key(), replace(settings, spool=Path(), service="", listen_host="")
+    # Each host has heard the same from the service, or will; a few of them may speak for all.
+    named = list(spool.feedback().named) if group.rank < 64 else []
+    plan = digest(key, repr(shared), data).hex()
+    mine = Greeting(chip.host, chip.name, chip.serial, board.address, holds, named, plan)
+    everyone = _greet(group, mine)
+    board.introduce(group.rank, [(each.board[0], each.board[1]) for each in everyone])
+    crew = Crew(
+        job=job,
+        group=group,
+        board=board,
+        tally=Tally(group, board, digest(key, str(everyone[0].board))),
+        roster=Roster([Chip(host=e.host, name=e.name, serial=e.serial) for e in everyone]),
+        spool=spool,
+        folder=folder,
+        observer=observer,
+        lineage=lineage,
+        named={serial for each in everyone for serial in each.named},
+    )
+    return crew, everyone
+
+
+def _greet(group: Group, mine: Greeting) -> list[Greeting]:
     greetings = group.gather(json.dumps(asdict(mine)).encode())
     everyone = [Greeting(**json.loads(raw)) for raw in greetings]
     if odd := [each.name for each in everyone if each.plan != everyone[0].plan]:

@@ -40,13 +40,17 @@ def save(crew: Crew, trusted: Sequence[int], rescue: bool) -> Path | None:
     if crew.rank in writers:
         crew.tell("checkpoint", step=lineage.step, path=str(path), rescue=rescue)
 
-    saved = Checkpoint(path=str(path), files=files, rescue=rescue)
-    view = draw(lineage.SerializeToString(), saved.SerializeToString())
+    vouch(crew, Checkpoint(path=str(path), files=files, rescue=rescue))
+    return path
+
+
+def vouch(crew: Crew, saved: Checkpoint) -> None:
+    """Closes the window with a tally of what was saved, and reports it."""
+    view = draw(crew.lineage.SerializeToString(), saved.SerializeToString())
     sums = crew.tally.take(chips=1, checkpoint=view)
     if not crew.tally.unanimous(sums["checkpoint"], view):
         raise PeerLostError("the workers disagree about what they saved")
     report(crew, sums["chips"], saved)
-    return path
 
 
 def report(crew: Crew, chips_counted: int, saved: Checkpoint | None = None) -> None:

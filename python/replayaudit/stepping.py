@@ -7,7 +7,7 @@ import numpy as np
 from replayaudit import joining, saving
 from replayaudit.crew import Crew
 from replayaudit.digest import digest, draw
-from replayaudit.evidence_pb2 import Claim, Grade, Point, Work
+from replayaudit.evidence_pb2 import Claim, Grade, Work
 from replayaudit.inquest import Finding, Inquest, own_alarm, raise_alarm
 from replayaudit.job import Array, Gradient, Outcome, PeerLostError
 from replayaudit.sampling import MAX_WINDOW_STEPS, Sampling
@@ -29,6 +29,33 @@ class StoppedError(RuntimeError):
         super().__init__(found or finding.unresolved or "the step could not be repaired")
 
 
+class Memory:
+    """What a job remembers of its inquests: who was convicted, and whether to hold more."""
+
+    def __init__(self, crew: Crew) -> None:
+        self._crew, self._unresolved_streak, self._quiet_until_step = crew, 0, 0
+
+    @property
+    def quiet(self) -> bool:
+        """Only ever true once the lineage is tainted, when there is nothing left to certify."""
+        return self._crew.step < self._quiet_until_step
+
+    def replays_agreed(self) -> None:
+        self._unresolved_streak = 0
+
+    def add(self, finding: Finding) -> None:
+        crew, lineage = self._crew, self._crew.lineage
+        crew.named.update(finding.convicted)
+        if finding.convicted:
+            crew.conviction_step = crew.step
+        lineage.convicted.extend(sorted(finding.convicted.keys() - set(lineage.convicted)))
+        del lineage.convicted[:-MAX_CONVICTED]
+        self._unresolved_streak = self._unresolved_streak + 1 if finding.unresolved else 0
+        if self._unresolved_streak >= PATIENCE and lineage.grade == Grade.tainted:
+            lineage.not_deterministic |= finding.witnesses_disagree
+            self._quiet_until_step = crew.step + min(2**self._unresolved_streak, MAX_QUIET_STEPS)
+
+
 class Stepper:
     def __init__(
         self, crew: Crew, settings: Settings, sampling: Sampling, unheard: list[Claim], saved: bool
@@ -40,20 +67,14 @@ class Stepper:
         for claim in unheard:
             self._unheard.setdefault(claim.work.step, []).append(claim)
         self._rescued_step = -MAX_WINDOW_STEPS
-        self._unresolved_streak = 0
-        self._quiet_until_step = 0
+        self._memory = Memory(crew)
 
     def step(self) -> None:
         crew = self.crew
         crew.board.turn_page()
         total, checksum, grade = self._sum_gradients()
         state, grade = self._update(total, checksum, grade)
-        lineage = crew.lineage
-        if grade == Grade.tainted and lineage.grade != Grade.tainted:
-            lineage.first_bad.CopyFrom(Point(attempt=lineage.attempt, step=crew.step))
-        lineage.digest = digest(lineage.digest, checksum, state).hex()
-        lineage.grade = min(lineage.grade, grade)
-        lineage.state, lineage.step = state.hex(), crew.step
+        crew.advance(state.hex(), grade, checksum, state)
 
     def save(self, trusted: Sequence[int], rescue: bool) -> None:
         crew, settings = self.crew, self._settings
@@ -63,18 +84,13 @@ class Stepper:
             feedback = crew.spool.feedback() if settings.honour_pin else None
             crew.folder.prune(settings.checkpoint_keep, feedback)
 
-    @property
-    def _quiet(self) -> bool:
-        """Only ever true once the lineage is tainted, when there is nothing left to certify."""
-        return self.crew.step < self._quiet_until_step
-
     def _sum_gradients(self) -> tuple[Array, int, Grade]:
         """Returns the total to apply, the checksum that was claimed for it, and its grade."""
         crew, job, step = self.crew, self.crew.job, self.crew.step
         gradient = job.gradient(step, crew.rank)
         whole, failed = gradient.whole, gradient.whole.checks == Claim.failed
         crew.spool.note(f"{crew.lineage.attempt} {step} {crew.rank} {whole.fingerprint.hex()}\n")
-        if failed and not self._quiet:
+        if failed and not self._memory.quiet:
             raise_alarm(crew, own_alarm(crew, gradient))
         sampled, mismatch = self._replay_sample(gradient)
         try:
@@ -88,7 +104,7 @@ class Stepper:
                 tolerant=whole.checks == Claim.within_tolerance,
             )
         except PeerLostError:
-            if not self._quiet:
+            if not self._memory.quiet:
                 Inquest(crew).preserve(gradient)
             raise
         grade = Grade.screened if sums["tolerant"] else Grade.clean
@@ -103,9 +119,9 @@ class Stepper:
         }
         if not any(reasons.values()):
             if sampled:
-                self._unresolved_streak = 0
+                self._memory.replays_agreed()
             return total, sums["claimed"], grade
-        if self._quiet:
+        if self._memory.quiet:
             return total, sums["claimed"], Grade.tainted
 
         inquest = self._open_inquest(next(reason for reason, holds in reasons.items() if holds))
@@ -180,7 +196,7 @@ class Stepper:
         crew, job = self.crew, self.crew.job
         outcome = job.update(crew.step, total)
         vote, failed = draw(outcome.fingerprint), outcome.checks == Claim.failed
-        if failed and not self._quiet:
+        if failed and not self._memory.quiet:
             raise_alarm(crew, self._update_claim(job.proposed(), checksum, outcome.checks))
         sums = crew.tally.take(chips=1, state=vote, alarms=failed)
         self.chips_counted = sums["chips"]
@@ -208,7 +224,7 @@ class Stepper:
         """Makes `state` the majority's. Returns whether anyone's was wrong, or may have been."""
         crew, finding = self.crew, Finding(spoiled=True)
         mine = self._update_claim(state, checksum, checks)
-        if not self._quiet:
+        if not self._memory.quiet:
             inquest = self._open_inquest("a case was left open" if reopened else "updates differ")
             inquest.into_update(mine, reopened)
             finding = inquest.finding
@@ -219,7 +235,7 @@ class Stepper:
         if self._update_claim(state, checksum, checks).fingerprint != voted.decode():
             raise PeerLostError("the next state changed after the vote on it")
         crew.board.meet(b"")
-        if not self._quiet:
+        if not self._memory.quiet:
             self._respond(finding)
         return finding.spoiled
 
@@ -238,16 +254,7 @@ class Stepper:
     def _respond(self, finding: Finding) -> None:
         """Remembers the finding, rescues the last finished step, and stops the job if it should."""
         crew, lineage, policy = self.crew, self.crew.lineage, self._settings.on_error
-        crew.named.update(finding.convicted)
-        if finding.convicted:
-            crew.conviction_step = crew.step
-        lineage.convicted.extend(sorted(finding.convicted.keys() - set(lineage.convicted)))
-        del lineage.convicted[:-MAX_CONVICTED]
-        self._unresolved_streak = self._unresolved_streak + 1 if finding.unresolved else 0
-        if self._unresolved_streak >= PATIENCE and lineage.grade == Grade.tainted:
-            lineage.not_deterministic |= finding.witnesses_disagree
-            self._quiet_until_step = crew.step + min(2**self._unresolved_streak, MAX_QUIET_STEPS)
-
+        self._memory.add(finding)
         at_fault = finding.spoiled or not crew.roster.rank_of.keys().isdisjoint(finding.convicted)
         stop = (policy == "stop" and at_fault) or (policy == "repair" and bool(finding.unresolved))
         if at_fault and (stop or lineage.step >= self._rescued_step + MAX_WINDOW_STEPS):

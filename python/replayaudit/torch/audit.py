@@ -24,11 +24,9 @@ from replayaudit.evidence_pb2 import Chip, Grade, Lineage
 from replayaudit.folder import RunFolder
 from replayaudit.inquest import Finding
 from replayaudit.job import Job, PeerLostError
-from replayaudit.roster import Roster
 from replayaudit.sampling import MAX_WINDOW_STEPS
 from replayaudit.spool import Spool
 from replayaudit.stepping import StoppedError
-from replayaudit.tally import Tally
 from replayaudit.torch import preflight, saving, trail
 from replayaudit.torch.group import GlooGroup
 from replayaudit.torch.replaying import Beneath, Player
@@ -188,6 +186,7 @@ class Audit:
             reporting.report(self._crew, self._stepper.chips_counted)
         if self.report and self._crew.rank == 0:
             log.warning("replayaudit: in the last step, the screen %s", self.report.describe())
+        self._crew.spool.drain()
         self._group.gather(b"")  # nobody hangs up while a peer may still need its board
         self._crew.board.close()
 
@@ -250,27 +249,12 @@ class Audit:
 
 
 def _form_crew(group: GlooGroup, chip: Chip, settings: TorchSettings, observer: Observer) -> Crew:
-    folder = RunFolder(settings.folder)
-    key, spool = folder.key(), Spool(settings.spool, settings.run, chip, settings.service)
+    spool = Spool(settings.spool, settings.run, chip, settings.service)
     spool.ensure_agent()
-    board = Board(settings.listen_host, key, settings.deadline_s)
-    named = list(spool.feedback().named) if group.rank < 64 else []
-    plan = digest(key, repr(replace(settings, spool=Path(), service="", listen_host=""))).hex()
-    mine = joining.Greeting(chip.host, chip.name, chip.serial, board.address, None, named, plan)
-    everyone = joining.greet(group, mine)
-    board.introduce(group.rank, [(each.board[0], each.board[1]) for each in everyone])
-    return Crew(
-        job=cast(Job, None),  # only the exact protocol asks a job for replays; here tapes do that
-        group=group,
-        board=board,
-        tally=Tally(group, board, digest(key, str(everyone[0].board))),
-        roster=Roster([Chip(host=e.host, name=e.name, serial=e.serial) for e in everyone]),
-        spool=spool,
-        folder=folder,
-        observer=observer,
-        lineage=Lineage(grade=Grade.screened if settings.screen else Grade.sampled),
-        named={serial for each in everyone for serial in each.named},
-    )
+    board = Board(settings.listen_host, RunFolder(settings.folder).key(), settings.deadline_s)
+    lineage = Lineage(grade=Grade.screened if settings.screen else Grade.sampled)
+    job = cast(Job, None)  # only the exact protocol asks a job for replays; here tapes do that
+    return joining.form_crew(job, group, board, spool, chip, settings, observer, lineage)[0]
 
 
 def _program(models: Sequence[nn.Module]) -> dict[str, str]:

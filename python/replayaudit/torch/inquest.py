@@ -184,6 +184,7 @@ class Inquest:
                 case.note = "no two replays on other hosts agree"
                 case.suspects.extend(claim.chip for claim in ruling.unproven[:MAX_SUSPECTS])
                 finding.unresolved = case.note
+                finding.witnesses_disagree |= not ruling.right and crew.roster.host_count > 2
             self._court.close(case)
         if self._court.overflowed:
             self._doubt = "too many chips raised an alarm for all to be heard"

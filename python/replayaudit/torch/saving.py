@@ -20,7 +20,6 @@ from replayaudit.crew import Crew
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Checkpoint, File, Lineage
 from replayaudit.files import sync_folder, write_file
-from replayaudit.job import PeerLostError
 from replayaudit.torch.group import GlooGroup
 from replayaudit.torch.prints import Print, combine, fingerprint, local
 from replayaudit.torch.state import State, prints_of, resolved
@@ -65,14 +64,9 @@ def save(
 
     files = _read_back(crew, state, path, tensors, prints, set(spare), manifest)
     crew.tell("checkpoint", step=crew.lineage.step, path=str(path), rescue=rescue)
-    saved = Checkpoint(path=str(path), files=files, rescue=rescue)
     if crew.rank == 0 and (bad := [file.name for file in files if not file.matches]):
         log.warning("%s will be tainted: %s does not hold the job's state", path, bad[0])
-    view = draw(crew.lineage.SerializeToString(), saved.SerializeToString())
-    sums = crew.tally.take(chips=1, checkpoint=view)
-    if not crew.tally.unanimous(sums["checkpoint"], view):
-        raise PeerLostError("the workers disagree about what they saved")
-    saving.report(crew, sums["chips"], saved)
+    saving.vouch(crew, Checkpoint(path=str(path), files=files, rescue=rescue))
 
 
 def load(crew: Crew, state: State, path: Path) -> tuple[Lineage, str]:

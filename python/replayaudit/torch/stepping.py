@@ -11,11 +11,11 @@ from typing import Any
 
 from replayaudit import joining
 from replayaudit.digest import digest, draw
-from replayaudit.evidence_pb2 import Grade, Point, Work
+from replayaudit.evidence_pb2 import Grade, Work
 from replayaudit.inquest import Finding
 from replayaudit.job import PeerLostError
 from replayaudit.sampling import Sampling
-from replayaudit.stepping import MAX_CONVICTED, MAX_QUIET_STEPS, PATIENCE, StoppedError
+from replayaudit.stepping import Memory, StoppedError
 from replayaudit.torch.exchange import Balance
 from replayaudit.torch.inquest import Inquest, Statement, sampled_work
 from replayaudit.torch.preflight import refuse
@@ -85,7 +85,7 @@ class Stepper:
         self._gradient_record = Record([], [], 0, 0)
         self._spoiled = False
         self._first_step = self.crew.step
-        self._unresolved_streak = self._quiet_until_step = 0
+        self._memory = Memory(self.crew)
 
     def gradient(self, function: Callable[..., Any], call: Any) -> Any:
         """Runs the job's gradient function, settles the step before, and begins the update."""
@@ -102,7 +102,9 @@ class Stepper:
                 raise StoppedError(finding)
             finding = again
         self._spoiled = finding.spoiled
-        self._gradient_record = run.watch.record()
+        self._gradient_record = record = run.watch.record()
+        made = digest(*record.made).hex()
+        self.crew.spool.note(f"{self.crew.lineage.attempt} {step} {self.crew.rank} {made}\n")
         sampled = step == self._first_step or self._sampling.at(step) is not None
         tape = self._update_tape(sampled)
         inputs = combine([*self.held, *run.gradients])
@@ -157,8 +159,9 @@ class Stepper:
         doubts, reasons = self._tally("gradient", waiting, doubt)
         if first and tape:  # what does not fit on this tape will not fit on later ones
             self._limit_samples(1.0 if tape.whole else tape.operators / watch.operators)
-        if not reasons or self._quiet:
-            self._unresolved_streak *= not tape
+        if not reasons or self._memory.quiet:
+            if tape and not reasons:
+                self._memory.replays_agreed()
             return run, Finding(spoiled=bool(reasons))
 
         inquest = Inquest(self._player, _REASONS[reasons[0]])
@@ -215,9 +218,9 @@ class Stepper:
         self.chips_counted, state = sums["chips"], f"{sums['state']:016x}"
         if update:
             reasons = [name for name in _REASONS if sums[f"update {name}"]]
-            if reasons and not self._quiet:
+            if reasons and not self._memory.quiet:
                 self._spoiled |= self._examine_update(update.watch, earlier, reasons).spoiled
-            self._spoiled |= bool(reasons) and self._quiet
+            self._spoiled |= bool(reasons) and self._memory.quiet
             self._commit(state, update.watch.record())
         elif crew.lineage.state not in ("", state):
             refuse(crew, "the weights or the optimizer's state are not those that were voted")
@@ -255,23 +258,14 @@ class Stepper:
         return finding
 
     def _commit(self, state: str, update: Record) -> None:
-        crew, lineage = self.crew, self.crew.lineage
         grade = Grade.screened if self._screen else Grade.sampled
-        if self._spoiled and lineage.grade != Grade.tainted:
-            lineage.first_bad.CopyFrom(Point(attempt=lineage.attempt, step=crew.step))
-        lineage.grade = min(lineage.grade, Grade.tainted if self._spoiled else grade)
-        lineage.digest, lineage.step = digest(lineage.digest, state).hex(), crew.step
-        self.trail.entries.append(Entry(lineage.attempt, self._gradient_record, update))
+        self.crew.advance(state, Grade.tainted if self._spoiled else grade, state)
+        self.trail.entries.append(Entry(self.crew.lineage.attempt, self._gradient_record, update))
         self.update, self._spoiled = None, False
 
     def _respond(self, finding: Finding, repairable: bool) -> None:
-        crew, lineage, policy = self.crew, self.crew.lineage, self._settings.on_error
-        crew.named.update(finding.convicted)
-        lineage.convicted.extend(sorted(finding.convicted.keys() - set(lineage.convicted)))
-        del lineage.convicted[:-MAX_CONVICTED]
-        self._unresolved_streak = self._unresolved_streak + 1 if finding.unresolved else 0
-        if self._unresolved_streak >= PATIENCE and lineage.grade == Grade.tainted:
-            self._quiet_until_step = crew.step + min(2**self._unresolved_streak, MAX_QUIET_STEPS)
+        self._memory.add(finding)
+        policy = self._settings.on_error
         at_fault = finding.spoiled or bool(finding.convicted)
         beyond_repair = policy == "repair" and finding.spoiled and not repairable
         if at_fault and not self.update:
@@ -317,7 +311,7 @@ class Stepper:
     def _limit_samples(self, stretch: float) -> None:
         mine = f"{min(stretch, self._stretch):.6f}".encode()
         self._stretch = float(self.crew.board.meet(mine, min))
-        self.crew.lineage.replay_share = self._sampling.share * self._stretch
+        self.crew.note_replay_share(self._sampling.share * self._stretch)
 
     def _sample_tape(self, step: int) -> Tape | None:
         if step == self._first_step:
@@ -333,8 +327,3 @@ class Stepper:
 
     def _update_tape(self, sampled: bool) -> Tape | None:
         return Tape(sampled, float("inf")) if self.alone else None
-
-    @property
-    def _quiet(self) -> bool:
-        """Only ever true once the lineage is tainted, when there is nothing left to certify."""
-        return self.crew.step < self._quiet_until_step
