@@ -49,7 +49,7 @@ def ask(node, query, run, **more):
 def read(node, query):
     while not done.wait(0.1):
         if runs:
-            ask(node, query, random.choice(runs[-3:] if random.random() < 0.9 else runs))
+            ask(node, query, random.choice(runs[-4:] if random.random() < 0.9 else runs))
 
 
 def follow(command):
