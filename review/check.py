@@ -25,6 +25,11 @@ def point(line):
     return line.get("attempt", 0), line.get("step", 0)
 
 
+def differ(a, b):
+    """A field at its zero value may be absent, as it is before an upgrade that adds it."""
+    return any((a.get(key) or None) != (b.get(key) or None) for key in a.keys() | b.keys())
+
+
 def shape(history):
     for line in history:
         missing = {"t", *FIELDS.get(line["kind"], "").split()} - line.keys()
@@ -118,7 +123,7 @@ class Run:
         order = list(first)
         for answer in self.answers("verdicts"):
             got = {v["id"]: v for v in answer["body"].get("verdicts", [])}
-            if list(got) != order[: len(got)] or any(first[i][1] != v for i, v in got.items()):
+            if list(got) != order[: len(got)] or any(differ(first[i][1], got[i]) for i in got):
                 yield f"P4: {answer['node']} contradicts an earlier list of verdicts"
             due = {i for i, (t, _) in first.items() if t < answer["sent"]}
             if not answer["body"].get("stale") and due - got.keys():
@@ -156,6 +161,7 @@ class Run:
         if not finals or any(body.get("stale") for body in finals):
             yield "live: a final answer is missing or stale"
         spoilt = {point(i) for i in self.injected if i["output"] == "checkpoint"}
+        spoilt |= {point(e) for e in self.lines["event"] if e.get("path")}
         last = self.ancestry(max(self.attempts, default=0), float("inf"))
         sound = [
             c["step"]

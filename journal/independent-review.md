@@ -1,0 +1,78 @@
+# An independent review
+
+The drill and its checker were written beside the product, so they could share its blind spots. This
+review was made by someone who wrote none of it. It worked from the documents, and read product code only
+to explain a failure that it had already seen. [The promises](../docs/promises.md) are listed apart.
+
+## What was run
+
+**On one machine:** about 340 drills of about 290 scenarios, 100 written by hand and 190 drawn from seeds.
+They used 1, 3 and 5 nodes, and eight had generated hosts. `review/check.py` judged each history, and
+every untainted job had to end on the state of a run with no fault and no auditing. The checker did
+fail on five doctored histories: a lost verdict, a changed one, an innocent chip, one witness, and a
+tainted "clean". `make review` repeats 31 of the scenarios and 60 draws.
+
+**On 9 virtual machines:** a cluster of five nodes and one of three, 2 cores each, and an 8-core machine
+for trainers and readers. Jobs of 6 hosts and 18 chips ran one after another, with `repair` and `continue`
+and 12 faulty chips each. Readers asked every node about 20 times a second. There were 30 faults on each
+cluster, the last two after training had ended. Power loss there drops unsynced writes. The second
+part began with a rolling upgrade from 696d122's code to that of 7332215. Traffic was plain, not TLS.
+
+In all, 143,363 questions and 1,152 verdicts were recorded. Seconds, the worst of both clusters:
+
+| fault | heal to a new clean checkpoint (limit 20) | heal to every node serving (30) | slowest verdict meanwhile |
+|---|---|---|---|
+| Power loss of each minority in turn, silent too | 1.0 | 1.5 | 1.0 |
+| The leader killed or paused, 7 times each cluster | 1.4 | 0.9 | 1.5 |
+| Each minority cut off, both ways or one | 1.0 | 2.1 | 1.4 |
+| A minority emptied, or a node destroyed and replaced | 0.9 | 0.8 | 1.0 |
+| Rolling upgrade | 0.6 | 0.8 | 1.5 |
+| Power loss of all, also again during the restart | 1.9 | 1.8 | until the heal |
+| Three-way split; all paused; trainers cut off for 30 s | 1.0 | 0.9 | until the heal |
+| One part behind, one down, one back with an old disk | 2.0 | 2.0 | until the heal |
+
+The median verdict took 0.11 to 0.16 s, so a leader's death added at most 1.4 s. Faults were not aimed at
+verdicts, which came about once a second, so few met the worst moment. `ledger verify` then judged all
+1,152 namings again, on replaced nodes. Speeds on these machines vary by up to a factor of two.
+
+## What it found
+
+No healthy chip was named, no tainted checkpoint was called clean, and no verdict was lost while a
+majority of the disks lived. The findings were about culprits that got away and "clean" standing still.
+
+| | finding | scenario | outcome |
+|---|---|---|---|
+| 1 | A case about an update was never settled if any worker died during the inquest | *bad-replica-feeds-rejoin* | Fixed in d28f914; passes |
+| 2 | With three hosts, one spool full for 0.5 s left the last checkpoint pending for good | *last-report-unwritten* | Fixed in 7332215; passes, but depends on timing |
+| 3 | A job of one host is refused, so its drill exits with 2 | | Kept: the error says what to do |
+| 4 | Spools full for 4 s lost an inquest. The culprit went back to work, and "clean" stood at 50 where 129 was sound | *spools-full-at-fault*, *spools-full-continue* | Fixed in 7332215; both pass |
+| 5 | A rollback with new data during an inquest left the case open for good. No command settles a case on spare machines | *job-dies-mid-inquest-new-data* | Documented as a limit. It failed twice, and passed once after 7332215 |
+| 6 | A chip with a bad copy of the sum got away if a witness died | *witness-dies-reduced_grad* | Fixed in 7332215; passes |
+| 7 | In a job of three hosts, one that is cut off stops certificates | *three-hosts-one-cut-off* | Kept; the scenario allows it |
+| 8 | The drill says that promise 4 broke when the only node loses its disk, which the promise does not cover | | Reported |
+| 9 | Eight drills could not start, as the machine ran out of ports while 4,096 real chips ran beside them | | See 2429cb8; not checked again |
+
+Documented limits were confirmed too. With one of three nodes gone for good, restarting another stops
+the service until an operator acts. So does a power cut of four nodes when the fifth is gone. And a one-off
+fault goes unnamed if the whole job dies in the instant that it strikes; the step is redone.
+
+## Where the review itself was wrong
+
+- It drew a scenario that rotted two disks of three, and expected service. It now draws at most one such event.
+- It expected "clean" to end at a checkpoint that the scenario had torn.
+- It took the upgrade's new field, `repaired: false`, for a changed verdict. That was the only difference
+  in any answer. An absent field now equals a zero one, as the history's format says.
+- One verdict seemed to come 14.5 s after a heal. It was written after 0.1 s; readers seldom asked about that run.
+- "Clean" seemed not to move after the first replacement of a node among five. Training had ended 19 s
+  before. The fault was staged again under load, and the table has that figure.
+
+## Changes to fault tests
+
+| commit | as strict? |
+|---|---|
+| 1fc41bf, 929d760 | Yes. Hearings must match the spooled claims, and the attempt, step and rank are pinned |
+| 7ee2378, a50e7d6, a5d7967, 6bdee4e | Yes; they only add, move or tighten. All six of the judge's mutants are caught |
+| 60a11e7 | Yes. It excuses only the refusal of a checkpoint that was damaged after it was last recommended |
+| e7e83c4, b431d2d | Yes. A retried append must still reach the exact head; every buffer must still be drawn |
+| f6cfeee | **No.** It cut schedules from 500 to 400, replayed seeds from 50 to 5, and two floods. The old sizes passed in 12 s, and were restored |
+| eca6b00 | **No.** It deleted three unrelated kernel tests, since restored. It also leaves the old momentum and the size of the step to the vote, so replicas that are wrong alike there pass. Twelve drills with replicas wrong alike could not reach that gap |
