@@ -16,7 +16,7 @@ tainted "clean". `make review` repeats 31 of the scenarios and 60 draws.
 for trainers and readers. Jobs of 6 hosts and 18 chips ran one after another, with `repair` and `continue`
 and 12 faulty chips each. Readers asked every node about 20 times a second. There were 30 faults on each
 cluster, the last two after training had ended. Power loss there drops unsynced writes. The second
-part began with a rolling upgrade from 696d122's code to that of 7332215. Traffic was plain, not TLS.
+part began with a rolling upgrade from a4677b0's code to that of 7332215. Traffic was plain, not TLS.
 
 In all, 143,363 questions and 1,152 verdicts were recorded. Seconds, the worst of both clusters:
 
