@@ -7,7 +7,7 @@ to explain a failure that it had already seen. [The promises](../docs/promises.m
 ## What was run
 
 **On one machine:** about 340 drills of about 290 scenarios, 100 written by hand and 190 drawn from seeds.
-They used 1, 3 and 5 nodes, and eight had generated hosts. `review/check.py` judged each history, and
+They used 1, 3 and 5 nodes, eight had generated hosts, and only three used PyTorch. `review/check.py` judged each history, and
 every untainted job had to end on the state of a run with no fault and no auditing. The checker did
 fail on five doctored histories: a lost verdict, a changed one, an innocent chip, one witness, and a
 tainted "clean". `make review` repeats 31 of the scenarios and 60 draws.
@@ -51,6 +51,7 @@ majority of the disks lived. The findings were about culprits that got away and 
 | 7 | In a job of three hosts, one that is cut off stops certificates | *three-hosts-one-cut-off* | Kept; the scenario allows it |
 | 8 | The drill says that promise 4 broke when the only node loses its disk, which the promise does not cover | | Reported |
 | 9 | Eight drills could not start, as the machine ran out of ports while 4,096 real chips ran beside them | | See 2429cb8; not checked again |
+| 10 | In a Llama job, a witness that dies during the inquest loses the case, and a one-off culprit goes unnamed | | Open; [documented](../docs/pytorch.md) |
 
 Documented limits were confirmed too. With one of three nodes gone for good, restarting another stops
 the service until an operator acts. So does a power cut of four nodes when the fifth is gone. And a one-off
