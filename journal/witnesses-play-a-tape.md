@@ -36,6 +36,8 @@ the tape is another chip's. There a third host first checks every operator on it
 | The function is not repeatable | The preflight runs it until two runs agree; later, a digest of its operators and constants must match |
 | Its kernels differ | The preflight compares set-ups, and refuses a first step on which two chips each repeat their own result |
 | The job edits its weights after the step | A mode that raises on such a write. Version counters were our first idea, but `.data` passes them |
+| It switches kernels, such as TF32, inside a step | Tapes watch those switches, and raise |
+| It carries gradients into the step | They are copied for the second run. At first we zeroed them, and saw only on rereading that this would convict a healthy stage |
 | `verify` runs changed code or data | The script's digest, the batch's print, and no naming if most chips differ |
 
 ## What we got wrong

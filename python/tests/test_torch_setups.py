@@ -1,6 +1,8 @@
 """Set-ups that could get a healthy chip named are refused, with advice, and nothing is spooled."""
 
+import contextlib
 import itertools
+import json
 import os
 
 import pytest
@@ -13,8 +15,9 @@ from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit import checkpoint
 from replayaudit.evidence_pb2 import Evidence
-from replayaudit.torch import Audit
+from replayaudit.torch import Audit, StoppedError
 from standin import gloo
+from standin.torch_injector import TorchInjector
 
 
 @torch.library.custom_op("tests::double", mutates_args=())
@@ -44,7 +47,10 @@ def job(rank, coordinator, root, flaw, resume=None):
         batch = double(batch) * (next(calls) if flaw == "counts" else 1)
         if flaw == "bypasses":
             batch.numpy()[0] += 1
-        scaler.scale(model(batch).square().mean() * 4).backward()
+        torch.backends.mkldnn.enabled = flaw != "switches"
+        with model.no_sync() if flaw == "unsynced" else contextlib.nullcontext():
+            scaler.scale(model(batch).square().mean() * 4).backward()
+        torch.backends.mkldnn.enabled = True
 
     try:
         options = {"checkpoint_every": 4, "extra": {"scaler": scaler}, "resume": resume}
@@ -72,6 +78,8 @@ def job(rank, coordinator, root, flaw, resume=None):
         ("counts", "other results each time"),
         ("bypasses", "torch.library"),
         ("clashes", "different weights called 0.weight"),
+        ("switches", "torch.backends"),
+        ("unsynced", "sync them"),
         ("compiled", "torch.compile"),
         ("clamps", "optimizer.step"),
     ],
@@ -81,6 +89,29 @@ def test_it_is_refused(tmp_path, flaw, advice):
         assert advice in error
     for path in tmp_path.glob("spools/*/outbox/*"):
         assert Evidence.FromString(path.read_bytes()[8:]).HasField("report")
+
+
+def accumulate(rank, coordinator, root):
+    """Independent stages that keep their gradients from step to step. Rank 1 errs in step 3."""
+    os.environ |= {"REPLAYAUDIT_HOST": "h{rank}", "REPLAYAUDIT_SPOOL": str(root / "spools")}
+    torch.use_deterministic_algorithms(True)
+    torch.set_num_threads(1)
+    gloo.connect(coordinator, rank, 3)
+    model = nn.ModuleDict({f"stage{rank}": nn.Linear(8, 8)})
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    beneath = TorchInjector(root / "faults.json", f"h{rank}").working
+    audit = Audit(model, optimizer, run="r", folder=root / "run", beneath=beneath)
+    audited = audit.gradient(lambda batch: model[f"stage{rank}"](batch).square().sum().backward())
+    with pytest.raises(StoppedError) as stop:
+        for _ in audit.steps(4):
+            audited(torch.randn(4, 8))
+    return stop.value.convicted
+
+
+def test_gradients_that_are_carried_over_turn_no_witness_against_a_healthy_chip(tmp_path):
+    fault = {"chips": ["h1"], "output": "activation", "bits": [30], "steps": [3]}
+    (tmp_path / "faults.json").write_text(json.dumps({"corruptions": [fault]}))
+    assert on_ranks(3, accumulate, tmp_path) == [["h1/cpu1"]] * 3
 
 
 def test_a_restart_goes_on_bit_for_bit_and_refuses_damage(tmp_path):

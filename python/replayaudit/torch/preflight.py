@@ -17,6 +17,7 @@ from replayaudit.crew import Crew
 from replayaudit.digest import digest
 from replayaudit.torch.prints import combine, fingerprint
 from replayaudit.torch.state import State, resolved
+from replayaudit.torch.tape import kernel_switches
 
 #: These choose kernels, or the order in which they add.
 _VARIABLES = (
@@ -109,10 +110,6 @@ def environment(device: torch.device) -> dict[str, str]:
     facts: dict[str, object] = {
         "the version of torch": torch.__version__,
         "the type of device": device.type,
-        "float32 matmul precision": [
-            backend.matmul.fp32_precision
-            for backend in (torch.backends.cuda, torch.backends.mkldnn)
-        ],
         **{name: os.environ.get(name) for name in _VARIABLES},
     }
     if device.type == "cuda":
@@ -120,8 +117,8 @@ def environment(device: torch.device) -> dict[str, str]:
         facts["the GPU"] = gpu.name, gpu.multi_processor_count
         facts["the version of cuDNN"] = torch.backends.cudnn.version()
     else:
-        facts["the number of threads (OMP_NUM_THREADS)"] = torch.get_num_threads()
         facts["the processor"] = _processor()
+    facts["the switches of torch.backends, or OMP_NUM_THREADS"] = kernel_switches()
     facts["the results of their kernels"] = _exercise(device)
     return {name: str(value) for name, value in facts.items()}
 

@@ -37,7 +37,9 @@ class Gradient:
         self._call, self._first_call = tree_map_only(Tensor, _clone, call), call
         self._chance = state.chance()
         self._buffers = {name: _clone(local(each)) for name, each in state.buffers().items()}
-        self._gradients = [parameter.grad for parameter in state.parameters.values()]
+        # Usually all None. If not, the job may be adding to them.
+        gradients = (parameter.grad for parameter in state.parameters.values())
+        self._gradients = [None if each is None else (each, _clone(each)) for each in gradients]
         self._runs = 0
 
     def run(self, during: str, tape: Tape | None = None, screen: Screen | None = None) -> Run:
@@ -65,7 +67,9 @@ class Gradient:
         state.set_buffers(self._buffers)
         torch.clear_autocast_cache()
         for parameter, gradient in zip(state.parameters.values(), self._gradients, strict=True):
-            parameter.grad = gradient if gradient is None else gradient.detach().zero_()
+            parameter.grad = gradient[0] if gradient else None
+            if gradient:
+                local(gradient[0]).copy_(local(gradient[1]))
 
     @contextlib.contextmanager
     def keep(self) -> Iterator[None]:

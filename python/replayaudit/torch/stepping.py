@@ -25,7 +25,7 @@ from replayaudit.torch.running import Gradient, Run, Update
 from replayaudit.torch.screen import Report, Screen
 from replayaudit.torch.settings import TorchSettings, free_memory_bytes
 from replayaudit.torch.state import State
-from replayaudit.torch.tape import Tape
+from replayaudit.torch.tape import Tape, demand_switches, kernel_switches
 from replayaudit.torch.trail import Entry, Trail
 from replayaudit.torch.watch import Guard, Record, Watch
 
@@ -73,6 +73,7 @@ class Stepper:
         self._stretch = 1.0 if share else SAMPLED_STRETCH
         self._screen = Screen(settings.screen) if settings.screen else None
         self._update_screen = Screen(settings.screen) if settings.screen else None
+        self._switches = kernel_switches()
         self._replicas = state.replicas()
         #: The prints of the state, as of the last tally.
         self.held: list[Print] = []
@@ -164,6 +165,8 @@ class Stepper:
                 self._memory.replays_agreed()
             return run, Finding(spoiled=bool(reasons))
 
+        if step == 1 and reasons == ["replicas"]:
+            refuse(crew, "replicas have different gradients; sync them inside the audited function")
         inquest = Inquest(self._player, _REASONS[reasons[0]])
         if doubts.sample:
             inquest.into_samples(doubts.sample, first)
@@ -195,6 +198,7 @@ class Stepper:
     ) -> tuple[Doubts, list[str]]:
         """Waits for the device, takes the tally, and commits the last update if there is one."""
         crew, update = self.crew, self.update
+        demand_switches(self._switches)
         self.held = [fingerprint(tensor) for tensor in self._state.tensors().values()]
         if update:
             update.reached(self.held)

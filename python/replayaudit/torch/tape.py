@@ -42,6 +42,26 @@ def reads_values(func: OpOverload) -> bool:
     return not (func._opname.endswith("_like") or func._opname.startswith("new_"))
 
 
+def kernel_switches() -> list[object]:
+    """What changes an operator's bits, and yet is none of its arguments."""
+    matmul, cudnn, mkldnn = torch.backends.cuda.matmul, torch.backends.cudnn, torch.backends.mkldnn
+    precisions: list[Any] = [matmul, cudnn.conv, mkldnn.matmul, mkldnn.conv]  # type: ignore[attr-defined]
+    return [
+        *(each.fp32_precision for each in precisions),
+        *(matmul.allow_fp16_reduced_precision_reduction, cudnn.benchmark),
+        *(cudnn.enabled, mkldnn.enabled, torch.are_deterministic_algorithms_enabled()),
+        torch.get_num_threads(),
+    ]
+
+
+def demand_switches(expected: list[object]) -> None:
+    if kernel_switches() != expected:
+        raise RuntimeError(
+            "a replay would use other kernels: set torch.backends and the number of threads "
+            "before the audit starts, and leave them"
+        )
+
+
 def span_of(tensor: Tensor) -> Span:
     """The bytes of its storage between a tensor's first element and its last."""
     reach = sum((size - 1) * step for size, step in zip(tensor.shape, tensor.stride(), strict=True))
@@ -65,6 +85,7 @@ class Tape:
         self.operators = 0
         self._wanted, self._room_bytes = operators, max_bytes
         self._storages: dict[int, _Storage] = {}
+        self._switches = kernel_switches()
         self._numbers: dict[bytes, int] = {}
 
     def wants(self, operator: int) -> bool:
@@ -95,6 +116,8 @@ class Tape:
     def call(self, func: OpOverload, args: Sequence[Any], kwargs: dict[str, Any]) -> Any:
         """Runs an operator, and writes it down."""
         self.operators += 1
+        if self.thorough:
+            demand_switches(self._switches)
         read, written = roles(func, args, kwargs)
         try:
             call = ["call", str(func), self._encode(args), self._encode(list(kwargs.items()))]
