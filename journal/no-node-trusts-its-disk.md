@@ -91,8 +91,9 @@ a zeroed sector or a cut, 379 were called damaged, and none claimed to be curren
 | 3 nodes, before the new fault | 200 | 55,103 | 0 | 1.1 / 7.5 s |
 | 5 nodes, before the new fault | 200 | 81,636 | 0 | 0.6 / 7.6 s |
 | 3 nodes, seed 3 | 300 | 88,694 | 0 | 1.3 / 7.5 s |
+| 5 nodes, seed 3, second try | 300 | 133,942 | 0 | 1.0 / 9.3 s |
 
-The 5-node run of seed 3 stopped after 13 minutes, before its history was checked. Another test process
+The first 5-node run of seed 3 stopped after 13 minutes, before its history was checked. Another test process
 took the port of a node while it was down, so it could not return, and the rest rightly waited. Each
 test process now has a loopback address of its own.
 
