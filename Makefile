@@ -132,3 +132,8 @@ scale: all
 	for name in ceiling capacity storm forty-days; do \
 		.venv/bin/replayaudit drill scenarios/$$name.toml --out out/$$name || exit; \
 	done
+
+# What the whole audit costs a PyTorch job. About 5 minutes on 3 cores.
+.PHONY: pytorch-overhead
+pytorch-overhead: torch
+	.venv/bin/python -m torch.distributed.run --standalone --local-addr 127.0.0.1 --nproc-per-node 3 bench/pytorch.py $(ARGS)

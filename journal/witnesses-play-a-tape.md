@@ -59,6 +59,19 @@ the tape is another chip's. There a third host first checks every operator on it
   parallelism. `static_graph` ended with other bits, presumably as it changes its buckets a step later.
   Stages that reused names lost weights in the checkpoint, which reading back caught. Both are now refused.
 
+## How it held up
+
+Five drills, one for each kind of parallelism, gave one chip of four 326 corruptions in 250 steps: flips,
+zeros and swaps, in any operator, the exchange and the state, some repeating and some not. Four more gave it
+75 wrong fingerprints. That chip was named in all nine, and no other. Twelve cases of the first five stayed
+unresolved. The four that we looked at were two errors inside a collective, and two steps in which the chip
+erred differently when it ran again. Wrong fingerprints left 32 more: one of what a chip received looks just
+like a bad exchange, so it costs a stop although training was right.
+
+Folding a gradient for the check of sums took 4.6 ns an element in float32 and 6.8 in bfloat16, mostly for
+the temporary of `abs`. `vector_norm` in its place took 1.7 and 5.7. Chunks that stay in the cache take 0.9
+and 0.8, so we kept those. A fingerprint takes 0.5 and 0.14.
+
 ## Other decisions
 
 - **The update is judged a step late.** Stopping before a bad update needs a wait after the gradient,

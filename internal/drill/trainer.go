@@ -42,9 +42,6 @@ func trainersFor(s *scenario.Scenario, binary string) ([]trainer, error) {
 	var trainers []trainer
 	for _, r := range s.Runs {
 		if r.UsesTorch() {
-			if r.Pack {
-				return nil, fmt.Errorf("run %q: torch.distributed needs a process for each chip; leave out pack", r.ID)
-			}
 			const probe = "import importlib.util as u, sys; sys.exit(not (u.find_spec('torch') and u.find_spec('transformers')))"
 			if exec.Command(python, "-c", probe).Run() != nil {
 				return nil, fmt.Errorf("run %q needs PyTorch; run 'make torch', or pip install 'replayaudit[llama]'", r.ID)

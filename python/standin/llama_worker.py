@@ -10,19 +10,17 @@ from typing import Any
 
 import torch
 import torch.distributed as dist
-from torch.utils._python_dispatch import TorchDispatchMode, is_traceable_wrapper_subclass_type
 
 from replayaudit import PeerLostError, RunFolder, StoppedError
 from replayaudit.torch import Audit
-from replayaudit.torch.prints import host_bytes, local, tensors_in
+from replayaudit.torch.prints import host_bytes, local
 from replayaudit.torch.state import State
 from standin import gloo
 from standin.config import Config
 from standin.llama_job import LlamaJob
+from standin.torch_buffers import FaultySums, faulty_audit
 from standin.torch_injector import TorchInjector
 from standin.worker import FINISHED, PEER_LOST, STOPPED, Host, Line, Seat
-
-_OUT_OF_REACH = {"evidence", "tally", "checkpoint"}
 
 
 class LlamaWorker(Seat):
@@ -32,8 +30,6 @@ class LlamaWorker(Seat):
         super().__init__(config, host, index, output)
         plan = json.loads(host.faults.read_text()) if host.faults else {}
         self._outputs = {each.get("output") for each in plan.get("corruptions") or ()}
-        if unreachable := self._outputs & _OUT_OF_REACH:
-            raise ValueError(f"output {min(unreachable)!r} cannot be corrupted in a Llama")
         self._injector = TorchInjector(host.faults, self.chip.name, host.name, self.injected)
         torch.set_num_threads(1)  # a chip is one core
         torch.use_deterministic_algorithms(True)
@@ -41,7 +37,8 @@ class LlamaWorker(Seat):
     def run(self) -> int:
         try:
             gloo.connect(self.host.coordinator, self.rank, self.config.chips)
-            self._train(LlamaJob(self.config))
+            with faulty_audit(self._injector, self._outputs):
+                self._train(LlamaJob(self.config))
         except (PeerLostError, RuntimeError) as error:
             # Gloo raises plain RuntimeErrors, which name its source files.
             if not isinstance(error, PeerLostError | dist.DistError) and "gloo" not in str(error):
@@ -100,7 +97,7 @@ class LlamaWorker(Seat):
             if during in ("train", "replay"):
                 stack.enter_context(self._injector.working(step, during))
             if during == "train" and self._outputs & {"reduction_sum", "grad_after_evidence"}:
-                stack.enter_context(_FaultySums(self._injector))
+                stack.enter_context(FaultySums(self._injector))
             yield
 
 
@@ -116,48 +113,6 @@ def _sha256(state: State) -> str:
 
 class _Stopped(Exception):
     """The worker has said why."""
-
-
-class _FaultySums(TorchDispatchMode):
-    """Gloo's own sums are out of reach, so each rank stands for the summer of one share."""
-
-    def __init__(self, injector: TorchInjector) -> None:
-        super().__init__()  # type: ignore[no-untyped-call]
-        self._injector = injector
-
-    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        if any(map(is_traceable_wrapper_subclass_type, types)):
-            return NotImplemented
-        name = func.__name__.partition(".")[0]
-        if name not in ("allreduce_", "_reduce_scatter_base_", "all_reduce"):
-            return func(*args, **(kwargs or {}))
-        sent = next(tensors_in(args[name == "_reduce_scatter_base_"]))
-        if sent.is_floating_point():
-            self._injector.strike("grad_after_evidence", sent)
-        result = func(*args, **(kwargs or {}))
-        with torch._C._DisableTorchDispatch():
-            if name == "all_reduce":
-                total, group = torch.ops._c10d_functional.wait_tensor(result), dist.group.WORLD
-            else:
-                dist.Work.unbox(result[1]).wait()
-                total = next(tensors_in(args[0]))
-                group = dist.ProcessGroup.unbox(args[1 if name == "allreduce_" else 2])
-                done: Any = torch.futures.Future()
-                done.set_result([total])
-                result = (
-                    result[0],
-                    torch._C._distributed_c10d._create_work_from_future(done).boxed(),
-                )
-            if not total.is_floating_point() or not group:
-                return result
-            if name == "_reduce_scatter_base_":
-                self._injector.strike("reduction_sum", total)
-                return result
-            for index, share in enumerate(total.view(-1).chunk(group.size())):
-                if index == group.rank():
-                    self._injector.strike("reduction_sum", share)
-                dist.broadcast(share, group=group, group_src=index)
-        return result
 
 
 class _Unaudited:

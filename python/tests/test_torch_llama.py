@@ -133,6 +133,15 @@ def test_a_wrong_auditor_is_named_instead_of_the_chip_that_it_audits(tmp_path, s
     assert (job.named, job.grades["attempt-1-step-4"]) == ([("h2w0", 2)], "sampled")
 
 
+def test_a_damaged_tally_is_counted_again_and_a_damaged_file_spoils_one_checkpoint(
+    tmp_path, service
+):
+    job = Job(tmp_path, service, "fsdp")
+    record = job.train(fault("h0w0", 3, output="tally"), fault("h1w0", 2, output="checkpoint"))
+    assert (record.codes, job.named) == ({FINISHED}, [])
+    assert [job.grades[f"attempt-1-step-{step}"] for step in (2, 4)] == ["tainted", "screened"]
+
+
 def test_a_sum_that_blows_up_stops_the_job_and_names_nobody(tmp_path, service):
     job = Job(tmp_path, service, "fsdp")
     record = job.train(fault("h1w0", 3, output="reduction_sum", bits=[30]))

@@ -131,6 +131,7 @@ func (r *Run) check(p *problems) {
 	setDefault(&r.OnWorkerLoss, "rejoin")
 	setDefault(&r.Dtype, "float32")
 	setDefault(&r.Parallel, "ddp")
+	r.Pack = r.Pack && !r.UsesTorch() // torch.distributed needs a process for each chip.
 
 	p.require(runID.MatchString(r.ID), "id %q must be made of letters, digits, '.', '_' and '-'", r.ID)
 	p.within("count", float64(r.Count), 0, maxCopies)
