@@ -28,7 +28,7 @@ MAX_REPEATED_HEARINGS = 64
 MAX_WAITING_RECORDS = 1024
 RETRY_S = 0.25
 DRAIN_S = 30
-MAX_CLAIM_LOG_BYTES = 1 << 20
+MAX_LOG_BYTES = 1 << 20
 
 log = logging.getLogger("replayaudit")
 
@@ -55,7 +55,7 @@ class Spool:
             file = os.open(self._claim_log, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
             try:
                 os.write(file, line.encode())
-                if os.lseek(file, 0, os.SEEK_CUR) > MAX_CLAIM_LOG_BYTES:
+                if os.lseek(file, 0, os.SEEK_CUR) > MAX_LOG_BYTES:
                     self._claim_log.replace(self._claim_log.with_suffix(".old"))
             finally:
                 os.close(file)
@@ -103,7 +103,10 @@ class Spool:
                 fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
             beside_python = shutil.which("replayaudit", path=Path(sys.executable).parent)
             command = [beside_python or "replayaudit", "agent", "--spool", str(self._folder)]
-            with open(self._folder / "agent.log", "w") as output:
+            # Appends, or an agent that gives up would overwrite the log of the one that runs.
+            with open(self._folder / "agent.log", "a") as output:
+                if output.tell() > MAX_LOG_BYTES:
+                    output.truncate(0)
                 self._agent = subprocess.Popen(
                     [*command, "--service", self._service, "--exit-when-idle", "1m"],
                     stdin=subprocess.DEVNULL,

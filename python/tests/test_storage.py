@@ -65,6 +65,12 @@ def test_a_lost_hearing_is_spooled_again_until_something_later_is_certified(tmp_
     assert hearings_after_a_loss() == 0
 
 
+def test_starting_an_agent_keeps_the_log_of_the_one_before(tmp_path):
+    (tmp_path / "agent.log").write_text("earlier\n")
+    spool.Spool(tmp_path, "run", Chip(name="c"), "no address").ensure_agent()
+    assert (tmp_path / "agent.log").read_text().startswith("earlier\n")
+
+
 def test_a_broken_disk_is_logged_and_never_raised(tmp_path, caplog):
     (tmp_path / "file").touch()
     mine = spool.Spool(tmp_path / "file", "run", Chip(name="c"), "host:1")
