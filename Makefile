@@ -2,7 +2,7 @@ PYTHON ?= python3
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 
 NATIVE := go.mod go.sum $(wildcard python/*/*.[ch]) \
-	$(shell find cmd internal -type f -not -name '*_test.go' -not -path '*/testdata/*' 2>/dev/null)
+	$(shell find cmd internal -type f -not -name '*_test.go' -not -path '*/testdata/*')
 
 .PHONY: all torch test lint test-python test-go demo proto lock clean
 
@@ -16,6 +16,7 @@ all: .venv/.built
 	touch $@
 
 .venv/.built: .venv/.locked pyproject.toml hatch_build.py $(NATIVE)
+	@echo "Building. The first time fetches Go modules, and takes a minute or two."
 	.venv/bin/python -m pip install -q --disable-pip-version-check --no-deps --no-build-isolation -e .
 	touch $@
 

@@ -31,9 +31,10 @@ def build_kernels(root):
         yield fresh.replace(library)
 
 
-def build_binary(root):
+def build_binary(root, version):
     binary = root / "bin" / "replayaudit"
-    command = ["go", "build", "-trimpath", "-buildvcs=false", "-o", binary, "./cmd/replayaudit"]
+    command = ["go", "build", "-trimpath", "-buildvcs=false", "-o", binary]
+    command += [f"-ldflags=-X main.version={version}", "./cmd/replayaudit"]
     subprocess.run(command, cwd=root, env=os.environ | {"CGO_ENABLED": "0"}, check=True)
     return binary
 
@@ -50,5 +51,4 @@ class NativeHook(BuildHookInterface):
         build_data["tag"] = f"py3-none-{platform}"
         build_data["pure_python"] = False
         build_data["artifacts"] += [str(path.relative_to(root)) for path in build_kernels(root)]
-        if (root / "cmd" / "replayaudit").is_dir():
-            build_data["shared_scripts"][str(build_binary(root))] = "replayaudit"
+        build_data["shared_scripts"][str(build_binary(root, self.metadata.version))] = "replayaudit"

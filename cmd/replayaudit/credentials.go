@@ -17,7 +17,7 @@ var own *credential.Credential
 
 func init() {
 	dir := root.PersistentFlags().String("credential", os.Getenv("REPLAYAUDIT_CREDENTIAL"),
-		"a folder made by 'replayaudit credentials'; turns on TLS (default $REPLAYAUDIT_CREDENTIAL)")
+		"a folder made by 'replayaudit credentials'; turns on TLS; also read from $REPLAYAUDIT_CREDENTIAL")
 	root.PersistentPreRunE = func(*cobra.Command, []string) (err error) {
 		own, err = credential.Load(*dir)
 		return err
