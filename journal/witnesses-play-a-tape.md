@@ -54,6 +54,9 @@ the tape is another chip's. There a third host first checks every operator on it
 - DDP sums its first step in other buckets than later ones, which changes bits. So step 1 cannot be run
   again to compare, and is taped as it happens. A resumed job throws away trial runs until the buckets
   have settled, and so matches an unbroken run.
+- At first nothing was spooled before a hearing ended. An independent review killed a witness, and the
+  culprit stayed in the job. A claim names its tape by digest, so the next attempt can record that tape
+  again, on any chip, and know that it is the same.
 - Seven more set-ups were tried by hand against their unaudited runs. Five matched and verified: bucket
   views, unused parameters, reentrant checkpointing, fused AdamW, and FSDP2 over sequence and loss
   parallelism. `static_graph` ended with other bits, presumably as it changes its buckets a step later.

@@ -123,12 +123,28 @@ class Inquest:
                 checks = Claim.failed if said.failed else Claim.unchecked
                 made = outcome(said.record.made[: len(turns)], checks)
                 inputs = self._player.offer(tape, turns)
-                claims = [crew.claim(crew.work(kind, inputs, crew.rank), made)]
+                claims = [crew.claim(crew.work(kind, inputs, crew.rank, len(turns)), made)]
                 claims[0].chip.CopyFrom(said.chip)
+                if _urgent(claims[0]):
+                    crew.folder.keep_open(claims[0])
+                    crew.spool.claim(claims[0])
             if not tape.whole:  # then it can convict, but not acquit
                 problem = "the disputed work does not fit in max_tape_bytes"
         self.doubt(problem, said.chip if said and problem else None)
         self._hear(claims)
+
+    def into_reopened(self, claims: Sequence[Claim], rerun: Callable[[bool], Watch]) -> None:
+        """Hears claims that a crash left open, if this run gives the very tapes that they name."""
+        crew, mine = self._crew, []
+        again = rerun(any(claim.work.rank == crew.rank for claim in claims))
+        for claim in claims:
+            if claim.work.rank == crew.rank and again.tape:
+                turns = again.probes_by_turn()[: claim.work.part]
+                if self._player.offer(again.tape, turns).hex() == claim.work.inputs:
+                    mine.append(claim)
+                else:
+                    crew.folder.close_claim(claim)
+        self._hear(mine)
 
     def into_replicas(self, record: Record, replicas: Sequence[int]) -> set[int]:
         """Compares updates that several ranks did alike. Returns the ranks that dissent."""
@@ -171,12 +187,14 @@ class Inquest:
         self._doubt = self._doubt or "a collective gave a wrong result, and hides whose it is"
 
     def close(self) -> Finding:
-        """Puts the cases on record. Nothing is spooled before, so all can still be dropped."""
+        """Puts the cases on record. Only failed screens are there already."""
         crew, finding = self._crew, Finding()
         # A witness's claim reaches the judge by relay, so all must have told of theirs by then.
         crew.board.meet(b"")
         convicted = {claim.chip.serial for _, ruling in self._heard for claim in ruling.convicted}
         if 2 * len(convicted) > len(crew.roster.chips):
+            for case, _ in self._heard:
+                crew.folder.close_claim(case.claims[0])
             self._heard, self._doubt = [], "most chips differ from replays; is the job repeatable?"
         for case, ruling in self._heard:
             finding.convicted.update((claim.chip.serial, claim.chip) for claim in ruling.convicted)
@@ -199,4 +217,10 @@ class Inquest:
 
     def _hear(self, mine: Sequence[Claim]) -> None:
         cases = cases_of(self._court.collect(mine))
-        self._heard += zip(cases, self._court.hear(cases, on_record=False), strict=True)
+        on_record = any(_urgent(case.claims[0]) for case in cases)
+        self._heard += zip(cases, self._court.hear(cases, on_record), strict=True)
+
+
+def _urgent(claim: Claim) -> bool:
+    """The screen speaks against it too, so it goes on record at once, in case the job dies."""
+    return claim.work.kind == Work.gradient and claim.checks == Claim.failed

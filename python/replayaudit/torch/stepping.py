@@ -7,6 +7,7 @@ tally, or at a checkpoint's, by the state as it is then.
 import logging
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
 from replayaudit import joining
@@ -84,6 +85,7 @@ class Stepper:
         #: Called before the job stops or goes on tainted, while the state is still the voted one.
         self.rescue: Callable[[], None] = lambda: None
         self._gradient_record = Record([], [], 0, 0)
+        self._unheard = [] if settings.verify else joining.open_claims(self.crew)
         self._spoiled = False
         self._first_step = self.crew.step
         self._memory = Memory(self.crew)
@@ -160,6 +162,7 @@ class Stepper:
         doubts, reasons = self._tally("gradient", waiting, doubt)
         if first and tape:  # what does not fit on this tape will not fit on later ones
             self._limit_samples(1.0 if tape.whole else tape.operators / watch.operators)
+        self._reopen(gradient)
         if not reasons or self._memory.quiet:
             if tape and not reasons:
                 self._memory.replays_agreed()
@@ -179,19 +182,33 @@ class Stepper:
     def _examine_gradient(
         self, inquest: Inquest, gradient: Gradient, watch: Watch, failed: bool, reasons: list[str]
     ) -> None:
-        def rerun(taped: bool) -> Watch:
-            with gradient.keep():
-                again = gradient.run("train", self._evidence_tape() if taped else None).watch
-            resolve(again.prints)
-            return again
-
         said = Statement(self.crew.chip, watch.record(), failed)
         if self.crew.step == 1:  # DDP would sum in other buckets now, but the step is on a tape
             inquest.into_tape(Work.gradient, said if failed else None, watch, vouch=False)
-        elif not inquest.into_gradients(said, rerun):
+        elif not inquest.into_gradients(said, partial(self._rerun, gradient)):
             inquest.blame_exchange()
         if {"exchange", "replicas"} & set(reasons):
             inquest.blame_exchange()
+
+    def _rerun(self, gradient: Gradient, taped: bool) -> Watch:
+        with gradient.keep():
+            again = gradient.run("train", self._evidence_tape() if taped else None).watch
+        resolve(again.prints)
+        return again
+
+    def _reopen(self, gradient: Gradient) -> None:
+        """Their step never took effect, so these cases can name a chip but spoil nothing."""
+        crew = self.crew
+        due = [claim for claim in self._unheard if claim.work.step == crew.step]
+        if due:
+            self._unheard = [claim for claim in self._unheard if claim not in due]
+            inquest = Inquest(self._player, "a case was left open")
+            inquest.into_reopened(due, partial(self._rerun, gradient))
+            convicted = inquest.close().convicted
+            present = {
+                serial: convicted[serial] for serial in convicted.keys() & crew.roster.rank_of
+            }
+            self._respond(Finding(convicted=present), repairable=True)
 
     def _tally(
         self, half: str | None, waiting: list[list[Print]], doubt: Callable[[], Doubts]
