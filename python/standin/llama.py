@@ -13,14 +13,17 @@ from standin.plan import seeded
 
 def model(width: int, layers: int, dtype: torch.dtype, seed: int = 0) -> Any:
     """In the proportions of Llama 3 70B, whose width is 8,192. A token is a byte."""
-    heads = max(4, width // 128)
+    shared_heads = max(2, width // 1024)
+    heads = shared_heads * max(2, width // 128 // shared_heads)
+    width += -width % heads  # Transformers demands a multiple.
     config = LlamaConfig(
         vocab_size=256,
         hidden_size=width,
         intermediate_size=width * 7 // 2,
         num_hidden_layers=layers,
         num_attention_heads=heads,
-        num_key_value_heads=max(2, heads // 8),
+        num_key_value_heads=shared_heads,
+        head_dim=width // heads // 2 * 2,  # Rotary positions turn pairs of values.
         use_cache=False,
     )
     torch.manual_seed(seed)
