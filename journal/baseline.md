@@ -41,6 +41,6 @@ The scenario key `rate` fires at its onset and then by chance, which makes five 
 
 ## Noise
 
-We hoped that alternating runs on one machine would resolve 2%. They do not: two unaudited runs on one machine, 13 minutes apart, took 262 and
+We hoped that alternating runs on one machine would resolve 2%. They do not: two unaudited runs on one machine, a quarter of an hour apart, took 262 and
 307 s, and the shipped settings came out faster than no audit in two rounds of eight. The medians separate
 the three methods; for anything finer, use the in-process account in [making the checks cheap](making-the-checks-cheap.md).
