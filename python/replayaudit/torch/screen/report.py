@@ -19,7 +19,7 @@ LEVELS = {
     "full": Level(products=1, attention=1, others=1),
 }
 
-#: The widest that costs under 5% at width 8,192, as measured on a CPU.
+#: The widest that costs about 5% at width 8,192, as measured on a CPU.
 DEFAULT_LEVEL = "standard"
 
 
