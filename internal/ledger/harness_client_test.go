@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"encoding/gob"
 	"encoding/json"
 	"net/http"
 	"strings"
@@ -16,7 +17,7 @@ func (n *node) do(req request) (resp response) {
 	r, err := testClient.Post("http://"+n.PeerListen+"/test", "application/json", bytes.NewReader(body))
 	if err == nil {
 		defer r.Body.Close()
-		err = json.NewDecoder(r.Body).Decode(&resp)
+		err = gob.NewDecoder(r.Body).Decode(&resp)
 	}
 	if err != nil {
 		resp.Err = err.Error()

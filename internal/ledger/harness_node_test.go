@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"encoding/gob"
 	"encoding/json"
 	"errors"
 	"io"
@@ -71,7 +72,7 @@ func runNode(encoded string) {
 		if resp.Status, resp.Conflict = l.Status(), errors.Is(err, ErrConflict); err != nil {
 			resp.Err = err.Error()
 		}
-		json.NewEncoder(w).Encode(resp)
+		gob.NewEncoder(w).Encode(resp) // not JSON, which takes seconds over a full page under -race
 	}))
 	<-ctx.Done()
 	stop()
