@@ -8,30 +8,7 @@ import (
 	"testing"
 
 	"connectrpc.com/connect"
-
-	"github.com/replayaudit/replayaudit/internal/ledger"
 )
-
-func TestAReadNeverJoinsARoundThatHasBegun(t *testing.T) {
-	begun := make(chan chan ledger.Revision)
-	rs := &rounds{barrier: func() (ledger.Revision, error) {
-		result := make(chan ledger.Revision)
-		begun <- result
-		return <-result, nil
-	}}
-	go rs.wait(t.Context())
-	old, late := <-begun, make(chan ledger.Revision)
-	go func() {
-		revision, _ := rs.wait(t.Context())
-		late <- revision
-	}()
-	fresh := <-begun
-	old <- 1
-	fresh <- 2
-	if revision := <-late; revision != 2 {
-		t.Errorf("a read got revision %d, from a round that began before it", revision)
-	}
-}
 
 func TestAFullLaneHoldsUpOnlyItsOwnRun(t *testing.T) {
 	var ls lanes

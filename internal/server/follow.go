@@ -88,7 +88,7 @@ func (s *server) barrier(ctx context.Context) (stale bool, err error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
-	revision, err := s.rounds.wait(ctx)
+	revision, err := s.ledger.Barrier(ctx)
 	if err != nil {
 		return true, nil
 	}

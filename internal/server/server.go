@@ -51,7 +51,6 @@ type server struct {
 	machines machines
 	couriers []*courier
 	repairs  stream[*api.Repair]
-	rounds   rounds
 	lanes    lanes
 
 	mu   sync.RWMutex
@@ -62,7 +61,6 @@ type server struct {
 func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	s := &server{Config: config, ledger: l, alive: ctx, lagging: make(chan struct{}, 1), runs: map[string]*run{}}
-	s.rounds.barrier = s.askMajority
 	s.followed.Store(&followed{replaced: make(chan struct{})})
 	s.setOwner(ledger.Peer{})
 	s.repairs.ledger, s.repairs.name, s.repairs.apply = l, repairsStream, s.machines.repair
