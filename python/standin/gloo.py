@@ -2,6 +2,7 @@
 
 import os
 import socket
+from collections.abc import Sequence
 from datetime import timedelta
 
 import torch.distributed as dist
@@ -49,14 +50,10 @@ class Gloo(GlooGroup):
     def exchange(self, step: int, gradient: Array) -> Array:
         self._step = step
         self._hit("grad_after_evidence", gradient.reshape(-1))
-        total = super().exchange(step, gradient)
-        if self._injector:
-            # Gloo's own sums are out of reach, so each rank stands for the summer of one share.
-            start, stop = (total.size * i // self.size for i in (self.rank, self.rank + 1))
-            total[:start] = total[stop:] = 0
-            self._hit("reduction_sum", total[start:stop])
-            total = super().exchange(step, total)
-        return self._hit("reduced_grad", total)
+        return self._hit("reduced_grad", super().exchange(step, gradient))
+
+    def add(self, pieces: Sequence[Array]) -> Array:
+        return self._hit("reduction_sum", super().add(pieces))
 
     def _hit(self, output: str, array: Array) -> Array:
         if self._injector and self._step and array.size:

@@ -8,8 +8,11 @@ import sys
 from pathlib import Path
 
 import pytest
+from ranks import on_ranks
 
 from standin import local
+from standin.config import Config
+from standin.worker import Host, Worker
 
 ROOT = Path(__file__).parents[2]
 TORCHRUN = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=3", "--standalone"]
@@ -75,6 +78,22 @@ def test_a_drill_replaces_a_llamas_faulty_host(tmp_path):
     done = subprocess.run([*drill, "--out", tmp_path], capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
     assert "named h1w0; checkpoint 20 is screened" in done.stdout
+
+
+@pytest.mark.parametrize("output", ["reduced_grad", "reduction_sum"])
+def test_on_gloo_a_wrong_copy_or_sum_names_its_chip(tmp_path, output):
+    fault = {"chips": ["h1w0"], "output": output, "bits": [0], "steps": [3]}
+    (tmp_path / "faults.json").write_text(json.dumps({"corruptions": [fault]}))
+    config = Config(hosts=3, steps=5, exchange="torch", folder=str(tmp_path / "run"))
+    for line in on_ranks(3, last_words, config, tmp_path):
+        assert (line["kind"], line["convicted"]) == ("stopped", ["h1w0"])
+
+
+def last_words(rank, coordinator, config, root):
+    name, faults, lines = f"h{rank}", root / "faults.json", []
+    host = Host(name=name, slot=rank, coordinator=coordinator, spool=root / name, faults=faults)
+    Worker(config, host, 0, lines.append).run()
+    return lines[-1]
 
 
 def test_the_stand_in_reaches_the_same_state_on_gloo(tmp_path):

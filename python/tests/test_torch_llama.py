@@ -133,6 +133,12 @@ def test_a_wrong_auditor_is_named_instead_of_the_chip_that_it_audits(tmp_path, s
     assert (job.named, job.grades["attempt-1-step-4"]) == ([("h2w0", 2)], "sampled")
 
 
+def test_an_auditor_that_always_errs_alike_is_not_taken_for_a_mixed_fleet(tmp_path, service):
+    job = Job(tmp_path, service, "ddp", hosts=4, steps=1)
+    job.train(fault("h2w0", 1, during="replay", on_recompute="identical", **LARGE))
+    assert job.named == [("h2w0", 1)]
+
+
 def test_a_damaged_tally_is_counted_again_and_a_damaged_file_spoils_one_checkpoint(
     tmp_path, service
 ):

@@ -74,7 +74,7 @@ def job(rank, coordinator, root, flaw, resume=None):
     [
         ("nondeterministic", "use_deterministic_algorithms"),
         ("threads", "OMP_NUM_THREADS"),
-        ("kernel", "their kernels differ"),
+        ("kernel", "Their kernels differ"),
         ("counts", "other results each time"),
         ("bypasses", "torch.library"),
         ("clashes", "different weights called 0.weight"),

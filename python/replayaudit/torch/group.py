@@ -9,7 +9,7 @@ import numpy as np
 import torch
 import torch.distributed as dist
 
-from replayaudit.job import Array, PeerLostError
+from replayaudit.job import Array, Copy, Hop, PeerLostError
 from replayaudit.tally import MAX_FIELDS
 
 
@@ -22,7 +22,7 @@ class GlooGroup:
         self.rank, self.size = dist.get_rank(), dist.get_world_size()
         with peers():
             self.raw: Any = dist.new_group(backend="gloo", timeout=timedelta(seconds=deadline_s))
-        self._total: Array = np.empty(0)
+        self._trace: tuple[list[Hop], list[Copy]] = [], []
 
     def gather(self, item: bytes) -> Sequence[bytes]:
         items = [b""] * self.size
@@ -35,21 +35,33 @@ class GlooGroup:
         # Gloo aborts the process if lengths differ, so all tallies have the same.
         total = np.zeros(2 * MAX_FIELDS + 2, np.int64)
         total[: len(words)] = words
-        return self._sum(total)[: len(words)]
+        with peers():
+            dist.all_reduce(torch.from_numpy(total), group=self.raw)
+        return total[: len(words)]
 
     def exchange(self, step: int, gradient: Array) -> Array:
-        if self._total.size != gradient.size:
-            self._total = np.empty(gradient.size, gradient.dtype)
-        self._total[:] = gradient.reshape(-1)
-        return self._sum(self._total)
+        """Each rank sums one share. An all-reduce would hide who summed and who passed on what."""
+        cuts = [gradient.size * rank // self.size for rank in range(self.size + 1)]
+        shares = np.diff(cuts).tolist()
+        mine = [shares[self.rank]] * self.size
+        pieces = list(self._swap(gradient.reshape(-1), shares, mine).reshape(self.size, mine[0]))
+        hop = Hop(received=pieces, sent=self.add(pieces))
+        others = (rank for rank in range(self.size) if rank != self.rank)
+        self._trace = [hop], [Copy(rank, cuts[rank], cuts[rank + 1]) for rank in others]
+        return self._swap(np.tile(hop.sent, self.size), mine, shares)
 
-    def trace(self) -> None:
-        """Gloo does not say which rank summed what."""
+    def add(self, pieces: Sequence[Array]) -> Array:
+        return np.asarray(np.sum(pieces, 0, pieces[0].dtype))
 
-    def _sum(self, values: Array) -> Array:
+    def trace(self) -> tuple[Sequence[Hop], Sequence[Copy]]:
+        return self._trace
+
+    def _swap(self, values: Array, sent_sizes: list[int], received_sizes: list[int]) -> Array:
+        received = np.empty(sum(received_sizes), values.dtype)
+        buffers = torch.from_numpy(received), torch.from_numpy(values)
         with peers():
-            dist.all_reduce(torch.from_numpy(values), group=self.raw)
-        return values
+            dist.all_to_all_single(*buffers, received_sizes, sent_sizes, self.raw)
+        return received
 
 
 @contextlib.contextmanager

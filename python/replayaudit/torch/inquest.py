@@ -63,6 +63,7 @@ class Inquest:
         replays = self._court.collect(sample.dispute[1:])
         against = [claim for claim in replays if claim.work.rank == crew.rank]
         problem, claims = "", []
+        excused = first and self._auditor_alone_at_fault(sample, replays, against)
         if against and own and sample.tape:
             faithful, repeats = self._player.play_own(sample.tape, own.work.step)
             claims = [own, *against] if faithful else []
@@ -71,10 +72,15 @@ class Inquest:
                     "a tensor changed between two operators; register custom kernels with "
                     "torch.library, and do not write to tensors through NumPy or pointers"
                 )
-            elif first and repeats and Claim.failed not in (own.checks, against[0].checks):
+            elif (
+                first
+                and repeats
+                and not excused
+                and Claim.failed not in (own.checks, against[0].checks)
+            ):
                 problem = (
                     f"it and {against[0].chip.name} each get their own result from the same "
-                    "operators, every time; their kernels differ, or one is broken for good"
+                    "operators, every time. Their kernels differ, or either one is broken for good"
                 )
         if first:
             refuse(crew, problem)
@@ -214,6 +220,18 @@ class Inquest:
             self._court.close(Hearing(work=work, suspects=suspects, note=self._doubt))
         finding.spoiled = self.explained or bool(finding.unresolved)
         return finding
+
+    def _auditor_alone_at_fault(
+        self, sample: Sample, replays: Sequence[Claim], against: Sequence[Claim]
+    ) -> bool:
+        """A collective. If this rank's auditor got the same work right in training, as a third
+        chip found, then its kernels are like the others', and its replay can be heard."""
+        crew, disputed = self._crew, {claim.work.rank for claim in replays}
+        operators = sample.tape.operators if sample.tape else 0
+        speaks = sample.dispute and crew.rank not in disputed
+        borne_out = crew.board.meet(b"[%d %d]" % (crew.rank, operators) if speaks else b"")
+        auditors = (crew.roster.rank_of[claim.chip.serial] for claim in against)
+        return any(b"[%d %d]" % (rank, operators) in borne_out for rank in auditors)
 
     def _hear(self, mine: Sequence[Claim]) -> None:
         cases = cases_of(self._court.collect(mine))

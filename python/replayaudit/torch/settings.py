@@ -44,6 +44,8 @@ class TorchSettings(Settings):
             "service": os.environ.get("REPLAYAUDIT_SERVICE", ""),
             "accept": os.environ.get("REPLAYAUDIT_ACCEPT", "clean"),
         }
+        if "REPLAYAUDIT_RESUME" in os.environ:  # as `replayaudit supervise` sets it
+            defaults["resume"] = os.environ["REPLAYAUDIT_RESUME"]
         if "listen_host" not in options:
             defaults["listen_host"] = _own_address(group)
         return cls(folder=Path(folder).absolute(), **defaults | options)
