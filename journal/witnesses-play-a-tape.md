@@ -57,6 +57,12 @@ the tape is another chip's. There a third host first checks every operator on it
 - At first nothing was spooled before a hearing ended. An independent review killed a witness, and the
   culprit stayed in the job. A claim names its tape by digest, so the next attempt can record that tape
   again, on any chip, and know that it is the same.
+- The stand-in's exchange on gloo was an all-reduce, so a chip that kept spoiling its own copy of the sum was
+  never named. We tried naming a sole dissenter, and dropped that: in a ring, the last to pass a value on may
+  be at fault. Two direct all-to-alls have known sources, and name a wrong sum's chip as well.
+- We filed a sharded update's tape under the kind `update`, where every claim counts as a replica's. A
+  review's drill then named a bad auditor on one replay and the original. The chip was guilty, but that
+  breaks the first promise. Such tapes are now filed like any other replayed work.
 - Seven more set-ups were tried by hand against their unaudited runs. Five matched and verified: bucket
   views, unused parameters, reentrant checkpointing, fused AdamW, and FSDP2 over sequence and loss
   parallelism. `static_graph` ended with other bits, presumably as it changes its buckets a step later.

@@ -31,13 +31,14 @@ class LlamaWorker(Seat):
         plan = json.loads(host.faults.read_text()) if host.faults else {}
         self._outputs = {each.get("output") for each in plan.get("corruptions") or ()}
         self._injector = TorchInjector(host.faults, self.chip.name, host.name, self.injected)
+        self._at_work = False
         torch.set_num_threads(1)  # a chip is one core
         torch.use_deterministic_algorithms(True)
 
     def run(self) -> int:
         try:
             gloo.connect(self.host.coordinator, self.rank, self.config.chips)
-            with faulty_audit(self._injector, self._outputs):
+            with faulty_audit(self._injector, self._outputs, lambda: self._at_work):
                 self._train(LlamaJob(self.config))
         except (PeerLostError, RuntimeError) as error:
             # Gloo raises plain RuntimeErrors, which name its source files.
@@ -96,6 +97,8 @@ class LlamaWorker(Seat):
         with contextlib.ExitStack() as stack:
             if during in ("train", "replay"):
                 stack.enter_context(self._injector.working(step, during))
+                self._at_work = True
+                stack.callback(setattr, self, "_at_work", False)
             if during == "train" and self._outputs & {"reduction_sum", "grad_after_evidence"}:
                 stack.enter_context(FaultySums(self._injector))
             yield

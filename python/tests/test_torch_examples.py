@@ -81,9 +81,10 @@ def test_a_drill_replaces_a_llamas_faulty_host(tmp_path):
 
 
 @pytest.mark.parametrize("output", ["reduced_grad", "reduction_sum"])
-def test_on_gloo_a_wrong_copy_or_sum_names_its_chip(tmp_path, output):
+@pytest.mark.parametrize("seed", range(4))  # so that the chip's own share is hit, and others' too
+def test_on_gloo_a_wrong_copy_or_sum_names_its_chip(tmp_path, output, seed):
     fault = {"chips": ["h1w0"], "output": output, "bits": [0], "steps": [3]}
-    (tmp_path / "faults.json").write_text(json.dumps({"corruptions": [fault]}))
+    (tmp_path / "faults.json").write_text(json.dumps({"seed": seed, "corruptions": [fault]}))
     config = Config(hosts=3, steps=5, exchange="torch", folder=str(tmp_path / "run"))
     for line in on_ranks(3, last_words, config, tmp_path):
         assert (line["kind"], line["convicted"]) == ("stopped", ["h1w0"])

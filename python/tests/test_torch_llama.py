@@ -3,10 +3,12 @@
 import json
 import os
 import uuid
+from unittest.mock import Mock
 
 import pytest
 from ranks import on_ranks
 
+from replayaudit.evidence_pb2 import Evidence
 from replayaudit.sampling import Sampling
 from standin.config import Config
 from standin.llama_worker import LlamaWorker
@@ -131,6 +133,17 @@ def test_a_wrong_auditor_is_named_instead_of_the_chip_that_it_audits(tmp_path, s
     )
     job.train(fault("h2w0", 2, during="replay", **LARGE))
     assert (job.named, job.grades["attempt-1-step-4"]) == ([("h2w0", 2)], "sampled")
+
+
+def test_it_takes_two_replays_to_name_the_auditor_of_a_sharded_update(tmp_path, service):
+    job = Job(tmp_path, service, "fsdp", steps=2, replay_share=1, on_named="continue")
+    spools, job.service = tmp_path / "spools", Mock()  # so that the evidence stays to be read
+    job.train(fault("h1w0", 2, during="replay", on_recompute="identical", output="evidence"))
+    records = (Evidence.FromString(path.read_bytes()[8:]) for path in spools.glob("h0/outbox/*"))
+    hearings = [record.hearing for record in records if record.HasField("hearing")]
+    assert len(hearings) == 2  # the gradient's sample, and the update's
+    for hearing in hearings:
+        assert len({c.chip.host for c in hearing.claims if c.replay} - {"h1"}) == 2
 
 
 def test_an_auditor_that_always_errs_alike_is_not_taken_for_a_mixed_fleet(tmp_path, service):

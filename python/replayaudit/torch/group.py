@@ -45,10 +45,11 @@ class GlooGroup:
         shares = np.diff(cuts).tolist()
         mine = [shares[self.rank]] * self.size
         pieces = list(self._swap(gradient.reshape(-1), shares, mine).reshape(self.size, mine[0]))
-        hop = Hop(received=pieces, sent=self.add(pieces))
+        total = self._swap(np.tile(self.add(pieces), self.size), mine, shares)
+        hop = Hop(received=pieces, sent=total[cuts[self.rank] : cuts[self.rank + 1]])
         others = (rank for rank in range(self.size) if rank != self.rank)
         self._trace = [hop], [Copy(rank, cuts[rank], cuts[rank + 1]) for rank in others]
-        return self._swap(np.tile(hop.sent, self.size), mine, shares)
+        return total
 
     def add(self, pieces: Sequence[Array]) -> Array:
         return np.asarray(np.sum(pieces, 0, pieces[0].dtype))

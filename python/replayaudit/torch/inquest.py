@@ -18,6 +18,8 @@ from replayaudit.torch.watch import Record, Watch
 
 #: Replicas whose claims stand for the majority.
 PANEL = 7
+#: Not `update`: that kind says that every claim is a replica's, so the original would be a witness.
+TAPED_UPDATE = Work.micro_batch
 _SAMPLED = 1  # the `part` of work that was sampled
 
 
@@ -62,29 +64,24 @@ class Inquest:
                 mine.checks = Claim.failed
         replays = self._court.collect(sample.dispute[1:])
         against = [claim for claim in replays if claim.work.rank == crew.rank]
-        problem, claims = "", []
-        excused = first and self._auditor_alone_at_fault(sample, replays, against)
+        problem, claims, faithful = "", [], True
+        unexplained = first and not self._auditor_alone_at_fault(sample, replays, against)
         if against and own and sample.tape:
             faithful, repeats = self._player.play_own(sample.tape, own.work.step)
             claims = [own, *against] if faithful else []
-            if not faithful:
+            if not faithful and own.work.step == 1:
                 problem = (
                     "a tensor changed between two operators; register custom kernels with "
                     "torch.library, and do not write to tensors through NumPy or pointers"
                 )
-            elif (
-                first
-                and repeats
-                and not excused
-                and Claim.failed not in (own.checks, against[0].checks)
-            ):
+            elif unexplained and repeats and Claim.failed not in (own.checks, against[0].checks):
                 problem = (
                     f"it and {against[0].chip.name} each get their own result from the same "
                     "operators, every time. Their kernels differ, or either one is broken for good"
                 )
         if first:
             refuse(crew, problem)
-        self.doubt("a value changed between two operators", crew.chip if problem else None)
+        self.doubt("a value changed between two operators", None if faithful else crew.chip)
         self._hear(claims)
 
     def into_gradients(

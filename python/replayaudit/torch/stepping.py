@@ -18,7 +18,7 @@ from replayaudit.job import PeerLostError
 from replayaudit.sampling import Sampling
 from replayaudit.stepping import Memory, StoppedError
 from replayaudit.torch.exchange import Balance
-from replayaudit.torch.inquest import Inquest, Statement, sampled_work
+from replayaudit.torch.inquest import TAPED_UPDATE, Inquest, Statement, sampled_work
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.prints import Print, combine, fingerprint, resolve
 from replayaudit.torch.replaying import Beneath, Player, Sample
@@ -176,7 +176,8 @@ class Stepper:
         if reasons != ["disputes"] and not (step == 1 and inquest.explained):
             self._examine_gradient(inquest, gradient, watch, bool(doubts.alarms), reasons)
         finding = inquest.close()
-        self._respond(finding, repairable=not repairing)
+        # DDP would sum step 1 in other buckets now, and so leave the unaudited trajectory.
+        self._respond(finding, repairable=not repairing and step > 1)
         return run, finding
 
     def _examine_gradient(
@@ -258,7 +259,7 @@ class Stepper:
             doubts.alarms = flagged or made != watch.record().made
         step = self.crew.step
         if step == self._first_step or self._sampling.at(step):
-            self._cross_check(doubts, watch.tape, Work.update, step)
+            self._cross_check(doubts, watch.tape, TAPED_UPDATE, step)
         return doubts
 
     def _examine_update(self, watch: Watch, doubts: Doubts, reasons: list[str]) -> Finding:
@@ -266,7 +267,7 @@ class Stepper:
         if doubts.sample:
             inquest.into_samples(doubts.sample, first=crew.step == self._first_step)
         said = Statement(crew.chip, watch.record(), failed=bool(doubts.alarms))
-        inquest.into_tape(Work.update, said if said.failed else None, watch, vouch=False)
+        inquest.into_tape(TAPED_UPDATE, said if said.failed else None, watch, vouch=False)
         if "replicas" in reasons:
             # If the job goes on, those that differ are nobody's replica any more.
             dissenters = inquest.into_replicas(said.record, self._replicas)

@@ -7,7 +7,7 @@ from replayaudit.evidence_pb2 import Grade, Work
 from replayaudit.inquest import Finding
 from replayaudit.stepping import StoppedError
 from replayaudit.torch import preflight
-from replayaudit.torch.inquest import Inquest, Statement
+from replayaudit.torch.inquest import TAPED_UPDATE, Inquest, Statement
 from replayaudit.torch.prints import resolve
 from replayaudit.torch.replaying import Beneath, Player
 from replayaudit.torch.running import Gradient
@@ -106,7 +106,7 @@ class Verifier(Stepper):
     def _examine_update(self, watch: Watch, doubts: Doubts, reasons: list[str]) -> Finding:
         said = self._statement("update")
         inquest = Inquest(self._player, "the update differs from the original run")
-        inquest.into_tape(Work.update, said if doubts.strays else None, watch, vouch=True)
+        inquest.into_tape(TAPED_UPDATE, said if doubts.strays else None, watch, vouch=True)
         self._conclude(inquest, said.record, watch.record(), steady=reasons == ["strays"])
         raise StoppedError(inquest.close())
 
