@@ -125,7 +125,7 @@ ledger-faults:
 # About 10 minutes. Other draws: make review REVIEW=61-200
 REVIEW ?= review/scenarios/*.toml 1-60
 .PHONY: review
-review: all
+review: torch
 	.venv/bin/python review/run.py $(REVIEW)
 
 # The service under generated hosts; see docs/scale.md. About 13 minutes on 16 cores.
