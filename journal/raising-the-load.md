@@ -1,0 +1,109 @@
+# Raising the load until something breaks
+
+**The problem.** Five nodes should carry 131,072 chips at a step a second, and 10,000 reads a second.
+Nothing had been run with more than a few hundred agents. All hosts here are generated, so the figures
+show capacity and nothing about detection. "Locally" means a 32-core machine that other work kept at a
+load of 20 to 1,000: trust its CPU figures more than its times. Each figure is from one run.
+
+## The generator
+
+It runs the agent's own shipper over a spool in memory, and not a loop that sends reports. That mattered
+at once: the first failure was in how agents behave together, which a simpler generator would have missed.
+A process may open only so many files, so each takes 2,048 hosts.
+
+## 1. Every host reports in the same instant
+
+The first ceiling (85a65d7, whose agent and service behave as `baseline` does) never got past step 8. Of
+60,000 reads, 98% failed, and the generator fell behind. It also collapsed without readers, and again on
+a quiet virtual machine. Checkpoint 0 was certified early, so the judge was not the problem. But 16,384
+agents each sent 6 KiB at once, and each asked another node as well after 0.8 s without an answer. Each
+node opened a connection to the leader for every request that it passed on. After a timeout everyone
+began again within half a second.
+
+The service needs three of those reports. Two options:
+
+- Followers could answer reports that are already settled from memory. That would halve the work, but
+  not the burst. We did not build it.
+- **Agents take turns** (9d5401a). A report says how many hosts the job has, so an agent waits a random
+  time of up to 1 ms for each, at most 16 s. The first three of 16,384 still come within milliseconds.
+  Polls for feedback slow down likewise. No message changed, and claims and hearings never wait.
+
+The same load then ran through, with the generator at most 0.07 s late. On one virtual machine of 8 cores
+(`scenarios/capacity.toml`):
+
+| | chips | nodes' CPU in 79 s | calls | largest node | chips for each core |
+|---|---|---|---|---|---|
+| before | 32,768 | 45.1 s | 74,472 | 327 MiB | 57,000 |
+| before | 131,072 | void | | | |
+| now | 32,768 | 28.1 s | 25,655 | 105 MiB | 92,000 |
+| now | 131,072 | 42.6 s | 46,184 | 206 MiB | 243,000 |
+
+Turns rely on agents behaving. So each node also passes on only 32 requests of a run at a time, and
+closes idle connections beyond 8,192 (3751225). We added both by reasoning, and have no figure without them.
+
+## 2. Reads hardly share their barrier, and we left it so
+
+10,000 reads a second cost the nodes 125 s of CPU in 16 s. The profile was raft's messages and the
+scheduler: a round trip to a majority is so quick that almost every read had its own. We made each node
+start a round at most every 3 ms (3751225).
+
+| least gap between rounds | five virtual machines: CPU | median | slowest 1% |
+|---|---|---|---|
+| none | 39.9 s | 4.3 ms | 8.0 ms |
+| 1 ms | 40.7 s | 5.1 ms | 11.0 ms |
+| 3 ms | 32.5 s | 5.3 ms | 9.6 ms |
+
+Locally it seemed to halve the CPU, and raised the median from 1.3 ms to about 4. That looked like a
+bargain against a limit of 50 ms, and it was **a wrong guess**. In the whole ceiling the slowest 1% took
+1.1 s locally and 0.74 s on separate machines. Each of the drill's readers has one read in flight and
+another due every 10 ms. An election leaves it over a second behind, and it catches up only by what an
+answer takes less than 10 ms. So a few milliseconds decide whether an election spoils half a percent of
+the reads or several. CPU is no target and time is, so we removed the pacing (b4752c7).
+
+Locally the slowest 1% then took 63 ms, at a load of 20 to 40 or more, with the nodes using 6 cores and not 4.4.
+That still misses the limit. We had no time to repeat the whole ceiling on separate machines, and expect a
+miss there: in two shorter runs without pacing, each with an election, it was 0.7 s and 1.2 s. A quicker
+election, or answers that wait less long for one, would be next.
+
+## 3. Old checkpoints
+
+Reading the code for the 40-day run, we found that a page of `Checkpoints` copied all 4,096, that
+`Status` sorted every host (4% of the nodes' profile), and that each checkpoint kept 65 decoded files and
+a monitor for good. Now the list stays encoded, and monitors are let go (2994e7b). With 2,880 checkpoints
+the largest node went from 184 to 152 MiB, and a page from 4.4 to 2.7 ms.
+
+Memory is bounded but not flat. Over the 40 days a node grew from 70 to 170 MiB. With 4,096, 8,192 and
+12,288 checkpoints behind it, it peaked at 168, 235 and 265 MiB. The list stops at 4,096; etcd's mapped
+file and its last 10,000 raft entries count too, but we did not measure their shares.
+
+## 4. A million chips
+
+`scenarios/million.toml` has 131,072 hosts in four runs, each generated on its own machine. Nothing
+broke but the reads, as above. All 100 chips were named, the slowest in 2.75 s during the election, and the
+largest node took 458 MiB. Every node sat at its limit of connections. The leader used 2.1 of its 8 cores, and
+the others 0.8 to 1.5. One run of that size was not tried.
+
+## 5. A storm
+
+In `scenarios/storm.toml` 16,384 hosts lose power and return, send everything again, and then 4,096 chips
+raise an alarm in one step, while 600 readers never drain. Another run's 55 verdicts took 0.41 s at the
+median and 0.45 s at worst, of which 0.4 s is its step and replay. The largest node took 827 MiB.
+
+The storm's own run did worse. An inquest hears about 1,024 cases, and only 994 chips were named, in up to
+6.6 s. Nobody innocent was named and nothing later was clean. We have not found out what became of the
+other 30; the judge's limit of 1,024 kept cases is the suspect.
+
+## What would break at ten million, on paper
+
+That is 1,250,000 hosts.
+
+- **The leader.** Every call goes through it. With the turns capped at 16 s and the polls at 50 s, that
+  is 78,000 reports (340 MiB) a second after a checkpoint, and 25,000 polls a second always. Only a few
+  hundred hosts should report a checkpoint at all, and the rest only if it stays uncertified. Followers
+  should hand out feedback themselves.
+- **Connections.** Past 41,000 hosts most calls open a new one, with a handshake under TLS.
+- **Feedback** lists up to 4,096 named chips in every reply. It needs a version, so that it is sent once.
+- **The judge** remembers the progress of 131,072 hosts a run, and a hearing has room for 512 claims.
+- **Joining.** A step and an inquest use a tree, but when a job starts every worker gets every other's
+  greeting and builds the whole roster: some 300 bytes a chip, so 3 GB on each worker. It is 40 MB
+  already at 131,072, and would be the first thing to fail.
