@@ -1,0 +1,24 @@
+# The journal
+
+One file for each key decision: the problem, what was tried and what it gave, and what we got wrong.
+
+| | decision |
+|---|---|
+| **The check** | [One sketch for the check, the fingerprint and the checksum](one-sketch-for-check-and-fingerprint.md) |
+| | [Making the checks cheap](making-the-checks-cheap.md) |
+| | [The baseline](baseline.md), and why it first named 100% and not 18% |
+| **The inquest** | [Inquests meet on a side channel](inquests-off-the-collectives.md) |
+| | [Blaming the right chip for a wrong sum](who-can-be-blamed.md) |
+| **The service** | [From the spool to a verdict](spool-to-verdict.md) |
+| | [A judge that any node can take over](a-judge-that-any-node-can-take-over.md) |
+| | [No node trusts its disk](no-node-trusts-its-disk.md) |
+| | [Are the files still there?](are-the-files-still-there.md) |
+| | [From a verdict to a resumed run](the-operators-side.md) |
+| **Scale** | [Every claim, or a tally](every-claim-or-a-tally.md) |
+| | [Raising the load](raising-the-load.md) |
+| **PyTorch** | [Witnesses play a tape](witnesses-play-a-tape.md) |
+| | [Screening floating point](screening-floating-point.md) |
+| **Proof** | [Simulating the judge](simulating-the-judge.md) |
+| | [Staging faults without root](staging-faults-without-root.md) |
+| | [How `make chaos` gets to a thousand faults](chaos.md) |
+| | [An independent review](independent-review.md), and [one of the PyTorch path](independent-review-of-pytorch.md) |
