@@ -30,7 +30,7 @@ class LlamaWorker(Seat):
         super().__init__(config, host, index, output)
         plan = json.loads(host.faults.read_text()) if host.faults else {}
         self._outputs = {each.get("output") for each in plan.get("corruptions") or ()}
-        self._injector = TorchInjector(host.faults, self.chip.name, host.name, self.injected)
+        self._injector = TorchInjector(host.faults, self.chip.name, host.name, self._struck)
         self._at_work = False
         torch.set_num_threads(1)  # a chip is one core
         torch.use_deterministic_algorithms(True)
@@ -38,7 +38,7 @@ class LlamaWorker(Seat):
     def run(self) -> int:
         try:
             gloo.connect(self.host.coordinator, self.rank, self.config.chips)
-            with faulty_audit(self._injector, self._outputs, lambda: self._at_work):
+            with faulty_audit(self._injector, self._outputs):
                 self._train(LlamaJob(self.config))
         except (PeerLostError, RuntimeError) as error:
             # Gloo raises plain RuntimeErrors, which name its source files.
@@ -85,6 +85,12 @@ class LlamaWorker(Seat):
             print(*getattr(stop, "__notes__", []) * (self.rank == 0), end="", file=sys.stderr)
             raise _Stopped from None
         self.finished(lambda: _sha256(state))
+
+    def _struck(self, **fields: Any) -> None:
+        # Outside a step's work come the prints of the state, which are the step before's evidence.
+        if fields["output"] == "evidence" and not self._at_work:
+            fields["step"] = max(1, fields["step"] - 1)
+        self.injected(**fields)
 
     def _strike(self, output: str, tensors: list[torch.Tensor], done: int) -> None:
         if output in self._outputs and (held := [t for t in tensors if local(t).numel()]):

@@ -1,7 +1,7 @@
 """Brings within the injector's reach the buffers that are no operator's output."""
 
 import contextlib
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Collection, Iterator
 from types import SimpleNamespace
 from typing import Any
 from unittest.mock import patch
@@ -19,9 +19,7 @@ from standin.torch_injector import TorchInjector
 
 
 @contextlib.contextmanager
-def faulty_audit(
-    injector: TorchInjector, outputs: Collection[object], at_work: Callable[[], bool]
-) -> Iterator[None]:
+def faulty_audit(injector: TorchInjector, outputs: Collection[object]) -> Iterator[None]:
     """The audit runs on the faulty chip too. It has no hooks for that, so it is patched."""
     true_tally, true_save = GlooGroup.tally, torch.save
 
@@ -34,9 +32,7 @@ def faulty_audit(
         return struck("tally", true_tally(group, phase, words))
 
     def fingerprint(raw: memoryview) -> int:
-        # Outside a step's work come the prints of the state, which are the step before's evidence.
-        value = np.array([xxhash.xxh3_64_intdigest(raw)], np.uint64)
-        return int((struck("evidence", value) if at_work() else value)[0])
+        return int(struck("evidence", np.array([xxhash.xxh3_64_intdigest(raw)], np.uint64))[0])
 
     def save(value: Any, *args: Any, **kwargs: Any) -> None:
         if isinstance(value, torch.Tensor) and value.numel():
