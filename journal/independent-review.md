@@ -10,7 +10,7 @@ to explain a failure that it had already seen. [The promises](../docs/promises.m
 They used 1, 3 and 5 nodes, eight had generated hosts, and only three used PyTorch. `review/check.py` judged each history, and
 every untainted job had to end on the state of a run with no fault and no auditing. The checker did
 fail on five doctored histories: a lost verdict, a changed one, an innocent chip, one witness, and a
-tainted "clean". `make review` repeats 31 of the scenarios and 60 draws.
+tainted "clean". `make review` repeats 31 of the scenarios, three from the [PyTorch review](independent-review-of-pytorch.md), and 60 draws.
 
 **On 9 virtual machines:** a cluster of five nodes and one of three, 2 cores each, and an 8-core machine
 for trainers and readers. Jobs of 6 hosts and 18 chips ran one after another, with `repair` and `continue`
@@ -46,12 +46,12 @@ majority of the disks lived. The findings were about culprits that got away and 
 | 2 | With three hosts, one spool full for 0.5 s left the last checkpoint pending for good | *last-report-unwritten* | Fixed in 7332215; passes, but depends on timing |
 | 3 | A job of one host is refused, so its drill exits with 2 | | Kept: the error says what to do |
 | 4 | Spools full for 4 s lost an inquest. The culprit went back to work, and "clean" stood at 50 where 129 was sound | *spools-full-at-fault*, *spools-full-continue* | Fixed in 7332215; both pass |
-| 5 | A rollback with new data during an inquest left the case open for good. No command settles a case on spare machines | *job-dies-mid-inquest-new-data* | Documented as a limit. It failed twice, and passed once after 7332215 |
+| 5 | A rollback with new data during an inquest left the case open for good. No command settles a case on spare machines | *job-dies-mid-inquest-new-data* | Documented as a limit. It failed twice, passed once after 7332215, and failed in the repeat below |
 | 6 | A chip with a bad copy of the sum got away if a witness died | *witness-dies-reduced_grad* | Fixed in 7332215; passes |
 | 7 | In a job of three hosts, one that is cut off stops certificates | *three-hosts-one-cut-off* | Kept; the scenario allows it |
 | 8 | The drill says that promise 4 broke when the only node loses its disk, which the promise does not cover | | Reported |
 | 9 | Eight drills could not start, as the machine ran out of ports while 4,096 real chips ran beside them | | See 2429cb8; not checked again |
-| 10 | In a Llama job, a witness that dies during the inquest loses the case, and a one-off culprit goes unnamed | | Open; [documented](../docs/pytorch.md) |
+| 10 | In a Llama job, a witness that dies during the inquest loses the case, and a one-off culprit goes unnamed | `scenarios/llama.toml` | Fixed in c524902 where the screen failed; the first drill now passes. Other cases are [still lost](../docs/pytorch.md) |
 
 Documented limits were confirmed too. With one of three nodes gone for good, restarting another stops
 the service until an operator acts. So does a power cut of four nodes when the fifth is gone. And a one-off
@@ -77,3 +77,44 @@ fault goes unnamed if the whole job dies in the instant that it strikes; the ste
 | e7e83c4, b431d2d | Yes. A retried append must still reach the exact head; every buffer must still be drawn |
 | f6cfeee | **No.** It cut schedules from 500 to 400, replayed seeds from 50 to 5, and two floods. The old sizes passed in 12 s, and were restored |
 | eca6b00 | **No.** It deleted three unrelated kernel tests, since restored. It also leaves the old momentum and the size of the step to the vote, so replicas that are wrong alike there pass. Twelve drills with replicas wrong alike could not reach that gap |
+
+## The repeat, after the last fixes
+
+Another reviewer, who also wrote none of the system, ran all of this once on c6d0eb7. No healthy chip was
+named, no tainted checkpoint was called clean, and no verdict was lost.
+
+**On 9 virtual machines,** laid out and loaded as above, without TLS: 18 faults on each cluster in 6 minutes,
+65,088 questions and 528 verdicts. `report.py` found no broken promise. `ledger verify` judged all 528
+namings again, on nodes that had been emptied. The median verdict took 0.11 and 0.16 s.
+
+| fault | heal to a new clean checkpoint (limit 20) | heal to every node serving (30) | slowest verdict meanwhile |
+|---|---|---|---|
+| Power loss of each minority in turn; five of the six held the leader | 0.3 | 0.6 | 0.9 |
+| The leader killed or paused, 4 times each cluster | 1.0 | 0.9 | 1.1 |
+| Each minority cut off, and one of them one way | 1.0 | 2.6 | 1.6 |
+| A minority emptied, twice | 0.7 | 0.9 | 0.4 |
+| Power loss of all; again during the restart; with one disk emptied | 2.1 | 2.0 | until the heal |
+| Three-way split; trainers cut off for 20 s | 1.3 | 1.3 | until the heal |
+
+**On one machine,** the 34 kept scenarios and the new draws 301 to 340: **72 of 74 passed.** In six draws
+an event never fired. Neither failure was run again, or excused in its file.
+
+- *job-dies-mid-inquest-new-data* is finding 5. The culprit went unnamed, against promise 8 as it was
+  written. The list now states this limit. `make review` fails whenever the rollback beats the hearing.
+- Draw 316 is the checker's mistake. The job kept one checkpoint and the pinned one, and the scenario
+  deleted the pinned one. The service rightly said that no clean one was usable. The checker does not know
+  of pruning, and expected step 50, whose files were gone.
+
+**PyTorch,** 11 more drills. Finding 10 is fixed. So is the naming of an update's auditor on one replay:
+that drill keeps promise 1, as do three new ones that sample every step (pp, fsdp, tp). Four drills, that one
+among them, still show what the PyTorch review left open. One exits with 2 and one is given up, both with
+the chip unnamed. In two, sound checkpoints stay uncertified.
+
+| change to a fault test | as strict? |
+|---|---|
+| 60d2468 | Yes. Only the encoding of the harness's replies changed; every field, limit and workload is kept |
+| 2ca50ad | Yes. Ports are reserved and a deadline is added. The demo under the dashboard's and the alerts' tests shrank from 1,500 steps to 200, with the same fault and checks |
+| c524902 | Yes. It adds a witness's crash to `llama.toml`. The file as it was still passes |
+| The large bfloat16 fault, from bit 30 to 28 | **Not quite.** Bit 28, the top of the exponent, is the easier fault. Bit 30, the sign, is kept only for tp, and may be named as late as `verify`, which is all that the screen promises. Run once as first written, the test fails for tp and passes for ddp, fsdp, hsdp and pp, so those four could have kept it |
+| cba94e8, the tests | Yes. The new one fails when the fix is undone, and the test on gloo gains seeds |
+| cba94e8, the injector | **No.** An `evidence` fault no longer reaches a Llama's fingerprints of its state. With that undone, the drill that prompted it still reports promise 1 broken. The chip is guilty, but the injector says step 2 and the verdict step 1. The step should have been corrected, and the fault kept |
