@@ -195,6 +195,14 @@ def test_verify_finds_what_the_screen_misses(tmp_path, service, parallel, how, n
     assert "attempt-1-step-2" in offered
 
 
+@pytest.mark.parametrize("parallel", ["ddp", "fsdp", "hsdp", "pp"])
+def test_a_sign_flipped_in_bfloat16_is_named_in_its_step(tmp_path, service, parallel):
+    job = Job(tmp_path, service, parallel, dtype="bfloat16", anomalies={"2": "overflow"})
+    assert job.train(fault("h1w0", 4, output="activation", bits=[30])).codes == {STOPPED}
+    assert job.named == [("h1w0", 4)]
+    assert job.grades == {f"attempt-1-step-{step}": "screened" for step in (0, 2, 3)}
+
+
 def test_a_sign_flipped_in_bfloat16_is_named_at_the_latest_by_verify(tmp_path, service):
     job = Job(tmp_path, service, "tp", dtype="bfloat16", anomalies={"2": "overflow"})
     if job.train(fault("h1w0", 4, output="activation", bits=[30])).codes == {FINISHED}:
