@@ -17,10 +17,13 @@ seconds, as median / slowest 1% / slowest.
 | 1–16 | 5 | 961 | 0.8 / 6.9 / 18.0 | 0.8 / 5.3 / 13.8 |
 | 17–26 | 3 | 498 | 0.7 / 4.8 / 11.2 | 0.5 / 2.5 / 3.0 |
 | 17–26 | 5 | 519 | 0.7 / 4.2 / 9.0 | 0.6 / 4.4 / 5.5 |
+| 1–16 again, at 60d2468 | 3 | 810 | 0.7 / 3.7 / 5.0 | 0.5 / 3.0 / 3.9 |
+| 1–16 again, at 60d2468 | 5 | 872 | 0.7 / 4.0 / 7.3 | 0.6 / 4.9 / 7.4 |
 
 No promise broke, and every run ended on the fault-free state. The clock runs on through whatever fault
 comes next, the job's own restarts included, so the tails are upper bounds. The 18.0 s is too close to
 the limit and is **not explained**: the folders of passing drills were deleted. `CHAOS=-keep` now keeps them.
+It did not come back when the same seeds ran on a less busy machine.
 
 A leader's death added at most 1.4 s to a verdict on 3 nodes and 1.1 s on 5 (six deaths each, by crash and
 by power loss, at the fault, the first replay and the proposal; 0.05 s when left alone).
