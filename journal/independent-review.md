@@ -118,5 +118,6 @@ the chip unnamed. In two, sound checkpoints stay uncertified.
 | The large bfloat16 fault, from bit 30 to 28 | **Not quite.** Bit 28, the top of the exponent, is the easier fault. Bit 30, the sign, is kept only for tp, and may be named as late as `verify`, which is all that the screen promises. Run once as first written, the test fails for tp and passes for ddp, fsdp, hsdp and pp, so those four could have kept it |
 | cba94e8, the tests | Yes. The new one fails when the fix is undone, and the test on gloo gains seeds |
 | cba94e8, the injector | **No.** An `evidence` fault no longer reached a Llama's fingerprints of its state. With that undone, the drill that prompted it still reported promise 1 broken: the chip was guilty, but the injector said step 2 and the verdict step 1 |
-| Afterwards | Bit 30 was put back for ddp, fsdp, hsdp and pp, as the review asked. That addition was not reviewed again |
+| Afterwards | A further review found that putting bit 30 back (71c3191) left out the resume, and tp. As it asked, all five now face the first assertions. **tp fails them**, and is marked as a known failure until the screen is fixed |
+| 2994e7b, 85a65d7 | Yes, by reading. One sorts hosts before the same comparison; the other stages the same network faults |
 | 310ea7a | Yes. It brings that fault back, under the step that it spoils. The six drills with such faults were run on it; they end as above, and keep promise 1 |

@@ -195,12 +195,19 @@ def test_verify_finds_what_the_screen_misses(tmp_path, service, parallel, how, n
     assert "attempt-1-step-2" in offered
 
 
-@pytest.mark.parametrize("parallel", ["ddp", "fsdp", "hsdp", "pp"])
+MISSED = pytest.mark.xfail(strict=True, reason="a known miss: the screen passes this flip under tp")
+
+
+@pytest.mark.parametrize(
+    "parallel", ["ddp", "fsdp", "hsdp", pytest.param("tp", marks=MISSED), "pp"]
+)
 def test_a_sign_flipped_in_bfloat16_is_named_in_its_step(tmp_path, service, parallel):
     job = Job(tmp_path, service, parallel, dtype="bfloat16", anomalies={"2": "overflow"})
+    expected = job.unaudited()
     assert job.train(fault("h1w0", 4, output="activation", bits=[30])).codes == {STOPPED}
     assert job.named == [("h1w0", 4)]
     assert job.grades == {f"attempt-1-step-{step}": "screened" for step in (0, 2, 3)}
+    assert final(job.train(resume="attempt-1-step-3")) == expected
 
 
 def test_a_sign_flipped_in_bfloat16_is_named_at_the_latest_by_verify(tmp_path, service):
