@@ -24,9 +24,19 @@ every node, which would have passed the rate limit as one host.
 that names the ids that it answers needs none. It also makes the call safe to repeat: a retry that arrives
 late cannot clear a newer verdict.
 
-One gap is left. A run names a chip once, so a repaired chip that fails again in the *same* run gets no
-second verdict. `supervise` therefore never takes a host back into the run that named it, and the documents
-say to do the same by hand.
+At first a run named a chip only once, so a repaired chip that failed again in the *same* run was not drained
+again. That does need an order between the streams, so the judge now copies the repair into the run's own, with the
+newest step that it has heard of. Only later work names the chip again, under an id that follows from the last
+verdict's. A chip that nobody repairs still costs one verdict. We considered two other marks for "after the repair":
+
+- A later attempt. But an operator may record a repair while the job runs on, and the chip would then never be named.
+- The worker says which repair it knew of. That is exact, but a worker with old feedback would never be named. Our mark errs the other
+  way: an error still in a spool at the repair can name the chip anew. It did make that error, and the cost is one more drain.
+
+The simulation, given an operator who repairs at random, broke our first version at seed 4035. In a flood the judge let
+one copy of a hearing go without writing anything. The next node knew nothing of that step, put the repair before it, and
+held another copy for ever; two copies would have named the chip. Now a hearing with a named chip in it is kept until
+the ledger has got as far as its step, which costs a summary for each window.
 
 ## The dashboard polls
 

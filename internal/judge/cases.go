@@ -38,6 +38,11 @@ func (j *Judge) hearingSettled(h *pb.Hearing) bool {
 	if len(c.GetClosedBy()) == 0 && !j.docket.needless(key) {
 		return false
 	}
+	// The ledger must get as far as a named chip's error before its evidence goes. Or a node that
+	// took over could find the other copies, and hold them against the chip after its repair.
+	if key.compare(j.recordedUpTo) > 0 && slices.ContainsFunc(h.Claims, func(c *pb.Claim) bool { return j.named[keyOfChip(c.Chip)] != nil }) {
+		return false
+	}
 	// The work is spoiled whatever this hearing says, so it matters only if it would name someone.
 	ifClosed := merge(c, &pb.Case{Work: h.Work, Heard: h.Claims})
 	return len(ifClosed.Heard) > 2*maxHearingClaims || len(j.try(ifClosed)) == 0
@@ -66,9 +71,9 @@ func (j *Judge) try(c *pb.Case) (findings []*pb.Entry) {
 				Claims: append([]*pb.Claim{claim}, witnesses...),
 			}}})
 		}
-		if chip := keyOfChip(claim.Chip); !j.named[chip] && !namedNow[chip] {
-			namedNow[chip] = true
-			v := newVerdict(j.run, claim, witnesses, b.claims, c.ClosedBy)
+		if follows, ok := j.mayName(claim); ok && !namedNow[keyOfChip(claim.Chip)] {
+			namedNow[keyOfChip(claim.Chip)] = true
+			v := newVerdict(j.run, follows, claim, witnesses, b.claims, c.ClosedBy)
 			findings = append(findings, &pb.Entry{Body: &pb.Entry_Verdict{Verdict: v}})
 		}
 	}

@@ -33,18 +33,22 @@ type Judge struct {
 
 	// From the ledger.
 	verdicts     []*pb.Verdict
-	named        map[chipKey]bool
+	named        map[chipKey]*naming
+	standing     map[string]*naming // by verdict, until it is repaired
 	namedSerials map[string]bool
+	recordedUpTo point // the newest step in any entry
 	docket       docket
 	shelf        shelf
 	halt         *pb.Halt
 	facts        *pb.Facts
 
 	// Held.
-	inbox    inbox
-	reports  reports
-	progress Progress
-	hosts    *recent[string, Host]
+	inbox     inbox
+	reports   reports
+	progress  Progress
+	hosts     *recent[string, Host]
+	repairs   []*naming
+	heardUpTo point // the newest step in any record
 }
 
 // New returns the judge of a run whose stream is empty. Chips for which namedElsewhere is true do
@@ -53,7 +57,8 @@ func New(run string, namedElsewhere func(serial string) bool) *Judge {
 	return &Judge{
 		run:            run,
 		namedElsewhere: namedElsewhere,
-		named:          map[chipKey]bool{},
+		named:          map[chipKey]*naming{},
+		standing:       map[string]*naming{},
 		namedSerials:   map[string]bool{},
 		docket:         newDocket(),
 		shelf:          shelf{byKey: map[checkpointKey]*Checkpoint{}},
@@ -100,7 +105,9 @@ func (j *Judge) Settled(ev *pb.Evidence) bool {
 func (j *Judge) Propose() []*pb.Entry {
 	// Each stage waits until those before it are in the ledger, so it never has to reckon with
 	// entries that are only proposed.
-	stages := []func(*proposal){j.proposeFacts, j.proposeCases, j.proposeGivingUp, j.proposeCertificates, j.proposeOverwrites}
+	stages := []func(*proposal){
+		j.proposeRepairs, j.proposeFacts, j.proposeCases, j.proposeGivingUp, j.proposeCertificates, j.proposeOverwrites,
+	}
 	for _, stage := range stages {
 		p := proposal{}
 		if stage(&p); len(p.entries) > 0 {
@@ -117,17 +124,22 @@ func (j *Judge) Apply(e *pb.Entry) {
 		v := proto.CloneOf(body.Verdict)
 		v.Time = e.Time
 		j.applyVerdict(v)
+	case *pb.Entry_Repaired:
+		j.applyRepair(body.Repaired)
 	case *pb.Entry_Case:
+		j.recordedUpTo = later(j.recordedUpTo, pointOf(body.Case.Work))
 		j.docket.record(body.Case, e.Time)
 		j.inbox.touch(keyOfWork(body.Case.Work))
 	case *pb.Entry_Summary:
 		for _, c := range body.Summary.Cases {
+			j.recordedUpTo = later(j.recordedUpTo, pointOf(c.Work))
 			j.docket.conclude(c)
 			j.inbox.drop(keyOfWork(c.Work))
 		}
 	case *pb.Entry_Certificate:
 		c := proto.CloneOf(body.Certificate)
 		c.Time = e.Time
+		j.recordedUpTo = later(j.recordedUpTo, pointOf(c))
 		j.shelf.put(c)
 		j.docket.earn(1)
 	case *pb.Entry_Overwrite:
@@ -142,7 +154,9 @@ func (j *Judge) Apply(e *pb.Entry) {
 
 func (j *Judge) applyVerdict(v *pb.Verdict) {
 	j.verdicts = append(j.verdicts, v)
-	j.named[chipKey{v.Host, v.Chip, v.Serial}] = true
+	j.recordedUpTo = later(j.recordedUpTo, pointOf(v))
+	j.standing[v.Id] = &naming{verdict: v.Id}
+	j.named[chipKey{v.Host, v.Chip, v.Serial}] = j.standing[v.Id]
 	if v.Serial != "" {
 		j.namedSerials[v.Serial] = true
 	}
@@ -153,9 +167,9 @@ func (j *Judge) applyVerdict(v *pb.Verdict) {
 	j.docket.earn(maxCredit)
 }
 
-// barred reports whether a chip's replays no longer count.
+// barred reports whether a chip's replays no longer count. In the run that named it, no repair changes that.
 func (j *Judge) barred(chip *pb.Chip) bool {
-	if j.named[keyOfChip(chip)] || j.namedSerials[chip.Serial] {
+	if j.named[keyOfChip(chip)] != nil || j.namedSerials[chip.Serial] {
 		return true
 	}
 	return chip.Serial != "" && j.namedElsewhere != nil && j.namedElsewhere(chip.Serial)

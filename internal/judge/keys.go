@@ -20,6 +20,13 @@ func (p point) compare(q point) int {
 	return cmp.Or(cmp.Compare(p.attempt, q.attempt), cmp.Compare(p.step, q.step))
 }
 
+func later(p, q point) point {
+	if p.compare(q) < 0 {
+		return q
+	}
+	return p
+}
+
 func (p point) String() string { return fmt.Sprintf("step %d of attempt %d", p.step, p.attempt) }
 
 // pointOf takes any message that has an attempt and a step.

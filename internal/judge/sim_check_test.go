@@ -19,14 +19,17 @@ type truth struct {
 	checksMissed bool
 	draining     bool
 
-	namedChips map[string]bool
+	namings    map[string]*lastNaming // by chip
+	verdictIDs map[string]bool
+	// newestCase is the newest step that the ledger has a case or a verdict about.
+	newestCase point
 	// framed says that faulty chips agreed against a healthy one that had nobody to speak for it.
 	framed bool
 }
 
 func newTruth() truth {
 	return truth{
-		checkpoints: map[point]*checkpoint{}, namedChips: map[string]bool{},
+		checkpoints: map[point]*checkpoint{}, namings: map[string]*lastNaming{}, verdictIDs: map[string]bool{},
 		about: map[*pb.Evidence]*dispute{}, lost: map[*pb.Evidence]bool{},
 	}
 }
@@ -37,6 +40,11 @@ type dispute struct {
 	hearings map[digest][]*pb.Evidence
 	// known says that the service has answered for it, so it may never act as if it had not heard.
 	known bool
+}
+
+type lastNaming struct {
+	*pb.Verdict
+	repaired *pb.Repaired // the entry that answers it
 }
 
 type checkpoint struct {
@@ -106,10 +114,14 @@ func (w *world) checkEntry(e *pb.Entry, told []*dispute) {
 	switch body := e.Body.(type) {
 	case *pb.Entry_Verdict:
 		w.checkVerdict(body.Verdict)
+		w.newestCase = later(w.newestCase, pointOf(body.Verdict))
+	case *pb.Entry_Repaired:
+		w.checkRepaired(body.Repaired)
 	case *pb.Entry_Certificate:
 		w.checkCertificate(body.Certificate, told)
 	case *pb.Entry_Case:
 		w.tally["case: "+body.Case.Outcome.String()]++
+		w.newestCase = later(w.newestCase, pointOf(body.Case.Work))
 	case *pb.Entry_Halt:
 		w.require(w.checksMissed, "liveness: halted, though the self-check missed nothing")
 	}
@@ -130,7 +142,7 @@ func (w *world) checkVerdict(v *pb.Verdict) {
 		w.require(made(witness.Chip, witness.Fingerprint, true), "promise 1: %s made no such sound replay", witness.Chip)
 		w.require(witness.Fingerprint == v.Witnesses[0].Fingerprint && witness.Fingerprint != v.Claimed,
 			"promise 1: the witnesses do not agree against %s", v.Chip)
-		w.require(!w.namedChips[witness.Chip] && w.chipOf(witness.Chip).Serial != w.barredSerial,
+		w.require(w.namings[witness.Chip] == nil && w.chipOf(witness.Chip).Serial != w.barredSerial,
 			"promise 1: the witness %s had been named", witness.Chip)
 		hosts[witness.Host] = true
 	}
@@ -146,10 +158,33 @@ func (w *world) checkVerdict(v *pb.Verdict) {
 		w.tally["healthy chip named: no other host's replay was right"]++
 		w.framed = true
 	}
-	w.require(!w.namedChips[v.Chip], "promise 4: %s is named twice", v.Chip)
-	w.namedChips[v.Chip] = true
+	if before := w.namings[v.Chip]; before != nil {
+		w.tally["named again"]++
+		w.require(before.repaired != nil && v.Follows == before.Id, "promise 4: %s is named twice, with no repair between", v.Chip)
+		w.require(pointOf(v).compare(pointOf(before.repaired.After)) > 0, "promise 1: %s is named again for work before its repair", v.Chip)
+	}
+	w.require(!w.verdictIDs[v.Id], "promise 4: two verdicts have the id %s", v.Id)
+	w.namings[v.Chip], w.verdictIDs[v.Id] = &lastNaming{Verdict: v}, true
 	err := Rederive(v)
 	w.require(err == nil, "promise 4: the verdict on %s cannot be derived again: %v", v.Chip, err)
+}
+
+func (w *world) checkRepaired(r *pb.Repaired) {
+	w.require(slices.Contains(w.repairs, r.Verdict), "promise 4: nobody repaired %s", r.Verdict)
+	w.require(pointOf(r.After).compare(w.newestCase) >= 0, "promise 1: a case from before a repair could name its chip again")
+	for _, n := range w.namings {
+		if n.Id == r.Verdict && n.repaired == nil {
+			n.repaired = r
+			return
+		}
+	}
+	w.require(false, "promise 4: the repair of %s is recorded twice", r.Verdict)
+}
+
+// answersFor reports whether a chip has the verdict that its error in a dispute calls for.
+func (w *world) answersFor(chip string, d *dispute) bool {
+	n := w.namings[chip]
+	return n != nil && (n.repaired == nil || pointOf(d.work).compare(pointOf(n.repaired.After)) <= 0)
 }
 
 func (w *world) checkCertificate(cert *pb.Certificate, told []*dispute) {
@@ -194,7 +229,7 @@ func (w *world) checkEnd(last *checkpoint) {
 		for _, c := range w.onlyHearing(d) {
 			if c.Fingerprint != right && w.decidable(d, c) {
 				w.tally["due: a naming"]++
-				w.require(w.namedChips[c.Chip.Name], "promise 3: %s was never named for %s", c.Chip.Name, pointOf(d.work))
+				w.require(w.answersFor(c.Chip.Name, d), "promise 3: %s was never named for %s", c.Chip.Name, pointOf(d.work))
 			}
 		}
 	}
@@ -244,7 +279,7 @@ func (w *world) checkViews() {
 		w.require(err == nil && proto.Unmarshal(encoded, decoded) == nil, "an entry does not survive encoding")
 		reader.Apply(decoded)
 	}
-	w.require(len(reader.Verdicts()) == len(w.namedChips), "promise 4: a verdict is missing from the view")
+	w.require(len(reader.Verdicts()) == len(w.verdictIDs), "promise 4: a verdict is missing from the view")
 	want := slices.Collect(reader.Checkpoints())
 	for _, n := range w.nodes {
 		w.catchUp(n, len(w.ledger))

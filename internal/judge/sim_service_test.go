@@ -18,6 +18,9 @@ type service struct {
 	// barredSerial was named in another run.
 	barredSerial string
 	everSpooled  []*pb.Evidence
+	// repairs are the verdicts that an operator has answered, and repairChance how keen that operator is.
+	repairs      []string
+	repairChance float64
 }
 
 type node struct {
@@ -42,6 +45,7 @@ func (w *world) buildService() {
 	w.pace = pick(w, 1, 4, 12)
 	// A small limit gets short schedules to where a flood would get a long run.
 	w.creditLimit = pick(w, 0, 1, maxCredit)
+	w.repairChance = pick(w, 0, 0.3)
 	if c := pick(w, w.chips...); c.faulty() {
 		w.barredSerial = c.Serial
 	}
@@ -58,6 +62,7 @@ func (w *world) newNode() *node {
 
 // stir lets a few things happen in the service.
 func (w *world) stir() {
+	w.repair()
 	for range w.IntN(w.pace + 1) {
 		i := w.IntN(len(w.nodes))
 		switch n, roll := w.nodes[i], w.IntN(100); {
@@ -86,6 +91,16 @@ func (w *world) stir() {
 	}
 }
 
+// repair has the operator answer a verdict. The chip is as faulty as before.
+func (w *world) repair() {
+	if c := pick(w, w.chips...); w.chance(w.repairChance) {
+		if n := w.namings[c.Name]; n != nil && !slices.Contains(w.repairs, n.Id) {
+			w.logf("%s is repaired", c.Name)
+			w.repairs = append(w.repairs, n.Id)
+		}
+	}
+}
+
 // deliver takes any message, not the oldest, and may lose it or leave a copy behind.
 func (w *world) deliver() {
 	if len(w.inFlight) == 0 {
@@ -102,6 +117,12 @@ func (w *world) deliver() {
 }
 
 func (w *world) submit(n *node, records []*pb.Evidence) {
+	// Repairs come by another stream, in which a node may be behind, or ahead.
+	for _, verdict := range w.repairs {
+		if w.draining || w.chance(0.7) {
+			n.Repair(verdict)
+		}
+	}
 	for _, ev := range records {
 		err := n.Submit(ev)
 		w.require(err == nil, "a well-formed record was refused: %v", err)

@@ -120,7 +120,7 @@ func TestSimulation(t *testing.T) {
 	for _, name := range []string{
 		"entry: verdict", "entry: summary", "entry: overwrite", "entry: halt", "append: fenced off", "append: cut short",
 		"case: harmless", "case: unresolved", "certificate: clean", "certificate: pending", "certificate: tainted",
-		"due: a naming", "due: clean after a harmless case", "job: case reopened", "judge alone tainted a checkpoint",
+		"named again", "due: a naming", "due: clean after a harmless case", "job: case reopened", "judge alone tainted a checkpoint",
 	} {
 		if total[name] == 0 {
 			t.Errorf("no schedule reached %q", name)

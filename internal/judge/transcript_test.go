@@ -23,6 +23,7 @@ import (
 //	failover        a new node takes over from the ledger
 //	resend          the agents send what they still have
 //	named-elsewhere chip=
+//	repair chip=    an operator answers every verdict against the chip
 //	resume [accept=]
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/transcripts", func(t *testing.T, path string) {
@@ -112,6 +113,12 @@ func (s *session) play(t *testing.T, d *datadriven.TestData) string {
 		s.failover()
 	case "named-elsewhere":
 		s.elsewhere = append(s.elsewhere, chipNamed(arg("chip", "")).Serial)
+	case "repair":
+		for _, v := range s.judge.Verdicts() {
+			if v.Chip == arg("chip", "") {
+				s.judge.Repair(v.Id)
+			}
+		}
 	case "resume":
 		for c := range s.judge.Resumable(pb.Grade(pb.Grade_value[arg("accept", "clean")])) {
 			return fmt.Sprintf("%s (%s)", c.Path, c.Grade)

@@ -13,7 +13,7 @@ import (
 // maxVerdictClaims keeps a hearing with hundreds of dissenters from being stored hundreds of times.
 const maxVerdictClaims = 32
 
-func newVerdict(run string, accused *pb.Claim, witnesses, all []*pb.Claim, closedBy []string) *pb.Verdict {
+func newVerdict(run, follows string, accused *pb.Claim, witnesses, all []*pb.Claim, closedBy []string) *pb.Verdict {
 	chip := accused.Chip
 	v := &pb.Verdict{
 		Id: id(run, chip.Host, chip.Name, chip.Serial), Run: run,
@@ -21,7 +21,10 @@ func newVerdict(run string, accused *pb.Claim, witnesses, all []*pb.Claim, close
 		Host: chip.Host, Chip: chip.Name, Serial: chip.Serial,
 		Claimed:  accused.Fingerprint,
 		Claims:   append([]*pb.Claim{accused}, witnesses...),
-		ClosedBy: closedBy,
+		ClosedBy: closedBy, Follows: follows,
+	}
+	if follows != "" {
+		v.Id = id(v.Id, follows)
 	}
 	for _, w := range witnesses {
 		v.Witnesses = append(v.Witnesses, &pb.Witness{Host: w.Chip.Host, Chip: w.Chip.Name, Fingerprint: w.Fingerprint})
@@ -54,7 +57,7 @@ func Rederive(v *pb.Verdict) error {
 	if witnesses == nil {
 		return fmt.Errorf("its claims do not convict %s", v.Claims[0].Chip.Name)
 	}
-	derived := newVerdict(v.Run, v.Claims[0], witnesses, v.Claims, v.ClosedBy)
+	derived := newVerdict(v.Run, v.Follows, v.Claims[0], witnesses, v.Claims, v.ClosedBy)
 	derived.Time = v.Time
 	if !proto.Equal(derived, v) {
 		return errors.New("its claims give a different verdict from the one that is stored")

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -51,8 +52,11 @@ type Host struct {
 func (j *Judge) notice(ev *pb.Evidence) {
 	h, _ := j.hosts.get(ev.Sender.Host)
 	h.Name, h.Dropped = ev.Sender.Host, max(h.Dropped, ev.Dropped)
-	if r := ev.GetReport(); r != nil {
+	if work := cmp.Or(ev.GetClaim().GetWork(), ev.GetHearing().GetWork()); work != nil {
+		j.heardUpTo = later(j.heardUpTo, pointOf(work))
+	} else if r := ev.GetReport(); r != nil {
 		l := r.Lineage
+		j.heardUpTo = later(j.heardUpTo, pointOf(l))
 		if pointOf(l).compare(point{h.Attempt, h.Step}) > 0 {
 			h.Attempt, h.Step = l.Attempt, l.Step
 		}
@@ -65,6 +69,9 @@ func (j *Judge) notice(ev *pb.Evidence) {
 
 // Verdicts returns the namings in the order of the ledger.
 func (j *Judge) Verdicts() []*pb.Verdict { return slices.Clip(j.verdicts) }
+
+// Named returns how many chips have been named, repaired or not.
+func (j *Judge) Named() int { return len(j.named) }
 
 // Cases returns the latest cases that were recorded with their claims, oldest first.
 func (j *Judge) Cases() []*pb.Case {

@@ -77,7 +77,7 @@ func (x Case_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Case_Outcome.Descriptor instead.
 func (Case_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{3, 0}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type Entry struct {
@@ -94,6 +94,7 @@ type Entry struct {
 	//	*Entry_Overwrite
 	//	*Entry_Halt
 	//	*Entry_Facts
+	//	*Entry_Repaired
 	Body          isEntry_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -206,6 +207,15 @@ func (x *Entry) GetFacts() *Facts {
 	return nil
 }
 
+func (x *Entry) GetRepaired() *Repaired {
+	if x != nil {
+		if x, ok := x.Body.(*Entry_Repaired); ok {
+			return x.Repaired
+		}
+	}
+	return nil
+}
+
 type isEntry_Body interface {
 	isEntry_Body()
 }
@@ -239,6 +249,10 @@ type Entry_Facts struct {
 	Facts *Facts `protobuf:"bytes,8,opt,name=facts,proto3,oneof"`
 }
 
+type Entry_Repaired struct {
+	Repaired *Repaired `protobuf:"bytes,9,opt,name=repaired,proto3,oneof"`
+}
+
 func (*Entry_Verdict) isEntry_Body() {}
 
 func (*Entry_Case) isEntry_Body() {}
@@ -253,10 +267,12 @@ func (*Entry_Halt) isEntry_Body() {}
 
 func (*Entry_Facts) isEntry_Body() {}
 
-// Verdict names a chip. A chip is named once in a run.
+func (*Entry_Repaired) isEntry_Body() {}
+
+// Verdict names a chip. A run names it again only after a Repaired entry.
 type Verdict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Depends only on the run and the chip.
+	// Depends only on the run, the chip and `follows`.
 	Id      string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Run     string `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
 	Attempt uint32 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -271,8 +287,10 @@ type Verdict struct {
 	// The raw claims that decided it: the chip's own, the witnesses', then others of the case.
 	Claims []*Claim `protobuf:"bytes,10,rep,name=claims,proto3" json:"claims,omitempty"`
 	// The hosts that closed the case. Empty if it was still open, which takes a failed self-check.
-	ClosedBy      []string               `protobuf:"bytes,11,rep,name=closed_by,json=closedBy,proto3" json:"closed_by,omitempty"`
-	Time          *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=time,proto3" json:"time,omitempty"`
+	ClosedBy []string               `protobuf:"bytes,11,rep,name=closed_by,json=closedBy,proto3" json:"closed_by,omitempty"`
+	Time     *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=time,proto3" json:"time,omitempty"`
+	// The id of this run's last verdict against the chip, if it has been named and repaired before.
+	Follows       string `protobuf:"bytes,13,opt,name=follows,proto3" json:"follows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +409,68 @@ func (x *Verdict) GetTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *Verdict) GetFollows() string {
+	if x != nil {
+		return x.Follows
+	}
+	return ""
+}
+
+// Repaired says that an operator has answered a verdict, so that later work can name the chip again.
+// The repair itself is in another stream. This entry gives it a place in the order of this one.
+type Repaired struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Verdict string                 `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// The newest step that the judge had heard of. Work up to here is taken to be from before the repair.
+	After         *Point `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repaired) Reset() {
+	*x = Repaired{}
+	mi := &file_replayaudit_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repaired) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repaired) ProtoMessage() {}
+
+func (x *Repaired) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repaired.ProtoReflect.Descriptor instead.
+func (*Repaired) Descriptor() ([]byte, []int) {
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Repaired) GetVerdict() string {
+	if x != nil {
+		return x.Verdict
+	}
+	return ""
+}
+
+func (x *Repaired) GetAfter() *Point {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
 type Witness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
@@ -402,7 +482,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[2]
+	mi := &file_replayaudit_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +494,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[2]
+	mi := &file_replayaudit_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +507,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{2}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Witness) GetHost() string {
@@ -474,7 +554,7 @@ type Case struct {
 
 func (x *Case) Reset() {
 	*x = Case{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[3]
+	mi := &file_replayaudit_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +566,7 @@ func (x *Case) String() string {
 func (*Case) ProtoMessage() {}
 
 func (x *Case) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[3]
+	mi := &file_replayaudit_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +579,7 @@ func (x *Case) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Case.ProtoReflect.Descriptor instead.
 func (*Case) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{3}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Case) GetWork() *Work {
@@ -576,7 +656,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[4]
+	mi := &file_replayaudit_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +668,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[4]
+	mi := &file_replayaudit_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +681,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{4}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Summary) GetCases() []*Case {
@@ -647,7 +727,7 @@ type Certificate struct {
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[5]
+	mi := &file_replayaudit_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +739,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[5]
+	mi := &file_replayaudit_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +752,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{5}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Certificate) GetId() string {
@@ -820,7 +900,7 @@ type Overwrite struct {
 
 func (x *Overwrite) Reset() {
 	*x = Overwrite{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[6]
+	mi := &file_replayaudit_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +912,7 @@ func (x *Overwrite) String() string {
 func (*Overwrite) ProtoMessage() {}
 
 func (x *Overwrite) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[6]
+	mi := &file_replayaudit_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +925,7 @@ func (x *Overwrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overwrite.ProtoReflect.Descriptor instead.
 func (*Overwrite) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{6}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Overwrite) GetPath() string {
@@ -883,7 +963,7 @@ type Halt struct {
 
 func (x *Halt) Reset() {
 	*x = Halt{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[7]
+	mi := &file_replayaudit_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +975,7 @@ func (x *Halt) String() string {
 func (*Halt) ProtoMessage() {}
 
 func (x *Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[7]
+	mi := &file_replayaudit_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +988,7 @@ func (x *Halt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Halt.ProtoReflect.Descriptor instead.
 func (*Halt) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{7}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Halt) GetReason() string {
@@ -946,7 +1026,7 @@ type Facts struct {
 
 func (x *Facts) Reset() {
 	*x = Facts{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[8]
+	mi := &file_replayaudit_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1038,7 @@ func (x *Facts) String() string {
 func (*Facts) ProtoMessage() {}
 
 func (x *Facts) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[8]
+	mi := &file_replayaudit_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1051,7 @@ func (x *Facts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facts.ProtoReflect.Descriptor instead.
 func (*Facts) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{8}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Facts) GetHosts() uint32 {
@@ -999,7 +1079,7 @@ var File_replayaudit_ledger_proto protoreflect.FileDescriptor
 
 const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18replayaudit/ledger.proto\x12\vreplayaudit\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\x97\x03\n" +
+	"\x18replayaudit/ledger.proto\x12\vreplayaudit\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\xcc\x03\n" +
 	"\x05Entry\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x120\n" +
 	"\averdict\x18\x02 \x01(\v2\x14.replayaudit.VerdictH\x00R\averdict\x12'\n" +
@@ -1008,8 +1088,9 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\vcertificate\x18\x05 \x01(\v2\x18.replayaudit.CertificateH\x00R\vcertificate\x126\n" +
 	"\toverwrite\x18\x06 \x01(\v2\x16.replayaudit.OverwriteH\x00R\toverwrite\x12'\n" +
 	"\x04halt\x18\a \x01(\v2\x11.replayaudit.HaltH\x00R\x04halt\x12*\n" +
-	"\x05facts\x18\b \x01(\v2\x12.replayaudit.FactsH\x00R\x05factsB\x06\n" +
-	"\x04body\"\xe0\x02\n" +
+	"\x05facts\x18\b \x01(\v2\x12.replayaudit.FactsH\x00R\x05facts\x123\n" +
+	"\brepaired\x18\t \x01(\v2\x15.replayaudit.RepairedH\x00R\brepairedB\x06\n" +
+	"\x04body\"\xfa\x02\n" +
 	"\aVerdict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x18\n" +
@@ -1023,7 +1104,11 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\x06claims\x18\n" +
 	" \x03(\v2\x12.replayaudit.ClaimR\x06claims\x12\x1b\n" +
 	"\tclosed_by\x18\v \x03(\tR\bclosedBy\x12.\n" +
-	"\x04time\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"S\n" +
+	"\x04time\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x18\n" +
+	"\afollows\x18\r \x01(\tR\afollows\"N\n" +
+	"\bRepaired\x12\x18\n" +
+	"\averdict\x18\x01 \x01(\tR\averdict\x12(\n" +
+	"\x05after\x18\x02 \x01(\v2\x12.replayaudit.PointR\x05after\"S\n" +
 	"\aWitness\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04chip\x18\x02 \x01(\tR\x04chip\x12 \n" +
@@ -1095,58 +1180,61 @@ func file_replayaudit_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_replayaudit_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replayaudit_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_replayaudit_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_replayaudit_ledger_proto_goTypes = []any{
 	(Case_Outcome)(0),             // 0: replayaudit.Case.Outcome
 	(*Entry)(nil),                 // 1: replayaudit.Entry
 	(*Verdict)(nil),               // 2: replayaudit.Verdict
-	(*Witness)(nil),               // 3: replayaudit.Witness
-	(*Case)(nil),                  // 4: replayaudit.Case
-	(*Summary)(nil),               // 5: replayaudit.Summary
-	(*Certificate)(nil),           // 6: replayaudit.Certificate
-	(*Overwrite)(nil),             // 7: replayaudit.Overwrite
-	(*Halt)(nil),                  // 8: replayaudit.Halt
-	(*Facts)(nil),                 // 9: replayaudit.Facts
-	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
-	(*Claim)(nil),                 // 11: replayaudit.Claim
-	(*Work)(nil),                  // 12: replayaudit.Work
-	(*Chip)(nil),                  // 13: replayaudit.Chip
-	(Grade)(0),                    // 14: replayaudit.Grade
-	(*File)(nil),                  // 15: replayaudit.File
-	(*Point)(nil),                 // 16: replayaudit.Point
+	(*Repaired)(nil),              // 3: replayaudit.Repaired
+	(*Witness)(nil),               // 4: replayaudit.Witness
+	(*Case)(nil),                  // 5: replayaudit.Case
+	(*Summary)(nil),               // 6: replayaudit.Summary
+	(*Certificate)(nil),           // 7: replayaudit.Certificate
+	(*Overwrite)(nil),             // 8: replayaudit.Overwrite
+	(*Halt)(nil),                  // 9: replayaudit.Halt
+	(*Facts)(nil),                 // 10: replayaudit.Facts
+	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
+	(*Claim)(nil),                 // 12: replayaudit.Claim
+	(*Point)(nil),                 // 13: replayaudit.Point
+	(*Work)(nil),                  // 14: replayaudit.Work
+	(*Chip)(nil),                  // 15: replayaudit.Chip
+	(Grade)(0),                    // 16: replayaudit.Grade
+	(*File)(nil),                  // 17: replayaudit.File
 }
 var file_replayaudit_ledger_proto_depIdxs = []int32{
-	10, // 0: replayaudit.Entry.time:type_name -> google.protobuf.Timestamp
+	11, // 0: replayaudit.Entry.time:type_name -> google.protobuf.Timestamp
 	2,  // 1: replayaudit.Entry.verdict:type_name -> replayaudit.Verdict
-	4,  // 2: replayaudit.Entry.case:type_name -> replayaudit.Case
-	5,  // 3: replayaudit.Entry.summary:type_name -> replayaudit.Summary
-	6,  // 4: replayaudit.Entry.certificate:type_name -> replayaudit.Certificate
-	7,  // 5: replayaudit.Entry.overwrite:type_name -> replayaudit.Overwrite
-	8,  // 6: replayaudit.Entry.halt:type_name -> replayaudit.Halt
-	9,  // 7: replayaudit.Entry.facts:type_name -> replayaudit.Facts
-	3,  // 8: replayaudit.Verdict.witnesses:type_name -> replayaudit.Witness
-	11, // 9: replayaudit.Verdict.claims:type_name -> replayaudit.Claim
-	10, // 10: replayaudit.Verdict.time:type_name -> google.protobuf.Timestamp
-	12, // 11: replayaudit.Case.work:type_name -> replayaudit.Work
-	0,  // 12: replayaudit.Case.outcome:type_name -> replayaudit.Case.Outcome
-	11, // 13: replayaudit.Case.heard:type_name -> replayaudit.Claim
-	11, // 14: replayaudit.Case.unheard:type_name -> replayaudit.Claim
-	13, // 15: replayaudit.Case.suspects:type_name -> replayaudit.Chip
-	10, // 16: replayaudit.Case.time:type_name -> google.protobuf.Timestamp
-	4,  // 17: replayaudit.Summary.cases:type_name -> replayaudit.Case
-	14, // 18: replayaudit.Certificate.grade:type_name -> replayaudit.Grade
-	15, // 19: replayaudit.Certificate.files:type_name -> replayaudit.File
-	16, // 20: replayaudit.Certificate.ancestors:type_name -> replayaudit.Point
-	14, // 21: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
-	10, // 22: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
-	16, // 23: replayaudit.Overwrite.by:type_name -> replayaudit.Point
-	11, // 24: replayaudit.Halt.claims:type_name -> replayaudit.Claim
-	10, // 25: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	5,  // 2: replayaudit.Entry.case:type_name -> replayaudit.Case
+	6,  // 3: replayaudit.Entry.summary:type_name -> replayaudit.Summary
+	7,  // 4: replayaudit.Entry.certificate:type_name -> replayaudit.Certificate
+	8,  // 5: replayaudit.Entry.overwrite:type_name -> replayaudit.Overwrite
+	9,  // 6: replayaudit.Entry.halt:type_name -> replayaudit.Halt
+	10, // 7: replayaudit.Entry.facts:type_name -> replayaudit.Facts
+	3,  // 8: replayaudit.Entry.repaired:type_name -> replayaudit.Repaired
+	4,  // 9: replayaudit.Verdict.witnesses:type_name -> replayaudit.Witness
+	12, // 10: replayaudit.Verdict.claims:type_name -> replayaudit.Claim
+	11, // 11: replayaudit.Verdict.time:type_name -> google.protobuf.Timestamp
+	13, // 12: replayaudit.Repaired.after:type_name -> replayaudit.Point
+	14, // 13: replayaudit.Case.work:type_name -> replayaudit.Work
+	0,  // 14: replayaudit.Case.outcome:type_name -> replayaudit.Case.Outcome
+	12, // 15: replayaudit.Case.heard:type_name -> replayaudit.Claim
+	12, // 16: replayaudit.Case.unheard:type_name -> replayaudit.Claim
+	15, // 17: replayaudit.Case.suspects:type_name -> replayaudit.Chip
+	11, // 18: replayaudit.Case.time:type_name -> google.protobuf.Timestamp
+	5,  // 19: replayaudit.Summary.cases:type_name -> replayaudit.Case
+	16, // 20: replayaudit.Certificate.grade:type_name -> replayaudit.Grade
+	17, // 21: replayaudit.Certificate.files:type_name -> replayaudit.File
+	13, // 22: replayaudit.Certificate.ancestors:type_name -> replayaudit.Point
+	16, // 23: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
+	11, // 24: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
+	13, // 25: replayaudit.Overwrite.by:type_name -> replayaudit.Point
+	12, // 26: replayaudit.Halt.claims:type_name -> replayaudit.Claim
+	11, // 27: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_ledger_proto_init() }
@@ -1163,6 +1251,7 @@ func file_replayaudit_ledger_proto_init() {
 		(*Entry_Overwrite)(nil),
 		(*Entry_Halt)(nil),
 		(*Entry_Facts)(nil),
+		(*Entry_Repaired)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1170,7 +1259,7 @@ func file_replayaudit_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_ledger_proto_rawDesc), len(file_replayaudit_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

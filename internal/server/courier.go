@@ -103,7 +103,7 @@ func (c *courier) due() (due []*api.Verdict) {
 }
 
 func (c *courier) deliver(ctx context.Context, v *api.Verdict) error {
-	if c.server.machines.markRepaired([]*api.Verdict{v})[0].Repaired {
+	if c.server.machines.isRepaired(v) {
 		return nil // A round can be long.
 	}
 	note := func(done bool) error {

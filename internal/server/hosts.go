@@ -88,7 +88,9 @@ func (r *run) hosts() map[string]*api.Host {
 		h.Silent = len(lastTwo) == 2 && cmp.Or(cmp.Compare(h.Attempt, lastTwo[1].Attempt), cmp.Compare(h.Step, lastTwo[1].Step)) < 0
 	}
 	for _, v := range verdicts {
-		host(v.Host).Named = append(host(v.Host).Named, v.Chip)
+		if h := host(v.Host); !slices.Contains(h.Named, v.Chip) {
+			h.Named = append(h.Named, v.Chip)
+		}
 	}
 	for _, chip := range suspects {
 		if h := host(chip.Host); !slices.Contains(h.Suspected, chip.Name) {

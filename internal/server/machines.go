@@ -81,6 +81,12 @@ func (m *machines) isNamed(serial string) bool {
 	return m.named[serial]
 }
 
+func (m *machines) isRepaired(v *api.Verdict) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.repaired[v.Id] != nil
+}
+
 // namedSerials covers every run, since a chip that was named in one is no witness in another.
 func (m *machines) namedSerials() []string {
 	m.mu.RLock()
@@ -124,6 +130,22 @@ func (m *machines) record(machine, run string) *api.MachineResponse {
 	m.mu.RUnlock()
 	record.Verdicts = m.markRepaired(verdicts[:min(len(verdicts), maxPageSize)])
 	return record
+}
+
+// passOnRepairs tells a run's judge which of its verdicts are repaired, so that a chip which fails
+// again is named again.
+func (s *server) passOnRepairs(r *run) {
+	repairs := int(s.repairs.end().Seq)
+	r.entries.Lock()
+	defer r.entries.Unlock()
+	if now := [2]int{repairs, len(r.verdicts)}; repairs > 0 && now != r.passedOn {
+		r.passedOn = now
+		for _, v := range r.verdicts {
+			if s.machines.isRepaired(v) {
+				r.judge.Repair(v.Id)
+			}
+		}
+	}
 }
 
 // Machine implements the API.

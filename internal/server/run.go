@@ -36,6 +36,8 @@ type run struct {
 	judge    *judge.Judge      // guarded by entries
 	verdicts []*api.Verdict    // guarded by entries; only ever appended to
 	setAside map[string]uint32 // guarded by entries; by agent
+	// passedOn is how many repairs and verdicts there were when the judge was last told of repairs.
+	passedOn [2]int // guarded by entries
 
 	committing  chan struct{} // holds one token, so that one append at a time is in flight
 	queuedBytes atomic.Int64

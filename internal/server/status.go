@@ -77,7 +77,7 @@ func (r *run) status() *api.RunStatus {
 	p := r.judge.Progress()
 	status := &api.RunStatus{
 		Run: r.name, Attempt: p.Attempt, Step: p.Step, Hosts: p.Hosts, Chips: p.Chips, FirstBad: p.FirstBad,
-		Named: uint32(len(r.verdicts)), Halted: r.judge.Halt().GetReason(), Grade: p.Grade, ReplayShare: p.ReplayShare,
+		Named: uint32(r.judge.Named()), Halted: r.judge.Halt().GetReason(), Grade: p.Grade, ReplayShare: p.ReplayShare,
 	}
 	attempt := r.judge.Facts().GetNotDeterministicAttempt()
 	status.NotDeterministic = attempt > 0 && attempt >= p.Attempt

@@ -63,6 +63,7 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 		if r.queuedBytes.Add(costBytes) > maxQueuedBytes {
 			return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("too much of run %q's evidence is waiting", r.name))
 		}
+		s.passOnRepairs(r)
 		r.hear(response.Receipts, evidence)
 		if err := s.commit(ctx, o, r); err != nil {
 			return nil, err

@@ -97,6 +97,30 @@ func TestConcurrentInquestsNameEachChipOnceInItsOwnRun(t *testing.T) {
 	}
 }
 
+func TestARepairedChipThatFailsAgainIsNamedAgain(t *testing.T) {
+	n := alone(t)
+	failsAt := func(step uint32, wantVerdicts int, wantNamed bool) *api.MachineResponse {
+		t.Helper()
+		n.submit(fixture.Inquest("run", step, 2)...)
+		record, err := n.Machine(t.Context(), &api.MachineRequest{Machine: "h2"})
+		if err != nil || len(record.Verdicts) != wantVerdicts || record.Named != wantNamed {
+			t.Fatalf("after step %d: %v, %v", step, record, err)
+		}
+		return record
+	}
+	failsAt(10, 1, true)
+	repair := &api.RepairRequest{Machine: "h2", Note: "reseated", Verdicts: []string{failsAt(20, 1, true).Verdicts[0].Id}}
+	_, err := n.Repair(t.Context(), repair)
+	fixture.Must(t, err)
+	failsAt(15, 1, false)
+	failsAt(30, 2, true)
+	_, err = n.Repair(t.Context(), repair) // A late retry answers only the first.
+	fixture.Must(t, err)
+	if second := failsAt(40, 2, true).Verdicts[1]; second.Step != 30 || second.Id == repair.Verdicts[0] {
+		t.Errorf("the second verdict is %v", second)
+	}
+}
+
 func TestPlainJSON(t *testing.T) {
 	n := alone(t)
 	c := n.certify(t.TempDir(), 10, pb.Grade_clean)

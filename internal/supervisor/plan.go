@@ -81,7 +81,7 @@ func (c Config) plan(ctx context.Context) (s start, err error) {
 }
 
 // goodHosts passes over hosts that are named in any run. One that was named in this run stays out
-// even after a repair, because a run names a chip only once.
+// even after a repair, because its chip is no witness in this run any more.
 func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
 	for _, host := range c.Hosts {
 		record, err := ask(ctx, c, apiconnect.AuditClient.Machine, &api.MachineRequest{Machine: host})
