@@ -62,6 +62,9 @@ func NewAs(own *credential.Credential, service string) (*Client, error) {
 	return c, nil
 }
 
+// Prefer makes calls begin at the node with this index, until another node gives the answer.
+func (c *Client) Prefer(node int) { c.preferred.Store(int64(node)) }
+
 // Call makes one call, such as apiconnect.AuditClient.Verdicts, asking each node at most once.
 // It returns a stale answer only if no node gave a better one. Every call is safe to repeat.
 func Call[Request, Response any](ctx context.Context, c *Client,
@@ -102,7 +105,7 @@ func Call[Request, Response any](ctx context.Context, c *Client,
 			case r.err == nil && IsStale(r.response):
 				stale = r.response
 			case r.err == nil, code == connect.CodeNotFound, code == connect.CodeInvalidArgument, code == connect.CodePermissionDenied:
-				c.preferred.Store(int64(r.node))
+				c.Prefer(r.node)
 				return r.response, r.err
 			default:
 				failures = append(failures, c.addresses[r.node]+": "+Message(r.err))

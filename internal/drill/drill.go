@@ -283,8 +283,10 @@ func (d *drill) read(ctx context.Context, index int) {
 	}
 	var nodes []readers.Node
 	for _, n := range d.cluster.nodes {
-		nodes = append(nodes, readers.Node{Name: n.name, Address: n.address, Credential: d.Credential})
+		reaches := func(other string) bool { return d.network.Joins(n.name, other) }
+		nodes = append(nodes, readers.Node{Name: n.name, Address: n.address, Credential: d.Credential, Reaches: reaches})
 	}
 	r := readers.Run(ctx, d.scenario, index, nodes, d.history)
-	d.story.tell("", "%d reads of %s, %d failed; half within %.1f ms, 99%% within %.1f ms", r.Count, r.Query, r.Errors, r.P50Ms, r.P99Ms)
+	d.story.tell("", "%d reads of %s, %d failed and %d stale; half within %.1f ms, 99%% within %.1f ms, all within %.0f ms",
+		r.Count, r.Query, r.Errors, r.Stale, r.P50Ms, r.P99Ms, r.MaxMs)
 }

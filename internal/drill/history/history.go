@@ -55,6 +55,10 @@ type Record struct {
 	Errors int     `json:"errors,omitempty"`
 	P50Ms  float64 `json:"p50_ms,omitempty"`
 	P99Ms  float64 `json:"p99_ms,omitempty"`
+	MaxMs  float64 `json:"max_ms,omitempty"`
+	Stale  int     `json:"stale,omitempty"`
+	// Slow counts the reads that missed their limit, by the second in which they were due.
+	Slow map[int]int `json:"slow,omitempty"`
 }
 
 // encode writes the fields that the record's kind always has even where they are zero or null.

@@ -111,6 +111,18 @@ func (n *Network) fate(from, to string) fate {
 	return result
 }
 
+// Joins tells whether the link between two machines is open both ways.
+func (n *Network) Joins(a, b string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for f := range n.faults {
+		if f.Cut && (f.On(a, b) || f.On(b, a)) {
+			return false
+		}
+	}
+	return true
+}
+
 // awaitOpen waits, as TCP would, until the link is not cut. It reports false if ctx ends first.
 func (n *Network) awaitOpen(ctx context.Context, from, to string) (fate, bool) {
 	for {
