@@ -48,6 +48,7 @@ func (l *Ledger) routePeerPort() {
 	l.mux.Handle("GET /ledger/report", handler(func(w http.ResponseWriter, _ *http.Request) error {
 		return json.NewEncoder(w).Encode(l.report())
 	}))
+	l.mux.Handle("GET /ledger/lifeline/{ticket}", handler(l.serveLifeline))
 	l.mux.Handle("GET /ledger/copy", handler(l.serveCopy))
 	l.mux.Handle("POST /ledger/add", handler(l.serveAdd))
 	l.mux.Handle("POST /ledger/remove", handler(l.serveRemove))

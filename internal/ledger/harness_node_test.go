@@ -12,6 +12,9 @@ import (
 	"os/signal"
 	"syscall"
 	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // Each node of a test cluster is this test binary run again: its own process, sockets and disk.
@@ -41,6 +44,7 @@ type response struct {
 	Entries  []Entry
 	Status   Status
 	Conflict bool
+	Term     uint64
 	Err      string
 }
 
@@ -64,6 +68,12 @@ func runNode(encoded string) {
 			resp.Head, err = l.Append(r.Context(), req.Stream, req.After, req.Data)
 		case "fill the disk":
 			l.disk.reserve.Store(1 << 60)
+		case "stand":
+			l.runningMember().tellRaft(raftpb.MsgForgetLeader)
+			l.runningMember().tellRaft(raftpb.MsgHup)
+			time.Sleep(4 * heartbeatMs * time.Millisecond)
+		case "term":
+			resp.Term = l.runningMember().etcd.Term()
 		case "head":
 			resp.Head, err = l.Head(r.Context(), req.Stream)
 		case "read":

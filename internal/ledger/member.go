@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// A follower calls an election after 16 to 32 heartbeats of silence: 0.8 to 1.6 s.
+	// A follower calls an election after 16 to 32 heartbeats of silence: 0.8 to 1.6 s. See also succession.go.
 	heartbeatMs   = 50
 	electionTicks = 16
 
@@ -155,11 +155,15 @@ func (l *Ledger) watch(m *member) {
 	endReign := func() {}
 	defer func() { endReign() }()
 	for first := true; m.ctx.Err() == nil; first = false {
+		elected := m.etcd.LeaderChangedNotify()
 		if now := m.etcd.Leader(); now != leader || first {
 			reign, cancel := context.WithCancel(m.ctx)
 			m.reign.Store(&reign)
 			endReign()
 			leader, endReign = now, cancel
+			if leader != 0 && leader != m.etcd.MemberID() {
+				go l.holdLifeline(reign, m, ticket(leader))
+			}
 		}
 		l.setLeader(m.describe(leader))
 		if now := m.revision(); now != revision {
@@ -168,6 +172,7 @@ func (l *Ledger) watch(m *member) {
 		}
 		select {
 		case <-stream.Chan():
+		case <-elected:
 		case <-ticker.C:
 		case <-m.ctx.Done():
 		}

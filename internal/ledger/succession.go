@@ -1,0 +1,99 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Raft waits a second for a silent leader, which may only be slow. But when a process dies, its machine
+// closes its connections. So each follower holds one open to the leader, and calls the election early
+// if it breaks and cannot be made again.
+//
+// This only brings forward what raft's timer would do, so it cannot affect safety. Nor can one follower's
+// mistake depose anyone: it starts a pre-vote, which those who still hear the leader ignore.
+
+const (
+	// The first heir waits this long, so that the others have noticed too.
+	firstTurn = 4 * time.Millisecond
+	// Each later turn comes after twice the last pause, so that on slow links or disks they stop
+	// interrupting each other. After the last it is left to raft's timer.
+	secondTurn = 20 * time.Millisecond
+	turns      = 5
+)
+
+// serveLifeline answers at once, and ends the answer only when the member with that ticket has stopped.
+func (l *Ledger) serveLifeline(w http.ResponseWriter, r *http.Request) error {
+	m := l.runningMember()
+	if m == nil || r.PathValue("ticket") != strconv.FormatUint(uint64(m.etcd.MemberID()), 10) {
+		return fmt.Errorf("%w: that ticket does not run here", ErrUnavailable)
+	}
+	if err := http.NewResponseController(w).Flush(); err != nil {
+		return err
+	}
+	select {
+	case <-m.etcd.StopNotify(): // not m.ctx, which ends before a planned stop has handed over
+	case <-r.Context().Done():
+	}
+	return nil
+}
+
+// holdLifeline lasts for one leader's reign.
+func (l *Ledger) holdLifeline(reign context.Context, m *member, leader ticket) {
+	for held := false; reign.Err() == nil; {
+		began := time.Now()
+		line, err := l.dialLifeline(reign, m, leader)
+		if err == nil {
+			io.Copy(io.Discard, line)
+			line.Close()
+		} else if held && reign.Err() == nil {
+			l.cfg.Log.Info("ledger: the leader has hung up; calling an election", "err", err)
+			m.succeed(leader)
+		}
+		// A line that was never held proves nothing: raft may hear a leader that we cannot dial.
+		if held = err == nil; held {
+			sleep(reign, leaderPoll-time.Since(began))
+		} else {
+			sleep(reign, runningPoll)
+		}
+	}
+}
+
+func (l *Ledger) dialLifeline(ctx context.Context, m *member, leader ticket) (io.ReadCloser, error) {
+	for _, s := range m.voters() {
+		if s.Ticket == leader {
+			return call(ctx, l.client, http.MethodGet, fmt.Sprintf("%s/ledger/lifeline/%d", l.PeerURL(s.Peer), leader))
+		}
+	}
+	return nil, fmt.Errorf("%w: the leader has no seat here", ErrUnavailable)
+}
+
+// succeed makes this member willing to vote, and has it stand when its turn comes. They take turns,
+// since two at once could split the vote; and the first may be down, or lack an entry.
+func (m *member) succeed(dead ticket) {
+	heirs := slices.DeleteFunc(m.voters(), func(s seat) bool { return s.Ticket == dead }) // etcd sorts them
+	m.tellRaft(raftpb.MsgForgetLeader)
+	sleep(m.ctx, firstTurn)
+	for turn := 0; turn < turns && len(heirs) > 0; turn++ {
+		if now := ticket(m.etcd.Leader()); now != 0 && (now != dead || turn > 0) {
+			return // Until the first turn, etcd may not have taken in that we forgot.
+		}
+		if heirs[turn%len(heirs)].Ticket == ticket(m.etcd.MemberID()) {
+			m.tellRaft(raftpb.MsgHup)
+		}
+		sleep(m.ctx, secondTurn<<turn)
+	}
+}
+
+// tellRaft stands in for raft's ForgetLeader and Campaign, which etcd does not expose. Raft takes
+// such a message only from one of its own threads.
+func (m *member) tellRaft(what raftpb.MessageType) {
+	m.etcd.Process(m.ctx, raftpb.Message{Type: what, From: raft.LocalApplyThread, To: uint64(m.etcd.MemberID())}) // fails only on stopping
+}
