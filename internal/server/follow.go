@@ -15,6 +15,7 @@ import (
 const (
 	// How long a read waits to be sure that it is up to date, before it answers as stale.
 	barrierTimeout = time.Second
+	barrierRetry   = 10 * time.Millisecond
 	ledgerTimeout  = 2 * time.Second
 	retryPause     = 50 * time.Millisecond
 )
@@ -88,7 +89,7 @@ func (s *server) barrier(ctx context.Context) (stale bool, err error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
-	revision, err := s.ledger.Barrier(ctx)
+	revision, err := s.awaitMajority(ctx)
 	if err != nil {
 		return true, nil
 	}
@@ -104,6 +105,26 @@ func (s *server) barrier(ctx context.Context) (stale bool, err error) {
 		}
 	}
 	return false, nil
+}
+
+// awaitMajority sits out an election, and asks again the moment that it ends. A node that has had no
+// leader for longer is probably cut off, and gives up at once so that its client tries another.
+func (s *server) awaitMajority(ctx context.Context) (ledger.Revision, error) {
+	for {
+		o := s.owner.Load()
+		revision, err := s.ledger.Barrier(ctx)
+		if err == nil || ctx.Err() != nil || o.Name == "" && time.Since(o.since) > barrierTimeout {
+			return revision, err
+		}
+		select {
+		case <-o.reign.Done():
+			if s.alive.Err() != nil {
+				return 0, err
+			}
+		case <-time.After(barrierRetry):
+		case <-ctx.Done():
+		}
+	}
 }
 
 func (s *server) mustBeCaughtUp() error {

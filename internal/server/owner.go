@@ -21,7 +21,8 @@ const forwardTimeout = 10 * time.Second
 // owner is the node that judges, as far as this node knows.
 type owner struct {
 	ledger.Peer
-	here bool
+	here  bool
+	since time.Time
 	// client is nil if the owner is this node, or if there is none.
 	client apiconnect.AuditClient
 	// reign ends when this node learns of another owner.
@@ -45,7 +46,7 @@ func (s *server) trackOwner(ctx context.Context) {
 }
 
 func (s *server) setOwner(peer ledger.Peer) {
-	o := &owner{Peer: peer, here: peer.Name == s.ledger.Status().Name}
+	o := &owner{Peer: peer, here: peer.Name == s.ledger.Status().Name, since: time.Now()}
 	o.reign, o.end = context.WithCancel(s.alive)
 	if peer.Name != "" && !o.here {
 		o.client = apiconnect.NewAuditClient(s.ledger.PeerClient(), s.ledger.PeerURL(peer), connect.WithAcceptCompression("gzip", nil, nil))
