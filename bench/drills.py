@@ -1,13 +1,11 @@
 """What the measurements share: playing a scenario through `replayaudit drill`, and its results."""
 
-import contextlib
 import json
 import os
 import re
 import subprocess
 import sys
 import tempfile
-from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -18,14 +16,12 @@ VARIANTS = {
     "replay-0.05": {"audit": "replay", "replay_share": 0.05, "accept": "sampled"},
     "replay-1": {"audit": "replay", "replay_share": 1.0},
 }
-ROLES = {"standin": "workers", "agent": "agents", "serve": "nodes"}
 
 
 @dataclass
 class Outcome:
     summary: dict
     history: list[dict]
-    peak_mib: dict[str, int]  #: by role, the sum of each process's own peak
 
     @property
     def run(self) -> dict:
@@ -49,12 +45,8 @@ def play(scenario: dict) -> Outcome:
         file, out, story = (Path(folder, name) for name in ("scenario.toml", "out", "story"))
         file.write_text("".join(f"{key} = {toml(value)}\n" for key, value in scenario.items()))
         command = [Path(sys.executable).with_name("replayaudit"), "drill", file, "--out", out]
-        peaks: dict[tuple[str, str], int] = {}
-        with story.open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as drill:
-            while drill.poll() is None:
-                peaks |= peaks_kib(drill.pid)
-                with contextlib.suppress(subprocess.TimeoutExpired):
-                    drill.wait(1)
+        with story.open("w") as log:
+            drill = subprocess.run(command, stdout=log, stderr=log)
         if drill.returncode:
             print(file.read_text(), story.read_text(), file=sys.stderr)
         if drill.returncode not in (0, 1):
@@ -63,23 +55,7 @@ def play(scenario: dict) -> Outcome:
         if not summary["runs"][0]["sha256"]:
             sys.exit(f"the job did not finish:\n{story.read_text()}")
         history = read_lines(out / "history.jsonl")
-    by_role: Counter[str] = Counter()
-    for (role, _), kib in peaks.items():
-        by_role[role] += kib >> 10
-    return Outcome(summary, history, dict(by_role))
-
-
-def peaks_kib(parent: int) -> dict[tuple[str, str], int]:
-    peaks = {}
-    for process in Path("/proc").glob("[0-9]*"):
-        with contextlib.suppress(OSError):  # It may have just ended.
-            status = (process / "status").read_text()
-            if f"\nPPid:\t{parent}\n" in status:
-                words = (process / "cmdline").read_text().split("\0")
-                role = next((ROLES[word] for word in words if word in ROLES), None)
-                if role and (peak := re.search(r"VmHWM:\s*(\d+)", status)):
-                    peaks[role, process.name] = int(peak[1])
-    return peaks
+    return Outcome(summary, history)
 
 
 def toml(value: object) -> str:
