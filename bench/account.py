@@ -69,8 +69,6 @@ def stepper(config):
         began = time.perf_counter()
         np.multiply(gradient.values, config.chips, out=total)  # In place of the exchange.
         spent_s["meter"] += time.perf_counter() - began
-        if config.audit != "off":
-            model.checksum(total)
         model.update(number, total)
         model.commit()
 

@@ -3,7 +3,7 @@
 from replayaudit.audit import Audit
 from replayaudit.evidence_pb2 import Chip, Claim, Lineage
 from replayaudit.folder import RunFolder
-from replayaudit.job import Copy, Gradient, Group, Hop, Job, Outcome, PeerLostError
+from replayaudit.job import Copy, Gradient, Group, Hop, Job, Outcome, PeerLostError, Update
 from replayaudit.settings import Settings
 from replayaudit.stepping import StoppedError
 
@@ -22,4 +22,5 @@ __all__ = [
     "RunFolder",
     "Settings",
     "StoppedError",
+    "Update",
 ]

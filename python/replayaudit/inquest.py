@@ -69,7 +69,7 @@ class Inquest:
         cases = self._worth_hearing(cases_of(self._court.collect(mine)))
         for case, ruling in zip(cases, self._court.hear(cases), strict=True):
             self._record(case, ruling)
-        self._copies(total, claimed_checksum, [c for c in reopened if c.work.kind == Work.copy])
+        self._copies(total, claimed_checksum, reopened)
 
     def preserve(self, gradient: Gradient) -> None:
         """For an exchange that broke off: raises the alarms that its tally would have led to."""
@@ -77,12 +77,19 @@ class Inquest:
         self._own_hops()
 
     def into_update(self, mine: Claim, reopened: Sequence[Claim]) -> None:
+        """A replica that had another total than the majority's did other work, and has no vote."""
         self._vote_again(mine, reopened)
         panel = self._panel(mine)
         majority = self._majority(panel)
-        dissents = mine.fingerprint != majority.fingerprint or mine.checks == Claim.failed
-        dissenters = self._court.collect([mine] if dissents and mine not in panel else [])
-        self._vote([*panel, *dissenters[:MAX_DISSENTERS]])
+
+        def dissents(claim: Claim) -> bool:
+            wrong = claim.fingerprint != majority.fingerprint or claim.checks == Claim.failed
+            return wrong and claim.work == majority.work
+
+        others = self._court.collect([mine] if dissents(mine) and mine not in panel else [])
+        voters = [claim for claim in panel if claim.work == majority.work]
+        if others or any(map(dissents, voters)):
+            self._vote([*voters, *others[:MAX_DISSENTERS]])
 
     def blame_exchange(self) -> None:
         """The sum is wrong, and nothing that was heard explains it."""
@@ -210,7 +217,8 @@ class Inquest:
 
     def _vote_again(self, mine: Claim, reopened: Sequence[Claim]) -> None:
         """Hears cases from before a crash, about the work that all replicas have just redone."""
-        for case in cases_of(c for c in reopened if c.work.inputs == mine.work.inputs):
+        same = mine.work.kind, mine.work.inputs
+        for case in cases_of(c for c in reopened if (c.work.kind, c.work.inputs) == same):
             again = Claim()
             again.CopyFrom(mine)
             again.work.CopyFrom(case.work)

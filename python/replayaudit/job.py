@@ -32,6 +32,14 @@ class Gradient:
     whole: Outcome  #: covers the parts and their sum; its checksum is that of `values`
 
 
+@dataclass(frozen=True, slots=True)
+class Update:
+    """The next state, as one replica computed it."""
+
+    outcome: Outcome  #: its fingerprint is what `Job.adopt` would return for the next state
+    total_checksum: int  #: of the summed gradient, best taken while the update has it in cache
+
+
 class Job(Protocol):
     """A data-parallel trainer. Nothing changes its state but `commit` and writes to `state()`."""
 
@@ -61,10 +69,10 @@ class Job(Protocol):
     def add(self, step: int, pieces: Sequence[Array]) -> Array:
         """Redoes a hop of the exchange."""
 
-    def update(self, step: int, total: Array) -> Outcome:
-        """Computes the next state beside the old one. It may overwrite `total` and the gradient.
+    def update(self, step: int, total: Array) -> Update:
+        """Computes the next state beside the old one. `total` and the gradient stay as they are.
 
-        The outcome's fingerprint is what `adopt` would return for the next state.
+        Nothing is replayed until the next state has been committed or discarded.
         """
 
     def proposed(self) -> Mapping[str, Array]:

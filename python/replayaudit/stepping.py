@@ -1,6 +1,7 @@
 """One audited step, and what the job does about an inquest's finding. See docs/protocol.md."""
 
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -9,7 +10,7 @@ from replayaudit.crew import Crew
 from replayaudit.digest import digest, draw
 from replayaudit.evidence_pb2 import Claim, Grade, Work
 from replayaudit.inquest import Finding, Inquest, own_alarm, raise_alarm
-from replayaudit.job import Array, Gradient, Outcome, PeerLostError
+from replayaudit.job import Array, Gradient, Outcome, PeerLostError, Update
 from replayaudit.sampling import MAX_WINDOW_STEPS, Sampling
 from replayaudit.settings import Settings
 
@@ -56,6 +57,21 @@ class Memory:
             self._quiet_until_step = crew.step + min(2**self._unresolved_streak, MAX_QUIET_STEPS)
 
 
+@dataclass(frozen=True, slots=True)
+class Draft:
+    """A step that is computed and tallied, but not committed."""
+
+    total: Array
+    update: Update
+    sums: dict[str, int]
+    sum_is_right: bool  #: every copy of the total is the sum of what was claimed
+    updates_agree: bool
+
+    @property
+    def claimed(self) -> int:
+        return self.sums["claimed"]
+
+
 class Stepper:
     def __init__(
         self, crew: Crew, settings: Settings, sampling: Sampling, unheard: list[Claim], saved: bool
@@ -70,23 +86,9 @@ class Stepper:
         self._memory = Memory(crew)
 
     def step(self) -> None:
-        crew = self.crew
-        crew.board.turn_page()
-        total, checksum, grade = self._sum_gradients()
-        state, grade = self._update(total, checksum, grade)
-        crew.advance(state.hex(), grade, checksum, state)
-
-    def save(self, trusted: Sequence[int], rescue: bool) -> None:
-        crew, settings = self.crew, self._settings
-        saving.save(crew, trusted, rescue)
-        self.saved_step = crew.lineage.step
-        if crew.rank == 0 and settings.checkpoint_keep:
-            feedback = crew.spool.feedback() if settings.honour_pin else None
-            crew.folder.prune(settings.checkpoint_keep, feedback)
-
-    def _sum_gradients(self) -> tuple[Array, int, Grade]:
-        """Returns the total to apply, the checksum that was claimed for it, and its grade."""
+        """A sound step waits for its peers once, at the tally, when all its work is done."""
         crew, job, step = self.crew, self.crew.job, self.crew.step
+        crew.board.turn_page()
         gradient = job.gradient(step, crew.rank)
         whole, failed = gradient.whole, gradient.whole.checks == Claim.failed
         crew.spool.note(f"{crew.lineage.attempt} {step} {crew.rank} {whole.fingerprint.hex()}\n")
@@ -94,10 +96,9 @@ class Stepper:
             raise_alarm(crew, own_alarm(crew, gradient))
         sampled, mismatch = self._replay_sample(gradient)
         try:
-            total = crew.group.exchange(step, gradient.values)
-            sums, sum_is_right = self._tally_sum(
+            draft = self._draft(
+                crew.group.exchange(step, gradient.values),
                 whole.checksum,
-                total,
                 alarms=failed,
                 mismatch=mismatch,
                 unchecked=whole.checks == Claim.unchecked,
@@ -107,35 +108,47 @@ class Stepper:
             if not self._memory.quiet:
                 Inquest(crew).preserve(gradient)
             raise
-        grade = Grade.screened if sums["tolerant"] else Grade.clean
-        if sums["unchecked"] and self._sampling.share < 1:
+        grade = Grade.screened if draft.sums["tolerant"] else Grade.clean
+        if draft.sums["unchecked"] and self._sampling.share < 1:
             grade = Grade.sampled
-        reopened = self._reopen(Work.micro_batch, Work.gradient, Work.hop, Work.copy)
+        reopened = self._unheard.pop(step, [])
         reasons = {
-            "a self-check failed": sums["alarms"],
-            "a sampled replay differs": sums["mismatch"],
-            "the sum is not the sum of the claims": not sum_is_right,
+            "a self-check failed": draft.sums["alarms"],
+            "a sampled replay differs": draft.sums["mismatch"],
+            "the sum is not the sum of the claims": not draft.sum_is_right,
             "a case was left open": reopened,
         }
-        if not any(reasons.values()):
+        reason = next((reason for reason, holds in reasons.items() if holds), "")
+        if not reason:
             if sampled:
                 self._memory.replays_agreed()
-            return total, sums["claimed"], grade
-        if self._memory.quiet:
-            return total, sums["claimed"], Grade.tainted
+            self._commit(draft, grade)
+            return
 
-        inquest = self._open_inquest(next(reason for reason, holds in reasons.items() if holds))
-        inquest.into_gradients(gradient, sampled, reopened, total, sums["claimed"])
-        # Unless the hearings found the error, it was in a checksum, or nobody can be blamed for it.
-        if not inquest.finding.spoiled and not self._tally_sum(whole.checksum, total)[1]:
-            inquest.blame_exchange()
-        self._respond(inquest.finding)
-        if not inquest.finding.spoiled:
-            return total, sums["claimed"], grade
-        if self._settings.on_error == "repair":
-            return total, self._repair_total(inquest, gradient, total), grade
-        self._copy_total(inquest.finding.reference, total)
-        return total, sums["claimed"], Grade.tainted
+        state, inquest = self._set_aside(), self._open_inquest(reason)
+        if inquest:
+            inquest.into_gradients(gradient, sampled, reopened, draft.total, draft.claimed)
+            # Unless the hearings found the error, it was in a checksum, or is nobody's.
+            if not inquest.finding.spoiled:
+                again = crew.tally.take(copy=draw(job.checksum(draft.total)))["copy"]
+                if not crew.tally.unanimous(again, draw(draft.claimed)):
+                    inquest.blame_exchange()
+        total_is_wrong = not inquest or inquest.finding.spoiled
+        # Otherwise a chip that was fed a bad total would be blamed for its update.
+        given = draft.update.total_checksum if total_is_wrong else draft.claimed
+        spoiled = self._settle(inquest, state, draft, given, reopened)
+        if inquest and total_is_wrong and self._settings.on_error == "repair":
+            self._commit(self._repair(inquest, gradient, draft.total), grade)
+        else:
+            self._install(state, draft, grade, spoiled)
+
+    def save(self, trusted: Sequence[int], rescue: bool) -> None:
+        crew, settings = self.crew, self._settings
+        saving.save(crew, trusted, rescue)
+        self.saved_step = crew.lineage.step
+        if crew.rank == 0 and settings.checkpoint_keep:
+            feedback = crew.spool.feedback() if settings.honour_pin else None
+            crew.folder.prune(settings.checkpoint_keep, feedback)
 
     def _replay_sample(self, gradient: Gradient) -> tuple[list[Claim], int]:
         """Returns this worker's replays, and a number that sums to 0 if everyone's match."""
@@ -151,24 +164,95 @@ class Stepper:
             mismatch -= draw(audited, part, outcome.fingerprint, outcome.checksum)
         return replays, mismatch
 
-    def _tally_sum(self, claimed: int, total: Array, **more: int) -> tuple[dict[str, int], bool]:
-        """Also says whether every copy of the total is the sum of what was claimed."""
-        crew, checksum = self.crew, self.crew.job.checksum(total)
+    def _draft(self, total: Array, claimed: int, **more: int) -> Draft:
+        """Updates first, beside the old state, so that one tally covers the whole step."""
+        crew = self.crew
+        update = crew.job.update(crew.step, total)
+        vote, failed = draw(update.outcome.fingerprint), update.outcome.checks == Claim.failed
+        if failed and not self._memory.quiet:
+            state = crew.job.proposed()
+            raise_alarm(crew, self._update_claim(state, update.total_checksum, Claim.failed))
         # Workers that differ in these would take each other's right answers for wrong ones.
         premises = draw(crew.lineage.SerializeToString(), crew.job.assignment(crew.step, 0))
-        sums = crew.tally.take(premises=premises, claimed=claimed, copy=draw(checksum), **more)
-        if not crew.tally.unanimous(sums["premises"], premises):
+        sums = crew.tally.take(
+            chips=1,
+            premises=premises,
+            claimed=claimed,
+            copy=draw(update.total_checksum),
+            state=vote,
+            bad_updates=failed,
+            **more,
+        )
+        unanimous = crew.tally.unanimous
+        if not unanimous(sums["premises"], premises):
             raise PeerLostError("the workers disagree about the run's history or this step's data")
-        return sums, crew.tally.unanimous(sums["copy"], draw(sums["claimed"]))
+        self.chips_counted = sums["chips"]
+        return Draft(
+            total,
+            update,
+            sums,
+            sum_is_right=unanimous(sums["copy"], draw(sums["claimed"])),
+            updates_agree=unanimous(sums["state"], vote) and not sums["bad_updates"],
+        )
 
-    def _reopen(self, *kinds: Work.Kind) -> list[Claim]:
-        """Takes the claims from before a crash that this step may let us hear."""
-        due = [claim for claim in self._unheard.get(self.crew.step, ()) if claim.work.kind in kinds]
-        for claim in due:
-            self._unheard[self.crew.step].remove(claim)
-        return due
+    def _commit(self, draft: Draft, grade: Grade) -> None:
+        """Ends a step whose total is right."""
+        if draft.updates_agree:
+            state = draft.update.outcome.fingerprint
+            self.crew.job.commit()
+            self.crew.advance(state.hex(), grade, draft.claimed, state)
+        else:
+            aside, inquest = self._set_aside(), self._open_inquest("updates differ")
+            self._install(aside, draft, grade, self._settle(inquest, aside, draft, draft.claimed))
 
-    def _repair_total(self, inquest: Inquest, own: Gradient, total: Array) -> int:
+    def _set_aside(self) -> Mapping[str, Array]:
+        """Takes the next state out of the job, as replays and a rescue need the old one."""
+        state = {name: array.copy() for name, array in self.crew.job.proposed().items()}
+        self.crew.job.discard()
+        return state
+
+    def _settle(
+        self,
+        inquest: Inquest | None,
+        state: Mapping[str, Array],
+        draft: Draft,
+        given: int,
+        reopened: Sequence[Claim] = (),
+    ) -> bool:
+        """Makes `state` the majority's, and ends the inquest. Returns whether the step is spoiled.
+
+        `given` is the checksum of the total that `state` was made from.
+        """
+        crew, checks = self.crew, draft.update.outcome.checks
+        mine, finding = self._update_claim(state, given, checks), Finding(spoiled=True)
+        if inquest:
+            inquest.into_update(mine, reopened)
+            finding = inquest.finding
+        crew.offer(f"next/{crew.step}", state)
+        voted = crew.board.meet(mine.fingerprint.encode() * (crew.rank == finding.reference))
+        if mine.fingerprint != voted.decode():
+            crew.take(finding.reference, f"next/{crew.step}", state)
+        if self._update_claim(state, given, checks).fingerprint != voted.decode():
+            raise PeerLostError("the next state changed after the vote on it")
+        crew.board.meet(b"")
+        if inquest:
+            self._respond(finding)
+        return finding.spoiled
+
+    def _install(
+        self, state: Mapping[str, Array], draft: Draft, grade: Grade, spoiled: bool
+    ) -> None:
+        crew = self.crew
+        if spoiled and self._settings.on_error == "repair":
+            joining.begin_attempt(crew)
+        elif spoiled:
+            grade = Grade.tainted
+        for name, array in crew.job.state().items():
+            array[...] = state[name]
+        adopted = crew.job.adopt()  # the next tally compares it, as part of the lineage
+        crew.advance(adopted.hex(), grade, draft.claimed, adopted)
+
+    def _repair(self, inquest: Inquest, own: Gradient, total: Array) -> Draft:
         """Sums the right gradients over the side channel, so that no suspect hop is used again."""
         crew, right = self.crew, inquest.right_gradient(own)
         if right is None:
@@ -179,65 +263,12 @@ class Stepper:
             return np.sum([np.frombuffer(i, total.dtype) for i in items], 0, total.dtype).tobytes()
 
         total[...] = np.frombuffer(crew.board.meet(values.tobytes(), add), total.dtype)
-        sums, sum_is_right = self._tally_sum(claimed, total)
-        if not sum_is_right:
-            raise StoppedError(inquest.finding)
         joining.begin_attempt(crew)
-        return sums["claimed"]
-
-    def _copy_total(self, reference: int, total: Array) -> None:
-        """Gives all one total. Otherwise a chip fed a bad value would be blamed for its update."""
-        crew = self.crew
-        mine = total.tobytes() if crew.rank == reference else b""
-        total[...] = np.frombuffer(crew.board.meet(mine), total.dtype)
-
-    def _update(self, total: Array, checksum: int, grade: Grade) -> tuple[bytes, Grade]:
-        """Commits the next state, and returns its fingerprint and grade."""
-        crew, job = self.crew, self.crew.job
-        outcome = job.update(crew.step, total)
-        vote, failed = draw(outcome.fingerprint), outcome.checks == Claim.failed
-        if failed and not self._memory.quiet:
-            raise_alarm(crew, self._update_claim(job.proposed(), checksum, outcome.checks))
-        sums = crew.tally.take(chips=1, state=vote, alarms=failed)
-        self.chips_counted = sums["chips"]
-        inputs = digest(crew.lineage.state, checksum).hex()
-        reopened = [claim for claim in self._reopen(Work.update) if claim.work.inputs == inputs]
-        if crew.tally.unanimous(sums["state"], vote) and not (sums["alarms"] or reopened):
-            job.commit()
-            return outcome.fingerprint, grade
-
-        # The next state is set aside, because the rescue checkpoint needs the old one.
-        next_state = {name: array.copy() for name, array in job.proposed().items()}
-        job.discard()
-        spoiled = self._settle_update(next_state, checksum, outcome.checks, reopened)
-        if spoiled and self._settings.on_error == "repair":
-            joining.begin_attempt(crew)
-        elif spoiled:
-            grade = Grade.tainted
-        for name, array in job.state().items():
-            array[...] = next_state[name]
-        return job.adopt(), grade  # the next tally compares it, as part of the lineage
-
-    def _settle_update(
-        self, state: Mapping[str, Array], checksum: int, checks: Claim.Checks, reopened: list[Claim]
-    ) -> bool:
-        """Makes `state` the majority's. Returns whether anyone's was wrong, or may have been."""
-        crew, finding = self.crew, Finding(spoiled=True)
-        mine = self._update_claim(state, checksum, checks)
-        if not self._memory.quiet:
-            inquest = self._open_inquest("a case was left open" if reopened else "updates differ")
-            inquest.into_update(mine, reopened)
-            finding = inquest.finding
-        crew.offer(f"next/{crew.step}", state)
-        voted = crew.board.meet(mine.fingerprint.encode() * (crew.rank == finding.reference))
-        if mine.fingerprint != voted.decode():
-            crew.take(finding.reference, f"next/{crew.step}", state)
-        if self._update_claim(state, checksum, checks).fingerprint != voted.decode():
-            raise PeerLostError("the next state changed after the vote on it")
-        crew.board.meet(b"")
-        if not self._memory.quiet:
-            self._respond(finding)
-        return finding.spoiled
+        draft = self._draft(total, claimed)
+        if not draft.sum_is_right:
+            crew.job.discard()
+            raise StoppedError(inquest.finding)
+        return draft
 
     def _update_claim(
         self, state: Mapping[str, Array], checksum: int, checks: Claim.Checks
@@ -246,7 +277,9 @@ class Stepper:
         work = self.crew.work(Work.update, digest(self.crew.lineage.state, checksum))
         return self.crew.claim(work, Outcome(digest(*state.values()), 0, checks))
 
-    def _open_inquest(self, reason: str) -> Inquest:
+    def _open_inquest(self, reason: str) -> Inquest | None:
+        if self._memory.quiet:
+            return None
         if self.crew.rank == 0:
             self.crew.tell("alarm", reason=reason)
         return Inquest(self.crew)

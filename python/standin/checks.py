@@ -213,16 +213,23 @@ class UpdateCheck:
     vote: every other replica replays the whole update, so checking it here again only costs time.
     """
 
-    def __init__(self, check: Check, keys: Keys) -> None:
+    def __init__(self, check: Check, keys: Keys, total: Array) -> None:
         self._check, self._keys = check, keys
         self._sketches: list[list[Sketch]] = []
+        self._total = [check.sketch(total[keys.statistics_rows], keys.statistics, keys.outputs)]
+        self._total[0].read(ALL)
+
+    @property
+    def total_checksum(self) -> int:
+        return sum(sketch.value for sketch in self._total) % PRIME
 
     def descent(self, layer: int, bias: bool, op: Descent) -> Readers:
         check, keys = self._check, self._keys
         rows = keys.biases[layer] if bias else keys.inputs[layer]
         buffers = op.next_weights, op.next_momentum
         self._sketches.append([check.sketch(buffer, rows, keys.outputs) for buffer in buffers])
-        return self._sketches[-1]
+        self._total.append(check.sketch(op.gradient, rows, keys.outputs))
+        return *self._sketches[-1], self._total[-1]
 
     def finish(
         self, state: StateSketch, data: DataSums, exponents: Array, expected: Scales

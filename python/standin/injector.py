@@ -22,8 +22,8 @@ _REPLAYED = {"part": {"part"}, "gradient": {"part", "gradient"}, "hop": {"hop"}}
 #: About as many values as the checks compute between one write and the next fingerprint.
 _CHECK_VALUES = 24
 
-#: Each of a step's two tallies is written going out and coming back.
-_TALLY_WRITES = 4
+#: A step's tally is written going out and coming back.
+_TALLY_WRITES = 2
 
 
 @dataclass(slots=True)

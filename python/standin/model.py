@@ -8,7 +8,7 @@ import numpy as np
 
 from replayaudit.evidence_pb2 import Claim
 from replayaudit.exact import ALL, Check, Kernels, Sketch, checksum
-from replayaudit.job import PRIME, Array, Gradient, Outcome
+from replayaudit.job import PRIME, Array, Gradient, Outcome, Update
 from standin.buffers import catalogue
 from standin.checks import DataSums, Keys, PartCheck, StateSketch, UpdateCheck, WeightsCheck
 from standin.chip import Chip, IdleChip, allocate
@@ -45,7 +45,6 @@ class Model:
         self._kernels = FaultyKernels(injector) if injector else Kernels()
         if injector:
             injector.attach(config, catalogue(config))
-        # The next state is built in these two, which are dead by then, and so takes no memory.
         self._used, self._gradient = self._buffer(), self._buffer()
         self._next: tuple[State, StateSketch] | None = None
         self._scales: Scales | None = None  # None when `_used` is not the state's weights.
@@ -100,9 +99,8 @@ class Model:
             return self._all_parts(step, rank, self._buffer())
 
     def checksum(self, values: Array) -> int:
-        found = checksum(self._kernels, values, self._keys.parameters, self._keys.outputs)
-        self._chip.wrote("checksum", stored := np.array([found], np.uint64), ALL)
-        return int(stored[0]) % PRIME
+        keys = self._keys
+        return self._stored(checksum(self._kernels, values, keys.parameters, keys.outputs))
 
     def add(self, step: int, pieces: Sequence[Array]) -> Array:
         with self._replaying(step, None, "hop", [0]):
@@ -112,17 +110,18 @@ class Model:
             self._chip.wrote("reduction_sum", total, ALL)
             return total
 
-    def update(self, step: int, total: Array) -> Outcome:
+    def update(self, step: int, total: Array) -> Update:
         total, old = total.reshape(self._gradient.shape), self._state
         self._scales = None
         scales = Scales(self._config, old.exponents.tolist())
         self.loss = scales.loss(self._network.statistics(total))
         if not self._audited:  # Nothing is ever discarded, so in place is faster.
             self._network.descend(self._chip, None, total, old, old)
-            return _NO_OUTCOME
-        new = State(self._used, self._gradient, np.empty_like(old.exponents))
+            return Update(_NO_OUTCOME, 0)
+        # These two buffers are dead by now, so the next state takes no memory.
+        new = State(self._used, self._network.part.view(np.int32), np.empty_like(old.exponents))
         for chip in self._chip, self._idle:
-            check = UpdateCheck(self._check(), self._keys)
+            check = UpdateCheck(self._check(), self._keys, total)
             self._network.descend(chip, check, total, old, new)
             accepted = Scales(self._config, self._accepted.exponents)
             expected = accepted.adapted(self._network.statistics(total))
@@ -130,11 +129,12 @@ class Model:
             if outcome.checks != Claim.failed:
                 break
         self._next = new, sketch
-        return outcome
+        return Update(outcome, self._stored(check.total_checksum))
 
     def commit(self) -> None:
         if self._next:
-            self._used, self._gradient = self._state.weights, self._state.momentum
+            self._used = self._state.weights
+            self._network.part = self._state.momentum.view(np.float32)
             (self._state, self._accepted), self._next, self._scales = self._next, None, None
 
     def discard(self) -> None:
@@ -142,6 +142,10 @@ class Model:
 
     def _buffer(self) -> Array:
         return allocate(self._layout.rows, self._config.width, np.int32)
+
+    def _stored(self, checksum: int) -> int:
+        self._chip.wrote("checksum", stored := np.array([checksum], np.uint64), ALL)
+        return int(stored[0]) % PRIME
 
     def _check(self) -> Check:
         return Check(self._kernels, relations=self._config.audit == "full")
@@ -166,8 +170,7 @@ class Model:
         return not check or check.outcome.checks != Claim.failed
 
     def _cast_for_replay(self) -> None:
-        if self._next and self._used is self._next[0].weights:
-            self._used = self._buffer()
+        assert not self._next, "a replay would overwrite the next state"
         check = self._weights_check
         if not self._scales or (check and check.outcome.checks == Claim.failed):
             self._cast()

@@ -54,7 +54,8 @@ class Network:
         else:
             self._products, self._back_products = activations(layers), activations(layers - 1)
         self._masks = activations(layers - 1 if "masks" in data.tables else 0)
-        self._part = allocate(layout.rows, config.width, np.float32)
+        #: One micro-batch's gradient.
+        self.part = allocate(layout.rows, config.width, np.float32)
 
     def probe(self, chip: Chip, scratch: Array) -> None:
         """Shows the chip each shape of product that it will be asked for."""
@@ -112,16 +113,14 @@ class Network:
                 product, above = self._back_products[layer][:rows], layer + 1
                 chip.product(f"back_product{layer}", errors[above], weights[above].T, product)
                 op = Requantise(product, errors[layer], *rounding, gate=inputs[above])
-            sums = self._part[layout.biases[layer]]
+            sums = self.part[layout.biases[layer]]
             readers = check.error(layer, op) if check else ()
             energies[last + 1 + layer] = _requantise(chip, f"error{layer}", op, readers, sums)
             chip.wrote(f"bias_gradient{layer}", sums, ALL)
 
         for layer, span in enumerate(layout.weights):
-            chip.product(
-                f"weight_gradient{layer}", inputs[layer].T, errors[layer], self._part[span]
-            )
-        tail = self._part[layout.parameter_rows :].reshape(-1)
+            chip.product(f"weight_gradient{layer}", inputs[layer].T, errors[layer], self.part[span])
+        tail = self.part[layout.parameter_rows :].reshape(-1)
         statistics = [energy // width for energy in energies] + [rows]
         chip.store("statistics", statistics + [0] * (len(tail) - len(statistics)), tail)
 
@@ -129,11 +128,11 @@ class Network:
         self, chip: Chip, check: PartCheck | None, into: Array | None, first: bool, more: Readers
     ) -> None:
         """Adds the micro-batch's gradient to `into`, if given. `more` also reads every tile."""
-        readers = (*check.gradient(self._part, summed=into is not None), *more) if check else ()
+        readers = (*check.gradient(self.part, summed=into is not None), *more) if check else ()
         exact = True
-        for tile in _tiles(self._part, readers):
+        for tile in _tiles(self.part, readers):
             if into is not None:
-                exact &= chip.accumulate("gradient", self._part, into, tile, first, bool(check))
+                exact &= chip.accumulate("gradient", self.part, into, tile, first, bool(check))
             for reader in readers:
                 reader.read(tile)
         if check and not exact:

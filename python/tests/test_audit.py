@@ -166,6 +166,17 @@ def test_several_chips_wrong_in_one_step(tmp_path, fault_free):
     assert run.sha256 == fault_free
 
 
+@pytest.mark.parametrize("policy", ["repair", "continue", "replace_and_resume"])
+@pytest.mark.parametrize("output", ["activation", "reduction_sum", "reduced_grad", "evidence"])
+def test_a_wrong_update_is_heard_beside_another_alarm(tmp_path, fault_free, output, policy):
+    other = fault(output, ["h0w0"], bits=[20], buffer="checksum" if output == "evidence" else None)
+    run = Run(tmp_path, other, fault("optimizer_state"), on_named=policy)
+    assert len(run.record.of("injected")) == 2
+    assert run.convicted == ({"h2w1"} if output == "evidence" else {"h0w0", "h2w1"})
+    assert run.grades.get(8) == {"repair": "clean", "continue": "tainted"}.get(policy)
+    assert policy != "repair" or run.sha256 == fault_free
+
+
 @pytest.mark.parametrize(("hosts", "chips"), [(4, 2), (3, 2), (3, 1)])
 @pytest.mark.parametrize("audit", [{}, {"audit": "replay", "replay_share": 1}])
 def test_a_bad_auditor_is_convicted_and_taints_nothing(tmp_path, hosts, chips, audit):

@@ -35,7 +35,7 @@ class Chip:
     def step(self, step, commit=True):
         """Returns the outcomes of the gradient and of the update."""
         gradient = self.model.gradient(step, 0)
-        update = self.model.update(step, gradient.values.copy())
+        update = self.model.update(step, gradient.values.copy()).outcome
         self.model.commit() if commit else self.model.discard()
         return gradient.whole, update
 
@@ -109,6 +109,7 @@ def test_a_fault_in_the_checks_never_changes_a_result(tmp_path, tiling):
         "dot",
         "relation",
         "fingerprint",
+        "checksum",
     }
 
 
@@ -134,7 +135,7 @@ def test_no_gap_opens_between_a_check_and_a_use(tiling, monkeypatch):
     for moment, victim in product(range(calls), victims):
         clock, rot[moment] = count(), victim
         found = model.gradient(1, 0)
-        # The first tally holds the values that were sent to the checksum that was claimed.
+        # The tally holds the values that were sent to the checksum that was claimed.
         if (
             found.whole.checks == Claim.failed
             or model.checksum(found.values) != found.whole.checksum

@@ -35,7 +35,7 @@ def train(config, steps):
         gradients = [model.gradient(step, 0)]
         gradients += [model.replay_gradient(step, rank) for rank in range(1, config.chips)]
         outcomes += [outcome for g in gradients for outcome in (*g.parts, g.whole)]
-        outcomes.append(model.update(step, model.add(step, [g.values for g in gradients])))
+        outcomes.append(model.update(step, model.add(step, [g.values for g in gradients])).outcome)
         model.commit()
         losses.append(model.loss)
     return model, losses, outcomes
@@ -143,14 +143,15 @@ def test_an_update_can_be_discarded_or_committed():
     before, fingerprint = state_bytes(model), model.adopt()
     gradient = model.gradient(3, 0)
     total = gradient.values.copy()
-    outcome = model.update(3, total)
+    update = model.update(3, total)
+    assert update.total_checksum == model.checksum(gradient.values) == gradient.whole.checksum
     proposed = b"".join(array.tobytes() for array in model.proposed().values())
     model.discard()
     assert (state_bytes(model), model.adopt()) == (before, fingerprint)
-    assert model.update(3, total) == outcome
     assert model.replay_part(3, 0, 1) == gradient.parts[1]
+    assert model.update(3, total) == update
     model.commit()
-    assert (state_bytes(model), model.adopt()) == (proposed, outcome.fingerprint)
+    assert (state_bytes(model), model.adopt()) == (proposed, update.outcome.fingerprint)
 
 
 @pytest.mark.parametrize("name", ["weights", "scales"])  # test_audit.py has the momentum
