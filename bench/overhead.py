@@ -77,6 +77,7 @@ class Run:
             flags = ["--name", name, "--data", self.team.folder / name, "--cluster", cluster]
             flags += ["--listen", f"{host}:7300", "--peer-listen", f"{host}:7301"]
             self.team.start("nodes", name, [BINARY, "serve", *flags])
+        self.team.send(signal.SIGCONT)
         if self._ask("status") is None:
             sys.exit("the service did not start")
 

@@ -35,6 +35,7 @@ class Team:
         self._running[process], self._group = role, self._group or process.pid
         if core is not None:
             os.sched_setaffinity(process.pid, [core])
+        self.send(signal.SIGSTOP)  # or it would get ahead while its clock stands still
 
     def send(self, number: signal.Signals) -> None:
         if self._running:
@@ -68,8 +69,6 @@ class Team:
 
 def take_turns(teams: list[Team], turn_s: float) -> None:
     """Until all have trained. The time of day sets the turn, so machines agree without a word."""
-    for team in teams:
-        team.send(signal.SIGSTOP)
     while [team for team in teams if team.training()]:
         number = int(time.time() / turn_s)
         cycle, place = divmod(number, len(teams))
