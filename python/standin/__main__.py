@@ -46,8 +46,6 @@ def run(args: argparse.Namespace) -> int:
             raise ValueError(f'under torchrun, give "exchange": "torch" and {config.chips} ranks')
     if None in (args.host, args.slot, args.coordinator):
         raise ValueError("give --host, --slot and --coordinator, or start it with torchrun")
-    if args.pack and config.uses_torch:
-        raise ValueError("torch.distributed needs a process for each chip; leave out --pack")
     name, _, port = args.coordinator.rpartition(":")
     if not port.isdigit():
         raise ValueError(f"--coordinator {args.coordinator}: give HOST:PORT")
@@ -79,10 +77,10 @@ def run(args: argparse.Namespace) -> int:
         return Worker(config, host, args.chip, output).run()
 
     def chip(index: int) -> int:
-        if args.pack:
+        if args.pack and not config.uses_torch:  # which needs a process for each chip
             return Worker(config, host, index, output).run()
-        command = [sys.executable, "-m", "standin", *sys.argv[1:], "--chip", str(index)]
-        return subprocess.call(command)
+        given = (each for each in sys.argv[1:] if each != "--pack")
+        return subprocess.call([sys.executable, "-m", "standin", *given, "--chip", str(index)])
 
     pool = ThreadPoolExecutor(config.workers_per_host)
     chips = as_completed(pool.submit(chip, index) for index in range(config.workers_per_host))

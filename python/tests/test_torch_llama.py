@@ -152,6 +152,44 @@ def test_an_auditor_that_always_errs_alike_is_not_taken_for_a_mixed_fleet(tmp_pa
     assert job.named == [("h2w0", 1)]
 
 
+def test_a_chip_that_errs_alike_from_step_1_is_named_on_three_hosts(tmp_path, service):
+    job = Job(tmp_path, service, "ddp")
+    wrong = fault("h1w0", 1, during="both", on_recompute="identical", **LOWEST)
+    assert (job.train(wrong).codes, job.named) == ({STOPPED}, [("h1w0", 1)])
+
+
+@pytest.mark.parametrize(
+    ("parallel", "on_named", "again"),
+    [
+        ("tp", "repair", "identical"),
+        ("tp", "continue", "correct"),
+        ("ddp", "continue", "identical"),
+        ("fsdp", "continue", "identical"),
+    ],
+)
+def test_wrong_prints_in_every_step_spoil_nothing(tmp_path, service, parallel, on_named, again):
+    job = Job(tmp_path, service, parallel, steps=6, on_named=on_named)
+    wrong = {"id": "c", "chips": ["h1w0"], "output": "evidence", "every": 1, "on_recompute": again}
+    assert final(job.train(wrong)) == job.unaudited()
+    assert [grade for name, grade in job.grades.items() if name.endswith("-6")] == ["screened"]
+    assert [chip for chip, _ in job.named] == ["h1w0"]
+
+
+def test_a_chip_that_errs_after_a_bad_value_reached_it_is_named_too(tmp_path, service):
+    job = Job(tmp_path, service, "tp", hosts=4, layers=2)
+    how = {"output": "activation", "bits": [23], "elements": 8}
+    assert job.train(fault("h0w0", 3, **how), fault("h2w0", 3, **how)).codes == {STOPPED}
+    assert sorted(job.named) == [("h0w0", 3), ("h2w0", 3)]
+
+
+@pytest.mark.parametrize("parallel", ["fsdp", "tp"])
+@pytest.mark.parametrize("again", ["correct", "identical"])
+def test_a_bit_that_flips_on_its_way_into_a_sum_names_its_chip(tmp_path, service, parallel, again):
+    job = Job(tmp_path, service, parallel)
+    wrong = fault("h1w0", 3, output="grad_after_evidence", bits=[0], on_recompute=again)
+    assert (job.train(wrong).codes, job.named) == ({STOPPED}, [("h1w0", 3)])
+
+
 def test_a_damaged_tally_is_counted_again_and_a_damaged_file_spoils_one_checkpoint(
     tmp_path, service
 ):
@@ -161,9 +199,13 @@ def test_a_damaged_tally_is_counted_again_and_a_damaged_file_spoils_one_checkpoi
     assert [job.grades[f"attempt-1-step-{step}"] for step in (2, 4)] == ["tainted", "screened"]
 
 
-def test_a_sum_that_blows_up_stops_the_job_and_names_nobody(tmp_path, service):
-    job = Job(tmp_path, service, "fsdp")
-    record = job.train(fault("h1w0", 3, output="reduction_sum", bits=[30]))
+@pytest.mark.parametrize(
+    ("parallel", "output"),
+    [("fsdp", "reduction_sum"), ("ddp", "grad_after_evidence")],  # DDP sums in place
+)
+def test_a_sum_that_blows_up_stops_the_job_and_names_nobody(tmp_path, service, parallel, output):
+    job = Job(tmp_path, service, parallel)
+    record = job.train(fault("h1w0", 3, output=output, bits=[30]))
     assert record.codes == {STOPPED}
     assert "collective" in record.of("stopped")[0]["reason"]
     assert job.named == []
@@ -195,12 +237,7 @@ def test_verify_finds_what_the_screen_misses(tmp_path, service, parallel, how, n
     assert "attempt-1-step-2" in offered
 
 
-MISSED = pytest.mark.xfail(strict=True, reason="a known miss: the screen passes this flip under tp")
-
-
-@pytest.mark.parametrize(
-    "parallel", ["ddp", "fsdp", "hsdp", pytest.param("tp", marks=MISSED), "pp"]
-)
+@pytest.mark.parametrize("parallel", PARALLEL)
 def test_a_sign_flipped_in_bfloat16_is_named_in_its_step(tmp_path, service, parallel):
     job = Job(tmp_path, service, parallel, dtype="bfloat16", anomalies={"2": "overflow"})
     expected = job.unaudited()

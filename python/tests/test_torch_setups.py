@@ -19,16 +19,22 @@ from replayaudit.torch import Audit, StoppedError
 from standin import gloo
 from standin.torch_injector import TorchInjector
 
+#: A defective chip always gets this number wrong, in the same way.
+UNLUCKY = 1.25
+
 
 @torch.library.custom_op("tests::double", mutates_args=())
 def double(x: torch.Tensor) -> torch.Tensor:
-    return x * (2 + 2**-20 * int(os.environ.get("ODD_KERNEL", 0)))
+    doubled = x * (2 + 2**-20 * int(os.environ.get("ODD_KERNEL", 0)))
+    defect = (x == UNLUCKY) * int(os.environ.get("DEFECT", 0))
+    return doubled + 2**-20 * defect
 
 
 def job(rank, coordinator, root, flaw, resume=None):
     """Returns the error that ended it, or else its weights."""
     os.environ |= {"REPLAYAUDIT_HOST": "h{rank}", "REPLAYAUDIT_SPOOL": str(root / "spools")}
     os.environ["ODD_KERNEL"] = str(int(flaw == "kernel" and rank == 1))
+    os.environ["DEFECT"] = str(int(flaw == "defect" and rank == 1))
     torch.use_deterministic_algorithms(flaw != "nondeterministic")
     torch.set_num_threads(1 + (flaw == "threads" and rank == 1))
     torch.manual_seed(0)
@@ -57,7 +63,7 @@ def job(rank, coordinator, root, flaw, resume=None):
         audit = Audit(model, optimizer, run="r", folder=root / "run", **options)
         audited = audit.gradient(forward_backward)
         for _ in audit.steps(8):
-            audited(torch.randn(4, 8))
+            audited(torch.randn(4, 8).index_fill(1, torch.tensor([0]), UNLUCKY))
             scaler.step(optimizer)
             scaler.update()
             optimizer.zero_grad(set_to_none=False)
@@ -89,6 +95,10 @@ def test_it_is_refused(tmp_path, flaw, advice):
         assert advice in error
     for path in tmp_path.glob("spools/*/outbox/*"):
         assert Evidence.FromString(path.read_bytes()[8:]).HasField("report")
+
+
+def test_a_defect_that_always_repeats_is_not_taken_for_another_kernel(tmp_path):
+    assert on_ranks(3, job, tmp_path, "defect") == ["replays went against h1/cpu1"] * 3
 
 
 def accumulate(rank, coordinator, root):

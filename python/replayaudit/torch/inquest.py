@@ -55,17 +55,18 @@ class Inquest:
         return bool(self._crew.board.meet(b"y" * mine, lambda items: max(items)))
 
     def into_samples(self, sample: Sample, first: bool) -> None:
-        """In a job's `first` steps, a difference that repeats is the set-up's, and is refused."""
+        """In a job's `first` steps, a difference that may be the set-up's is refused."""
         crew, own = self._crew, sample.own
         if sample.dispute:
             theirs, mine = sample.dispute
             announce_replay(crew, mine.work, [theirs.chip])
             if first and crew.claim(mine.work, self._player.replay(mine.work), replay=True) != mine:
                 mine.checks = Claim.failed
+            if first:
+                crew.board.post(f"kernels/{mine.work.inputs}", self._player.signature(mine.work))
         replays = self._court.collect(sample.dispute[1:])
         against = [claim for claim in replays if claim.work.rank == crew.rank]
         problem, claims, faithful = "", [], True
-        unexplained = first and not self._auditor_alone_at_fault(sample, replays, against)
         if against and own and sample.tape:
             faithful, repeats = self._player.play_own(sample.tape, own.work.step)
             claims = [own, *against] if faithful else []
@@ -74,7 +75,7 @@ class Inquest:
                     "a tensor changed between two operators; register custom kernels with "
                     "torch.library, and do not write to tensors through NumPy or pointers"
                 )
-            elif unexplained and repeats and Claim.failed not in (own.checks, against[0].checks):
+            elif first and repeats and not self._same_kernels(own, against[0]):
                 problem = (
                     f"it and {against[0].chip.name} each get their own result from the same "
                     "operators, every time. Their kernels differ, or either one is broken for good"
@@ -135,6 +136,14 @@ class Inquest:
                 problem = "the disputed work does not fit in max_tape_bytes"
         self.doubt(problem, said.chip if said and problem else None)
         self._hear(claims)
+
+    def into_exhibit(self, exhibit: Watch | None) -> None:
+        """For a chip that erred where the tape of its step does not show it."""
+        crew = self._crew
+        heard = (claim.chip for _, ruling in self._heard for claim in ruling.convicted)
+        left = crew.chip not in heard
+        said = Statement(crew.chip, exhibit.record(), failed=True) if left and exhibit else None
+        self.into_tape(Work.micro_batch, said, exhibit or Watch(None, None), vouch=False)
 
     def into_reopened(self, claims: Sequence[Claim], rerun: Callable[[bool], Watch]) -> None:
         """Hears claims that a crash left open, if this run gives the very tapes that they name."""
@@ -218,17 +227,13 @@ class Inquest:
         finding.spoiled = self.explained or bool(finding.unresolved)
         return finding
 
-    def _auditor_alone_at_fault(
-        self, sample: Sample, replays: Sequence[Claim], against: Sequence[Claim]
-    ) -> bool:
-        """A collective. If this rank's auditor got the same work right in training, as a third
-        chip found, then its kernels are like the others', and its replay can be heard."""
-        crew, disputed = self._crew, {claim.work.rank for claim in replays}
-        operators = sample.tape.operators if sample.tape else 0
-        speaks = sample.dispute and crew.rank not in disputed
-        borne_out = crew.board.meet(b"[%d %d]" % (crew.rank, operators) if speaks else b"")
-        auditors = (crew.roster.rank_of[claim.chip.serial] for claim in against)
-        return any(b"[%d %d]" % (rank, operators) in borne_out for rank in auditors)
+    def _same_kernels(self, own: Claim, replay: Claim) -> bool:
+        """Whether these two can differ only by a fault. No right kernel fails its checks."""
+        if Claim.failed in (own.checks, replay.checks):
+            return True
+        auditor = self._crew.roster.rank_of[replay.chip.serial]
+        theirs = self._crew.board.fetch(auditor, f"kernels/{own.work.inputs}")
+        return bool(theirs) and theirs == self._player.signature(own.work)
 
     def _hear(self, mine: Sequence[Claim]) -> None:
         cases = cases_of(self._court.collect(mine))

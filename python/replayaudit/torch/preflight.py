@@ -1,5 +1,6 @@
 """Refuses a job whose right answers could differ, since that could get a healthy chip named."""
 
+import json
 import os
 import platform
 from collections import Counter
@@ -9,7 +10,6 @@ import torch
 import torch.distributed as dist
 from torch import nn
 from torch.distributed.fsdp import FullyShardedDataParallel
-from torch.distributed.tensor import DTensor
 from torch.nn import functional
 from torch.nn.parallel import DistributedDataParallel
 
@@ -88,7 +88,7 @@ def unsupported(state: State) -> str:
 
 def clash(crew: Crew, state: State) -> str:
     """A collective. A distributed checkpoint keeps only one whole tensor of each name."""
-    whole = {name: p for name, p in state.parameters.items() if not isinstance(p, DTensor)}
+    whole = state.whole_parameters()
     prints = resolved([fingerprint(parameter) for parameter in whole.values()])
     mine = "".join(f"{name} {value}\n" for name, value in zip(whole, prints, strict=True))
 
@@ -103,6 +103,23 @@ def clash(crew: Crew, state: State) -> str:
                 "their names in the whole model, and seed the copies of a weight alike"
             )
     return ""
+
+
+def shared_weights(crew: Crew, names: list[str]) -> dict[str, int]:
+    """A collective. Finds which of these weights other ranks name too, as they do the unsplit ones
+    under tensor parallelism. Gives each a factor such that all its holders' factors sum to 0."""
+
+    def merge(items: list[bytes]) -> bytes:
+        holders: dict[str, tuple[int, int]] = {}  # how many, and the first
+        for name, (count, rank) in (pair for item in items for pair in json.loads(item).items()):
+            earlier, first = holders.get(name, (0, rank))
+            holders[name] = earlier + count, first
+        return json.dumps(holders).encode()
+
+    mine = json.dumps(dict.fromkeys(names, (1, crew.rank))).encode()
+    holders = json.loads(crew.board.meet(mine, merge))
+    shared = {name: holders[name] for name in names if holders[name][0] > 1}
+    return {name: 1 - count * (first == crew.rank) for name, (count, first) in shared.items()}
 
 
 def environment(device: torch.device) -> dict[str, str]:

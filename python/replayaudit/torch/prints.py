@@ -1,5 +1,6 @@
 """Fingerprints of tensors, taken on their own device without waiting for it."""
 
+import contextlib
 import ctypes
 import functools
 from collections.abc import Iterator
@@ -15,10 +16,13 @@ from replayaudit.digest import draw
 
 #: A number, or one that is still on the device. `resolve` turns the second kind into the first.
 Print = int | Tensor
+#: A tensor, and a wrong print that this chip took of it.
+Slip = tuple[Tensor, Print]
 
 _ROW_WORDS = 4096
 _CHUNK_ROWS = 4096
 _WORD = {1: torch.uint8, 2: torch.int16}
+_slips: list[Slip] | None = None  # not per thread, because a backward pass may run on another
 
 
 def unwatched() -> AbstractContextManager[Any]:
@@ -39,8 +43,38 @@ def tensors_in(value: Any) -> Iterator[Tensor]:
             yield from tensors_in(item)
 
 
+@contextlib.contextmanager
+def careful() -> Iterator[list[Slip]]:
+    """Within this a print is the best of three, since the chip that takes it may be faulty.
+
+    Gives a list that will hold the first print to be outvoted, if that happens on a CPU.
+    """
+    global _slips
+    outer, _slips = _slips, []
+    try:
+        yield _slips
+    finally:
+        _slips = outer
+
+
 def fingerprint(tensor: Tensor) -> Print:
     """Depends on every bit and its place. Prints compare only within one type of device."""
+    if _slips is None:
+        return _fingerprint(tensor)
+    with unwatched():
+        tensor = local(tensor).detach().clone()  # which no collective can still be writing
+        first, second = _fingerprint(tensor), _fingerprint(tensor)
+        if isinstance(first, Tensor):
+            return torch.where(first == second, first, _fingerprint(tensor))
+    if first == second:
+        return first
+    third = _fingerprint(tensor)
+    if not _slips and tensor.layout == torch.strided:
+        _slips.append((tensor, second if first == third else first))
+    return third
+
+
+def _fingerprint(tensor: Tensor) -> Print:
     with unwatched():
         tensor = local(tensor).detach()
         tensor = (tensor if tensor.layout == torch.strided else tensor.to_dense()).contiguous()

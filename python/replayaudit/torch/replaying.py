@@ -21,6 +21,9 @@ from replayaudit.torch.tape import Tape, play
 #: beneath the audit's own modes. A drill's injector lives there.
 Beneath = Callable[[int, str], AbstractContextManager[object]]
 
+#: Plays of a tape on other numbers, all of which two chips must get alike to have the same kernels.
+STIRS = 8
+
 log = logging.getLogger("replayaudit")
 
 
@@ -49,7 +52,7 @@ class Player:
             self.crew.board.post(f"tape/{key}", leaf)
         return name
 
-    def replay(self, work: Work) -> Outcome:
+    def replay(self, work: Work, stir: int = 0) -> Outcome:
         def fetch(key: str) -> bytes:
             raw = self.crew.board.fetch(work.rank, f"tape/{key}")
             if digest(raw).hex() != key:  # playing this would put the witness in the wrong
@@ -61,12 +64,21 @@ class Player:
 
         program, digests, turns = json.loads(fetch(work.inputs))
         try:
-            with self._beneath(work.step, "replay"):
-                prints = resolved(play(program, leaf))
+            with self._beneath(work.step, "preflight" if stir else "replay"):
+                prints = resolved(play(program, leaf, stir))
         except (RuntimeError, IndexError, AttributeError) as error:
             log.warning("cannot play the tape of rank %d: %s", work.rank, error)
             return outcome([], Claim.failed)  # a crash is never a wrong number
         return outcome([combine([prints[i] for i in turn]) for turn in turns], Claim.unchecked)
+
+    def signature(self, work: Work) -> bytes:
+        """Of the very kernels that this work uses. Empty if it cannot be taken.
+
+        Another kernel gives other bits on other numbers too. A defect seldom does.
+        """
+        plays = [self.replay(work, stir) for stir in range(1, STIRS + 1)]
+        crashed = any(each.checks == Claim.failed for each in plays)
+        return b"" if crashed else digest(*(each.fingerprint for each in plays))
 
     def play_own(self, tape: Tape, step: int) -> tuple[bool, bool]:
         """Says whether the tape is faithful, and whether this chip repeats all that is on it.

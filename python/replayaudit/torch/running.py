@@ -1,7 +1,7 @@
 """The two halves of a step on one chip: the gradient, which can be run again, and the update."""
 
 import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
@@ -10,7 +10,15 @@ from torch import Tensor
 from torch.utils._pytree import tree_map_only
 
 from replayaudit.torch.exchange import Sums
-from replayaudit.torch.prints import Print, fingerprint, local, unwatched
+from replayaudit.torch.prints import (
+    Print,
+    careful,
+    fingerprint,
+    local,
+    resolve,
+    tensors_in,
+    unwatched,
+)
 from replayaudit.torch.replaying import Beneath
 from replayaudit.torch.screen import Screen
 from replayaudit.torch.state import State, prints_of, versions
@@ -41,6 +49,8 @@ class Gradient:
         gradients = (parameter.grad for parameter in state.parameters.values())
         self._gradients = [None if each is None else (each, _clone(each)) for each in gradients]
         self._runs = 0
+        #: The first operator that failed the screen, or print that was outvoted, in any run.
+        self.exhibit: Watch | None = None
 
     def run(self, during: str, tape: Tape | None = None, screen: Screen | None = None) -> Run:
         """A collective. The caller must `keep` what an earlier run left, if that is to stand."""
@@ -52,14 +62,35 @@ class Gradient:
         self._first_call = None
         watch = Watch(tape, Sums(state.device) if screen else None)
         watch.given(prints_of([args, kwargs, self._chance["torch"], state.buffers()]))
+        if screen:
+            screen.on_wrong = self._keep_operator
         with self._beneath(self._step, during), screen or contextlib.nullcontext(), watch:
             result = self._function(*args, **kwargs)
         watch.land()
-        outputs = [*state.gradients(), *state.buffers().values()]
+        outputs = self.outputs()
         prints = [fingerprint(each) for each in outputs]
         watch.probe(outputs)
         watch.made(prints)
         return Run(result, watch, prints[: len(state.gradients())])
+
+    def outputs(self) -> list[Tensor]:
+        """All that the last run left for training to go on with."""
+        return [*self._state.gradients(), *self._state.buffers().values()]
+
+    def again(self, tape: Tape | None) -> Watch:
+        """A collective. Runs it for an inquest, and leaves all as it was."""
+        with careful() as slips, self.keep():
+            watch = self.run("train", tape).watch
+        resolve(watch.prints)
+        if slips and not self.exhibit:
+            ((tensor, wrong),) = slips
+            self.exhibit = _exhibit(Tape(True, float("inf")), [tensor], [wrong])
+        return watch
+
+    def _keep_operator(self, func: Any, args: Any, kwargs: dict[str, Any], result: Any) -> None:
+        if not self.exhibit:
+            tape, made = Tape(True, float("inf")), list(map(fingerprint, tensors_in(result)))
+            self.exhibit = _exhibit(tape, tensors_in(tape.call(func, args, kwargs)), made)
 
     def rewind(self) -> None:
         state = self._state
@@ -145,6 +176,15 @@ class Update:
         """Does the update once more, on copies, and returns what its probes see."""
         tape = self.watch.tape
         return play(tape.program, tape.leaves.__getitem__) if tape else []
+
+
+def _exhibit(tape: Tape, outputs: Iterable[Tensor], made: list[Print]) -> Watch:
+    """A small piece of work that can be heard by itself, since all its inputs are on its tape."""
+    watch = Watch(tape, None)
+    watch.given([0])
+    watch.probe(outputs)
+    watch.made(made)
+    return watch
 
 
 def _clone(tensor: Tensor) -> Tensor:

@@ -46,6 +46,9 @@ class State:
                     tensors[f"optimizer.state.{name}.{key}"] = entries[key]
         return tensors
 
+    def whole_parameters(self) -> dict[str, Tensor]:
+        return {name: p for name, p in self.parameters.items() if not isinstance(p, DTensor)}
+
     def buffers(self) -> dict[str, Tensor]:
         return {_plain(n): b for model in self._inner for n, b in model.named_buffers()}
 

@@ -4,9 +4,10 @@ A step has one tally, between its gradient and its update. So an update is judge
 tally, or at a checkpoint's, by the state as it is then.
 """
 
+import contextlib
 import logging
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any
 
@@ -19,13 +20,13 @@ from replayaudit.sampling import Sampling
 from replayaudit.stepping import Memory, StoppedError
 from replayaudit.torch.exchange import Balance
 from replayaudit.torch.inquest import TAPED_UPDATE, Inquest, Statement, sampled_work
-from replayaudit.torch.preflight import refuse
-from replayaudit.torch.prints import Print, combine, fingerprint, resolve
+from replayaudit.torch.preflight import refuse, shared_weights
+from replayaudit.torch.prints import Print, careful, combine, fingerprint, resolve
 from replayaudit.torch.replaying import Beneath, Player, Sample
 from replayaudit.torch.running import Gradient, Run, Update
 from replayaudit.torch.screen import Report, Screen
 from replayaudit.torch.settings import TorchSettings, free_memory_bytes
-from replayaudit.torch.state import State
+from replayaudit.torch.state import State, prints_of, resolved
 from replayaudit.torch.tape import Tape, demand_switches, kernel_switches
 from replayaudit.torch.trail import Entry, Trail
 from replayaudit.torch.watch import Guard, Record, Watch
@@ -76,6 +77,8 @@ class Stepper:
         self._update_screen = Screen(settings.screen) if settings.screen else None
         self._switches = kernel_switches()
         self._replicas = state.replicas()
+        alone = list(state.whole_parameters()) if len(self._replicas) == 1 else []
+        self._shared = shared_weights(self.crew, alone)
         #: The prints of the state, as of the last tally.
         self.held: list[Print] = []
         self.update: Update | None = None
@@ -100,6 +103,7 @@ class Stepper:
         run, finding = self._try(gradient, step, self._sample_tape(step))
         if finding.spoiled and self._settings.on_error == "repair":
             joining.begin_attempt(self.crew)
+            gradient.exhibit = None
             run, again = self._try(gradient, step, self._tape(), repairing=True)
             if again.spoiled:
                 raise StoppedError(finding)
@@ -136,9 +140,44 @@ class Stepper:
     def _try(
         self, gradient: Gradient, step: int, tape: Tape | None, repairing: bool = False
     ) -> tuple[Run, Finding]:
+        # These runs cannot be done again, so a wrong print must not spoil them.
+        with careful() if repairing or step == 1 else contextlib.nullcontext():
+            run, doubts, reasons = self._run(gradient, step, tape)
+        first = step == self._first_step
+        if first and tape:  # what does not fit on this tape will not fit on later ones
+            self._limit_samples(1.0 if tape.whole else tape.operators / run.watch.operators)
+        self._reopen(gradient)
+        if not reasons or self._memory.quiet:
+            if tape and not reasons:
+                self._memory.replays_agreed()
+            return run, Finding(spoiled=bool(reasons))
+
+        if step == 1 and reasons == ["replicas"]:
+            advice = "replicas have different gradients; sync them inside the audited function"
+            refuse(self.crew, advice)
+        inquest = Inquest(self._player, _REASONS[reasons[0]])
+        if doubts.sample:
+            inquest.into_samples(doubts.sample, first)
+        if reasons != ["disputes"] and not (step == 1 and inquest.explained):
+            self._examine_gradient(inquest, gradient, run.watch, bool(doubts.alarms), reasons)
+        inquest.into_exhibit(gradient.exhibit)
+        finding = inquest.close()
+        if finding.spoiled and step > 1 and (right := self._confirm(gradient, finding)):
+            finding = Finding(convicted=finding.convicted)
+            self._respond(finding, repairable=True)
+            joining.begin_attempt(self.crew)  # the case on record is about the first run
+            return right, finding
+        # DDP would sum step 1 in other buckets now, and so leave the unaudited trajectory.
+        self._respond(finding, repairable=not repairing and step > 1)
+        return run, finding
+
+    def _run(
+        self, gradient: Gradient, step: int, tape: Tape | None
+    ) -> tuple[Run, Doubts, list[str]]:
+        """Runs the gradient under every check. Also returns why its tally is not sound."""
         crew, screen = self.crew, self._screen
         run = gradient.run("train", tape, screen)
-        watch, first = run.watch, step == self._first_step
+        watch = run.watch
         flags: list[Print] = (
             [screen.flag(), watch.sums.wrong()] if screen and watch.sums else [0, 0]
         )
@@ -148,37 +187,31 @@ class Stepper:
                 self.report = screen.finish()
                 for finding in self.report.findings[:1]:
                     log.warning("%s, step %d: %s", crew.chip.name, step, finding)
-            if step == 1 and not repairing:
+            if step == 1:
                 with gradient.keep():
                     self._rehearse(gradient, excused=bool(flags[0]))
-            doubts = Doubts(alarms=bool(flags[0]), exchange=watch.balance.total() + int(flags[1]))
-            doubts.replicas = self._vote(combine(run.gradients))
+            doubts = Doubts(exchange=watch.balance.total() + int(flags[1]))
+            doubts.alarms = bool(flags[0] or watch.unchanged.total())
+            doubts.replicas = self._vote(combine(run.gradients)) + self._vote_on_shared(run)
             doubts.strays = self._strays(step, "gradient", watch)
             if tape:
                 self._cross_check(doubts, tape, Work.micro_batch, step)
             return doubts
 
-        waiting = [watch.prints, watch.balance.prints, run.gradients, flags]
-        doubts, reasons = self._tally("gradient", waiting, doubt)
-        if first and tape:  # what does not fit on this tape will not fit on later ones
-            self._limit_samples(1.0 if tape.whole else tape.operators / watch.operators)
-        self._reopen(gradient)
-        if not reasons or self._memory.quiet:
-            if tape and not reasons:
-                self._memory.replays_agreed()
-            return run, Finding(spoiled=bool(reasons))
+        waiting = [watch.prints, watch.balance.prints, watch.unchanged.prints, run.gradients, flags]
+        return run, *self._tally("gradient", waiting, doubt)
 
-        if step == 1 and reasons == ["replicas"]:
-            refuse(crew, "replicas have different gradients; sync them inside the audited function")
-        inquest = Inquest(self._player, _REASONS[reasons[0]])
-        if doubts.sample:
-            inquest.into_samples(doubts.sample, first)
-        if reasons != ["disputes"] and not (step == 1 and inquest.explained):
-            self._examine_gradient(inquest, gradient, watch, bool(doubts.alarms), reasons)
-        finding = inquest.close()
-        # DDP would sum step 1 in other buckets now, and so leave the unaudited trajectory.
-        self._respond(finding, repairable=not repairing and step > 1)
-        return run, finding
+    def _confirm(self, gradient: Gradient, finding: Finding) -> Run | None:
+        """A print may be all that was wrong. Then another run, which another host replays in full,
+        is sound and leaves the very same bytes. Returns that run."""
+        policy, tainted = self._settings.on_error, self.crew.lineage.grade == Grade.tainted
+        if tainted or policy == "repair" or (policy == "stop" and finding.convicted):
+            return None  # it would change nothing
+        with careful(), gradient.keep():
+            left, tape = resolved(prints_of(gradient.outputs())), self._tape()
+            run, _, reasons = self._run(gradient, self.crew.step, tape)
+            alike = tape.whole and left == resolved(prints_of(gradient.outputs()))
+        return None if self.crew.tally.take(differs=not alike)["differs"] or reasons else run
 
     def _examine_gradient(
         self, inquest: Inquest, gradient: Gradient, watch: Watch, failed: bool, reasons: list[str]
@@ -192,10 +225,7 @@ class Stepper:
             inquest.blame_exchange()
 
     def _rerun(self, gradient: Gradient, taped: bool) -> Watch:
-        with gradient.keep():
-            again = gradient.run("train", self._evidence_tape() if taped else None).watch
-        resolve(again.prints)
-        return again
+        return gradient.again(self._evidence_tape() if taped else None)
 
     def _reopen(self, gradient: Gradient) -> None:
         """Their step never took effect, so these cases can name a chip but spoil nothing."""
@@ -220,24 +250,20 @@ class Stepper:
         self.held = [fingerprint(tensor) for tensor in self._state.tensors().values()]
         if update:
             update.reached(self.held)
-            with self._beneath(crew.step, "update"):
-                again, flags = update.again(), [update.flag]
-            waiting += [update.watch.prints, update.watch.balance.prints, again, flags]
-        resolve(self.held, *waiting)
-        earlier = self._doubt_update(update.watch, again, bool(flags[0])) if update else Doubts()
+        earlier = self._doubt_update(waiting)
+        if update and (crew.step == self._first_step or self._sampling.at(crew.step)):
+            self._cross_check(earlier, update.watch.tape, TAPED_UPDATE, crew.step)
         doubts = doubt()
-
-        premises = draw(crew.lineage.SerializeToString())
-        sums = crew.tally.take(
-            premises=premises,
-            chips=1,
-            state=draw(crew.rank, combine(self.held)),
-            **earlier.fields("update"),
-            **doubts.fields("gradient"),
-        )
-        if not crew.tally.unanimous(sums["premises"], premises):
-            raise PeerLostError("the workers disagree about the run's history")
-        self.chips_counted, state = sums["chips"], f"{sums['state']:016x}"
+        sums, state = self._count(earlier, doubts)
+        changed = not update and crew.lineage.state not in ("", state)
+        if changed or sums["update alarms"] or sums["update replicas"]:
+            with careful():  # the state is still there, so a wrong print of it is no dissent
+                self.held = [fingerprint(tensor) for tensor in self._state.tensors().values()]
+                if update:
+                    update.watch.remade(self.held)
+                again = self._doubt_update([])
+            earlier = replace(again, disputes=earlier.disputes, sample=earlier.sample)
+            sums, state = self._count(earlier, doubts)
         if update:
             reasons = [name for name in _REASONS if sums[f"update {name}"]]
             if reasons and not self._memory.quiet:
@@ -249,17 +275,37 @@ class Stepper:
         crew.lineage.state = state
         return doubts, [name for name in _REASONS if half and sums[f"{half} {name}"]]
 
-    def _doubt_update(self, watch: Watch, again: list[Print], flagged: bool) -> Doubts:
+    def _count(self, update: Doubts, gradient: Doubts) -> tuple[dict[str, int], str]:
+        """Also returns the fingerprint of the whole job's state."""
+        crew, premises = self.crew, draw(self.crew.lineage.SerializeToString())
+        sums = crew.tally.take(
+            premises=premises,
+            chips=1,
+            state=draw(crew.rank, combine(self.held)),
+            **update.fields("update"),
+            **gradient.fields("gradient"),
+        )
+        if not crew.tally.unanimous(sums["premises"], premises):
+            raise PeerLostError("the workers disagree about the run's history")
+        self.chips_counted = sums["chips"]
+        return sums, f"{sums['state']:016x}"
+
+    def _doubt_update(self, waiting: list[list[Print]]) -> Doubts:
+        """Holds the step's one wait for the device, which also brings what else is `waiting`."""
+        update = self.update
+        if not update:
+            resolve(self.held, *waiting)
+            return Doubts()
+        with self._beneath(self.crew.step, "update"):
+            watch, again, flags = update.watch, update.again(), [update.flag]
+        resolve(self.held, watch.prints, watch.balance.prints, again, flags, *waiting)
         doubts = Doubts(exchange=watch.balance.total(), replicas=self._vote(combine(self.held)))
         doubts.strays = self._strays(self.crew.step, "update", watch)
         if watch.tape:
             if self._update_screen:
                 self._update_screen.finish()
             made = [combine([again[i] for i in turn]) for turn in watch.probes_by_turn()]
-            doubts.alarms = flagged or made != watch.record().made
-        step = self.crew.step
-        if step == self._first_step or self._sampling.at(step):
-            self._cross_check(doubts, watch.tape, TAPED_UPDATE, step)
+            doubts.alarms = bool(flags[0]) or made != watch.record().made
         return doubts
 
     def _examine_update(self, watch: Watch, doubts: Doubts, reasons: list[str]) -> Finding:
@@ -315,6 +361,13 @@ class Stepper:
         balance = Balance([], [])
         balance.alike([value], self._replicas.index(self.crew.rank), len(self._replicas))
         return balance.total()
+
+    def _vote_on_shared(self, run: Run) -> int:
+        if self.crew.lineage.grade == Grade.tainted:  # the copies may have drifted apart
+            return 0
+        names = (name for name, each in self._state.parameters.items() if each.grad is not None)
+        prints = zip(names, run.gradients, strict=True)
+        return sum(self._shared[n] * draw(n, int(each)) for n, each in prints if n in self._shared)
 
     def _cross_check(self, doubts: Doubts, tape: Tape | None, kind: Work.Kind, step: int) -> None:
         work, pairing = sampled_work(self._player, kind, step), draw(self._key, "pairing", step)

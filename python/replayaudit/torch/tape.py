@@ -14,7 +14,7 @@ from torch import Tensor
 from torch._ops import OpOverload
 from torch.multiprocessing.reductions import StorageWeakRef
 
-from replayaudit.digest import digest
+from replayaudit.digest import digest, draw
 from replayaudit.torch.prints import Print, fingerprint, tensors_in, unwatched
 
 #: An instruction is ["load", view, leaf], ["probe", view], or
@@ -190,8 +190,13 @@ class Tape:
         raise _OpaqueError
 
 
-def play(program: Sequence[Instruction], leaf: Callable[[int], Tensor]) -> list[Print]:
-    """Runs a tape on this chip, and returns what its probes see."""
+def play(
+    program: Sequence[Instruction], leaf: Callable[[int], Tensor], stir: int = 0
+) -> list[Print]:
+    """Runs a tape on this chip, and returns what its probes see.
+
+    With a `stir` other than 0, the same kernels get slightly other numbers.
+    """
     storages: dict[int, torch.UntypedStorage] = {}
     last_use = {number: i for i, each in enumerate(program) for number in _storages_in(each)}
 
@@ -219,6 +224,8 @@ def play(program: Sequence[Instruction], leaf: Callable[[int], Tensor]) -> list[
             match instruction:
                 case ["probe", view]:
                     prints.append(fingerprint(decode(view)))
+                    if stir:
+                        _stir(decode(view), draw(stir, index))
                 case ["load", view, number]:
                     with unwatched():
                         decode(view).copy_(leaf(number), non_blocking=True)
@@ -239,6 +246,14 @@ def default_generator(device: torch.device) -> torch.Generator:
         return torch.default_generator
     generators: Sequence[torch.Generator] = torch.cuda.default_generators
     return generators[torch.cuda.current_device()]
+
+
+def _stir(tensor: Tensor, chance: int) -> None:
+    """Moves each value by a few ulps, as often up as down, so that its size stays as it was."""
+    if tensor.is_floating_point() and tensor.element_size() > 1:
+        start, stop = span_of(tensor)
+        factor = 1 + (-2, -1, 1, 2)[chance % 4] * torch.finfo(tensor.dtype).eps
+        tensor.as_strided([(stop - start) // tensor.element_size()], [1]).mul_(factor)
 
 
 def _call(name: str, args: Any, kwargs: Any, chance: tuple[torch.device, Tensor] | None) -> Any:

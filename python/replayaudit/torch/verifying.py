@@ -133,6 +133,9 @@ class Verifier(Stepper):
     def _respond(self, finding: Finding, repairable: bool) -> None:
         raise StoppedError(finding)
 
+    def _confirm(self, gradient: Gradient, finding: Finding) -> None:
+        return None
+
     def _cross_check(self, doubts: Doubts, tape: Tape | None, kind: Work.Kind, step: int) -> None:
         """The trail says more than any sample."""
 

@@ -50,11 +50,14 @@ class Watch(TorchDispatchMode):
         super().__init__()  # type: ignore[no-untyped-call]
         self.tape, self.sums, self.balance = tape, sums, Balance([], [])
         self.prints: list[Print] = []
+        #: What it gave to be summed, before and after the collective read it.
+        self.unchanged = Balance([], [])
         self.operators = 0
         self._course = xxhash.xxh3_64()
         self._was_made: list[bool] = []
         self._probes: list[int] = []
         self._in_flight: list[Collective] = []
+        self._lent: dict[Collective, slice] = {}  # where each one's prints are
 
     def given(self, prints: Sequence[Print]) -> None:
         self.prints += prints
@@ -64,6 +67,10 @@ class Watch(TorchDispatchMode):
         """Notes outputs, in the order in which they were `probe`d."""
         self.prints += prints
         self._was_made += [True] * len(prints)
+
+    def remade(self, prints: Sequence[Print]) -> None:
+        """Replaces the prints of the last outputs."""
+        self.prints[len(self.prints) - len(prints) :] = prints
 
     def probe(self, tensors: Iterable[Tensor]) -> None:
         for tensor in tensors:
@@ -109,7 +116,9 @@ class Watch(TorchDispatchMode):
                     return func(*args, **kwargs)
             # A job waits for a collective before it touches the result, so it is there by now.
             for tensor in tensors_in([args, list(kwargs.values())]):
-                for call in [c for c in self._in_flight if _overlaps(c, tensor)]:
+                for call in [c for c in self._lent if _overlaps(c.sent, tensor)]:
+                    self._returned(call)
+                for call in [c for c in self._in_flight if _overlaps(c.received, tensor)]:
                     self._arrived(call)
         self.operators += 1
         if collective:
@@ -132,7 +141,21 @@ class Watch(TorchDispatchMode):
         call.started(result)
         if call.received:
             self._in_flight.append(call)
+        sums = call.pattern in ("reduce", "scatter")
+        if sums and not any(_overlaps(call.sent, tensor) for tensor in call.received):
+            self._lent[call] = slice(len(self.prints) - len(prints), len(self.prints))
         return result
+
+    def _returned(self, call: Collective) -> None:
+        """No copy shows what went into a sum, so a chip answers for its part as it was after."""
+        place, prints = self._lent.pop(call), [fingerprint(tensor) for tensor in call.sent]
+        for tensor in call.sent:
+            if tensor.is_cuda:  # or the job could reuse it before this stream has read it
+                with unwatched():
+                    tensor.record_stream(torch.cuda.current_stream(tensor.device))
+        self.unchanged.add(self.prints[place], -1)
+        self.unchanged.add(prints, 1)
+        self.prints[place] = prints
 
     def _arrived(self, call: Collective) -> None:
         self._in_flight.remove(call)
@@ -147,12 +170,15 @@ class Watch(TorchDispatchMode):
         self.balance.received(call, prints)
         if self.sums:
             self.sums.received(call)
+        if call in self._lent:
+            self._returned(call)
 
     def _completes_scatter(self, func: OpOverload, args: Any) -> bool:
         """Gloo's reduce-scatter copies its result into place when the job waits for it."""
         if func is not torch.ops.aten.copy_.default or not args[0].is_cpu:
             return False
-        return any(c.pattern == "scatter" and _overlaps(c, args[0]) for c in self._in_flight)
+        scatters = (call for call in self._in_flight if call.pattern == "scatter")
+        return any(_overlaps(call.received, args[0]) for call in scatters)
 
 
 class Guard(TorchDispatchMode):
@@ -180,10 +206,10 @@ class Guard(TorchDispatchMode):
         return func(*args, **kwargs)
 
 
-def _overlaps(call: Collective, tensor: Tensor) -> bool:
-    for received in call.received:
-        if torch._C._is_alias_of(received, tensor):  # type: ignore[attr-defined]
-            (start, stop), (low, high) = span_of(received), span_of(tensor)
+def _overlaps(buffers: Sequence[Tensor], tensor: Tensor) -> bool:
+    for buffer in buffers:
+        if torch._C._is_alias_of(buffer, tensor):  # type: ignore[attr-defined]
+            (start, stop), (low, high) = span_of(buffer), span_of(tensor)
             if start < high and low < stop:
                 return True
     return False

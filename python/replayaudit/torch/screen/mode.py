@@ -2,6 +2,7 @@
 
 import random
 from collections import Counter
+from collections.abc import Callable
 from functools import cache
 from typing import Any
 
@@ -42,6 +43,9 @@ class Screen(TorchDispatchMode):
         self._level = LEVELS[level] if isinstance(level, str) else level
         # Every chip draws alike, or each step would wait for the one that drew the most work.
         self._random = random.Random(0)
+        #: Given an operator that failed, its arguments and its result, while they still exist.
+        #: Only on a CPU, where the answer is there without a wait.
+        self.on_wrong: Callable[[Any, Any, dict[str, Any], Any], None] | None = None
         recomputed.listen()
         self._reset()
 
@@ -84,6 +88,9 @@ class Screen(TorchDispatchMode):
             if kind != "unknown" and all(out is None or _is_real(out) for out in outs):
                 with torch._C._DisableTorchDispatch():
                     wrong = self._check(kind, pure, inputs, kwargs, outs)
+                    known = wrong is not None and wrong.is_cpu and pure is func
+                    if self.on_wrong and known and wrong:
+                        self.on_wrong(func, args, kwargs, result)
             if wrong is None:
                 self._unchecked[str(func)] += values
             else:
