@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -53,7 +54,8 @@ def play(scenario: dict) -> Outcome:
             sys.exit("the drill could not run")
         summary = json.loads((out / "summary.json").read_text())
         if not summary["runs"][0]["sha256"]:
-            sys.exit(f"the job did not finish:\n{story.read_text()}")
+            kept = shutil.copytree(folder, Path("out", Path(folder).name))
+            sys.exit(f"the job did not finish; its logs are in {kept}:\n{story.read_text()}")
         history = read_lines(out / "history.jsonl")
     return Outcome(summary, history)
 

@@ -104,7 +104,11 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Summary, 
 	for _, j := range d.jobs {
 		j.recordPreloaded()
 	}
+	defer time.AfterFunc(s.TimeLimit.Duration(), d.leaveOwnStacks).Stop()
 	timedOut, failure := d.play(ctx)
+	if timedOut && !d.Stay {
+		leaveStacks(slices.Concat(each(d.allMachines(), func(m machine) []*process.Program { return m.programs })...))
+	}
 	if failure == nil && d.fleet != nil {
 		failure = d.fleet.Err()
 	}
@@ -249,7 +253,7 @@ func (d *drill) play(ctx context.Context) (timedOut bool, failure error) {
 	end()
 	events.Wait()
 	if timedOut {
-		d.story.note("", "the time limit of %v s was reached", d.scenario.TimeLimit)
+		d.story.note("", "the time limit of %v s was reached; the logs in drill-logs end with every process's stacks", d.scenario.TimeLimit)
 		process.Sleep(ctx, d.scenario.Drain.Duration())
 	}
 	stopWatching()

@@ -3,6 +3,7 @@ package drill
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -124,6 +125,13 @@ func (j *job) launch(ctx context.Context, resume string) (result outcome, detail
 		case <-j.wake:
 		case <-tick.C:
 		}
+	}
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		var programs []*process.Program
+		for _, h := range j.hosts {
+			programs = append(programs, each(h.workers, func(w *worker) *process.Program { return &w.Program })...)
+		}
+		leaveStacks(programs)
 	}
 	return running, ""
 }

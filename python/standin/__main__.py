@@ -1,9 +1,11 @@
 """Starts one host of the stand-in trainer. See docs/standin.md."""
 
 import argparse
+import faulthandler
 import json
 import os
 import resource
+import signal
 import socket
 import subprocess
 import sys
@@ -88,6 +90,7 @@ def run(args: argparse.Namespace) -> int:
 
 
 def main() -> None:
+    faulthandler.register(signal.SIGQUIT)  # prints every thread's stack, as Go programs do
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     try:

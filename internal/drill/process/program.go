@@ -193,6 +193,17 @@ func (p *Program) Kill() {
 	}
 }
 
+// Quit sends SIGQUIT, at which the programs write their stacks to their logs, and a Go program ends.
+func (p *Program) Quit() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.current != nil {
+		p.current.Killed = true
+		p.signal(syscall.SIGQUIT)
+		p.signal(syscall.SIGCONT)
+	}
+}
+
 // CPU is the processor time of all the program's processes that have ended.
 func (p *Program) CPU() time.Duration {
 	p.mu.Lock()
