@@ -64,6 +64,14 @@ def event(r, run, nodes, fault):
     return drawn
 
 
+def spare_the_ledger(events):
+    """Losing a majority of the ledger's disks is outside the promises."""
+    ruin = ("disk_loss", "disk_rot", "disk_old")
+    for extra in [e for e in events if e["kind"] in ruin and "ledger" in e["target"]][1:]:
+        extra["kind"] = "crash"
+        extra.pop("copy_at_s", None)
+
+
 def scenario(seed):
     r = random.Random(seed)
     nodes = r.choice([1, 3, 3, 5])
@@ -90,11 +98,7 @@ def scenario(seed):
     culprits = r.sample(range(hosts), 2 if hosts > 4 else 1)
     faults = [corruption(r, f"c{h}", f"h{h}w{r.randrange(chips)}") for h in culprits]
     events = [event(r, run, nodes, faults[0]) for _ in range(r.choice([1, 1, 2, 3]))]
-    # Losing a majority of the ledger's disks is outside the promises.
-    ruin = ("disk_loss", "disk_rot", "disk_old")
-    for extra in [e for e in events if e["kind"] in ruin and "ledger" in e["target"]][1:]:
-        extra["kind"] = "crash"
-        extra.pop("copy_at_s", None)
+    spare_the_ledger(events)
     if r.random() < 0.3:
         damage = r.choice(["checkpoint_torn", "checkpoint_rot", "checkpoint_delete", "rollback"])
         events.append({"kind": damage, "run": "r", "checkpoint": 100, "at_step": 120})

@@ -1,9 +1,11 @@
 """Runs drills and checks their histories independently: run.py [FILE.toml | SEED | FROM-TO]...
 
+A seed is draw.py's, or combine.py's after a `c`, as in c1-50. AT_ONCE says how many run together.
 A scenario may excuse findings that the promises allow, with comment lines `# allow: REGEX`.
 """
 
 import hashlib
+import os
 import re
 import shutil
 import subprocess
@@ -14,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import check
+import combine
 import draw
 
 OUT = Path("out/review")
@@ -62,23 +65,27 @@ def findings(name, scenario, history):
         copies = [f"{spec['id']}-{i}" for i in range(spec.get("count", 0))]
         events = [e for e in scenario.get("event", []) if e.get("run", spec["id"]) == spec["id"]]
         for run_id in copies or [spec["id"]]:
-            run = check.Run(history, run_id)
-            yield from run.safety()
-            if not any(e["kind"].startswith(("checkpoint_", "rollback")) for e in events):
-                yield from run.freshness()
-            # A chip that is killed as it errs has had no time to put anything on record.
-            if not any(e.get("on") == "injected" and e["kind"] in FATAL for e in events):
-                yield from run.culprits_named()
-            yield from run.ends_clean()
-            if not run.lines["finished"]:
-                yield "live: the job did not finish"
-            elif scenario.get("mode") != "synthetic" and not any("data_seed" in e for e in events):
-                end = run.lines["finished"][-1]
-                if run.taint(*check.point(end)):
-                    if spec.get("on_named") != "continue":
-                        yield "live: the job finished tainted"
-                elif end["sha256"] != fault_free_state(name, spec, events):
-                    yield "P2: an untainted job did not end on the fault-free state"
+            found = run_findings(name, scenario, spec, events, check.Run(history, run_id))
+            yield from (f"{run_id}: {finding}" for finding in found)
+
+
+def run_findings(name, scenario, spec, events, run):
+    yield from run.safety()
+    if not any(e["kind"].startswith(("checkpoint_", "rollback")) for e in events):
+        yield from run.freshness()
+    # A chip that is killed as it errs has had no time to put anything on record.
+    if not any(e.get("on") == "injected" and e["kind"] in FATAL for e in events):
+        yield from run.culprits_named()
+    yield from run.ends_clean()
+    if not run.lines["finished"]:
+        yield "live: the job did not finish"
+    elif scenario.get("mode") != "synthetic" and not any("data_seed" in e for e in events):
+        end = run.lines["finished"][-1]
+        if run.taint(*check.point(end)):
+            if spec.get("on_named") != "continue":
+                yield "live: the job finished tainted"
+        elif end["sha256"] != fault_free_state(name, spec, events):
+            yield "P2: an untainted job did not end on the fault-free state"
 
 
 def review(name, text):
@@ -103,13 +110,17 @@ def scenarios(arguments):
         if argument.endswith(".toml"):
             yield Path(argument).stem, Path(argument).read_text()
         else:
-            first, _, last = argument.partition("-")
+            source = combine if argument.startswith("c") else draw
+            first, _, last = argument.removeprefix("c").partition("-")
             for seed in range(int(first), int(last or first) + 1):
-                yield f"drawn-{seed}", draw.toml(draw.scenario(seed))
+                scenario = source.scenario(seed)
+                excuses = combine.excuses(scenario) if source is combine else []
+                allowed = "".join(f"# allow: {excuse}\n" for excuse in excuses)
+                yield scenario["name"], allowed + draw.toml(scenario)
 
 
 if __name__ == "__main__":
-    with ThreadPoolExecutor(3) as pool:
+    with ThreadPoolExecutor(int(os.environ.get("AT_ONCE", 3))) as pool:
         passed = list(pool.map(lambda pair: review(*pair), scenarios(sys.argv[1:])))
     print(f"{sum(passed)} of {len(passed)} passed; the records are in {OUT}")
     sys.exit(not all(passed))
