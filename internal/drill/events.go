@@ -158,6 +158,9 @@ func (e *event) occur(ctx, period context.Context, release func()) {
 		return
 	}
 	d.history.Add(s.record)
+	if s.record.RuinsLedger(d.cluster.names()) {
+		d.story.note("ruin", "%s struck more than a minority of the ledger; what was acknowledged before it is not promised after it", e.Kind)
+	}
 	d.story.tell("event "+e.Kind, "event: %s %s %s", e.Kind, brief(s.record.Struck), s.record.Path)
 	release()
 	if len(s.undos) == 0 || out.forGood {

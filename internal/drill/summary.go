@@ -75,7 +75,7 @@ func (d *drill) summarize(wall time.Duration, timedOut bool) (*Summary, error) {
 		Rejoins: history.SpreadOf(h.Rejoins()), WallS: wall.Seconds(), CPUS: d.cpu(),
 	}
 	s.Violations = h.Check(each(d.jobs, func(j *job) history.Job {
-		return history.Job{ID: j.ID, Hosts: j.Hosts, Exact: j.Exact(), Blind: j.Retention == "newest"}
+		return history.Job{ID: j.ID, Hosts: j.Hosts, Exact: j.Exact(), Blind: j.Retention == "newest", Nodes: d.cluster.names()}
 	}))
 	for _, n := range d.cluster.nodes {
 		s.NodeMiB = max(s.NodeMiB, n.PeakMiB())

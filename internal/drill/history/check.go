@@ -16,6 +16,8 @@ type Job struct {
 	Exact bool
 	// Blind: its retention may delete the newest clean checkpoint.
 	Blind bool
+	// Nodes are the names of the ledger's nodes.
+	Nodes []string
 }
 
 // Violation is one way in which a promise was broken.
@@ -45,6 +47,9 @@ func (h *History) Check(jobs []Job) []Violation {
 			if e.Run == job.ID && e.Kind == "event" && e.Skipped == "" && strings.HasPrefix(e.Event, "checkpoint_") {
 				c.damage = append(c.damage, e)
 			}
+			if e.RuinsLedger(job.Nodes) {
+				c.ruins = append(c.ruins, e.T)
+			}
 		}
 		for i, promise := range []func(){c.namedOnlyByTwoWitnesses, c.cleanIsClean, c.rareFaultsAreNamed, c.verdictsSurvive} {
 			c.broken = nil
@@ -61,7 +66,35 @@ type checker struct {
 	*Run
 	job    Job
 	damage []Record
+	ruins  []float64
 	broken []string
+}
+
+// RuinsLedger tells whether an event left these nodes no way to know what they have forgotten: it
+// destroyed all their disks, or took a majority back. Promise 4 is about a minority. After any
+// lesser loss the nodes can tell, and must wait rather than give an answer that lacks something.
+func (r Record) RuinsLedger(nodes []string) bool {
+	spared := slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return slices.Contains(r.Struck, node) })
+	switch {
+	case r.Kind != "event" || len(spared) == len(nodes):
+		return false
+	case r.Event == "disk_old":
+		return 2*len(spared) < len(nodes)
+	}
+	return len(spared) == 0 && (r.Event == "disk_loss" || r.Event == "disk_rot")
+}
+
+// lives splits the answers at each such event.
+func (c *checker) lives() []*Run {
+	lives := make([]*Run, len(c.ruins)+1)
+	for i := range lives {
+		lives[i] = &Run{}
+	}
+	for _, a := range c.Answers {
+		i, _ := slices.BinarySearch(c.ruins, a.Sent)
+		lives[i].Answers = append(lives[i].Answers, a)
+	}
+	return lives
 }
 
 func (c *checker) fail(format string, args ...any) {
@@ -111,13 +144,19 @@ func (c *checker) namedOnlyByTwoWitnesses() {
 }
 
 func (c *checker) cleanIsClean() {
+	for _, life := range c.lives() {
+		c.checkOffers(life.Answers)
+	}
+}
+
+func (c *checker) checkOffers(answers []Answer) {
 	type offer struct {
 		Point
 		grade, path string
 	}
 	checked := map[offer]bool{}
 	var clean []Answer // Each is newer than those before it.
-	for _, a := range c.Answers {
+	for _, a := range answers {
 		if a.Query != "newest_clean" {
 			continue
 		}
@@ -226,7 +265,13 @@ func (c *checker) faultyAsWitnesses() bool {
 }
 
 func (c *checker) verdictsSurvive() {
-	namings := c.Namings()
+	for _, life := range c.lives() {
+		c.checkVerdicts(life)
+	}
+}
+
+func (c *checker) checkVerdicts(life *Run) {
+	namings := life.Namings()
 	byID, byChip := map[string]Verdict{}, map[string]bool{}
 	for _, n := range namings {
 		if byChip[n.Chip] {
@@ -235,7 +280,7 @@ func (c *checker) verdictsSurvive() {
 		byID[n.ID], byChip[n.Chip] = n.Verdict, true
 	}
 	listed := map[*Body]map[string]bool{}
-	for _, a := range c.Answers {
+	for _, a := range life.Answers {
 		if a.Query != "verdicts" {
 			continue
 		}

@@ -116,6 +116,29 @@ func TestOnlyThePromisesMadeAreChecked(t *testing.T) {
 	}
 }
 
+func TestOnlyARuinedLedgerMayForget(t *testing.T) {
+	three := []string{"n0", "n1", "n2"}
+	for _, c := range []struct {
+		event, struck string
+		at, broken    int
+		nodes         []string
+	}{
+		{"disk_loss", `"n0"`, 15, 0, three[:1]},
+		{"disk_loss", `"n0"`, 1, 1, three[:1]},
+		{"disk_loss", `"h0"`, 15, 1, three[:1]},
+		{"crash", `"n0"`, 15, 1, three[:1]},
+		{"disk_loss", `"n0","n1"`, 15, 1, three},
+		{"disk_old", `"n0"`, 15, 1, three},
+		{"disk_old", `"n0","n1"`, 15, 0, three},
+	} {
+		history := sound + fmt.Sprintf(`{"t":%d,"kind":"event","event":%q,"struck":[%s]}`+"\n", c.at, c.event, c.struck) +
+			`{"t":21,"kind":"answer","sent":20,"node":"n0","query":"verdicts","body":{}}`
+		if got := check(t, history, Job{Hosts: 4, Exact: true, Nodes: c.nodes}); len(got) != c.broken {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
+
 func TestContractFieldsAreWrittenEvenWhenEmpty(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "history.jsonl")
 	w, err := Create(path)
