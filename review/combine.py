@@ -112,6 +112,10 @@ def excuses(scenario):
     """Patterns of the findings that a run's own settings allow. No broken promise is among them."""
     for run in scenario["run"]:
         if run.get("audit") == "replay" and run.get("replay_share") != 1:  # it names by luck
-            yield f"^{run['id']}: (P3|live: clean ends|live: the job finished tainted)"
+            yield f"^{run['id']}: (P3|live: clean ends|live: .* tainted|.* fault-free state)"
         if run["retention"] == "newest":  # it deletes clean checkpoints
             yield f"^{run['id']}: (live: clean ends|P4: .* went back)"
+        faults = [c["output"] for c in scenario["corruption"] if c["run"] == run["id"]]
+        if run.get("audit") == "replay" and {"evidence", "any"} & {*faults}:
+            # With no self-check, a wrong fingerprint looks just like a wrong value on the way.
+            yield f"^{run['id']}: live: clean ends"
