@@ -3,9 +3,9 @@
 import contextlib
 from pathlib import Path
 
-from replayaudit import checkpoint, joining, saving
+from replayaudit import checkpoint, joining, reopening, saving
 from replayaudit.board import Board
-from replayaudit.crew import Observer
+from replayaudit.crew import Crew, Observer
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Lineage
 from replayaudit.folder import RunFolder
 from replayaudit.job import Group, Job, PeerLostError
@@ -56,24 +56,24 @@ class Audit:
 
     def join(self, group: Group) -> None:
         """Agrees with the group on the state to go on from, and begins a new attempt."""
-        self.leave()
-        self._spool.ensure_agent()
-        job, chip, settings, held = self._job, self._chip, self._settings, self.lineage
-        self._board = board = Board(settings.listen_host, self._key, settings.deadline_s)
-        job.discard()
-        intact = job.adopt().hex() == held.state
-        holds = (self._origin, held.attempt, held.step, held.digest, held.state) if intact else None
-        parts = job, group, board, self._spool, chip, settings, self._observer
-        crew, everyone = joining.form_crew(*parts, held, holds, job.assignment(1, 0))
-        joining.share_state(crew, everyone)
-        crew.named.update(crew.lineage.convicted)
-        crew.note_replay_share(self._sampling.share)
-        on_disk = max(each.holds[0] for each in everyone if each.holds) == _LOADED
-        reopened: list[Claim] = joining.open_claims(crew)
-        self._stepper = Stepper(crew, settings, self._sampling, reopened, on_disk)
-        self._origin = _TRAINED
+        crew, on_disk = self._form(group)
+        new_data = on_disk and joining.data_has_changed(crew)
+        unheard = reopening.hear_open_cases(crew, self._settings, self._sampling, trains_next=True)
+        self._stepper = Stepper(crew, self._settings, self._sampling, unheard, on_disk)
         joining.begin_attempt(crew)
+        if new_data:  # or the next restart would go back to the branch that was given up
+            self._stepper.save(crew.roster.spread, rescue=False)
         self._checkpoint_if_due()  # the start, or one that the loss of a peer cut short
+
+    def settle(self, group: Group) -> list[Claim]:
+        """Hears the run's open cases, and trains nothing. Returns the claims that are still open.
+
+        Call it in place of `join`, on any machines, with as many workers as the job had.
+        """
+        crew, _ = self._form(group)
+        unheard = reopening.hear_open_cases(crew, self._settings, self._sampling, trains_next=False)
+        self._part(crew)
+        return unheard
 
     def step(self) -> None:
         """Trains one step, and checkpoints if that is due.
@@ -94,17 +94,38 @@ class Audit:
         """Reports the last step, and waits until no peer needs this worker any more."""
         crew = self._joined().crew
         saving.report(crew, crew.tally.take(chips=1)["chips"])
-        self._spool.drain()
-        # A peer with a damaged tally may still be asking for ours, so part by the group alone.
-        with contextlib.suppress(PeerLostError):
-            crew.group.gather(b"")
-        self.leave()
+        self._part(crew)
 
     def leave(self) -> None:
         """Hangs up, so that peers who wait for this worker learn that the group is broken."""
         if self._board:
             self._board.close()
             self._board = None
+
+    def _form(self, group: Group) -> tuple[Crew, bool]:
+        """Also says whether the state has just come from a checkpoint."""
+        self.leave()
+        self._spool.ensure_agent()
+        job, chip, settings, held = self._job, self._chip, self._settings, self.lineage
+        self._board = board = Board(settings.listen_host, self._key, settings.deadline_s)
+        job.discard()
+        intact = job.adopt().hex() == held.state
+        holds = (self._origin, held.attempt, held.step, held.digest, held.state) if intact else None
+        parts = job, group, board, self._spool, chip, settings, self._observer
+        crew, everyone = joining.form_crew(*parts, held, holds, job.assignment(1, 0))
+        joining.share_state(crew, everyone)
+        crew.named.update(crew.lineage.convicted)
+        crew.note_replay_share(self._sampling.share)
+        crew.data_order = job.data_order
+        self._start, self._stepper, self._origin = crew.lineage, None, _TRAINED
+        return crew, max(each.holds[0] for each in everyone if each.holds) == _LOADED
+
+    def _part(self, crew: Crew) -> None:
+        self._spool.drain()
+        # A peer with a damaged tally may still be asking for ours, so part by the group alone.
+        with contextlib.suppress(PeerLostError):
+            crew.group.gather(b"")
+        self.leave()
 
     def _joined(self) -> Stepper:
         if not (self._stepper and self._board):

@@ -35,6 +35,8 @@ class Crew:
     named: set[str]
     #: The last step in which a hearing convicted anyone.
     conviction_step: int = 0
+    #: The job's, where it has one. The run's folder keeps it with each attempt.
+    data_order: str = ""
 
     @property
     def rank(self) -> int:

@@ -34,15 +34,20 @@ class RunFolder:
                 write_file(path, os.urandom(16), replace=False)
         return path.read_bytes()
 
-    def new_attempt(self) -> int:
+    def new_attempt(self, data_order: str = "") -> int:
         """A number that no attempt of this run has had, however often the job has died."""
-        taken = (int(name) for name in os.listdir(self._attempts) if name.isdigit())
-        attempt = max(taken, default=0) + 1
+        attempt = max(self._taken(), default=0) + 1
         try:
-            write_file(self._attempts / str(attempt), replace=False)
+            write_file(self._attempts / str(attempt), data_order.encode(), replace=False)
         except FileExistsError:
-            return self.new_attempt()
+            return self.new_attempt(data_order)
         return attempt
+
+    def data_order(self, attempt: int) -> str:
+        return (self._attempts / str(attempt)).read_text()
+
+    def data_orders(self, first_attempt: int) -> set[str]:
+        return {self.data_order(attempt) for attempt in self._taken() if attempt >= first_attempt}
 
     def keep_open(self, claim: Claim) -> None:
         """Saves a disputed claim, so that its case can be heard even if the whole job dies now."""
@@ -67,31 +72,42 @@ class RunFolder:
     def checkpoint_path(self, attempt: int, step: int) -> Path:
         return self.path / f"attempt-{attempt}-step-{step}"
 
+    def checkpoints(self) -> list[tuple[int, int]]:
+        """The attempt and step of each, oldest first."""
+        names = (re.fullmatch(r"attempt-(\d+)-step-(\d+)", name) for name in os.listdir(self.path))
+        return sorted((int(name[1]), int(name[2])) for name in names if name)
+
     def prune(self, keep: int, feedback: Feedback | None) -> None:
         """Deletes all but the newest `keep` checkpoints, sparing any that may be the resume point.
 
         Those are the pinned ones, and all newer ones whose certificate may be on its way. So old
-        feedback only spares more. With no feedback at all the job is blind, and spares none.
+        feedback only spares more. A pinned one may be lost before the feedback says so, so the two
+        newest that are not tainted stay too. With no feedback at all the job is blind.
         """
-        names = (re.fullmatch(r"attempt-(\d+)-step-(\d+)", name) for name in os.listdir(self.path))
-        points = sorted((int(name[1]), int(name[2])) for name in names if name)
-        for point in points[:-keep]:
-            path = self.checkpoint_path(*point)
-            if feedback is None or not self._may_be_needed(path, point, feedback):
-                shutil.rmtree(path, ignore_errors=True)
+        points = self.checkpoints()
+        doomed = points[:-keep]
+        if feedback is not None:
+            untainted = [p for p in points if not _is_tainted(self.checkpoint_path(*p))]
+            spared = {*untainted[-2:], *(p for p in untainted if not self._outdated(p, feedback))}
+            spared |= {p for p in points if str(self.checkpoint_path(*p)) in feedback.pinned}
+            doomed = [point for point in doomed if point not in spared]
+        for point in doomed:
+            shutil.rmtree(self.checkpoint_path(*point), ignore_errors=True)
 
-    def _may_be_needed(self, path: Path, point: tuple[int, int], feedback: Feedback) -> bool:
-        pinned = [Path(each) for each in feedback.pinned]
-        about_this_folder = any(each.parent == self.path for each in pinned)
-        if path in pinned:
-            return True
-        if about_this_folder and point < (feedback.certified.attempt, feedback.certified.step):
-            return False
-        try:
-            return read_lineage(path).grade != Grade.tainted
-        except ValueError:
-            return True
+    def _taken(self) -> list[int]:
+        return [int(name) for name in os.listdir(self._attempts) if name.isdigit()]
+
+    def _outdated(self, point: tuple[int, int], feedback: Feedback) -> bool:
+        about_this_folder = any(Path(each).parent == self.path for each in feedback.pinned)
+        return about_this_folder and point < (feedback.certified.attempt, feedback.certified.step)
 
     def _claim_path(self, claim: Claim) -> Path:
         name = digest(claim.SerializeToString(deterministic=True)).hex()
         return self._open / f"{claim.work.attempt:08d}-{name}.claim"
+
+
+def _is_tainted(path: Path) -> bool:
+    try:
+        return read_lineage(path).grade == Grade.tainted
+    except ValueError:
+        return False

@@ -1,6 +1,6 @@
 """The inquest: when a tally is not sound, find out which work is in dispute, and have it heard."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -49,8 +49,11 @@ def raise_alarm(crew: Crew, claim: Claim) -> None:
 
 
 class Inquest:
-    def __init__(self, crew: Crew) -> None:
-        self._crew, self._court = crew, Court(crew)
+    def __init__(
+        self, crew: Crew, on_accused: Callable[[list[Chip]], None] = lambda _chips: None
+    ) -> None:
+        """`on_accused` is called on every worker, once claims are on disk and before witnesses."""
+        self._crew, self._court, self._on_accused = crew, Court(crew), on_accused
         self._whole_rulings: dict[int, Ruling] = {}
         self._dissenters: list[Chip] = []
         self.finding = Finding()
@@ -67,6 +70,8 @@ class Inquest:
         mine = [*self._own_gradient(gradient), *self._sample(gradient, sampled), *self._own_hops()]
         mine += [claim for claim in reopened if self._can_reopen(claim)]
         cases = self._worth_hearing(cases_of(self._court.collect(mine)))
+        if cases:
+            self._on_accused([claim.chip for case in cases for claim in case.claims])
         for case, ruling in zip(cases, self._court.hear(cases), strict=True):
             self._record(case, ruling)
         self._copies(total, claimed_checksum, reopened)
@@ -86,6 +91,8 @@ class Inquest:
             wrong = claim.fingerprint != majority.fingerprint or claim.checks == Claim.failed
             return wrong and claim.work == majority.work
 
+        if dissents(mine) and mine.checks != Claim.failed:  # or it has raised its alarm already
+            raise_alarm(self._crew, mine)
         others = self._court.collect([mine] if dissents(mine) and mine not in panel else [])
         voters = [claim for claim in panel if claim.work == majority.work]
         if others or any(map(dissents, voters)):
@@ -143,8 +150,8 @@ class Inquest:
             if original.fingerprint != replay.fingerprint:
                 disputed += [original, replay]
                 if not _is_old_news(crew, [original.chip]):
-                    announce_replay(crew, replay.work, [original.chip])
                     crew.folder.keep_open(original)
+                    announce_replay(crew, replay.work, [original.chip])
                     raise_alarm(crew, replay)
         return disputed
 
@@ -223,8 +230,10 @@ class Inquest:
             again.CopyFrom(mine)
             again.work.CopyFrom(case.work)
             panel, accused = self._panel(again), [claim.chip for claim in case.claims]
-            agreed = self._majority(panel).fingerprint
-            witnesses = [c for c in panel if c.fingerprint == agreed and c.chip not in accused]
+            # Whoever bears an accused out is heard too, however few they are.
+            sides = {c.fingerprint for c in case.claims if c.checks != Claim.failed}
+            sides.add(self._majority(panel).fingerprint)
+            witnesses = [c for c in panel if c.fingerprint in sides and c.chip not in accused]
             self._vote([*case.claims[:MAX_DISSENTERS], *witnesses])
 
     def _vote(self, claims: Sequence[Claim]) -> None:
@@ -235,6 +244,7 @@ class Inquest:
         ):
             self.finding.spoiled = True
             return
+        self._on_accused([claim.chip for claim in claims if claim not in ruling.right])
         for claim in claims:
             if claim.chip == crew.chip:
                 if claim in ruling.right:

@@ -44,6 +44,9 @@ class Job(Protocol):
     """A data-parallel trainer. Nothing changes its state but `commit` and writes to `state()`."""
 
     micro_batches: int
+    #: All that `assignment` depends on but the step and the rank, such as a seed. The audit sets it
+    #: to what it was in an earlier attempt, for one step, to hear a case about that attempt.
+    data_order: str
 
     def state(self) -> Mapping[str, Array]:
         """The committed training state, as writable contiguous arrays."""

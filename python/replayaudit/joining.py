@@ -109,7 +109,7 @@ def share_state(crew: Crew, greetings: Sequence[Greeting]) -> None:
 
 def begin_attempt(crew: Crew) -> None:
     """Starts a new attempt from the committed state, because its next step may run again."""
-    number = str(crew.folder.new_attempt()).encode() if crew.rank == 0 else b""
+    number = str(crew.folder.new_attempt(crew.data_order)).encode() if crew.rank == 0 else b""
     attempt, lineage = int(crew.board.meet(number)), crew.lineage
     before = lineage.attempt or None
     if before:
@@ -117,6 +117,12 @@ def begin_attempt(crew: Crew) -> None:
         del lineage.ancestors[:-MAX_ANCESTORS]
     lineage.attempt = attempt
     crew.tell("attempt", from_attempt=before, from_step=lineage.step)
+
+
+def data_has_changed(crew: Crew) -> bool:
+    """Whether any attempt, from the one that reached this state on, had other data."""
+    changed = crew.rank == 0 and crew.folder.data_orders(crew.lineage.attempt) - {crew.data_order}
+    return bool(crew.board.meet(b"!" if changed else b""))
 
 
 def open_claims(crew: Crew) -> list[Claim]:

@@ -5,10 +5,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from replayaudit import joining, saving
+from replayaudit import checkpoint, joining, saving
 from replayaudit.crew import Crew
 from replayaudit.digest import digest, draw
-from replayaudit.evidence_pb2 import Claim, Grade, Work
+from replayaudit.evidence_pb2 import Chip, Claim, Grade, Work
 from replayaudit.inquest import Finding, Inquest, own_alarm, raise_alarm
 from replayaudit.job import Array, Gradient, Outcome, PeerLostError, Update
 from replayaudit.sampling import MAX_WINDOW_STEPS, Sampling
@@ -18,6 +18,8 @@ MAX_CONVICTED = 1024
 #: After this many unresolved inquests in a row, a tainted job holds them ever more rarely.
 PATIENCE = 3
 MAX_QUIET_STEPS = 1000
+#: If no writer has more than this to write, the rescue comes before the replays and not after.
+QUICK_RESCUE_BYTES = 32 << 20
 
 
 class StoppedError(RuntimeError):
@@ -144,8 +146,8 @@ class Stepper:
 
     def save(self, trusted: Sequence[int], rescue: bool) -> None:
         crew, settings = self.crew, self._settings
-        saving.save(crew, trusted, rescue)
-        self.saved_step = crew.lineage.step
+        if saving.save(crew, trusted, rescue):
+            self.saved_step = crew.lineage.step
         if crew.rank == 0 and settings.checkpoint_keep:
             feedback = crew.spool.feedback() if settings.honour_pin else None
             crew.folder.prune(settings.checkpoint_keep, feedback)
@@ -282,7 +284,7 @@ class Stepper:
             return None
         if self.crew.rank == 0:
             self.crew.tell("alarm", reason=reason)
-        return Inquest(self.crew)
+        return Inquest(self.crew, self._rescue_first)
 
     def _respond(self, finding: Finding) -> None:
         """Remembers the finding, rescues the last finished step, and stops the job if it should."""
@@ -295,12 +297,22 @@ class Stepper:
         if stop:
             raise StoppedError(finding)
 
-    def _rescue(self) -> None:
+    def _rescue_first(self, accused: list[Chip]) -> None:
+        """With its state on disk a case can be heard later, wherever the job goes after a crash."""
+        crew = self.crew
+        size_bytes = sum(array.nbytes for array in crew.job.state().values())
+        quick = size_bytes <= QUICK_RESCUE_BYTES * min(crew.group.size, checkpoint.MAX_SHARDS)
+        if quick and crew.lineage.step >= self._rescued_step + MAX_WINDOW_STEPS:
+            self._rescue(accused)
+
+    def _rescue(self, accused: Sequence[Chip] = ()) -> None:
         crew, lineage = self.crew, self.crew.lineage
         if not self._settings.rescue or lineage.grade == Grade.tainted:
             return
         if self.saved_step != lineage.step:
-            fit = crew.chip.serial not in crew.named and crew.job.adopt().hex() == lineage.state
+            trusted = crew.chip.serial not in crew.named and crew.chip not in accused
+            fit = trusted and crew.job.adopt().hex() == lineage.state
             unfit = set(crew.board.meet(b"" if fit else f"{crew.rank} ".encode()).split())
             self.save([r for r in crew.roster.spread if str(r).encode() not in unfit], rescue=True)
-            self._rescued_step = lineage.step
+            if self.saved_step == lineage.step:
+                self._rescued_step = lineage.step

@@ -29,6 +29,7 @@ def parse() -> argparse.Namespace:
     add("--spool", type=Path, default=Path("spool"), help="a folder on this machine's own disk")
     add("--service", default="", metavar="A,B,C", help="the service's nodes")
     add("--resume", type=Path, help="a checkpoint to start from")
+    add("--settle", action="store_true", help="hear the run's open cases, and train nothing")
     add("--faults", type=Path, help="the injector's plan")
     add("--pause-on", default="", metavar="KINDS", help="wait for input after such lines")
     which = parser.add_mutually_exclusive_group()
@@ -48,6 +49,8 @@ def run(args: argparse.Namespace) -> int:
             raise ValueError(f'under torchrun, give "exchange": "torch" and {config.chips} ranks')
     if None in (args.host, args.slot, args.coordinator):
         raise ValueError("give --host, --slot and --coordinator, or start it with torchrun")
+    if args.settle and (config.workload != "standin" or config.audit == "off"):
+        raise ValueError("--settle takes an audited stand-in; a Llama has `replayaudit verify`")
     name, _, port = args.coordinator.rpartition(":")
     if not port.isdigit():
         raise ValueError(f"--coordinator {args.coordinator}: give HOST:PORT")
@@ -61,6 +64,7 @@ def run(args: argparse.Namespace) -> int:
         service=args.service,
         resume=args.resume,
         faults=args.faults,
+        settle=args.settle,
     )
     printing = threading.Lock()
 

@@ -39,6 +39,7 @@ class Dataset:
 
     def __init__(self, config: Config, spread: int) -> None:
         self._config = config
+        self.seed = config.data_seed  #: of the order in which the rows are used
         seed, width, limit = config.model_seed, config.width, config.limit
         self._length = length = max(2048, 2 * config.rows)
         rank = min(16, width // 4)
@@ -63,7 +64,7 @@ class Dataset:
     def batch(self, step: int, rank: int, part: int) -> Batch:
         config = self._config
         masks = config.layers - 1 if "masks" in self.tables else 0
-        name = f"{config.data_seed}/{step}/{rank}/{part}".encode()
+        name = f"{self.seed}/{step}/{rank}/{part}".encode()
         draws = memoryview(hashlib.shake_128(name).digest(4 * (masks + 2))).cast("I")
         sizes = self.sizes()
         rows = sizes[draws[0] % len(sizes)]

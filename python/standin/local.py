@@ -33,6 +33,7 @@ def train(
     seed: int = 0,
     resume: Path | None = None,
     watch: Callable[[Line], None] = lambda _line: None,
+    settle: bool = False,
 ) -> Record:
     """`job` is a JOB.json, and `corruptions` the injector's plan. Host h spools in `spools`/h."""
     folder = Path(job["folder"])
@@ -56,6 +57,7 @@ def train(
             spool=spools / f"h{slot}",
             resume=resume,
             faults=faults if corruptions else None,
+            settle=settle,
         )
         return Worker(config, host, index, output).run()
 

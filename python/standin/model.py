@@ -53,6 +53,14 @@ class Model:
             self._network.probe(self._chip, self._used)
         self.adopt()
 
+    @property
+    def data_order(self) -> str:
+        return str(self._data.seed)
+
+    @data_order.setter
+    def data_order(self, order: str) -> None:
+        self._data.seed = int(order)
+
     def state(self) -> Mapping[str, Array]:
         return self._state.tensors(self._layout)
 
@@ -77,7 +85,7 @@ class Model:
     def assignment(self, step: int, rank: int) -> bytes:
         config = self._config
         shape = config.width, config.layers, config.rows, config.micro_batches, config.chips
-        data = config.model_seed, config.data_seed, config.anomalies.get(step), step, rank
+        data = config.model_seed, self._data.seed, config.anomalies.get(step), step, rank
         described = repr((shape, sorted(config.features), data))
         return hashlib.blake2b(described.encode(), digest_size=16).digest()
 

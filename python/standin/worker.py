@@ -44,6 +44,7 @@ class Host:
     service: str = ""
     resume: Path | None = None
     faults: Path | None = None
+    settle: bool = False
 
 
 class Seat:
@@ -134,6 +135,8 @@ class Worker(Seat):
             before = self._trainer.lineage.step
             try:
                 self._group.form()
+                if self.host.settle and isinstance(self._trainer, Audit):
+                    return self._settle(self._trainer)
                 self._trainer.join(self._group)
                 self._train()
                 return FINISHED
@@ -149,6 +152,13 @@ class Worker(Seat):
                 self._trainer.leave()
                 self._group.close()
         return PEER_LOST
+
+    def _settle(self, audit: Audit) -> int:
+        unheard = audit.settle(self._group)
+        if self.rank == 0:
+            chips = sorted({claim.chip.name for claim in unheard})
+            self.tell("settled", {"step": audit.lineage.step, "still_open": chips})
+        return FINISHED
 
     def _train(self) -> None:
         trainer = self._trainer

@@ -13,7 +13,7 @@ from standin.chip import Chip
 from standin.exchange import Butterfly
 from standin.local import train
 from standin.model import Model
-from standin.worker import FINISHED, STOPPED
+from standin.worker import FINISHED, PEER_LOST, STOPPED
 
 TRAINING = [
     "input",
@@ -46,11 +46,11 @@ def fault(output, chips=("h2w1",), **more):
 
 
 class Run:
-    def __init__(self, tmp: Path, *faults, resume=None, watch=lambda _: None, **job):
+    def __init__(self, tmp: Path, *faults, resume=None, watch=lambda _: None, settle=False, **job):
         self.spools = tmp / "spools"
         defaults = {"hosts": 4, "workers_per_host": 2, "steps": 8, "checkpoint_every": 4}
         job = {"id": "r", "folder": str(tmp / "r"), "features": ["momentum"], **defaults, **job}
-        self.record = train(job, self.spools, faults, resume=resume, watch=watch)
+        self.record = train(job, self.spools, faults, resume=resume, watch=watch, settle=settle)
         self.evidence = []
         for path in sorted(self.spools.glob("*/outbox/*.ev"), key=lambda path: path.name):
             raw = path.read_bytes()
@@ -274,6 +274,50 @@ def test_a_fault_is_heard_though_the_group_broke_before_its_tally(
     assert run.grades[8] == "clean"
     assert run.sha256 == fault_free
     assert not list(tmp_path.glob("r/open-claims/*"))
+
+
+def cut_short(tmp_path, output, **job):
+    """A job that dies as its first witness begins."""
+
+    def die(line):
+        if line["kind"] == "replay_started":
+            raise PeerLostError("as if the job had been killed")
+
+    run = Run(tmp_path, fault(output), on_worker_loss="resume_recommended", watch=die, **job)
+    assert run.record.codes == {PEER_LOST}
+    assert not run.hearings
+
+
+@pytest.mark.parametrize("audit", [{}, {"audit": "replay", "replay_share": 1}])
+@pytest.mark.parametrize("output", TRAINING)
+def test_a_case_is_heard_after_a_rollback_with_new_data(tmp_path, output, audit):
+    cut_short(tmp_path / "a", output, **audit)
+    run = Run(tmp_path / "a", resume=tmp_path / "a/r/attempt-1-step-4", data_seed=9, **audit)
+    assert run.convicted == {"h2w1"}
+    assert run.grades[8] == "clean"
+    assert not list(tmp_path.glob("a/r/open-claims/*"))
+    assert run.record.of("checkpoint")[0]["step"] == 4  # so that the rollback is the resume point
+
+    Run(tmp_path / "b", audit="off")
+    plain = Run(tmp_path / "b", resume=tmp_path / "b/r/attempt-1-step-4", data_seed=9, audit="off")
+    assert run.sha256 == plain.sha256
+
+
+def test_other_machines_settle_a_case_and_write_no_checkpoint(tmp_path):
+    cut_short(tmp_path, "activation")
+    run = Run(tmp_path, settle=True, fleet="spares", data_seed=9)
+    assert run.convicted == {"h2w1"}
+    assert run.record.of("settled")[0]["still_open"] == []
+    assert not run.record.of("checkpoint")
+
+
+def test_a_case_whose_checkpoint_is_damaged_stays_open(tmp_path, fault_free):
+    cut_short(tmp_path, "activation")
+    (tmp_path / "r/attempt-1-step-5/shard-1.bin").write_bytes(b"")
+    assert Run(tmp_path, settle=True).record.of("settled")[0]["still_open"] == ["h2w1"]
+    run = Run(tmp_path, resume=tmp_path / "r/attempt-1-step-4", on_named="repair")
+    assert run.convicted == {"h2w1"}
+    assert run.sha256 == fault_free
 
 
 def test_one_host_is_refused(tmp_path):

@@ -86,7 +86,8 @@ def test_a_broken_disk_is_logged_and_never_raised(tmp_path, caplog):
         (None, [7, 8]),  # a blind job
         ([], [1, 2, 3, 4, 5, 7, 8]),  # nothing is certified yet, so any good one may be next
         ([3], [3, 4, 5, 7, 8]),
-        ([1, 5], [1, 5, 7, 8]),  # the newest clean one is older than the newest sampled one
+        ([5], [4, 5, 7, 8]),  # if the pinned one has just been lost, another is left
+        ([1, 5], [1, 4, 5, 7, 8]),  # the newest clean one is older than the newest sampled one
     ],
 )
 def test_retention_spares_what_may_be_the_resume_point(tmp_path, pinned, kept):

@@ -1,0 +1,81 @@
+"""Hearing cases that a crash left open, in a job that will not come to their step by itself.
+
+A checkpoint of the step before holds the state, and the run's folder remembers each attempt's data.
+With those the crew runs the step again, as an attempt of its own that nothing descends from.
+"""
+
+import contextlib
+import json
+from collections.abc import Iterator, Sequence
+from dataclasses import replace
+from pathlib import Path
+
+from replayaudit import checkpoint, joining
+from replayaudit.crew import Crew
+from replayaudit.evidence_pb2 import Claim
+from replayaudit.job import Job
+from replayaudit.sampling import Sampling
+from replayaudit.settings import Settings
+from replayaudit.stepping import Stepper
+
+#: Training waits for these, each time that a group forms.
+MAX_STEPS = 4
+
+
+def hear_open_cases(
+    crew: Crew, settings: Settings, sampling: Sampling, trains_next: bool
+) -> list[Claim]:
+    """Returns the claims that are still open. The job is left as it was, even if a peer is lost."""
+    claims = joining.open_claims(crew)
+    if not claims:
+        return claims
+    found = json.dumps(_starts(crew, claims, trains_next)).encode() if crew.rank == 0 else b""
+    settings = replace(settings, on_error="continue", rescue=False)
+    for path, data_order in json.loads(crew.board.meet(found)):
+        with _borrowed(crew.job, data_order):
+            _redo_step(replace(crew, data_order=data_order), settings, sampling, Path(path), claims)
+        claims = joining.open_claims(crew)
+        crew.board.turn_page()  # the job's next step may have the same number, and so the same keys
+    return claims
+
+
+def _starts(crew: Crew, claims: Sequence[Claim], trains_next: bool) -> list[tuple[str, str]]:
+    """For the newest disputed steps: a checkpoint of the step before, and the order of the data."""
+    folder, starts = crew.folder, []
+    on_its_way = (crew.lineage.state, crew.data_order) if trains_next else None
+    saved = folder.checkpoints()
+    for attempt, step in sorted({(c.work.attempt, c.work.step) for c in claims}, reverse=True):
+        if before := [point for point in saved if point[0] <= attempt and point[1] == step - 1]:
+            path = folder.checkpoint_path(*before[-1])
+            with contextlib.suppress(OSError, ValueError):
+                data_order = folder.data_order(attempt)
+                if (checkpoint.read_lineage(path).state, data_order) != on_its_way:
+                    starts.append((str(path), data_order))
+    return list(dict.fromkeys(starts))[:MAX_STEPS]
+
+
+def _redo_step(
+    crew: Crew, settings: Settings, sampling: Sampling, path: Path, claims: list[Claim]
+) -> None:
+    unusable = b""
+    try:
+        crew.lineage = checkpoint.load(path, crew.job)
+    except ValueError:
+        unusable = b"!"
+    if not crew.board.meet(unusable):
+        joining.begin_attempt(crew)
+        Stepper(crew, settings, sampling, claims, saved=True).step()
+
+
+@contextlib.contextmanager
+def _borrowed(job: Job, data_order: str) -> Iterator[None]:
+    state = {name: array.copy() for name, array in job.state().items()}
+    own_order, job.data_order = job.data_order, data_order
+    try:
+        yield
+    finally:
+        job.discard()
+        job.data_order = own_order
+        for name, array in job.state().items():
+            array[...] = state[name]
+        job.adopt()
