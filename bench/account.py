@@ -42,11 +42,6 @@ def meter(owner, method, describe):
 
 
 def meter_everything():
-    def buffers(op, tile):
-        return sum(
-            b[tile].nbytes for b in (op.source, op.result, op.target, op.gate) if b is not None
-        )
-
     meter(Chip, "product", lambda *_: ("products", 0))
     for method in "load", "requantise", "accumulate", "descend":
         meter(Chip, method, lambda *_, method=method: (f"trainer: {method}", 0))
@@ -57,7 +52,7 @@ def meter_everything():
     )
     meter(Kernels, "project", lambda of, _, tile: ("check: project", of.matrix[tile].nbytes))
     meter(Kernels, "dot", lambda a, b: ("check: dot", a.nbytes + b.nbytes))
-    meter(Kernels, "requantised", lambda op, tile: ("check: requantise", buffers(op, tile)))
+    meter(Kernels, "requantised", lambda *_: ("check: requantise", 0))
 
 
 def stepper(config):

@@ -35,6 +35,7 @@ from replayaudit.kernels import (
     Keyed,
     Projections,
     Requantise,
+    Requantised,
     instruction_set,
 )
 
@@ -53,6 +54,7 @@ __all__ = [
     "Reader",
     "Relation",
     "Requantise",
+    "Requantised",
     "Sketch",
     "checksum",
     "draw_key",
@@ -116,43 +118,53 @@ class Sketch(Keyed):
 
     def _add(self, found: int, tile: slice) -> None:
         if found & MALFORMED:
-            # The sketch cannot tell such values apart, and two faulty chips must not seem to agree.
-            self._check.record(xxhash.xxh3_64_intdigest(self.matrix[tile].data))
-            self._check.require(False)
+            self._check.reject(self.matrix[tile])
         self.value = (self.value + found) % PRIME
 
 
 class Operand(Sketch):
     """A float32 matrix of 8-bit integers that enters products: its sketch and both projections."""
 
-    __slots__ = ("_projections", "left", "right")
+    __slots__ = ("left", "projections", "right")
 
     def __init__(self, check: "Check", matrix: Array, rows: Key, columns: Key) -> None:
         super().__init__(check, matrix, rows, columns)
-        self._projections = Projections(matrix)
-        self.left, self.right = self._projections.left, self._projections.right
+        self.projections = Projections(matrix)
+        self.left, self.right = self.projections.left, self.projections.right
 
     def read(self, tile: slice) -> None:
         if self._check.relations:
-            self._add(self._check.kernels.project(self, self._projections, tile), tile)
+            self._add(self._check.kernels.project(self, self.projections, tile), tile)
         else:
             super().read(tile)
 
 
 class Relation:
-    """Checks an elementwise operation. Read its result's sketch before, and its inputs' after."""
+    """Checks an elementwise operation, and reads its source and result for their sketches.
 
-    __slots__ = ("_check", "_op", "energy")
+    Read its other inputs after it.
+    """
 
-    def __init__(self, check: "Check", op: Requantise) -> None:
-        self._check, self._op = check, op
+    __slots__ = ("_check", "_op", "_result", "_source", "energy")
+
+    def __init__(self, check: "Check", op: Requantise, source: Sketch, result: Sketch) -> None:
+        self._check, self._source, self._result = check, source, result
+        into = result.projections if isinstance(result, Operand) else None
+        self._op = Requantised(op, source, result, into)
         self.energy = 0  #: the sum of the squares of a `Requantise`'s result
 
     def read(self, tile: slice) -> None:
-        if self._check.relations:
-            found = self._check.kernels.requantised(self._op, tile)
-            self._check.require(found >= 0)
-            self.energy += found
+        source, result = self._source, self._result
+        if not self._check.relations:
+            result.read(tile)
+            source.read(tile)
+            return
+        energy, of_source, of_result = self._check.kernels.requantised(self._op, tile)
+        if energy < 0:
+            self._check.reject(source.matrix[tile], result.matrix[tile])
+        self.energy += energy
+        source.value = (source.value + of_source) % PRIME
+        result.value = (result.value + of_result) % PRIME
 
 
 class Check:
@@ -175,8 +187,9 @@ class Check:
         self._sketches.append(operand := Operand(self, matrix, rows, columns))
         return operand
 
-    def requantise(self, op: Requantise) -> Relation:
-        return Relation(self, op)
+    def requantise(self, op: Requantise, source: Sketch, result: Sketch) -> Relation:
+        """The two sketches must have the same key for rows. The relation reads them both."""
+        return Relation(self, op, source, result)
 
     def dot(self, a: Array, b: Array) -> int:
         """The sketch that a product must have, from a projection of each factor."""
@@ -195,6 +208,11 @@ class Check:
     def require(self, holds: bool) -> None:
         if self.relations and not holds:
             self.failed = True
+
+    def reject(self, *tiles: Array) -> None:
+        """For values that a sketch cannot tell apart: two faulty chips must not seem to agree."""
+        self.record(*(xxhash.xxh3_64_intdigest(tile.data) for tile in tiles))
+        self.require(False)
 
     def record(self, *words: int) -> None:
         """Adds unsigned 64-bit numbers to the fingerprint."""

@@ -36,7 +36,8 @@ TARGET uint64_t KERNEL(project)(TILE, const int32_t *matrix, int is_float, const
         int64_t done = 0;
         height = stop - top < 8 ? 1 : 8;
 #ifdef LANES
-        if (height == 8) done = KERNEL(narrow_rows)(block, columns, row_key + top, key, right + top, left, &malformed);
+        if (height == 8)
+            done = KERNEL(narrow_rows)(matrix, top, columns, row_key, key, right, left, &malformed, 0, 0, 0, 0);
 #endif
         for (int r = 0; r < height; r++) {
             int64_t sum = 0;
@@ -52,42 +53,60 @@ TARGET uint64_t KERNEL(project)(TILE, const int32_t *matrix, int is_float, const
     return dot(right + start, row_key + start, stop - start) | (malformed ? MALFORMED : 0);
 }
 
-TARGET INLINE int64_t KERNEL(requantised_as)(TILE, const void *source, int is_float, const float *result, int shift,
-                                             int32_t low, int32_t high, const float *bias, const float *target,
-                                             int target_shift, const float *gate) {
+// The sum of the squares of the result, or -1 if it is not what `op` must give.
+TARGET static int64_t KERNEL(relation)(TILE, Requantise op) {
     int64_t energy = 0;
-    int32_t wrong = 0, half = 1 << (shift - 1);
+    int32_t wrong = 0, half = 1 << (op.shift - 1);
     for (int64_t at = start * columns; at < stop * columns; at += columns) {
         int32_t squares = 0;
         for (int64_t c = 0; c < columns; c++) {
-            int32_t value = is_float ? (int32_t)((const float *)source)[at + c] : ((const int32_t *)source)[at + c];
-            if (bias) value += (int32_t)bias[c];
-            if (target) value -= SHIFTED((int32_t)target[at + c], target_shift);
-            value = clamp((value + half) >> shift, low, high);
-            if (gate) value &= -(((const int32_t *)gate)[at + c] > 0);
-            wrong |= value ^ (int32_t)result[at + c];
-            if (is_float) squares += (int16_t)value * (int16_t)value;
+            int32_t value = op.is_float ? (int32_t)((const float *)op.source)[at + c] : op.source[at + c];
+            if (op.bias) value += (int32_t)op.bias[c];
+            if (op.target) value -= SHIFTED((int32_t)op.target[at + c], op.target_shift);
+            value = clamp((value + half) >> op.shift, op.low, op.high);
+            if (op.gate) value &= -(op.gate[at + c] > 0);
+            wrong |= value ^ (int32_t)((const float *)op.result)[at + c];
+            if (op.is_float) squares += (int16_t)value * (int16_t)value;
         }
         energy += squares;
     }
     return wrong ? -1 : energy;
 }
 
-TARGET int64_t KERNEL(requantised)(TILE, const void *source, int is_float, const float *result, int shift,
-                                   int32_t low, int32_t high, const float *bias, const float *target,
-                                   int target_shift, const float *gate) {
+// As `relation`, and puts the sketches of the source and the result in `found`. The result is projected if `right` is given.
+TARGET int64_t KERNEL(requantised)(TILE, const Requantise *given, const int64_t *row_key, const Key *source_key,
+                                   const Key *result_key, int64_t *right, int64_t *left, uint64_t found[2]) {
     CLIP_TILE;
-    // One loop for each usual choice of operands, so that none tests a pointer for every element.
-#define AS(is_float, bias, target, gate) \
-    KERNEL(requantised_as)(start, stop, rows, columns, source, is_float, result, shift, low, high, bias, target, \
-                           target_shift, gate)
-    if (!is_float && !bias && !target && !gate) return AS(0, 0, 0, 0);
-    if (is_float && bias && !target && !gate) return AS(1, bias, 0, 0);
-    if (is_float && bias && !target && gate) return AS(1, bias, 0, gate);
-    if (is_float && bias && target && !gate) return AS(1, bias, target, 0);
-    if (is_float && !bias && !target && gate) return AS(1, 0, 0, gate);
-    return AS(is_float, bias, target, gate);
-#undef AS
+    Requantise op = *given;
+    __int128 source_sum = 0;
+    int64_t top = start, energy = 0;
+    int32_t wrong = 0;
+#ifdef LANES
+    for (; right && top + 8 <= stop && columns % LANES == 0 && op.low >= -128 && op.high < 128; top += 8) {
+        __int128 sums[8] = {0};
+        // One loop for each usual choice of operands, so that none tests a pointer for every element.
+#define WITH(floats, with_bias, with_target, with_gate)                                                           \
+    if (op.is_float == floats && !!op.bias == with_bias && !!op.target == with_target && !!op.gate == with_gate) \
+    KERNEL(narrow_rows)(0, top, columns, row_key, result_key, right, left, &wrong, &op, source_key, sums, &energy)
+        WITH(0, 0, 0, 0);
+        else WITH(1, 1, 0, 0);
+        else WITH(1, 1, 0, 1);
+        else WITH(1, 1, 1, 0);
+        else WITH(1, 0, 0, 1);
+        else break;
+#undef WITH
+        for (int r = 0; r < 8; r++) source_sum += (__int128)reduce(sums[r]) * row_key[top + r];
+        source_sum = reduce(source_sum);
+    }
+#endif
+    // The rest takes three passes. Their order leaves no gap in which a stored value could change unseen.
+    uint64_t result = right ? KERNEL(project)(top, stop, rows, columns, op.result, 1, row_key, result_key, right, left)
+                            : KERNEL(sketch)(top, stop, rows, columns, op.result, 1, row_key, result_key);
+    int64_t squares = KERNEL(relation)(top, stop, rows, columns, op);
+    uint64_t source = KERNEL(sketch)(top, stop, rows, columns, op.source, op.is_float, row_key, source_key);
+    found[0] = reduce(source_sum + (source & ~MALFORMED));
+    found[1] = right ? dot(right + start, row_key + start, stop - start) : result & ~MALFORMED;
+    return wrong || squares < 0 || (source | result) & MALFORMED ? -1 : energy + squares;
 }
 
 #undef KERNEL
@@ -97,3 +116,4 @@ TARGET int64_t KERNEL(requantised)(TILE, const void *source, int is_float, const
 #undef V
 #undef HALF
 #undef MULTIPLY_PAIRS
+#undef WHERE_GREATER

@@ -7,7 +7,7 @@
 #define WIDE_BITS 22    // A key is two limbs for multiplying 32-bit values,
 #define NARROW_BITS 15  // and three for multiplying 8-bit ones.
 #define SHIFTED(value, left) ((int32_t)((uint32_t)(value) << (left)))
-#define UNROLL _Pragma("GCC unroll 4")
+#define UNROLL _Pragma("GCC unroll 8")
 #define INLINE static inline __attribute__((always_inline))
 
 // A kernel works on the rows `start` to `stop` of matrices that have `rows` and `columns`.
@@ -20,6 +20,14 @@ typedef struct {
     const int32_t *wide[2];
     const int16_t *narrow[3];  // Each run of four comes twice, to meet two rows at once.
 } Key;
+
+// The elementwise step, as `Requantise` in kernels.py describes it.
+typedef struct {
+    const int32_t *source, *result;
+    const float *bias, *target;
+    const int32_t *gate;
+    int32_t is_float, shift, low, high, target_shift;
+} Requantise;
 
 INLINE uint64_t reduce(__int128 value) {
     // 2^61 is 1 modulo the prime, so the value is congruent to the sum of its 61-bit digits.
@@ -79,6 +87,7 @@ INLINE __int128 rest_of_row(const int32_t *row, int64_t from, int64_t columns, i
 #define V(op) _mm256_##op
 #define HALF(vector, upper) (upper ? V(extracti128_si256)(vector, 1) : V(castsi256_si128)(vector))
 #define MULTIPLY_PAIRS(sum, a, b) V(add_epi32)(sum, V(madd_epi16)(a, b))
+#define WHERE_GREATER(a, b, value) (V(cmpgt_epi32)(a, b) & (value))
 #include "kernel_loops.h"
 
 #define KERNEL(name) name##_avx512
@@ -88,6 +97,7 @@ INLINE __int128 rest_of_row(const int32_t *row, int64_t from, int64_t columns, i
 #define V(op) _mm512_##op
 #define HALF(vector, upper) (upper ? V(extracti64x4_epi64)(vector, 1) : V(castsi512_si256)(vector))
 #define MULTIPLY_PAIRS(sum, a, b) V(dpwssd_epi32)(sum, a, b)
+#define WHERE_GREATER(a, b, value) V(maskz_mov_epi32)(V(cmpgt_epi32_mask)(a, b), value)
 #include "kernel_loops.h"
 #endif
 

@@ -23,13 +23,18 @@ _ffi = cffi.FFI()
 _ffi.cdef(
     """
     typedef struct { void *values, *wide[2], *narrow[3]; } Key;
+    typedef struct {
+        void *source, *result, *bias, *target, *gate;
+        int32_t is_float, shift, low, high, target_shift;
+    } Requantise;
     int best_instruction_set(void);
     uint64_t dot(void *, void *, int64_t);"""
     + "".join(
         f"""
         uint64_t sketch_{name}({C_TILE}, void *, int, void *, Key *);
         uint64_t project_{name}({C_TILE}, void *, int, void *, Key *, void *, void *);
-        int64_t requantised_{name}({C_TILE}, {C_REQUANTISE});"""
+        int64_t requantised_{name}(
+            {C_TILE}, Requantise *, void *, Key *, Key *, void *, void *, uint64_t *);"""
         for name in _NAMES
     )
 )
@@ -44,7 +49,8 @@ MALFORMED = 1 << 63
 
 KEY_BITS = 44
 
-#: An operand's projections are exact in 64 bits up to this many rows and columns.
+#: An operand's projections are exact in 64 bits up to this many rows and columns, unless every
+#: key is the lowest possible.
 MAX_OPERAND_SIDE = 8192
 
 _WORDS = (np.dtype(np.float32), np.dtype(np.int32))
@@ -147,6 +153,28 @@ class Requantise:
         )
 
 
+class Requantised:
+    """A `Requantise` with the keys of its source and result, which share the one for rows."""
+
+    __slots__ = ("arguments", "found", "into")
+
+    def __init__(
+        self, op: Requantise, source: Keyed, result: Keyed, into: Projections | None
+    ) -> None:
+        if source.matrix is not op.source or result.matrix is not op.result:
+            raise ValueError("give the sketches of this operation's own source and result")
+        height, width, *fields = op.arguments
+        given, is_float, made, shift, low, high, bias, target, target_shift, gate = fields
+        native = [given, made, bias, target, gate, is_float, shift, low, high, target_shift]
+        self.into, self.found = into, _ffi.new("uint64_t[2]")
+        self.arguments = (
+            *(height, width, _ffi.new("Requantise *", native), _at(result.rows)),
+            *(source.columns.native, result.columns.native),
+            *(into.arguments if into else (_ffi.NULL, _ffi.NULL)),
+            self.found,
+        )
+
+
 class Kernels:
     """Everything that a check computes. A fault injector can subclass it."""
 
@@ -171,10 +199,13 @@ class Kernels:
         value: int = _library.dot(_at(a), _at(b), len(a))
         return value
 
-    def requantised(self, op: Requantise, tile: slice) -> int:
-        """-1 if the result is wrong; if not, the sum of its squares (0 for an int32 source)."""
-        value: int = self._requantised(tile.start, tile.stop, *op.arguments)
-        return value
+    def requantised(self, op: Requantised, tile: slice) -> tuple[int, int, int]:
+        """Checks these rows, and sketches and projects them, in one pass where the shape allows.
+
+        Returns the sum of the result's squares (0 for an int32 source), then the sketches of the
+        source and the result. The first is -1 if the result is wrong or a value is malformed.
+        """
+        return self._requantised(tile.start, tile.stop, *op.arguments), op.found[0], op.found[1]
 
     def digest(self, record: bytes) -> bytes:
         return xxhash.xxh3_128_digest(record)

@@ -1,7 +1,7 @@
 """What must hold between the stand-in's buffers, said with `replayaudit.exact`.
 
 Each method that returns readers is called before the trainer writes a buffer, and the trainer shows
-them every tile as it goes. Their order matters: the result, the relation, then the stored inputs.
+them every tile as it goes. Their order matters: a relation, then its other inputs.
 """
 
 from collections.abc import Sequence
@@ -94,7 +94,7 @@ class WeightsCheck:
             rows = self._keys.inputs[layer]
             self.weights.append(result := check.operand(op.result, rows, columns))
         self._masters.append(master := check.sketch(op.source, rows, columns))
-        return result, check.requantise(op), master
+        return (check.requantise(op, master, result),)
 
     def finish(self, config: Config, state: StateSketch, scales: Scales) -> None:
         check = self._check
@@ -127,8 +127,9 @@ class PartCheck:
         self._inputs.append(
             result := check.operand(op.result, keys.examples, keys.inputs[layer + 1])
         )
-        self._energies[layer + 1] = relation = check.requantise(op)
-        readers: list[Reader] = [result, relation, self._forward(layer, op.source)]
+        source = self._forward(layer, op.source)
+        self._energies[layer + 1] = relation = check.requantise(op, source, result)
+        readers: list[Reader] = [relation]
         if mask is not None and op.gate is not None:
             readers.append(gate := check.sketch(op.gate, keys.examples, keys.inputs[0]))
             self._products.append((gate, gate.rows, self._data.of(mask)))
@@ -137,16 +138,17 @@ class PartCheck:
     def error(self, layer: int, op: Requantise) -> Readers:
         check, keys = self._check, self._keys
         self._errors[layer] = result = check.operand(op.result, keys.examples, keys.outputs)
-        self._energies[self._layers + layer] = relation = check.requantise(op)
+        inputs: Readers = ()
         if op.target is not None:
-            target = check.sketch(op.target, keys.examples, keys.inputs[0])
+            source = self._forward(layer, op.source)
+            inputs = (target := check.sketch(op.target, keys.examples, keys.inputs[0]),)
             self._unchanged.append((target, self._inputs[0]))
-            return result, relation, self._forward(layer, op.source), target
-        # The gate needs no reading: it is a factor of a product that is made and checked later.
-        source = check.sketch(op.source, keys.examples, keys.inputs[layer + 1])
-        above = self._errors[layer + 1].left, self._weights.weights[layer + 1].left
-        self._products.append((source, *above))
-        return result, relation, source
+        else:  # The gate needs no reading: it is a factor of a product that is checked later.
+            source = check.sketch(op.source, keys.examples, keys.inputs[layer + 1])
+            above = self._errors[layer + 1].left, self._weights.weights[layer + 1].left
+            self._products.append((source, *above))
+        self._energies[self._layers + layer] = relation = check.requantise(op, source, result)
+        return relation, *inputs
 
     def gradient(self, buffer: Array, summed: bool) -> Readers:
         """A large gradient that goes into a sum is not read here.

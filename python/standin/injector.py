@@ -10,7 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
-from replayaudit.exact import ALL, Kernels, Keyed, Projections, Requantise
+from replayaudit.exact import ALL, Kernels, Keyed, Projections, Requantised
 from replayaudit.job import Array
 from standin.buffers import Buffer
 from standin.config import Config
@@ -244,16 +244,21 @@ class FaultyKernels(Kernels):
 
     def project(self, keyed: Keyed, into: Projections, tile: slice) -> int:
         value = super().project(keyed, into, tile)
-        if self._injector.watches_checks:
-            self._injector.computed("right_projection", into.right[tile])
-            self._injector.computed("left_projection", into.left)
+        self._offer_projections(into, tile)
         return self._offer("sketch", value, np.uint64)
 
     def dot(self, a: Array, b: Array) -> int:
         return self._offer("dot", super().dot(a, b), np.uint64)
 
-    def requantised(self, op: Requantise, tile: slice) -> int:
-        return self._offer("relation", super().requantised(op, tile), np.int64)
+    def requantised(self, op: Requantised, tile: slice) -> tuple[int, int, int]:
+        energy, source, result = super().requantised(op, tile)
+        if op.into:
+            self._offer_projections(op.into, tile)
+        return (
+            self._offer("relation", energy, np.int64),
+            self._offer("sketch", source, np.uint64),
+            self._offer("sketch", result, np.uint64),
+        )
 
     def digest(self, record: bytes) -> bytes:
         if not self._injector.watches_checks:
@@ -261,6 +266,11 @@ class FaultyKernels(Kernels):
         words = np.frombuffer(super().digest(record), np.uint32).copy()
         self._injector.computed("fingerprint", words)
         return words.tobytes()
+
+    def _offer_projections(self, into: Projections, tile: slice) -> None:
+        if self._injector.watches_checks:
+            self._injector.computed("right_projection", into.right[tile])
+            self._injector.computed("left_projection", into.left)
 
     def _offer(self, name: str, value: int, dtype: type) -> int:
         if not self._injector.watches_checks:

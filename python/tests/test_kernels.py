@@ -13,6 +13,7 @@ from replayaudit.exact import (
     Keyed,
     Projections,
     Requantise,
+    Requantised,
     checksum,
     draw_key,
 )
@@ -21,6 +22,7 @@ from replayaudit.kernels import MALFORMED
 from standin.chip import Chip, Descent
 
 SHAPES = [(1, 1), (1, 8), (3, 15), (4, 16), (7, 33), (8, 64), (9, 100), (21, 257), (17, 8191)]
+SHAPES += [(19, 48), (16, 8176)]  # whole vectors, which take the fused pass
 NOT_INTEGERS = [0.5, -0.0, 1e-45, np.nan, np.inf, -np.inf, 2.0**31, -(2.0**32), 3.0000002, 1e30]
 
 pytestmark = pytest.mark.parametrize("isa", INSTRUCTION_SETS)
@@ -111,11 +113,30 @@ def test_requantise(isa, shape, operands, shift):
     assert op.result.tobytes() == expected.astype(np.float32).tobytes()
     assert sums is None or sums.tolist() == expected.sum(0).tolist()
     assert energy == (0 if operands == "int32" else (expected**2).sum())
-    assert Kernels(isa).requantised(op, ALL) == energy
+
+    rows, columns = keys(shape)
+    others = draw_key(b"run", "others", shape[1])
+    sketches = [
+        big(rows.values) @ big(matrix) @ big(key.values) % PRIME
+        for matrix, key in ((source, others), (expected, columns))
+    ]
+
+    def check(into):
+        keyed = Keyed(source, rows, others), Keyed(op.result, rows, columns)
+        return Kernels(isa).requantised(Requantised(op, *keyed, into), ALL)
+
+    assert check(None) == check(into := Projections(op.result)) == (energy, *sketches)
+    assert into.right.tolist() == list(big(expected) @ big(columns.values))
+    assert into.left.tolist() == list(big(rows.values) @ big(expected))
     for at in 0, rng.integers(source.size), -1:
-        op.result.flat[at] += 1
-        assert Kernels(isa).requantised(op, ALL) == -1
-        op.result.flat[at] -= 1
+        for wrong in op.result.flat[at] + 1, *NOT_INTEGERS:
+            op.result.flat[at] = wrong
+            assert check(None)[0] == check(into)[0] == -1
+        op.result.flat[at] = expected.flat[at]
+        for wrong in NOT_INTEGERS * (operands != "int32"):
+            right, source.flat[at] = source.flat[at], wrong
+            assert check(None)[0] == check(into)[0] == -1
+            source.flat[at] = right
 
 
 @shapes
