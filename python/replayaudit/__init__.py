@@ -5,7 +5,7 @@ from replayaudit.evidence_pb2 import Chip, Claim, Lineage
 from replayaudit.folder import RunFolder
 from replayaudit.job import Copy, Gradient, Group, Hop, Job, Outcome, PeerLostError, Update
 from replayaudit.settings import Settings
-from replayaudit.stepping import StoppedError
+from replayaudit.steward import StoppedError
 
 __all__ = [
     "Audit",

@@ -9,10 +9,11 @@ from replayaudit.crew import Crew, Observer
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Lineage
 from replayaudit.folder import RunFolder
 from replayaudit.job import Group, Job, PeerLostError
-from replayaudit.sampling import MAX_WINDOW_STEPS, Sampling
+from replayaudit.sampling import Sampling
 from replayaudit.settings import Settings
 from replayaudit.spool import Spool
-from replayaudit.stepping import Stepper, StoppedError
+from replayaudit.stepping import Stepper
+from replayaudit.steward import StoppedError
 
 _NEW, _LOADED, _TRAINED = range(3)
 
@@ -62,7 +63,7 @@ class Audit:
         self._stepper = Stepper(crew, self._settings, self._sampling, unheard, on_disk)
         joining.begin_attempt(crew)
         if new_data:  # or the next restart would go back to the branch that was given up
-            self._stepper.save(crew.roster.spread, rescue=False)
+            self._stepper.steward.save()
         self._checkpoint_if_due()  # the start, or one that the loss of a peer cut short
 
     def settle(self, group: Group) -> list[Claim]:
@@ -72,7 +73,8 @@ class Audit:
         """
         crew, _ = self._form(group)
         unheard = reopening.hear_open_cases(crew, self._settings, self._sampling, trains_next=False)
-        self._part(crew)
+        crew.part()
+        self.leave()
         return unheard
 
     def step(self) -> None:
@@ -87,14 +89,15 @@ class Audit:
             with contextlib.suppress(PeerLostError):
                 self.finish()
             raise
-        if not self._checkpoint_if_due() and self.lineage.step % MAX_WINDOW_STEPS == 0:
-            saving.report(stepper.crew, stepper.chips_counted)
+        self._checkpoint_if_due()
+        stepper.steward.end_window()
 
     def finish(self) -> None:
         """Reports the last step, and waits until no peer needs this worker any more."""
         crew = self._joined().crew
-        saving.report(crew, crew.tally.take(chips=1)["chips"])
-        self._part(crew)
+        saving.report_end(crew)
+        crew.part()
+        self.leave()
 
     def leave(self) -> None:
         """Hangs up, so that peers who wait for this worker learn that the group is broken."""
@@ -120,21 +123,12 @@ class Audit:
         self._start, self._stepper, self._origin = crew.lineage, None, _TRAINED
         return crew, max(each.holds[0] for each in everyone if each.holds) == _LOADED
 
-    def _part(self, crew: Crew) -> None:
-        self._spool.drain()
-        # A peer with a damaged tally may still be asking for ours, so part by the group alone.
-        with contextlib.suppress(PeerLostError):
-            crew.group.gather(b"")
-        self.leave()
-
     def _joined(self) -> Stepper:
         if not (self._stepper and self._board):
             raise PeerLostError("this worker is in no group; call join first")
         return self._stepper
 
-    def _checkpoint_if_due(self) -> bool:
-        stepper, step = self._joined(), self.lineage.step
-        due = step % self._settings.checkpoint_every == 0 and step != stepper.saved_step
-        if due:
-            stepper.save(stepper.crew.roster.spread, rescue=False)
-        return due
+    def _checkpoint_if_due(self) -> None:
+        steward = self._joined().steward
+        if steward.checkpoint_is_due(self.lineage.step):
+            steward.save()

@@ -1,5 +1,6 @@
 """The workers of one job as one of them sees them, from when they form a group until it breaks."""
 
+import contextlib
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any
@@ -10,7 +11,7 @@ from replayaudit.board import Board
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Lineage, Point, Work
 from replayaudit.folder import RunFolder
-from replayaudit.job import Array, Group, Job, Outcome
+from replayaudit.job import Array, Group, Job, Outcome, PeerLostError
 from replayaudit.roster import Roster
 from replayaudit.spool import Spool
 from replayaudit.tally import Tally
@@ -62,6 +63,14 @@ class Crew:
         lineage.digest = digest(lineage.digest, *evidence).hex()
         lineage.grade = min(lineage.grade, grade)
         lineage.state, lineage.step = state, self.step
+
+    def part(self) -> None:
+        """Waits until the evidence is on its way and no peer needs this worker, and hangs up."""
+        self.spool.drain()
+        # A peer with a damaged tally may still be asking for ours, so part by the group alone.
+        with contextlib.suppress(PeerLostError):
+            self.group.gather(b"")
+        self.board.close()
 
     def note_replay_share(self, share: float) -> None:
         """A lineage that rests on samples is as weak as the thinnest of them."""

@@ -53,6 +53,10 @@ def vouch(crew: Crew, saved: Checkpoint) -> None:
     report(crew, sums["chips"], saved)
 
 
+def report_end(crew: Crew) -> None:
+    report(crew, crew.tally.take(chips=1)["chips"])
+
+
 def report(crew: Crew, chips_counted: int, saved: Checkpoint | None = None) -> None:
     if crew.rank in crew.roster.reporters:
         hosts, chips = crew.roster.host_count, len(crew.roster.chips)

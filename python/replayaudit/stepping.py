@@ -1,4 +1,4 @@
-"""One audited step, and what the job does about an inquest's finding. See docs/protocol.md."""
+"""One audited step of an exact job. See docs/protocol.md."""
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -8,55 +8,16 @@ import numpy as np
 from replayaudit import checkpoint, joining, saving
 from replayaudit.crew import Crew
 from replayaudit.digest import digest, draw
+from replayaudit.disputes import ExactInquest, own_alarm
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Work
-from replayaudit.inquest import Finding, Inquest, own_alarm, raise_alarm
+from replayaudit.inquest import raise_alarm, reasons_in
 from replayaudit.job import Array, Gradient, Outcome, PeerLostError, Update
-from replayaudit.sampling import MAX_WINDOW_STEPS, Sampling
+from replayaudit.sampling import Sampling
 from replayaudit.settings import Settings
+from replayaudit.steward import Steward, StoppedError
 
-MAX_CONVICTED = 1024
-#: After this many unresolved inquests in a row, a tainted job holds them ever more rarely.
-PATIENCE = 3
-MAX_QUIET_STEPS = 1000
 #: If no writer has more than this to write, the rescue comes before the replays and not after.
 QUICK_RESCUE_BYTES = 32 << 20
-
-
-class StoppedError(RuntimeError):
-    """An inquest found an error, and the job stopped before applying it."""
-
-    def __init__(self, finding: Finding) -> None:
-        #: The chips that the workers found wrong. The service has the last word.
-        self.convicted = sorted(chip.name for chip in finding.convicted.values())
-        found = f"replays went against {', '.join(self.convicted)}" if self.convicted else ""
-        super().__init__(found or finding.unresolved or "the step could not be repaired")
-
-
-class Memory:
-    """What a job remembers of its inquests: who was convicted, and whether to hold more."""
-
-    def __init__(self, crew: Crew) -> None:
-        self._crew, self._unresolved_streak, self._quiet_until_step = crew, 0, 0
-
-    @property
-    def quiet(self) -> bool:
-        """Only ever true once the lineage is tainted, when there is nothing left to certify."""
-        return self._crew.step < self._quiet_until_step
-
-    def replays_agreed(self) -> None:
-        self._unresolved_streak = 0
-
-    def add(self, finding: Finding) -> None:
-        crew, lineage = self._crew, self._crew.lineage
-        crew.named.update(finding.convicted)
-        if finding.convicted:
-            crew.conviction_step = crew.step
-        lineage.convicted.extend(sorted(finding.convicted.keys() - set(lineage.convicted)))
-        del lineage.convicted[:-MAX_CONVICTED]
-        self._unresolved_streak = self._unresolved_streak + 1 if finding.unresolved else 0
-        if self._unresolved_streak >= PATIENCE and lineage.grade == Grade.tainted:
-            lineage.not_deterministic |= finding.witnesses_disagree
-            self._quiet_until_step = crew.step + min(2**self._unresolved_streak, MAX_QUIET_STEPS)
 
 
 @dataclass(frozen=True, slots=True)
@@ -79,13 +40,7 @@ class Stepper:
         self, crew: Crew, settings: Settings, sampling: Sampling, unheard: list[Claim], saved: bool
     ) -> None:
         self.crew, self._settings, self._sampling = crew, settings, sampling
-        self.saved_step = crew.lineage.step if saved else -1
-        self.chips_counted = 0
-        self._unheard: dict[int, list[Claim]] = {}  # by step
-        for claim in unheard:
-            self._unheard.setdefault(claim.work.step, []).append(claim)
-        self._rescued_step = -MAX_WINDOW_STEPS
-        self._memory = Memory(crew)
+        self.steward = Steward(crew, settings, self._write, unheard, saved)
 
     def step(self) -> None:
         """A sound step waits for its peers once, at the tally, when all its work is done."""
@@ -94,7 +49,7 @@ class Stepper:
         gradient = job.gradient(step, crew.rank)
         whole, failed = gradient.whole, gradient.whole.checks == Claim.failed
         crew.spool.note(f"{crew.lineage.attempt} {step} {crew.rank} {whole.fingerprint.hex()}\n")
-        if failed and not self._memory.quiet:
+        if failed and not self.steward.quiet:
             raise_alarm(crew, own_alarm(crew, gradient))
         sampled, mismatch = self._replay_sample(gradient)
         try:
@@ -102,32 +57,28 @@ class Stepper:
                 crew.group.exchange(step, gradient.values),
                 whole.checksum,
                 alarms=failed,
-                mismatch=mismatch,
+                disputes=mismatch,
                 unchecked=whole.checks == Claim.unchecked,
                 tolerant=whole.checks == Claim.within_tolerance,
             )
         except PeerLostError:
-            if not self._memory.quiet:
-                Inquest(crew).preserve(gradient)
+            if not self.steward.quiet:
+                ExactInquest(crew, "", self._rescue_first).preserve(gradient)
             raise
         grade = Grade.screened if draft.sums["tolerant"] else Grade.clean
         if draft.sums["unchecked"] and self._sampling.share < 1:
             grade = Grade.sampled
-        reopened = self._unheard.pop(step, [])
-        reasons = {
-            "a self-check failed": draft.sums["alarms"],
-            "a sampled replay differs": draft.sums["mismatch"],
-            "the sum is not the sum of the claims": not draft.sum_is_right,
-            "a case was left open": reopened,
-        }
-        reason = next((reason for reason, holds in reasons.items() if holds), "")
-        if not reason:
+        reopened = self.steward.reopen()
+        reasons = reasons_in(
+            {**draft.sums, "exchange": not draft.sum_is_right, "reopened": reopened}
+        )
+        if not reasons:
             if sampled:
-                self._memory.replays_agreed()
+                self.steward.replays_agreed()
             self._commit(draft, grade)
             return
 
-        state, inquest = self._set_aside(), self._open_inquest(reason)
+        state, inquest = self._set_aside(), self._open_inquest(reasons[0])
         if inquest:
             inquest.into_gradients(gradient, sampled, reopened, draft.total, draft.claimed)
             # Unless the hearings found the error, it was in a checksum, or is nobody's.
@@ -143,14 +94,6 @@ class Stepper:
             self._commit(self._repair(inquest, gradient, draft.total), grade)
         else:
             self._install(state, draft, grade, spoiled)
-
-    def save(self, trusted: Sequence[int], rescue: bool) -> None:
-        crew, settings = self.crew, self._settings
-        if saving.save(crew, trusted, rescue):
-            self.saved_step = crew.lineage.step
-        if crew.rank == 0 and settings.checkpoint_keep:
-            feedback = crew.spool.feedback() if settings.honour_pin else None
-            crew.folder.prune(settings.checkpoint_keep, feedback)
 
     def _replay_sample(self, gradient: Gradient) -> tuple[list[Claim], int]:
         """Returns this worker's replays, and a number that sums to 0 if everyone's match."""
@@ -171,14 +114,11 @@ class Stepper:
         crew = self.crew
         update = crew.job.update(crew.step, total)
         vote, failed = draw(update.outcome.fingerprint), update.outcome.checks == Claim.failed
-        if failed and not self._memory.quiet:
+        if failed and not self.steward.quiet:
             state = crew.job.proposed()
             raise_alarm(crew, self._update_claim(state, update.total_checksum, Claim.failed))
-        # Workers that differ in these would take each other's right answers for wrong ones.
-        premises = draw(crew.lineage.SerializeToString(), crew.job.assignment(crew.step, 0))
-        sums = crew.tally.take(
-            chips=1,
-            premises=premises,
+        sums = self.steward.count(
+            crew.job.assignment(crew.step, 0),
             claimed=claimed,
             copy=draw(update.total_checksum),
             state=vote,
@@ -186,9 +126,6 @@ class Stepper:
             **more,
         )
         unanimous = crew.tally.unanimous
-        if not unanimous(sums["premises"], premises):
-            raise PeerLostError("the workers disagree about the run's history or this step's data")
-        self.chips_counted = sums["chips"]
         return Draft(
             total,
             update,
@@ -204,7 +141,7 @@ class Stepper:
             self.crew.job.commit()
             self.crew.advance(state.hex(), grade, draft.claimed, state)
         else:
-            aside, inquest = self._set_aside(), self._open_inquest("updates differ")
+            aside, inquest = self._set_aside(), self._open_inquest("replicas")
             self._install(aside, draft, grade, self._settle(inquest, aside, draft, draft.claimed))
 
     def _set_aside(self) -> Mapping[str, Array]:
@@ -215,7 +152,7 @@ class Stepper:
 
     def _settle(
         self,
-        inquest: Inquest | None,
+        inquest: ExactInquest | None,
         state: Mapping[str, Array],
         draft: Draft,
         given: int,
@@ -226,20 +163,20 @@ class Stepper:
         `given` is the checksum of the total that `state` was made from.
         """
         crew, checks = self.crew, draft.update.outcome.checks
-        mine, finding = self._update_claim(state, given, checks), Finding(spoiled=True)
+        mine, reference = self._update_claim(state, given, checks), 0
         if inquest:
             inquest.into_update(mine, reopened)
-            finding = inquest.finding
+            reference = inquest.reference
         crew.offer(f"next/{crew.step}", state)
-        voted = crew.board.meet(mine.fingerprint.encode() * (crew.rank == finding.reference))
+        voted = crew.board.meet(mine.fingerprint.encode() * (crew.rank == reference))
         if mine.fingerprint != voted.decode():
-            crew.take(finding.reference, f"next/{crew.step}", state)
+            crew.take(reference, f"next/{crew.step}", state)
         if self._update_claim(state, given, checks).fingerprint != voted.decode():
             raise PeerLostError("the next state changed after the vote on it")
         crew.board.meet(b"")
         if inquest:
-            self._respond(finding)
-        return finding.spoiled
+            self.steward.respond(inquest.finding, repairable=not inquest.finding.unresolved)
+        return not inquest or inquest.finding.spoiled
 
     def _install(
         self, state: Mapping[str, Array], draft: Draft, grade: Grade, spoiled: bool
@@ -254,7 +191,7 @@ class Stepper:
         adopted = crew.job.adopt()  # the next tally compares it, as part of the lineage
         crew.advance(adopted.hex(), grade, draft.claimed, adopted)
 
-    def _repair(self, inquest: Inquest, own: Gradient, total: Array) -> Draft:
+    def _repair(self, inquest: ExactInquest, own: Gradient, total: Array) -> Draft:
         """Sums the right gradients over the side channel, so that no suspect hop is used again."""
         crew, right = self.crew, inquest.right_gradient(own)
         if right is None:
@@ -279,40 +216,21 @@ class Stepper:
         work = self.crew.work(Work.update, digest(self.crew.lineage.state, checksum))
         return self.crew.claim(work, Outcome(digest(*state.values()), 0, checks))
 
-    def _open_inquest(self, reason: str) -> Inquest | None:
-        if self._memory.quiet:
-            return None
-        if self.crew.rank == 0:
-            self.crew.tell("alarm", reason=reason)
-        return Inquest(self.crew, self._rescue_first)
-
-    def _respond(self, finding: Finding) -> None:
-        """Remembers the finding, rescues the last finished step, and stops the job if it should."""
-        crew, lineage, policy = self.crew, self.crew.lineage, self._settings.on_error
-        self._memory.add(finding)
-        at_fault = finding.spoiled or not crew.roster.rank_of.keys().isdisjoint(finding.convicted)
-        stop = (policy == "stop" and at_fault) or (policy == "repair" and bool(finding.unresolved))
-        if at_fault and (stop or lineage.step >= self._rescued_step + MAX_WINDOW_STEPS):
-            self._rescue()
-        if stop:
-            raise StoppedError(finding)
+    def _open_inquest(self, reason: str) -> ExactInquest | None:
+        return None if self.steward.quiet else ExactInquest(self.crew, reason, self._rescue_first)
 
     def _rescue_first(self, accused: list[Chip]) -> None:
         """With its state on disk a case can be heard later, wherever the job goes after a crash."""
         crew = self.crew
         size_bytes = sum(array.nbytes for array in crew.job.state().values())
-        quick = size_bytes <= QUICK_RESCUE_BYTES * min(crew.group.size, checkpoint.MAX_SHARDS)
-        if quick and crew.lineage.step >= self._rescued_step + MAX_WINDOW_STEPS:
-            self._rescue(accused)
+        if size_bytes <= QUICK_RESCUE_BYTES * min(crew.group.size, checkpoint.MAX_SHARDS):
+            self.steward.rescue(accused)
 
-    def _rescue(self, accused: Sequence[Chip] = ()) -> None:
-        crew, lineage = self.crew, self.crew.lineage
-        if not self._settings.rescue or lineage.grade == Grade.tainted:
-            return
-        if self.saved_step != lineage.step:
+    def _write(self, rescue: bool, accused: Sequence[Chip]) -> bool:
+        crew, writers = self.crew, self.crew.roster.spread
+        if rescue:
             trusted = crew.chip.serial not in crew.named and crew.chip not in accused
-            fit = trusted and crew.job.adopt().hex() == lineage.state
+            fit = trusted and crew.job.adopt().hex() == crew.lineage.state
             unfit = set(crew.board.meet(b"" if fit else f"{crew.rank} ".encode()).split())
-            self.save([r for r in crew.roster.spread if str(r).encode() not in unfit], rescue=True)
-            if self.saved_step == lineage.step:
-                self._rescued_step = lineage.step
+            writers = [rank for rank in writers if str(rank).encode() not in unfit]
+        return bool(saving.save(crew, writers, rescue))

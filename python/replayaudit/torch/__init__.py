@@ -1,6 +1,6 @@
 """The audit for PyTorch jobs. See docs/pytorch.md."""
 
-from replayaudit.stepping import StoppedError
+from replayaudit.steward import StoppedError
 from replayaudit.torch.audit import Audit
 from replayaudit.torch.preflight import SetupError
 

@@ -8,7 +8,6 @@ import shutil
 import subprocess
 import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from dataclasses import replace
 from pathlib import Path
 from typing import Any, ParamSpec, TypeVar, cast
 
@@ -24,9 +23,8 @@ from replayaudit.evidence_pb2 import Chip, Grade, Lineage
 from replayaudit.folder import RunFolder
 from replayaudit.inquest import Finding
 from replayaudit.job import Job, PeerLostError
-from replayaudit.sampling import MAX_WINDOW_STEPS
 from replayaudit.spool import Spool
-from replayaudit.stepping import StoppedError
+from replayaudit.steward import StoppedError
 from replayaudit.torch import preflight, saving, trail
 from replayaudit.torch.group import GlooGroup
 from replayaudit.torch.replaying import Beneath, Player
@@ -65,10 +63,10 @@ class Audit:
         models = [model] if isinstance(model, nn.Module) else list(model)
         optimizers = [optimizer] if isinstance(optimizer, Optimizer) else list(optimizer)
         self._state = state = State(models, optimizers, extra or {})
-        self._group = GlooGroup(options.get("deadline_s", TorchSettings.deadline_s))
+        group = GlooGroup(options.get("deadline_s", TorchSettings.deadline_s))
         chip = chip or this_chip(state.device)
-        self._settings = settings = TorchSettings.of(self._group, chip, folder, options)
-        self._crew = crew = _form_crew(self._group, chip, settings, observer)
+        self._settings = settings = TorchSettings.of(group, chip, folder, options)
+        self._crew = crew = _form_crew(group, chip, settings, observer)
         preflight.refuse(crew, preflight.unsupported(state))
         preflight.refuse(crew, preflight.clash(crew, state))
         setup = preflight.environment(state.device)
@@ -93,10 +91,7 @@ class Audit:
         self._stepper = (
             Verifier(*parts, since, self._proof) if self._proof else Stepper(*parts, since)
         )
-        self._stepper.rescue = self._rescue
         self._stepper.settle()
-        self._saved_step = self._rescued_step = crew.lineage.step if start else -1
-        self._rest: dict[str, Any] = {}
         self._due = False  # the step has begun, and its gradient is still to come
         for each in optimizers:
             each.register_step_post_hook(self._stepped)
@@ -118,7 +113,7 @@ class Audit:
             joining.begin_attempt(crew)
             self._checkpoint_if_due(crew.lineage.step)
         for done in range(crew.lineage.step, proof.lineage.step if proof else count):
-            self._rest, self._due = self._state.rest(), True
+            stepper.rest, self._due = self._state.rest(), True
             with stepper.guard if stepper.alone else contextlib.nullcontext():
                 try:
                     yield done
@@ -153,8 +148,8 @@ class Audit:
             self._due = False
             with self._stopping():
                 result: T = self._stepper.gradient(function, (args, kwargs))
-            if self.lineage.step % MAX_WINDOW_STEPS == 0 and not self._proof:
-                reporting.report(self._crew, self._stepper.chips_counted)
+            if not self._proof:
+                self._stepper.steward.end_window()
             return result
 
         if hasattr(function, "_torchdynamo_orig_callable"):
@@ -183,42 +178,18 @@ class Audit:
 
     def _finish(self) -> None:
         if not self._proof:
-            reporting.report(self._crew, self._stepper.chips_counted)
+            reporting.report_end(self._crew)
         if self.report and self._crew.rank == 0:
             log.warning("replayaudit: in the last step, the screen %s", self.report.describe())
-        self._crew.spool.drain()
-        self._group.gather(b"")  # nobody hangs up while a peer may still need its board
-        self._crew.board.close()
+        self._crew.part()
 
     def _checkpoint_if_due(self, step: int) -> None:
-        if step % self._settings.checkpoint_every == 0 and step != self._saved_step:
-            self._rest = self._state.rest()
+        stepper = self._stepper
+        if stepper.steward.checkpoint_is_due(step):
+            stepper.rest = self._state.rest()
             with self._stopping():
-                self._stepper.settle()
-                self._save(rescue=False)
-
-    def _rescue(self) -> None:
-        lineage, settings = self.lineage, self._settings
-        recent = lineage.step < self._rescued_step + MAX_WINDOW_STEPS and self._rescued_step > 0
-        needless = lineage.step == self._saved_step or lineage.grade == Grade.tainted
-        if settings.rescue and not needless and (settings.on_error == "stop" or not recent):
-            self._save(rescue=True)
-            self._rescued_step = lineage.step
-
-    def _save(self, rescue: bool) -> None:
-        crew, stepper, settings = self._crew, self._stepper, self._settings
-        path = crew.folder.checkpoint_path(crew.lineage.attempt, crew.lineage.step)
-        stepper.trail.write(crew, path.name, saving.rest_print(self._rest))
-        saving.save(crew, self._group, self._state, stepper.held, self._rest, path, rescue)
-        stepper.trail = replace(
-            stepper.trail, previous=path.name, began=crew.lineage.state, entries=[]
-        )
-        self._saved_step = crew.lineage.step
-        if crew.rank == 0 and settings.checkpoint_keep:
-            feedback = crew.spool.feedback() if settings.honour_pin else None
-            if feedback:  # every proof starts from one of these, or from a proved checkpoint
-                feedback.pinned.extend(map(str, crew.folder.path.glob("attempt-*-step-0")))
-            crew.folder.prune(settings.checkpoint_keep, feedback)
+                stepper.settle()
+                stepper.steward.save()
 
     def _certify(self, proof: Proof) -> None:
         """Writes the state that both runs reached, beside the original and under its lineage."""
@@ -235,7 +206,7 @@ class Audit:
         crew.lineage.CopyFrom(proof.lineage)
         crew.lineage.grade = Grade.clean
         path = proof.target.with_name(proof.target.name + trail.VERIFIED)
-        saving.save(crew, self._group, self._state, self._stepper.held, rest, path, rescue=False)
+        saving.save(crew, self._state, self._stepper.held, rest, path, rescue=False)
 
     def _resume_point(self) -> Path | None:
         crew, settings, path, problem = self._crew, self._settings, "", ""

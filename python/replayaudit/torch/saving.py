@@ -5,7 +5,7 @@ import logging
 import pickle
 import warnings
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import torch
 import torch.distributed.checkpoint as dcp
@@ -36,7 +36,6 @@ def rest_print(rest: dict[str, Any]) -> int:
 
 def save(
     crew: Crew,
-    group: GlooGroup,
     state: State,
     held: list[Print],
     rest: dict[str, Any],
@@ -44,7 +43,7 @@ def save(
     rescue: bool,
 ) -> None:
     """`held` has the prints of `state.tensors()` that the tally vouched for."""
-    blob = io.BytesIO()
+    blob, group = io.BytesIO(), cast(GlooGroup, crew.group)
     torch.save([rest, state.layout()], blob)
     own = {f"rank.{crew.rank}": torch.frombuffer(bytearray(blob.getvalue()), dtype=torch.uint8)}
     # Each rank's own buffers are in its blob. These are for those who load only the model.

@@ -6,20 +6,20 @@ tally, or at a checkpoint's, by the state as it is then.
 
 import contextlib
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any
 
 from replayaudit import joining
 from replayaudit.digest import digest, draw
-from replayaudit.evidence_pb2 import Grade, Work
-from replayaudit.inquest import Finding
-from replayaudit.job import PeerLostError
+from replayaudit.evidence_pb2 import Chip, Grade, Work
+from replayaudit.inquest import Finding, reasons_in
 from replayaudit.sampling import Sampling
-from replayaudit.stepping import Memory, StoppedError
+from replayaudit.steward import Steward, StoppedError
+from replayaudit.torch import saving
+from replayaudit.torch.disputes import TAPED_UPDATE, Statement, TapeInquest, sampled_work
 from replayaudit.torch.exchange import Balance
-from replayaudit.torch.inquest import TAPED_UPDATE, Inquest, Statement, sampled_work
 from replayaudit.torch.preflight import refuse, shared_weights
 from replayaudit.torch.prints import Print, careful, combine, fingerprint, resolve
 from replayaudit.torch.replaying import Beneath, Player, Sample
@@ -55,13 +55,8 @@ class Doubts:
         return {f"{half} {name}": getattr(self, name) for name in names}
 
 
-_REASONS = {
-    "alarms": "a self-check failed",
-    "disputes": "a sampled replay differs",
-    "exchange": "a collective gave a wrong result",
-    "replicas": "the replicas differ",
-    "strays": "it differs from the original run",
-}
+def _reasons(sums: dict[str, int], half: str) -> list[str]:
+    return reasons_in({name.removeprefix(f"{half} "): value for name, value in sums.items()})
 
 
 class Stepper:
@@ -84,14 +79,14 @@ class Stepper:
         self.update: Update | None = None
         self.guard = Guard()
         self.report: Report | None = None
-        self.chips_counted = 0
-        #: Called before the job stops or goes on tainted, while the state is still the voted one.
-        self.rescue: Callable[[], None] = lambda: None
+        #: A copy of `state.rest()` as of the committed step, for its checkpoint.
+        self.rest: dict[str, Any] = {}
+        unheard = [] if settings.verify else joining.open_claims(self.crew)
+        self.steward = Steward(self.crew, settings, self._write, unheard, bool(trail.previous))
+        self.steward.spared = "attempt-*-step-0"  # a proof starts there, or from an earlier proof
         self._gradient_record = Record([], [], 0, 0)
-        self._unheard = [] if settings.verify else joining.open_claims(self.crew)
         self._spoiled = False
         self._first_step = self.crew.step
-        self._memory = Memory(self.crew)
 
     def gradient(self, function: Callable[..., Any], call: Any) -> Any:
         """Runs the job's gradient function, settles the step before, and begins the update."""
@@ -135,7 +130,7 @@ class Stepper:
 
     def settle(self) -> None:
         """Takes a tally of the state alone, as a checkpoint and the job's end need."""
-        self._tally(None, [], Doubts)
+        self._tally([], Doubts)
 
     def _try(
         self, gradient: Gradient, step: int, tape: Tape | None, repairing: bool = False
@@ -147,15 +142,15 @@ class Stepper:
         if first and tape:  # what does not fit on this tape will not fit on later ones
             self._limit_samples(1.0 if tape.whole else tape.operators / run.watch.operators)
         self._reopen(gradient)
-        if not reasons or self._memory.quiet:
+        if not reasons or self.steward.quiet:
             if tape and not reasons:
-                self._memory.replays_agreed()
+                self.steward.replays_agreed()
             return run, Finding(spoiled=bool(reasons))
 
         if step == 1 and reasons == ["replicas"]:
             advice = "replicas have different gradients; sync them inside the audited function"
             refuse(self.crew, advice)
-        inquest = Inquest(self._player, _REASONS[reasons[0]])
+        inquest = TapeInquest(self._player, reasons[0])
         if doubts.sample:
             inquest.into_samples(doubts.sample, first)
         if reasons != ["disputes"] and not (step == 1 and inquest.explained):
@@ -199,7 +194,7 @@ class Stepper:
             return doubts
 
         waiting = [watch.prints, watch.balance.prints, watch.unchanged.prints, run.gradients, flags]
-        return run, *self._tally("gradient", waiting, doubt)
+        return run, *self._tally(waiting, doubt)
 
     def _confirm(self, gradient: Gradient, finding: Finding) -> Run | None:
         """A print may be all that was wrong. Then another run, which another host replays in full,
@@ -214,7 +209,12 @@ class Stepper:
         return None if self.crew.tally.take(differs=not alike)["differs"] or reasons else run
 
     def _examine_gradient(
-        self, inquest: Inquest, gradient: Gradient, watch: Watch, failed: bool, reasons: list[str]
+        self,
+        inquest: TapeInquest,
+        gradient: Gradient,
+        watch: Watch,
+        failed: bool,
+        reasons: list[str],
     ) -> None:
         said = Statement(self.crew.chip, watch.record(), failed)
         if self.crew.step == 1:  # DDP would sum in other buckets now, but the step is on a tape
@@ -228,21 +228,13 @@ class Stepper:
         return gradient.again(self._evidence_tape() if taped else None)
 
     def _reopen(self, gradient: Gradient) -> None:
-        """Their step never took effect, so these cases can name a chip but spoil nothing."""
-        crew = self.crew
-        due = [claim for claim in self._unheard if claim.work.step == crew.step]
-        if due:
-            self._unheard = [claim for claim in self._unheard if claim not in due]
-            inquest = Inquest(self._player, "a case was left open")
+        if due := self.steward.reopen():
+            inquest = TapeInquest(self._player, "reopened")
             inquest.into_reopened(due, partial(self._rerun, gradient))
-            convicted = inquest.close().convicted
-            present = {
-                serial: convicted[serial] for serial in convicted.keys() & crew.roster.rank_of
-            }
-            self._respond(Finding(convicted=present), repairable=True)
+            self._respond(inquest.close(), repairable=True)
 
     def _tally(
-        self, half: str | None, waiting: list[list[Print]], doubt: Callable[[], Doubts]
+        self, waiting: list[list[Print]], doubt: Callable[[], Doubts]
     ) -> tuple[Doubts, list[str]]:
         """Waits for the device, takes the tally, and commits the last update if there is one."""
         crew, update = self.crew, self.update
@@ -265,29 +257,22 @@ class Stepper:
             earlier = replace(again, disputes=earlier.disputes, sample=earlier.sample)
             sums, state = self._count(earlier, doubts)
         if update:
-            reasons = [name for name in _REASONS if sums[f"update {name}"]]
-            if reasons and not self._memory.quiet:
+            reasons = _reasons(sums, "update")
+            if reasons and not self.steward.quiet:
                 self._spoiled |= self._examine_update(update.watch, earlier, reasons).spoiled
-            self._spoiled |= bool(reasons) and self._memory.quiet
+            self._spoiled |= bool(reasons) and self.steward.quiet
             self._commit(state, update.watch.record())
         elif crew.lineage.state not in ("", state):
             refuse(crew, "the weights or the optimizer's state are not those that were voted")
         crew.lineage.state = state
-        return doubts, [name for name in _REASONS if half and sums[f"{half} {name}"]]
+        return doubts, _reasons(sums, "gradient")
 
     def _count(self, update: Doubts, gradient: Doubts) -> tuple[dict[str, int], str]:
         """Also returns the fingerprint of the whole job's state."""
-        crew, premises = self.crew, draw(self.crew.lineage.SerializeToString())
-        sums = crew.tally.take(
-            premises=premises,
-            chips=1,
-            state=draw(crew.rank, combine(self.held)),
-            **update.fields("update"),
-            **gradient.fields("gradient"),
+        state = draw(self.crew.rank, combine(self.held))
+        sums = self.steward.count(
+            b"", state=state, **update.fields("update"), **gradient.fields("gradient")
         )
-        if not crew.tally.unanimous(sums["premises"], premises):
-            raise PeerLostError("the workers disagree about the run's history")
-        self.chips_counted = sums["chips"]
         return sums, f"{sums['state']:016x}"
 
     def _doubt_update(self, waiting: list[list[Print]]) -> Doubts:
@@ -309,7 +294,7 @@ class Stepper:
         return doubts
 
     def _examine_update(self, watch: Watch, doubts: Doubts, reasons: list[str]) -> Finding:
-        crew, inquest = self.crew, Inquest(self._player, _REASONS[reasons[0]])
+        crew, inquest = self.crew, TapeInquest(self._player, reasons[0])
         if doubts.sample:
             inquest.into_samples(doubts.sample, first=crew.step == self._first_step)
         said = Statement(crew.chip, watch.record(), failed=bool(doubts.alarms))
@@ -332,14 +317,17 @@ class Stepper:
         self.update, self._spoiled = None, False
 
     def _respond(self, finding: Finding, repairable: bool) -> None:
-        self._memory.add(finding)
-        policy = self._settings.on_error
-        at_fault = finding.spoiled or bool(finding.convicted)
-        beyond_repair = policy == "repair" and finding.spoiled and not repairable
-        if at_fault and not self.update:
-            self.rescue()
-        if (policy == "stop" and at_fault) or beyond_repair:
-            raise StoppedError(finding)
+        self.steward.respond(finding, repairable)
+
+    def _write(self, rescue: bool, accused: Sequence[Chip]) -> bool:
+        crew, trail = self.crew, self.trail
+        if self.update:  # it worked in place, so the committed state is gone
+            return False
+        path = crew.folder.checkpoint_path(crew.lineage.attempt, crew.lineage.step)
+        trail.write(crew, path.name, saving.rest_print(self.rest))
+        saving.save(crew, self._state, self.held, self.rest, path, rescue)
+        self.trail = replace(trail, previous=path.name, began=crew.lineage.state, entries=[])
+        return True
 
     def _rehearse(self, gradient: Gradient, excused: bool) -> None:
         """Refuses a job whose step gives other results when it is run again."""

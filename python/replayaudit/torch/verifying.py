@@ -5,9 +5,9 @@ from pathlib import Path
 from replayaudit.crew import Crew
 from replayaudit.evidence_pb2 import Grade, Work
 from replayaudit.inquest import Finding
-from replayaudit.stepping import StoppedError
+from replayaudit.steward import StoppedError
 from replayaudit.torch import preflight
-from replayaudit.torch.inquest import TAPED_UPDATE, Inquest, Statement
+from replayaudit.torch.disputes import TAPED_UPDATE, Statement, TapeInquest
 from replayaudit.torch.prints import resolve
 from replayaudit.torch.replaying import Beneath, Player
 from replayaudit.torch.running import Gradient
@@ -83,7 +83,12 @@ class Verifier(Stepper):
         return bool(getattr(self._proof.at(step)[1], half) != watch.record())
 
     def _examine_gradient(
-        self, inquest: Inquest, gradient: Gradient, watch: Watch, failed: bool, reasons: list[str]
+        self,
+        inquest: TapeInquest,
+        gradient: Gradient,
+        watch: Watch,
+        failed: bool,
+        reasons: list[str],
     ) -> None:
         steady = True
 
@@ -105,12 +110,12 @@ class Verifier(Stepper):
 
     def _examine_update(self, watch: Watch, doubts: Doubts, reasons: list[str]) -> Finding:
         said = self._statement("update")
-        inquest = Inquest(self._player, "the update differs from the original run")
+        inquest = TapeInquest(self._player, "strays")
         inquest.into_tape(TAPED_UPDATE, said if doubts.strays else None, watch, vouch=True)
         self._conclude(inquest, said.record, watch.record(), steady=reasons == ["strays"])
         raise StoppedError(inquest.close())
 
-    def _conclude(self, inquest: Inquest, original: Record, own: Record, steady: bool) -> None:
+    def _conclude(self, inquest: TapeInquest, original: Record, own: Record, steady: bool) -> None:
         """Stops without a word to the service unless the original run is the one at fault."""
         if inquest.explained:
             return

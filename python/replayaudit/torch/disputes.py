@@ -1,23 +1,17 @@
-"""The inquest of a PyTorch job: whose outputs were wrong although its inputs were right?
+"""The inquest of a PyTorch job: whose outputs were wrong although its inputs were right?"""
 
-Every worker makes the same calls, in the same order.
-"""
-
-from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from replayaudit.court import announce_replay, cases_of
+from replayaudit.court import announce_replay
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
-from replayaudit.inquest import MAX_SUSPECTS, Finding
-from replayaudit.ruling import Ruling, rule
+from replayaudit.inquest import MAX_SUSPECTS, Finding, Inquest, majority_of, raise_alarm
+from replayaudit.ruling import Ruling
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replaying import Player, Sample, TapeCourt, outcome
 from replayaudit.torch.watch import Record, Watch
 
-#: Replicas whose claims stand for the majority.
-PANEL = 7
 #: Not `update`: that kind says that every claim is a replica's, so the original would be a witness.
 TAPED_UPDATE = Work.micro_batch
 _SAMPLED = 1  # the `part` of work that was sampled
@@ -38,18 +32,19 @@ def sampled_work(player: Player, kind: Work.Kind, step: int) -> Work:
     return work
 
 
-class Inquest:
+class TapeInquest(Inquest):
+    """Its cases go on record only as it closes, since the set-up may turn out to be at fault."""
+
     def __init__(self, player: Player, reason: str) -> None:
-        self._player, self._crew, self._court = player, player.crew, TapeCourt(player)
+        super().__init__(player.crew, TapeCourt(player), reason)
+        self._player = player
         self._heard: list[tuple[Hearing, Ruling]] = []
         self._suspects: list[Chip] = []
         self._doubt = ""
-        if self._crew.rank == 0:
-            self._crew.tell("alarm", reason=reason)
 
     @property
     def explained(self) -> bool:
-        return any(ruling.spoils_training for _, ruling in self._heard)
+        return self.finding.spoiled or any(ruling.spoils_training for _, ruling in self._heard)
 
     def anyone(self, mine: bool) -> bool:
         return bool(self._crew.board.meet(b"y" * mine, lambda items: max(items)))
@@ -130,8 +125,7 @@ class Inquest:
                 claims = [crew.claim(crew.work(kind, inputs, crew.rank, len(turns)), made)]
                 claims[0].chip.CopyFrom(said.chip)
                 if _urgent(claims[0]):
-                    crew.folder.keep_open(claims[0])
-                    crew.spool.claim(claims[0])
+                    raise_alarm(crew, claims[0])
             if not tape.whole:  # then it can convict, but not acquit
                 problem = "the disputed work does not fit in max_tape_bytes"
         self.doubt(problem, said.chip if said and problem else None)
@@ -165,42 +159,28 @@ class Inquest:
         mine = crew.claim(work, outcome(record.made, Claim.unchecked))
         crew.board.post(f"replica/{crew.step}", mine.SerializeToString())
         members = set(replicas)
-        spread = [rank for rank in crew.roster.spread if rank in members]
-        spread.sort(key=lambda rank: crew.roster.chips[rank].serial in crew.named)
-        panel = [
-            Claim.FromString(crew.board.fetch(rank, f"replica/{crew.step}"))
-            for rank in spread[:PANEL]
-        ]
-        usual = Counter(claim.fingerprint for claim in panel).most_common(1)[0][0]
-        dissents = mine.fingerprint != usual
-        dissenters = self._court.collect([mine] if dissents else [])
-        alike = [claim for claim in panel if claim.work == work]
-        for case in cases_of(self._court.collect([mine, *alike] if dissents else [])):
-            if any(claim.chip == crew.chip for claim in case.claims):
-                crew.tell("replay_started", of=None)
-                crew.tell("replayed", of=None)
-            ruling = rule(case.claims, crew.named)
-            if ruling.spoils_training:
-                self._heard.append((case, ruling))
-        if dissenters:
-            self._doubt = self._doubt or "the replicas' states differ"
-            self._suspects += [claim.chip for claim in dissenters]
-        return {crew.roster.rank_of[claim.chip.serial] for claim in dissenters}
+        sitting = self._panel_of([rank for rank in crew.roster.spread if rank in members])
+        panel = [Claim.FromString(crew.board.fetch(r, f"replica/{crew.step}")) for r in sitting]
+        if not self.explained:  # by a tape, where the replicas are too few to be witnesses
+            self._vote(mine, panel)
+        differs = mine.fingerprint != majority_of(panel).fingerprint
+        dissenters = self.doubt("the replicas' states differ", crew.chip if differs else None)
+        return {crew.roster.rank_of[chip.serial] for chip in dissenters}
 
-    def doubt(self, reason: str, suspect: Chip | None) -> None:
+    def doubt(self, reason: str, suspect: Chip | None) -> list[Chip]:
         """A collective. If any rank has a suspect, the step is wrong unless a hearing says why."""
         mine = Hearing(suspects=[suspect], note=reason).SerializeToString() if suspect else b""
         merged = self._crew.board.meet(mine, lambda items: b"".join(items[:MAX_SUSPECTS]))
         doubts = Hearing.FromString(merged)
         self._doubt = self._doubt or doubts.note
         self._suspects += doubts.suspects
+        return list(doubts.suspects)
 
     def blame_exchange(self) -> None:
         self._doubt = self._doubt or "a collective gave a wrong result, and hides whose it is"
 
     def close(self) -> Finding:
-        """Puts the cases on record. Only failed screens are there already."""
-        crew, finding = self._crew, Finding()
+        crew = self._crew
         # A witness's claim reaches the judge by relay, so all must have told of theirs by then.
         crew.board.meet(b"")
         convicted = {claim.chip.serial for _, ruling in self._heard for claim in ruling.convicted}
@@ -209,23 +189,10 @@ class Inquest:
                 crew.folder.close_claim(case.claims[0])
             self._heard, self._doubt = [], "most chips differ from replays; is the job repeatable?"
         for case, ruling in self._heard:
-            finding.convicted.update((claim.chip.serial, claim.chip) for claim in ruling.convicted)
-            if ruling.unresolved:
-                case.note = "no two replays on other hosts agree"
-                case.suspects.extend(claim.chip for claim in ruling.unproven[:MAX_SUSPECTS])
-                finding.unresolved = case.note
-                finding.witnesses_disagree |= not ruling.right and crew.roster.host_count > 2
-            self._court.close(case)
-        if self._court.overflowed:
-            self._doubt = "too many chips raised an alarm for all to be heard"
-        if self._doubt and not self.explained and not finding.unresolved:
-            finding.unresolved = self._doubt
-            suspects = list({chip.serial: chip for chip in self._suspects}.values())
-            work = crew.work(Work.exchange, digest(crew.lineage.state))
-            suspects = list(suspects or crew.roster.chips)[:MAX_SUSPECTS]
-            self._court.close(Hearing(work=work, suspects=suspects, note=self._doubt))
-        finding.spoiled = self.explained or bool(finding.unresolved)
-        return finding
+            self._record(case, ruling)
+        if self._doubt and not self.finding.spoiled:
+            self._record_untraced(self._doubt, [*{c.serial: c for c in self._suspects}.values()])
+        return self.finding
 
     def _same_kernels(self, own: Claim, replay: Claim) -> bool:
         """Whether these two can differ only by a fault. No right kernel fails its checks."""
@@ -236,7 +203,7 @@ class Inquest:
         return bool(theirs) and theirs == self._player.signature(own.work)
 
     def _hear(self, mine: Sequence[Claim]) -> None:
-        cases = cases_of(self._court.collect(mine))
+        cases = self._cases(mine)
         on_record = any(_urgent(case.claims[0]) for case in cases)
         self._heard += zip(cases, self._court.hear(cases, on_record), strict=True)
 
