@@ -125,9 +125,11 @@ func (j *Judge) review(b *bundle, hasCredit bool) (entries []*pb.Entry, summary 
 func (j *Judge) proposeCases(p *proposal) {
 	var summary []*pb.Case
 	var stillDue []*bundle
+	var named []*pb.Verdict
 	credit, enough := j.docket.credit, false
 	for _, b := range j.inbox.due {
-		if enough || p.full() || len(summary) == maxSummaryCases {
+		// A verdict bars a witness, so cases that its chip has a part in wait until it is recorded.
+		if enough || p.full() || len(summary) == maxSummaryCases || len(named) > 0 && j.involves(b, named) {
 			stillDue = append(stillDue, b)
 			continue
 		}
@@ -148,11 +150,13 @@ func (j *Judge) proposeCases(p *proposal) {
 		}
 		for _, e := range entries {
 			p.add(e)
+			if enough = enough || e.GetHalt() != nil; e.GetVerdict() != nil {
+				named = append(named, e.GetVerdict())
+			}
 		}
-		// Other cases wait if these entries could change what follows from them: a verdict bars a
-		// witness, and in a flood an outcome makes later cases needless.
+		// In a flood an outcome can make other cases needless, so they wait, unless they are already.
 		flooded := credit <= 0 || b.work.Attempt <= j.docket.floodedAttempt
-		enough = len(entries) > 1 || len(entries) == 1 && flooded
+		enough = enough || len(entries) > 0 && flooded && !j.docket.swamped(pointOf(b.work))
 	}
 	j.inbox.due = stillDue
 
@@ -164,9 +168,28 @@ func (j *Judge) proposeCases(p *proposal) {
 	}
 }
 
-// proposeGivingUp makes room in a full inbox. To forget an alarm would be to pass its step, so the
+// involves reports whether any of the verdicts is against a chip with a claim in the bundle's case.
+func (j *Judge) involves(b *bundle, verdicts []*pb.Verdict) bool {
+	named := func(c *pb.Claim) bool {
+		return slices.ContainsFunc(verdicts, func(v *pb.Verdict) bool {
+			return keyOfChip(c.Chip) == chipKey{v.Host, v.Chip, v.Serial} || v.Serial != "" && v.Serial == c.Chip.Serial
+		})
+	}
+	c := j.docket.cases[keyOfWork(b.work)]
+	return slices.ContainsFunc(c.GetHeard(), named) || slices.ContainsFunc(c.GetUnheard(), named) ||
+		slices.ContainsFunc(b.records, func(r record) bool {
+			return r.GetClaim() != nil && named(r.GetClaim()) || slices.ContainsFunc(r.GetHearing().GetClaims(), named)
+		})
+}
+
+// proposeGivingUp makes room in a full inbox. Whatever goes is still with its agents, and comes
+// again. But to forget an alarm would be to pass its step, so unless that is spoiled already, the
 // oldest cases are recorded as unresolved.
 func (j *Judge) proposeGivingUp(p *proposal) {
+	j.inbox.thin(func(b *bundle) bool {
+		_, spoiled := j.docket.spoiledBy(pointOf(b.work))
+		return spoiled
+	})
 	if j.inbox.weight <= maxHeldWeight {
 		return
 	}

@@ -104,9 +104,11 @@ func (d *docket) spoiledBy(p point) (point, bool) {
 // needless reports whether a new case can go unrecorded unless it names someone: there have been
 // many, and all that descends from this one is tainted already. New credit does not undo this,
 // or one copy of a hearing might be let go and the other wait for it for ever.
-func (d *docket) needless(key workKey) bool {
-	_, spoiled := d.spoiledBy(key.point)
-	return key.attempt <= d.floodedAttempt && spoiled && d.cases[key] == nil
+func (d *docket) needless(key workKey) bool { return d.swamped(key.point) && d.cases[key] == nil }
+
+func (d *docket) swamped(p point) bool {
+	_, spoiled := d.spoiledBy(p)
+	return p.attempt <= d.floodedAttempt && spoiled
 }
 
 // merge returns a new case with the claims of both, and the outcome of old, which may be nil.

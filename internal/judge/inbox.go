@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxHeldWeight is about how many claims are held. Past it the oldest cases are given up, and
-	// past twice as much new records are left with their agents.
+	// maxHeldWeight is about how many claims are held. Past it some cases are left with their
+	// agents for now, and past twice as much all new records are.
 	maxHeldWeight = 1 << 15
 	// maxBundleRecords bounds what is held about one piece of work.
 	maxBundleRecords = 256
@@ -105,6 +105,21 @@ func (in *inbox) drop(key workKey) {
 	if b := in.byWork[key]; b != nil {
 		b.summary = nil
 		in.release(b, func(*pb.Evidence) bool { return true })
+	}
+}
+
+// thin brings a full inbox well below its limit, if enough bundles are expendable. It takes them from
+// all over. Were it always the oldest, one host's copies could push out another's just before they met.
+func (in *inbox) thin(expendable func(*bundle) bool) {
+	if in.weight <= maxHeldWeight {
+		return
+	}
+	const stride = 8
+	bundles := slices.DeleteFunc(in.oldestFirst(), func(b *bundle) bool { return !expendable(b) })
+	for first := 0; first < stride && in.weight > maxHeldWeight; first++ {
+		for i := first; i < len(bundles); i += stride {
+			in.drop(keyOfWork(bundles[i].work))
+		}
 	}
 }
 

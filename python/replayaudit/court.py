@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable, Sequence
+from functools import partial
 
 import numpy as np
 
@@ -18,7 +19,8 @@ MAX_ROUNDS = 3
 CANDIDATES = 64
 #: Hosts that spool each hearing. The judge needs two of them.
 RELAYS = 5
-MAX_MEETING_BYTES = 256 << 10
+#: About 5,000 alarms. Only an inquest that has so many pays for them.
+MAX_MEETING_BYTES = 1 << 20
 
 
 class Court:
@@ -31,9 +33,10 @@ class Court:
         #: So many workers spoke that some went unheard.
         self.overflowed = False
 
-    def collect(self, mine: Iterable[Claim]) -> list[Claim]:
+    def collect(self, mine: Iterable[Claim], room: int = 1) -> list[Claim]:
         """Everyone's claims. Only those who have one speak, and it travels along the tree."""
-        merged = self._crew.board.meet(Hearing(claims=mine).SerializeToString(), _merge)
+        merge = partial(_merge, limit_bytes=room * MAX_MEETING_BYTES)
+        merged = self._crew.board.meet(Hearing(claims=mine).SerializeToString(), merge)
         meeting = Hearing.FromString(merged)
         self.overflowed |= bool(meeting.note)
         return list(meeting.claims)
@@ -49,7 +52,7 @@ class Court:
             if not undecided:
                 break
             mine = [self._replay(case, on_record) for case, ranks in summons if crew.rank in ranks]
-            for claim in self.collect(mine):
+            for claim in self.collect(mine, room=WITNESSES + 1):  # for every case that got in
                 by_work[claim.work.SerializeToString()].claims.append(claim)
         return [rule(case.claims, crew.named) for case in cases]
 
@@ -73,13 +76,16 @@ class Court:
     def _witnesses(self, case: Hearing, round_: int) -> list[int]:
         crew, chips, spread = self._crew, self._crew.roster.chips, self._crew.roster.spread
         start = draw(case.work.inputs, case.work.part, round_)
-        nearby = (spread[(start + i) % len(spread)] for i in range(min(CANDIDATES, len(spread))))
+        # From all over the job: neighbours share a rack, and may all be accused together.
+        stride = max(1, crew.roster.host_count // CANDIDATES)
+        places = range(min(CANDIDATES, len(spread)))
+        drawn = (spread[(start + i * stride) % len(spread)] for i in places)
         own_hosts = {claim.chip.host for claim in case.claims if not claim.replay}
         barred = crew.named | {claim.chip.serial for claim in case.claims if claim.replay}
         # The worker's own host is called only later: its replays count against a bad auditor alone.
         candidates = [
             rank
-            for rank in nearby
+            for rank in drawn
             if chips[rank].serial not in barred and (round_ or chips[rank].host not in own_hosts)
         ]
         ranks_named = (crew.roster.rank_of.get(serial) for serial in crew.named)
@@ -152,10 +158,10 @@ def cases_of(claims: Iterable[Claim]) -> list[Hearing]:
     return list(cases.values())
 
 
-def _merge(items: list[bytes]) -> bytes:
+def _merge(items: list[bytes], limit_bytes: int) -> bytes:
     """Joining encoded messages joins their lists of claims."""
     merged = b""
     for item in items:
-        fits = len(merged) + len(item) <= MAX_MEETING_BYTES
+        fits = len(merged) + len(item) <= limit_bytes
         merged += item if fits else Hearing(note="overflow").SerializeToString()
     return merged

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from replayaudit import PeerLostError
+from replayaudit import PeerLostError, court
 from replayaudit.evidence_pb2 import Evidence, Grade
 from replayaudit.ruling import rule
 from standin.chip import Chip
@@ -124,6 +124,19 @@ def test_continuing_taints_what_follows_and_blames_nobody_else(tmp_path, output)
     assert run.record.codes == {FINISHED}
     assert run.convicted == {"h2w1"}
     assert run.grades == {0: "clean", 4: "clean", 5: "clean", 8: "tainted"}
+
+
+def test_every_alarm_that_fits_a_meeting_is_heard_by_witnesses_outside_its_rack(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(court, "MAX_MEETING_BYTES", 2000)
+    monkeypatch.setattr(court, "CANDIDATES", 4)
+    rack = {f"h{host}w0" for host in range(4, 16)}
+    faults = fault("weight_grad", sorted(rack), steps=[2])
+    run = Run(tmp_path, faults, hosts=32, workers_per_host=1, steps=2, on_named="continue")
+    # The judge does not count a witness once it is named itself.
+    serials = {c.chip.serial for h in run.hearings for c in h.claims if not c.replay}
+    assert {c.chip.name for h in run.hearings for c in rule(h.claims, serials).convicted} == rack
 
 
 @pytest.mark.parametrize("error", [1, -1, 2**20, -(2**24)])

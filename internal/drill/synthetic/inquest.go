@@ -15,7 +15,7 @@ const (
 	panel         = 16
 	candidates    = 64
 	relays        = 5
-	maxCases      = 1024 // About what one meeting holds.
+	maxCases      = 5000 // About what one meeting holds.
 	maxDissenters = 480
 	oldNewsSteps  = 200
 )
@@ -146,9 +146,9 @@ func (j *Job) summon(h *hearing, accused map[chip]bool) (chosen []chip) {
 	if h.replicated() {
 		wanted = panel
 	}
-	first := j.draws.IntN(j.Hosts)
+	first, stride := j.draws.IntN(j.Hosts), max(1, j.Hosts/candidates)
 	for i := 0; i < min(candidates, j.Hosts) && len(chosen) < wanted; i++ {
-		host := j.slots[(first+i)%j.Hosts]
+		host := j.slots[(first+i*stride)%j.Hosts]
 		if host == h.worker.host || host == h.accused[0].host {
 			continue
 		}
