@@ -3,6 +3,9 @@ package checkpoint
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -31,8 +34,10 @@ const (
 
 // Monitor checks one checkpoint again and again, at little cost while its files do not change.
 type Monitor struct {
+	// These belong to the look in progress. Until list has been called, checkpoint has only its path.
 	checkpoint *pb.Checkpoint
-	// seen belongs to the look in progress. A folder that was there once and is not now is lost.
+	list       func() (*pb.Checkpoint, error)
+	// A folder that was there once and is not now is lost.
 	seen bool
 
 	mu         sync.Mutex
@@ -51,6 +56,11 @@ type hashResult struct {
 
 // NewMonitor touches no file until the first Check.
 func NewMonitor(c *pb.Checkpoint) *Monitor { return &Monitor{checkpoint: c} }
+
+// NewLazyMonitor calls list for the checkpoint's files only if its folder is there. Most old ones are gone.
+func NewLazyMonitor(path string, list func() (*pb.Checkpoint, error)) *Monitor {
+	return &Monitor{checkpoint: &pb.Checkpoint{Path: path}, list: list}
+}
 
 // Check returns nil if the checkpoint is usable, ErrUnseen, ErrUnfinished, or what is wrong with it.
 // It returns when ctx ends, even if the file system hangs.
@@ -79,7 +89,7 @@ func (m *Monitor) Check(ctx context.Context) error {
 
 func (m *Monitor) look(hashed hashResult) {
 	start := time.Now()
-	stamps, err := statFiles(m.checkpoint)
+	stamps, err := m.stat()
 	rest := min(statRestFactor*time.Since(start), maxStatRest)
 	changed := err == nil && !slices.Equal(stamps, hashed.stamps)
 	if changed {
@@ -104,6 +114,20 @@ func (m *Monitor) look(hashed hashResult) {
 	m.result, m.validUntil = err, start.Add(rest)
 	close(m.looking)
 	m.looking = nil
+}
+
+func (m *Monitor) stat() ([]stamp, error) {
+	if m.list != nil {
+		if _, err := os.Stat(m.checkpoint.Path); errors.Is(err, fs.ErrNotExist) {
+			return nil, errors.New("its folder is missing")
+		}
+		listed, err := m.list()
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrUnfinished, err)
+		}
+		m.checkpoint, m.list = listed, nil
+	}
+	return statFiles(m.checkpoint)
 }
 
 // rehash looks for rot. Answers do not wait for it, since nothing suggests that the files changed.

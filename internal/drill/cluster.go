@@ -29,6 +29,8 @@ type node struct {
 type cluster struct {
 	drill *drill
 	nodes []*node
+	// memory belongs to watchMemory while that runs.
+	memory []process.Memory
 
 	mu       sync.Mutex
 	outages  []*outage

@@ -217,6 +217,7 @@ func (d *drill) play(ctx context.Context) (timedOut bool, failure error) {
 
 	var watchers, events, jobs sync.WaitGroup
 	watchers.Go(func() { d.showProgress(watching) })
+	watchers.Go(func() { d.cluster.watchMemory(watching) })
 	d.cluster.watchLeader(watching, &watchers)
 	for i, e := range d.scenario.Events {
 		if slices.ContainsFunc(d.jobs, func(j *job) bool { return j.Is(e.Run) }) {

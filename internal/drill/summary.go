@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/replayaudit/replayaudit/internal/drill/history"
+	"github.com/replayaudit/replayaudit/internal/drill/process"
 	"github.com/replayaudit/replayaudit/internal/drill/synthetic"
 )
 
@@ -37,6 +38,8 @@ type Summary struct {
 	CPUS map[string]float64 `json:"cpu_s"`
 	// NodeMiB is the most memory that any node had at any time.
 	NodeMiB float64 `json:"node_mib"`
+	// NodeMemory is the largest node's, in equal spans of the drill.
+	NodeMemory []process.Memory `json:"node_memory"`
 	// Generated is the load of a synthetic drill.
 	Generated *synthetic.Load `json:"generated,omitempty"`
 }
@@ -77,8 +80,9 @@ func (d *drill) summarize(wall time.Duration, timedOut bool) (*Summary, error) {
 	s.Violations = h.Check(each(d.jobs, func(j *job) history.Job {
 		return history.Job{ID: j.ID, Hosts: j.Hosts, Exact: j.Exact(), Blind: j.Retention == "newest", Nodes: d.cluster.names()}
 	}))
-	for _, n := range d.cluster.nodes {
-		s.NodeMiB = max(s.NodeMiB, n.PeakMiB())
+	s.NodeMemory = d.cluster.memoryOverTime()
+	for _, span := range s.NodeMemory {
+		s.NodeMiB = max(s.NodeMiB, span.PeakMiB)
 	}
 	if d.fleet != nil {
 		s.Generated = d.fleet.Load()
@@ -164,6 +168,7 @@ func (s *Summary) String() string {
 	if g := s.Generated; g != nil {
 		line("%d generated hosts made %d calls, sent %.0f MiB, got %.0f MiB, used %.1f s of CPU, and were at most %.2f s late",
 			g.Hosts, g.Calls, g.SentMiB, g.ReceivedMiB, g.CPUS, g.LateS)
+		line("a node's memory as time went on, own+mapped: %s MiB", describeMemory(s.NodeMemory))
 		line("the largest node took %.0f MiB; these figures show capacity, and nothing about detection", s.NodeMiB)
 	}
 	for _, skipped := range slices.Compact(slices.Sorted(slices.Values(s.Skipped))) {

@@ -32,6 +32,7 @@ type Judge struct {
 	namedElsewhere func(serial string) bool
 
 	// From the ledger.
+	applied      uint64
 	verdicts     []*pb.Verdict
 	named        map[chipKey]*naming
 	standing     map[string]*naming // by verdict, until it is repaired
@@ -119,6 +120,7 @@ func (j *Judge) Propose() []*pb.Entry {
 
 // Apply takes in the next entry of the run's stream.
 func (j *Judge) Apply(e *pb.Entry) {
+	j.applied++
 	switch body := e.Body.(type) {
 	case *pb.Entry_Verdict:
 		v := proto.CloneOf(body.Verdict)
@@ -140,7 +142,7 @@ func (j *Judge) Apply(e *pb.Entry) {
 		c := proto.CloneOf(body.Certificate)
 		c.Time = e.Time
 		j.recordedUpTo = later(j.recordedUpTo, pointOf(c))
-		j.shelf.put(c)
+		j.shelf.put(c, j.applied)
 		j.docket.earn(1)
 	case *pb.Entry_Overwrite:
 		j.shelf.overwrite(body.Overwrite)

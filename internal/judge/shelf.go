@@ -3,8 +3,7 @@ package judge
 import (
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
+	"github.com/replayaudit/replayaudit/internal/checkpoint"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -12,6 +11,8 @@ const (
 	maxCheckpoints = 4096
 	// keptOfEachGrade checkpoints stay on the shelf however many of other grades follow them.
 	keptOfEachGrade = 64
+	// foldersOfEachGrade checkpoints keep their lists of files in memory.
+	foldersOfEachGrade = 16
 )
 
 // shelf is what the ledger says about checkpoints.
@@ -27,19 +28,24 @@ type shelf struct {
 }
 
 // put applies a Certificate entry, which it may change.
-func (s *shelf) put(cert *pb.Certificate) {
-	key := keyOfCertificate(cert)
-	folder, _ := proto.Marshal(&pb.Checkpoint{Path: cert.Path, Files: cert.Files}) // It was decoded from such bytes.
+func (s *shelf) put(cert *pb.Certificate, seq uint64) {
+	key, folder := keyOfCertificate(cert), &pb.Checkpoint{Path: cert.Path, Files: cert.Files}
+	c := &Checkpoint{Certificate: cert, Seq: seq, FolderID: checkpoint.ID(folder), Folder: folder}
+	s.ofGrade[cert.Grade]++
+	defer s.slim(cert.Grade)
 	if cert.Grade != pb.Grade_pending {
 		cert.Files = nil
 	}
-	s.ofGrade[cert.Grade]++
-	if c := s.byKey[key]; c != nil {
-		s.unlist(c)
-		c.Certificate, c.folder = cert, folder
+	if old := s.byKey[key]; old != nil {
+		s.unlist(old)
+		c.Overwritten = old.Overwritten
+		*old = *c
 		return
 	}
-	c := &Checkpoint{Certificate: cert, folder: folder}
+	samePoint := func(a, b *pb.Point) bool { return pointOf(a) == pointOf(b) }
+	if n := len(s.all); n > 0 && slices.EqualFunc(s.all[n-1].Ancestors, cert.Ancestors, samePoint) {
+		cert.Ancestors = s.all[n-1].Ancestors // They take more memory than all the rest.
+	}
 	i := len(s.all)
 	for ; i > 0 && pointOf(s.all[i-1]).compare(key.point) > 0; i-- {
 		later := s.all[i-1]
@@ -54,6 +60,18 @@ func (s *shelf) put(cert *pb.Certificate) {
 	}
 	if len(s.all) > maxCheckpoints {
 		s.forgetOldest()
+	}
+}
+
+// slim lets go of the files of a grade's older checkpoints. The ledger has them.
+func (s *shelf) slim(grade pb.Grade) {
+	newer := 0
+	for _, c := range slices.Backward(s.all) {
+		if c.Grade == grade {
+			if newer++; newer > foldersOfEachGrade {
+				c.Folder = nil
+			}
+		}
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 // truth is what really happened. The checks use it, and none of the judge's rules.
 type truth struct {
 	disputes    []*dispute
-	checkpoints map[point]*checkpoint
-	saved       []*checkpoint
+	checkpoints map[point]*savedState
+	saved       []*savedState
 	about       map[*pb.Evidence]*dispute
 	lost        map[*pb.Evidence]bool
 	// checksMissed says that the self-check passed a wrong result, which is outside the fault model.
@@ -29,7 +29,7 @@ type truth struct {
 
 func newTruth() truth {
 	return truth{
-		checkpoints: map[point]*checkpoint{}, namings: map[string]*lastNaming{}, verdictIDs: map[string]bool{},
+		checkpoints: map[point]*savedState{}, namings: map[string]*lastNaming{}, verdictIDs: map[string]bool{},
 		about: map[*pb.Evidence]*dispute{}, lost: map[*pb.Evidence]bool{},
 	}
 }
@@ -47,7 +47,7 @@ type lastNaming struct {
 	repaired *pb.Repaired // the entry that answers it
 }
 
-type checkpoint struct {
+type savedState struct {
 	state
 	path       string
 	filesMatch bool
@@ -224,7 +224,7 @@ func (w *world) plainlyHarmless(d *dispute) bool {
 }
 
 // checkEnd checks that all that was due has happened, now that every agent has been heard.
-func (w *world) checkEnd(last *checkpoint) {
+func (w *world) checkEnd(last *savedState) {
 	for _, d := range w.disputes {
 		for _, c := range w.onlyHearing(d) {
 			if c.Fingerprint != right && w.decidable(d, c) {

@@ -80,7 +80,7 @@ func (w *world) buildJob() {
 }
 
 // restart begins a new attempt from a checkpoint, or from the start, with the ranks moved.
-func (w *world) restart(from *checkpoint) {
+func (w *world) restart(from *savedState) {
 	w.state = state{lineage: &pb.Lineage{State: "start", Grade: pb.Grade_clean}}
 	if from != nil {
 		w.state = state{proto.CloneOf(from.lineage), slices.Clone(from.applied)}
@@ -253,12 +253,12 @@ func (w *world) chipOf(name string) *chip {
 	return w.chips[slices.IndexFunc(w.chips, func(c *chip) bool { return c.Name == name })]
 }
 
-func (w *world) save() *checkpoint {
+func (w *world) save() *savedState {
 	l := w.state.lineage
 	if old := w.checkpoints[pointOf(l)]; old != nil {
 		return old
 	}
-	c := &checkpoint{state: state{proto.CloneOf(l), slices.Clone(w.state.applied)}, filesMatch: w.mended || w.chance(0.95)}
+	c := &savedState{state: state{proto.CloneOf(l), slices.Clone(w.state.applied)}, filesMatch: w.mended || w.chance(0.95)}
 	// The path leaves out the attempt, so a rollback overwrites checkpoints.
 	c.path = fmt.Sprintf("/run/step-%d", l.Step)
 	file := &pb.File{Name: "shard", Digest: l.State, WriterHost: "h0", ReaderHost: "h1", Matches: c.filesMatch}

@@ -206,7 +206,7 @@ func (w *world) drain() {
 }
 
 // recommended asks a node, which may be behind, where to resume.
-func (w *world) recommended(n *node) *checkpoint {
+func (w *world) recommended(n *node) *savedState {
 	for c := range n.Resumable(pb.Grade_clean) {
 		return w.checkpoints[pointOf(c)]
 	}

@@ -6,8 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -21,15 +19,12 @@ type Checkpoint struct {
 	// Doubted says that a step before it was convicted or left unresolved after it was certified.
 	// That takes a tally that hid an alarm. The certificate stands, but nobody should resume from it.
 	Doubted bool
-	// folder is its path and files, encoded. That takes a third of the memory, and holds no pointers.
-	folder []byte
-}
-
-// Folder returns the checkpoint's path and files. The certificate's own Files are only kept while it is pending.
-func (c Checkpoint) Folder() *pb.Checkpoint {
-	folder := &pb.Checkpoint{}
-	_ = proto.Unmarshal(c.folder, folder) // The shelf encoded it.
-	return folder
+	// Folder is its path and files. It is nil for all but the newest of each grade: read entry number
+	// Seq of the run's stream. The certificate's own Files are only kept while it is pending.
+	Folder *pb.Checkpoint
+	Seq    uint64
+	// FolderID is the checkpoint.ID of the folder.
+	FolderID string
 }
 
 // Progress is the newest report. It is one host's word, and not in the ledger.
@@ -87,12 +82,15 @@ func (j *Judge) Checkpoints() iter.Seq[Checkpoint] {
 	return j.checkpoints(func(*Checkpoint) bool { return true })
 }
 
-// Resumable yields the checkpoints that are certified as accept or better, newest first. Whether
-// their files are still intact is for the caller to find out.
-func (j *Judge) Resumable(accept pb.Grade) iter.Seq[Checkpoint] {
+// Resumable yields the checkpoints that are certified as accept or better, newest first, except
+// those of some grades. Whether their files are still intact is for the caller to find out.
+func (j *Judge) Resumable(accept pb.Grade, except ...pb.Grade) iter.Seq[Checkpoint] {
 	accept = max(accept, pb.Grade_sampled)
 	return func(yield func(Checkpoint) bool) {
-		for c := range j.checkpoints(func(c *Checkpoint) bool { return c.Grade >= accept && !c.Overwritten }) {
+		wanted := func(c *Checkpoint) bool {
+			return c.Grade >= accept && !c.Overwritten && !slices.Contains(except, c.Grade)
+		}
+		for c := range j.checkpoints(wanted) {
 			if !c.Doubted && !yield(c) {
 				return
 			}

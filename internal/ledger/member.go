@@ -52,7 +52,8 @@ func (l *Ledger) serve(ctx context.Context, r roster) error {
 	etcd, err := etcdserver.NewServer(config.ServerConfig{
 		Name: l.cfg.Name, DataDir: l.disk.path(currentDir), PeerURLs: urls, PeerTLSInfo: l.net.etcdTLS(),
 		TickMs: heartbeatMs, ElectionTicks: electionTicks, PreVote: true,
-		SnapshotCount: 10_000, SnapshotCatchUpEntries: 5_000, MaxSnapFiles: 2, MaxWALFiles: 2,
+		// The entries for catching up stay in memory. A node that is further behind gets a whole copy.
+		SnapshotCount: 10_000, SnapshotCatchUpEntries: 1_000, MaxSnapFiles: 2, MaxWALFiles: 2,
 		AutoCompactionMode: "periodic", AutoCompactionRetention: 5 * time.Minute, // drops only old heads
 		// etcd's alarms refuse writes that are already in the log, which a cold start could not
 		// replay, and one node's alarm stops all. Append and scrub do those jobs instead.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/checkpoint"
+	"github.com/replayaudit/replayaudit/internal/judge"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -80,14 +81,16 @@ func (s *server) survey(ctx context.Context, r *run, checked []*api.FileCheck) {
 	var unseen []*pb.Checkpoint
 	var changes []*api.FileCheck
 	after := f.checks.end()
-	for _, m := range r.watched() {
-		finding := &api.FileCheck{Id: m.id}
-		switch err := f.look(ctx, m); {
+	for _, c := range r.watched() {
+		finding := &api.FileCheck{Id: c.FolderID}
+		switch err := f.look(ctx, c); {
 		case errors.Is(err, checkpoint.ErrUnfinished):
 			continue
 		case errors.Is(err, checkpoint.ErrUnseen):
-			unseen = append(unseen, m.certified.Folder())
-			i := slices.IndexFunc(checked, func(c *api.FileCheck) bool { return c.Id == m.id })
+			if folder, err := r.folderOf(ctx, c); err == nil { // or else at the next survey
+				unseen = append(unseen, folder)
+			}
+			i := slices.IndexFunc(checked, func(check *api.FileCheck) bool { return check.Id == c.FolderID })
 			if i < 0 {
 				continue
 			}
@@ -95,7 +98,7 @@ func (s *server) survey(ctx context.Context, r *run, checked []*api.FileCheck) {
 		case err != nil:
 			finding.Problem = err.Error()
 		}
-		if (finding.Problem == "") != (f.reported(m) == nil) {
+		if (finding.Problem == "") != (f.reported(c) == nil) {
 			finding.Problem = strings.ToValidUTF8(finding.Problem[:min(len(finding.Problem), maxProblemBytes)], "?")
 			changes = append(changes, finding)
 		}
@@ -115,19 +118,19 @@ func (s *server) survey(ctx context.Context, r *run, checked []*api.FileCheck) {
 }
 
 // watched returns the checkpoints that are, or could soon be, a resume point.
-func (r *run) watched() (watched []*monitored) {
-	usable, lost := map[pb.Grade]int{}, 0
-	for c := range r.resumable(pb.Grade_sampled) {
-		if usable[c.Grade] == watchedUsable {
-			continue
-		}
-		m := r.files.of(c)
-		if r.files.reported(m) == nil {
+func (r *run) watched() (watched []judge.Checkpoint) {
+	usable, lost, enough := map[pb.Grade]int{}, 0, map[pb.Grade]bool{}
+	for c := range r.resumable(pb.Grade_sampled, enough) {
+		if r.files.reported(c) == nil {
 			usable[c.Grade]++
-		} else if lost++; lost > watchedLost {
-			continue
+			watched = append(watched, c)
+		} else if lost++; lost <= watchedLost {
+			watched = append(watched, c)
 		}
-		watched = append(watched, m)
+		// A job that keeps only a few has deleted all the rest.
+		if usable[c.Grade] == watchedUsable || usable[c.Grade] > 0 && lost > watchedLost {
+			enough[c.Grade] = true
+		}
 	}
 	return watched
 }
@@ -135,17 +138,16 @@ func (r *run) watched() (watched []*monitored) {
 // pin picks the newest usable checkpoint of each grade. One that is still being checked is pinned
 // too, but does not release the one before it.
 func (r *run) pin(ctx context.Context) *pb.Feedback {
-	feedback, triesUsed := &pb.Feedback{}, map[pb.Grade]int{}
-	for c := range r.resumable(pb.Grade_sampled) {
-		if triesUsed[c.Grade] == maxUnfinished {
-			continue
-		}
+	feedback, unfinished, enough := &pb.Feedback{}, map[pb.Grade]int{}, map[pb.Grade]bool{}
+	for c := range r.resumable(pb.Grade_sampled, enough) {
 		switch err := r.files.check(ctx, c); {
 		case err == nil:
-			triesUsed[c.Grade] = maxUnfinished
+			enough[c.Grade] = true
 			feedback.Certified = cmp.Or(feedback.Certified, &pb.Point{Attempt: c.Attempt, Step: c.Step})
 		case errors.Is(err, checkpoint.ErrUnfinished):
-			triesUsed[c.Grade]++
+			if unfinished[c.Grade]++; unfinished[c.Grade] == maxUnfinished {
+				enough[c.Grade] = true
+			}
 		default:
 			continue
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,9 +22,8 @@ const (
 	maxUnfinished = 3
 	// Nearly always one of the newest few checkpoints is usable, so those are fetched first.
 	fewCheckpoints = 8
-	maxMonitors    = 8192
 	// A monitor holds a whole list of files. It goes once this many newer ones have been made, unless it is in use.
-	keptMonitors = 256
+	keptMonitors = 64
 	inUseFor     = 10 * time.Second
 )
 
@@ -30,27 +31,28 @@ const (
 // otherwise by what others found.
 type files struct {
 	blind bool
+	// folderOf returns a checkpoint's path and files.
+	folderOf func(judge.Checkpoint) (*pb.Checkpoint, error)
 
 	checks   stream[*api.FileCheck]
 	problems map[string]string // guarded by checks; by checkpoint.ID, for those last found unusable
 
 	mu       sync.Mutex
 	monitors map[string]*monitored // by the certificate's id
-	active   []*monitored          // those with a monitor, oldest first
+	active   []*monitored          // the same, oldest first
 	pins     pins
 }
 
 type monitored struct {
-	certified judge.Checkpoint
-	id        string
-	// Guarded by files.mu.
-	monitor  *checkpoint.Monitor
-	lookedAt time.Time
+	*checkpoint.Monitor
+	certificate string
+	lookedAt    time.Time // guarded by files.mu
 }
 
-func (f *files) init(s *server, run string) {
+func (f *files) init(s *server, r *run) {
 	f.blind, f.problems, f.monitors = s.NoFileChecks, map[string]string{}, map[string]*monitored{}
-	f.checks.ledger, f.checks.name = s.ledger, filesPrefix+run
+	f.folderOf = func(c judge.Checkpoint) (*pb.Checkpoint, error) { return r.folderOf(s.alive, c) }
+	f.checks.ledger, f.checks.name = s.ledger, filesPrefix+r.name
 	f.checks.apply = func(check *api.FileCheck) {
 		if f.problems[check.Id] = check.Problem; check.Problem == "" {
 			delete(f.problems, check.Id)
@@ -58,55 +60,62 @@ func (f *files) init(s *server, run string) {
 	}
 }
 
-func (f *files) of(c judge.Checkpoint) *monitored {
+// folderOf goes to the ledger for a checkpoint that is too old for the judge to keep its files.
+func (r *run) folderOf(ctx context.Context, c judge.Checkpoint) (*pb.Checkpoint, error) {
+	if c.Folder != nil {
+		return c.Folder, nil
+	}
+	page, err := r.entries.read(ctx, c.Seq, 1)
+	if err != nil {
+		return nil, err
+	}
+	if len(page) == 0 {
+		return nil, astray(r.entries.name, c.Seq, "it is missing")
+	}
+	entry, err := r.entries.decode(page[0])
+	return &pb.Checkpoint{Path: c.Path, Files: entry.GetCertificate().GetFiles()}, err
+}
+
+func (f *files) monitorOf(c judge.Checkpoint) *checkpoint.Monitor {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	m := f.monitors[c.Id]
 	if m == nil {
-		if len(f.monitors) == maxMonitors {
-			clear(f.monitors)
+		// Looking at two for each that is made lets the list shrink again.
+		for i := 0; i < 2 && len(f.active) >= keptMonitors; i++ {
+			old := f.active[0]
+			if f.active[0], f.active = nil, f.active[1:]; time.Since(old.lookedAt) < inUseFor {
+				f.active = append(f.active, old)
+			} else {
+				delete(f.monitors, old.certificate)
+			}
 		}
-		m = &monitored{certified: c, id: checkpoint.ID(c.Folder())}
-		f.monitors[c.Id] = m
-	}
-	return m
-}
-
-func (f *files) monitorOf(m *monitored) *checkpoint.Monitor {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if m.lookedAt = time.Now(); m.monitor != nil {
-		return m.monitor
-	}
-	// Looking at two for each that is made lets the list shrink again.
-	for i := 0; i < 2 && len(f.active) >= keptMonitors; i++ {
-		old := f.active[0]
-		if f.active = f.active[1:]; time.Since(old.lookedAt) < inUseFor {
-			f.active = append(f.active, old)
-		} else {
-			old.monitor = nil
+		m = &monitored{certificate: c.Id, Monitor: checkpoint.NewMonitor(c.Folder)}
+		if c.Folder == nil {
+			m.Monitor = checkpoint.NewLazyMonitor(c.Path, func() (*pb.Checkpoint, error) { return f.folderOf(c) })
 		}
+		f.monitors[c.Id], f.active = m, append(f.active, m)
 	}
-	m.monitor, f.active = checkpoint.NewMonitor(m.certified.Folder()), append(f.active, m)
-	return m.monitor
+	m.lookedAt = time.Now()
+	return m.Monitor
 }
 
 // look is this node's own finding, as from checkpoint.Monitor.
-func (f *files) look(ctx context.Context, m *monitored) error {
+func (f *files) look(ctx context.Context, c judge.Checkpoint) error {
 	if f.blind {
 		return checkpoint.ErrUnseen
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	return f.monitorOf(m).Check(ctx)
+	return f.monitorOf(c).Check(ctx)
 }
 
 // reported is the last finding in the ledger. Until there is one, the last to look was the host
 // that read the files back for the certificate.
-func (f *files) reported(m *monitored) error {
+func (f *files) reported(c judge.Checkpoint) error {
 	f.checks.RLock()
 	defer f.checks.RUnlock()
-	if problem := f.problems[m.id]; problem != "" {
+	if problem := f.problems[c.FolderID]; problem != "" {
 		return errors.New(problem)
 	}
 	return nil
@@ -114,20 +123,19 @@ func (f *files) reported(m *monitored) error {
 
 // check returns nil if c is usable, checkpoint.ErrUnfinished, or what is wrong with it.
 func (f *files) check(ctx context.Context, c judge.Checkpoint) error {
-	m := f.of(c)
-	if err := f.look(ctx, m); !errors.Is(err, checkpoint.ErrUnseen) {
+	if err := f.look(ctx, c); !errors.Is(err, checkpoint.ErrUnseen) {
 		return err
 	}
-	return f.reported(m)
+	return f.reported(c)
 }
 
-// resumable lists the checkpoints of at least a grade, newest first. The judge is not locked while
-// the caller looks at their files.
-func (r *run) resumable(accept pb.Grade) iter.Seq[judge.Checkpoint] {
+// resumable lists the checkpoints of at least a grade, newest first, until the caller says that it
+// has had enough of theirs. The judge is not locked while the caller looks at their files.
+func (r *run) resumable(accept pb.Grade, enough map[pb.Grade]bool) iter.Seq[judge.Checkpoint] {
 	fetch := func(limit int) (list []judge.Checkpoint) {
 		r.entries.RLock()
 		defer r.entries.RUnlock()
-		for c := range r.judge.Resumable(accept) {
+		for c := range r.judge.Resumable(accept, slices.Collect(maps.Keys(enough))...) {
 			if list = append(list, c); len(list) == limit {
 				break
 			}
@@ -135,18 +143,18 @@ func (r *run) resumable(accept pb.Grade) iter.Seq[judge.Checkpoint] {
 		return list
 	}
 	return func(yield func(judge.Checkpoint) bool) {
-		few := fetch(fewCheckpoints)
-		given := make(map[string]bool, len(few))
-		for _, c := range few {
-			if given[c.Id] = true; !yield(c) {
-				return
+		given := map[string]bool{}
+		for limit := fewCheckpoints; ; limit *= 4 {
+			list := fetch(limit)
+			for _, c := range list {
+				if given[c.Id] || enough[c.Grade] {
+					continue
+				}
+				if given[c.Id] = true; !yield(c) {
+					return
+				}
 			}
-		}
-		if len(few) < fewCheckpoints {
-			return
-		}
-		for _, c := range fetch(maxMonitors) {
-			if !given[c.Id] && !yield(c) {
+			if len(list) < limit {
 				return
 			}
 		}

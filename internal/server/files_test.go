@@ -68,6 +68,23 @@ func TestANodeThatGoesByAnAgent(t *testing.T) {
 	loseCheckpoints(t, n, func() { fixture.Spool(t, config.Spool, fixture.Reports("run", 21, pb.Grade_tainted, nil)[0]) })
 }
 
+func TestAnOldCheckpointsFilesComeFromTheLedger(t *testing.T) {
+	n, folder := alone(t), t.TempDir()
+	milestone := n.certify(folder, 1, pb.Grade_clean)
+	for step := range uint32(200) {
+		fixture.Must(t, os.RemoveAll(n.certify(folder, 2+step, pb.Grade_clean).Path))
+	}
+	// A node that starts now has never looked at it.
+	n = startNode(t, n.ledger, server.Config{})
+	n.recommends(milestone)
+	got, err := n.NewestClean(t.Context(), &api.NewestCleanRequest{Run: "run", WithFiles: true})
+	if err != nil || len(got.Files) != 1 || got.Files[0].Digest != milestone.Files[0].Digest {
+		t.Errorf("%v, %v", got, err)
+	}
+	fixture.Rot(t, milestone)
+	fixture.Eventually(t, "the rot is seen", func() bool { return !n.newest(pb.Grade_clean).Available })
+}
+
 func TestResumeReadsTheFilesItself(t *testing.T) {
 	t.Parallel()
 	n, folder := startNode(t, openLedger(t), server.Config{NoFileChecks: true}), t.TempDir()

@@ -47,14 +47,19 @@ func (s *server) NewestClean(ctx context.Context, request *api.NewestCleanReques
 
 func (r *run) newest(ctx context.Context, accept pb.Grade, unusable map[string]error, withFiles bool) *api.NewestCleanResponse {
 	response, unfinished := &api.NewestCleanResponse{}, 0
-	for c := range r.resumable(accept) {
-		err := cmp.Or(unusable[r.files.of(c).id], r.files.check(ctx, c))
+	for c := range r.resumable(accept, nil) {
+		err := cmp.Or(unusable[c.FolderID], r.files.check(ctx, c))
+		var folder *pb.Checkpoint
+		if withFiles && (err == nil || response.Path == "") {
+			var unread error
+			if folder, unread = r.folderOf(ctx, c); unread != nil {
+				err = cmp.Or(err, checkpoint.ErrUnfinished)
+			}
+		}
 		if err == nil || response.Path == "" {
 			response.Attempt, response.Step, response.Grade, response.Path = c.Attempt, c.Step, c.Grade, c.Path
 			response.State, response.MissChance, response.Time = c.State, c.MissChance, c.Time
-			if withFiles {
-				response.Files = c.Folder().Files
-			}
+			response.Files = folder.GetFiles()
 		}
 		if response.Available = err == nil; response.Available {
 			return response
@@ -74,7 +79,7 @@ func (r *run) newest(ctx context.Context, accept pb.Grade, unusable map[string]e
 		return response
 	}
 	response.Problem = fmt.Sprintf("no checkpoint has grade %s or better", accept)
-	for c := range r.resumable(pb.Grade_sampled) {
+	for c := range r.resumable(pb.Grade_sampled, nil) {
 		response.Problem += fmt.Sprintf("; the newest certified one, at step %d, is only %s", c.Step, c.Grade)
 		break
 	}
@@ -138,7 +143,7 @@ func (r *run) pageOfCheckpoints(first string, size int) (page []judge.Checkpoint
 	return page, ""
 }
 
-func (r *run) whyNotResume(ctx context.Context, c judge.Checkpoint, watched func() []*monitored) error {
+func (r *run) whyNotResume(ctx context.Context, c judge.Checkpoint, watched func() []judge.Checkpoint) error {
 	switch {
 	case c.Grade < pb.Grade_sampled:
 		return errors.New(cmp.Or(c.Reason, "it is not certified"))
@@ -147,11 +152,11 @@ func (r *run) whyNotResume(ctx context.Context, c judge.Checkpoint, watched func
 	case c.Overwritten:
 		return errors.New("another state was written to its folder")
 	}
-	m := r.files.of(c)
-	if err := r.files.look(ctx, m); !errors.Is(err, checkpoint.ErrUnseen) {
+	if err := r.files.look(ctx, c); !errors.Is(err, checkpoint.ErrUnseen) {
 		return err
 	}
-	if err := r.files.reported(m); err != nil || slices.Contains(watched(), m) {
+	same := func(other judge.Checkpoint) bool { return other.Id == c.Id }
+	if err := r.files.reported(c); err != nil || slices.ContainsFunc(watched(), same) {
 		return err
 	}
 	return errors.New("not checked: it is old, and this node cannot see the run's folder")

@@ -58,7 +58,7 @@ func (s *server) newRun(name string) *run {
 			s.machines.add(verdict)
 		}
 	}
-	r.files.init(s, name)
+	r.files.init(s, r)
 	s.runs[name] = r
 	return r
 }

@@ -23,7 +23,6 @@ type Program struct {
 	fulls   int
 	skew    time.Duration
 	cpu     time.Duration
-	peakKiB int64
 }
 
 // Command says what to start.
@@ -108,9 +107,6 @@ func (p *Program) Start(c Command) (*Process, error) {
 		defer p.mu.Unlock()
 		p.current, process.Code = nil, cmd.ProcessState.ExitCode()
 		p.cpu += cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
-		if usage, ok := cmd.ProcessState.SysUsage().(*syscall.Rusage); ok {
-			p.peakKiB = max(p.peakKiB, usage.Maxrss)
-		}
 		close(process.ended)
 	}()
 	go func() {
@@ -209,13 +205,6 @@ func (p *Program) CPU() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.cpu
-}
-
-// PeakMiB is the most memory that any of those processes had, as Linux counts it.
-func (p *Program) PeakMiB() float64 {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return float64(p.peakKiB) / 1024
 }
 
 // IsDown tells whether Start would refuse because of a fault.
