@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -115,6 +116,43 @@ func TestAnIdleAgentLeavesHeldRecordsInTheSpool(t *testing.T) {
 	if left := fixture.Count(config.Spool, "outbox"); left != 1 {
 		t.Errorf("%d records are left", left)
 	}
+}
+
+func TestABacklogGoesInSmallCallsUntilTheServiceKeepsUp(t *testing.T) {
+	var sizes []int
+	config := scripted(t, func(_ context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+		if len(request.Records) > 0 {
+			if sizes = append(sizes, len(request.Records)); len(sizes) == 3 {
+				return nil, connect.NewError(connect.CodeResourceExhausted, errors.New("busy"))
+			}
+		}
+		return all(api.Receipt_settled, request), nil
+	})
+	config.ExitWhenIdle = time.Millisecond
+	for step := range uint32(60) {
+		fixture.Spool(t, config.Spool, fixture.Reports("run", step, pb.Grade_clean, &pb.Checkpoint{Path: strings.Repeat("/", 10_000)})[0])
+	}
+	<-start(t, config)
+	if len(sizes) < 5 || slices.Max(sizes[:2]) > 8 || sizes[3] > 4 || slices.Max(sizes) <= 8 || fixture.Count(config.Spool, "outbox") > 0 {
+		t.Errorf("the calls had %v records", sizes)
+	}
+}
+
+func TestNamedChipsAreSentOnceAndKept(t *testing.T) {
+	config := scripted(t, func(_ context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+		response := all(api.Receipt_settled, request)
+		response.NamedVersion, response.Feedback = "1", &pb.Feedback{Named: []string{"serial"}}
+		if request.NamedVersion == "1" {
+			response.Feedback = &pb.Feedback{Pinned: []string{"/later"}}
+		}
+		return response, nil
+	})
+	fixture.Spool(t, config.Spool, fixture.Inquest("run", 1, 2)[0])
+	start(t, config)
+	fixture.Eventually(t, "the later feedback still lists the chip", func() bool {
+		data, _ := os.ReadFile(filepath.Join(config.Spool, "runs", "run.json"))
+		return strings.Contains(string(data), "/later") && strings.Contains(string(data), "serial")
+	})
 }
 
 func TestOneAgentKeepsFeedbackFreshWithoutNewRecords(t *testing.T) {

@@ -12,12 +12,14 @@ import (
 // All hosts of a job write the same report in the same instant, and the service needs three.
 // So the larger the job, the longer each agent takes. The first three still arrive within a few
 // milliseconds, and a job of any size makes about as many calls a second as one of a thousand hosts.
-// Claims and hearings never wait.
+// Claims and hearings wait only if the service has turned them away.
 const (
 	spreadPerHost = time.Millisecond
 	maxSpread     = 16 * time.Second
 	restPerHost   = 4 * time.Millisecond
 	maxRest       = 50 * time.Second // Less than an idle connection lives.
+	firstBackOff  = 500 * time.Millisecond
+	maxBackOff    = 8 * time.Second
 )
 
 // crowd is how many hosts send a record: all of the job's for a report, and as good as none otherwise.
@@ -36,3 +38,8 @@ func (c crowd) turn() time.Duration {
 
 // rest is the least time between two calls that only fetch feedback.
 func (c crowd) rest() time.Duration { return min(time.Duration(c)*restPerHost, maxRest) }
+
+// backOff draws how much longer to wait after the service was too busy so many times in a row.
+func (c crowd) backOff(failures int) time.Duration {
+	return rand.N(min(time.Duration(c)*spreadPerHost, firstBackOff<<min(failures-1, 8), maxBackOff) + 1)
+}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/replayaudit/replayaudit/internal/api"
@@ -32,6 +33,9 @@ const (
 	callTimeout      = 3 * time.Second
 	slowestBytesPerS = 256 << 10
 	checkWait        = 20 * time.Millisecond
+	// Calls are this small at first and after a failure, and then double. So a service that is
+	// behind is not sent every backlog at once.
+	firstBatchBytes = 32 << 10
 )
 
 // shipper ships one run's records, so that no run waits for another.
@@ -49,10 +53,12 @@ type shipper struct {
 	addedAt time.Time
 	crowd   crowd // of the newest report
 
-	epoch       string
-	feedback    *pb.Feedback
-	monitors    map[string]*checkpoint.Monitor
-	newMonitors bool // have yet to be reported on
+	epoch        string
+	feedback     *pb.Feedback
+	namedVersion string // of feedback.Named
+	batchBytes   int
+	monitors     map[string]*checkpoint.Monitor
+	newMonitors  bool // have yet to be reported on
 }
 
 // record's times belong to the shipper's own goroutine.
@@ -111,6 +117,10 @@ func (s *shipper) ship(ctx context.Context) {
 				s.Log.Warn("cannot reach the service; evidence stays in the spool", "run", s.run, "error", client.Message(err))
 			}
 			pause = min(time.Duration(failures)*50*time.Millisecond, urgentPause)
+			if overloaded(err) {
+				pause += s.jobCrowd().backOff(failures)
+			}
+			s.batchBytes = 0
 			s.resendAll(jitter(pause))
 		} else {
 			if failures > 0 {
@@ -166,20 +176,32 @@ func (s *shipper) rest() time.Duration {
 	if len(s.monitors) > 0 || slices.ContainsFunc(records, func(r *record) bool { return r.crowd == 0 }) {
 		return 0
 	}
+	return s.jobCrowd().rest()
+}
+
+func (s *shipper) jobCrowd() crowd {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.crowd.rest()
+	return s.crowd
+}
+
+// overloaded tells a service that is busy or slow from one that is not there.
+func overloaded(err error) bool {
+	return connect.CodeOf(err) == connect.CodeResourceExhausted || errors.Is(err, context.DeadlineExceeded)
 }
 
 func (s *shipper) submit(ctx context.Context) error {
-	request := &api.SubmitRequest{Run: s.run, Agent: s.id, SetAside: s.spool.asideCount(), Checked: s.checkFiles(ctx)}
+	request := &api.SubmitRequest{Run: s.run, Agent: s.id, SetAside: s.spool.asideCount(), Checked: s.checkFiles(ctx), NamedVersion: s.namedVersion}
 	batch, bytes := s.fill(request)
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(bytes)*time.Second/slowestBytesPerS)
 	defer cancel()
 	response, err := client.Call(ctx, s.Service, apiconnect.AuditClient.Submit, request)
-	if err != nil {
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("%w: %s", ctx.Err(), client.Message(err))
+	} else if err != nil {
 		return err
 	}
+	s.batchBytes = min(2*bytes, api.MaxRecordBytes)
 	if len(response.Receipts) != len(batch) {
 		return fmt.Errorf("the service gave %d receipts for %d records", len(response.Receipts), len(batch))
 	}
@@ -188,7 +210,7 @@ func (s *shipper) submit(ctx context.Context) error {
 		s.resendAll(0)
 	}
 	// Feedback first: whoever sees that a record is gone may rely on the feedback that came with it.
-	s.keep(response.Feedback)
+	s.keep(response.Feedback, response.NamedVersion)
 	for i, r := range batch {
 		s.file(r, response.Receipts[i])
 	}
@@ -204,17 +226,20 @@ func (s *shipper) resendAll(after time.Duration) {
 	}
 }
 
-// fill takes the records that the service does not have, even before their turn, and then the
-// held ones that are due.
+// fill takes the records that the service does not have, and then the held ones that are due. Claims
+// and hearings go first. A report goes along even before its turn, but not with them: in a storm every witness has one.
 func (s *shipper) fill(request *api.SubmitRequest) (batch []*record, bytes int) {
 	records, _ := s.waiting()
+	slices.SortStableFunc(records, func(a, b *record) int { return cmp.Compare(min(a.crowd, 1), min(b.crowd, 1)) })
 	now := time.Now()
 	for _, wantHeld := range []bool{false, true} {
 		for _, r := range records {
-			if len(batch) == api.MaxRecords || bytes >= api.MaxRecordBytes {
+			if len(batch) == api.MaxRecords || bytes >= max(s.batchBytes, firstBatchBytes) {
 				return batch, bytes
 			}
-			if held := !r.heldSince.IsZero(); held != wantHeld || held && now.Before(r.due) {
+			held := !r.heldSince.IsZero()
+			mustWait := held || r.crowd > 0 && len(batch) > 0 && batch[0].crowd == 0
+			if held != wantHeld || mustWait && now.Before(r.due) {
 				continue
 			}
 			_, body, ok := s.spool.read(r.name)
@@ -243,15 +268,20 @@ func (s *shipper) file(r *record, receipt *api.Receipt) {
 	}
 }
 
-func (s *shipper) keep(feedback *pb.Feedback) {
-	if feedback == nil || proto.Equal(feedback, s.feedback) {
+func (s *shipper) keep(feedback *pb.Feedback, namedVersion string) {
+	if feedback == nil {
 		return
 	}
-	if err := s.spool.writeFeedback(s.run, feedback); err != nil {
-		s.Log.Warn("cannot write feedback", "run", s.run, "error", err)
-		return
+	if namedVersion != "" && namedVersion == s.namedVersion {
+		feedback.Named = s.feedback.Named
 	}
-	s.feedback = feedback
+	if !proto.Equal(feedback, s.feedback) {
+		if err := s.spool.writeFeedback(s.run, feedback); err != nil {
+			s.Log.Warn("cannot write feedback", "run", s.run, "error", err)
+			return
+		}
+	}
+	s.feedback, s.namedVersion = feedback, namedVersion
 }
 
 // monitor takes the list of checkpoints that the service wants looked at.

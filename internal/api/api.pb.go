@@ -88,7 +88,9 @@ type SubmitRequest struct {
 	// Answers to an earlier response's `check`.
 	Checked []*FileCheck `protobuf:"bytes,4,rep,name=checked,proto3" json:"checked,omitempty"`
 	// How many files this agent's spool holds that were corrupt or rejected.
-	SetAside      uint32 `protobuf:"varint,5,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	SetAside uint32 `protobuf:"varint,5,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	// From the last response that had feedback.
+	NamedVersion  string `protobuf:"bytes,6,opt,name=named_version,json=namedVersion,proto3" json:"named_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +160,13 @@ func (x *SubmitRequest) GetSetAside() uint32 {
 	return 0
 }
 
+func (x *SubmitRequest) GetNamedVersion() string {
+	if x != nil {
+		return x.NamedVersion
+	}
+	return ""
+}
+
 type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each record, in order.
@@ -167,7 +176,9 @@ type SubmitResponse struct {
 	// Changes whenever the service has forgotten the records that it held. Send them again at once.
 	Epoch string `protobuf:"bytes,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Checkpoints that the service cannot see, and wants this agent to look at.
-	Check         []*pb.Checkpoint `protobuf:"bytes,4,rep,name=check,proto3" json:"check,omitempty"`
+	Check []*pb.Checkpoint `protobuf:"bytes,4,rep,name=check,proto3" json:"check,omitempty"`
+	// Stands for the feedback's `named`. If the request gave the same, that list is left out: keep the last.
+	NamedVersion  string `protobuf:"bytes,5,opt,name=named_version,json=namedVersion,proto3" json:"named_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +239,13 @@ func (x *SubmitResponse) GetCheck() []*pb.Checkpoint {
 		return x.Check
 	}
 	return nil
+}
+
+func (x *SubmitResponse) GetNamedVersion() string {
+	if x != nil {
+		return x.NamedVersion
+	}
+	return ""
 }
 
 type Receipt struct {
@@ -2306,18 +2324,20 @@ var File_replayaudit_api_proto protoreflect.FileDescriptor
 
 const file_replayaudit_api_proto_rawDesc = "" +
 	"\n" +
-	"\x15replayaudit/api.proto\x12\x0freplayaudit.api\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\xa4\x01\n" +
+	"\x15replayaudit/api.proto\x12\x0freplayaudit.api\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\xc9\x01\n" +
 	"\rSubmitRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12\x14\n" +
 	"\x05agent\x18\x03 \x01(\tR\x05agent\x124\n" +
 	"\achecked\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\achecked\x12\x1b\n" +
-	"\tset_aside\x18\x05 \x01(\rR\bsetAside\"\xbe\x01\n" +
+	"\tset_aside\x18\x05 \x01(\rR\bsetAside\x12#\n" +
+	"\rnamed_version\x18\x06 \x01(\tR\fnamedVersion\"\xe3\x01\n" +
 	"\x0eSubmitResponse\x124\n" +
 	"\breceipts\x18\x01 \x03(\v2\x18.replayaudit.api.ReceiptR\breceipts\x121\n" +
 	"\bfeedback\x18\x02 \x01(\v2\x15.replayaudit.FeedbackR\bfeedback\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\tR\x05epoch\x12-\n" +
-	"\x05check\x18\x04 \x03(\v2\x17.replayaudit.CheckpointR\x05check\"\x8d\x01\n" +
+	"\x05check\x18\x04 \x03(\v2\x17.replayaudit.CheckpointR\x05check\x12#\n" +
+	"\rnamed_version\x18\x05 \x01(\tR\fnamedVersion\"\x8d\x01\n" +
 	"\aReceipt\x12:\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2 .replayaudit.api.Receipt.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\".\n" +

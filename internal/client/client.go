@@ -107,6 +107,10 @@ func Call[Request, Response any](ctx context.Context, c *Client,
 			case r.err == nil, code == connect.CodeNotFound, code == connect.CodeInvalidArgument, code == connect.CodePermissionDenied:
 				c.Prefer(r.node)
 				return r.response, r.err
+			case code == connect.CodeResourceExhausted:
+				// All nodes lead to the same judge. To ask the others now would multiply its load.
+				c.Prefer((r.node + 1) % len(c.nodes))
+				return nil, r.err
 			default:
 				failures = append(failures, c.addresses[r.node]+": "+Message(r.err))
 			}

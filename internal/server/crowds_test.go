@@ -33,6 +33,9 @@ func TestAFullLaneHoldsUpOnlyItsOwnRun(t *testing.T) {
 	if err := enter(t.Context(), "storm", maxLaneBytes); connect.CodeOf(err) != connect.CodeResourceExhausted {
 		t.Errorf("past the bound: %v", err)
 	}
+	if err := enter(t.Context(), "storm", 1); connect.CodeOf(err) != connect.CodeResourceExhausted {
+		t.Errorf("after a long wait: %v", err)
+	}
 	if err := enter(t.Context(), "other", 1); err != nil {
 		t.Error(err)
 	}

@@ -66,7 +66,7 @@ func (s *server) feedback(o *owner, r *run, request *api.SubmitRequest) (feedbac
 		f.mu.Lock()
 	}
 	if p.feedback != nil {
-		feedback = &pb.Feedback{Pinned: p.feedback.Pinned, Certified: p.feedback.Certified, Named: s.machines.namedSerials()}
+		feedback = &pb.Feedback{Pinned: p.feedback.Pinned, Certified: p.feedback.Certified}
 	}
 	if isChecker {
 		check = p.unseen

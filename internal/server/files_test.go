@@ -70,12 +70,11 @@ func TestANodeThatGoesByAnAgent(t *testing.T) {
 
 func TestAnOldCheckpointsFilesComeFromTheLedger(t *testing.T) {
 	n, folder := alone(t), t.TempDir()
-	milestone := n.certify(folder, 1, pb.Grade_clean)
-	for step := range uint32(200) {
+	for step := range uint32(80) {
 		fixture.Must(t, os.RemoveAll(n.certify(folder, 2+step, pb.Grade_clean).Path))
 	}
-	// A node that starts now has never looked at it.
-	n = startNode(t, n.ledger, server.Config{})
+	// It is reported late, so the node has not looked at it while it was new.
+	milestone := n.certify(folder, 1, pb.Grade_clean)
 	n.recommends(milestone)
 	got, err := n.NewestClean(t.Context(), &api.NewestCleanRequest{Run: "run", WithFiles: true})
 	if err != nil || len(got.Files) != 1 || got.Files[0].Digest != milestone.Files[0].Digest {

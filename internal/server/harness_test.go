@@ -24,7 +24,6 @@ type node struct {
 	apiconnect.AuditClient
 	t       testing.TB
 	address string
-	ledger  *ledger.Ledger
 }
 
 var quiet = slog.New(slog.DiscardHandler)
@@ -43,7 +42,7 @@ func startNode(t testing.TB, l *ledger.Ledger, config server.Config) *node {
 	ended := make(chan error)
 	go func() { ended <- server.Serve(t.Context(), listener, l, config) }()
 	t.Cleanup(func() { fixture.Must(t, <-ended) })
-	n := &node{t: t, address: listener.Addr().String(), ledger: l}
+	n := &node{t: t, address: listener.Addr().String()}
 	n.AuditClient = client.Node(n.address)
 	fixture.Eventually(t, "the node is ready", func() bool {
 		response, err := http.Get("http://" + n.address + "/readyz")

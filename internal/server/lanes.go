@@ -2,10 +2,8 @@ package server
 
 import (
 	"context"
-	"fmt"
 	"sync"
-
-	"connectrpc.com/connect"
+	"time"
 )
 
 const (
@@ -13,6 +11,8 @@ const (
 	laneWidth = 32
 	// The bytes that wait for a lane are bounded as those that wait for a judge are.
 	maxLaneBytes = maxQueuedBytes
+	// A client that waited longer would ask the other nodes as well, and make the storm worse.
+	maxLaneWait = 500 * time.Millisecond
 )
 
 // lanes gives each run its own way to the owner, so that a storm waits here and behind itself.
@@ -31,11 +31,13 @@ func (ls *lanes) enter(ctx context.Context, run string, bytes int) (leave func()
 	bytes += requestCostBytes
 	l, waiting := ls.count(run, bytes)
 	if waiting > maxLaneBytes {
-		err = connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("too much of run %.140q's evidence is waiting", run))
+		err = errTooMuchWaits(run)
 	} else {
 		select {
 		case l.places <- struct{}{}:
 			return func() { <-l.places; ls.count(run, -bytes) }, nil
+		case <-time.After(maxLaneWait):
+			err = errTooMuchWaits(run)
 		case <-ctx.Done():
 			err = ctx.Err()
 		}

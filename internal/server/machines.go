@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"sync"
 
+	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -35,6 +37,7 @@ type machines struct {
 	standing []*api.Verdict
 	named    map[string]bool // by serial
 	serials  []string        // the keys of named
+	version  string          // of serials; empty while there are none
 }
 
 func (m *machines) add(v *api.Verdict) {
@@ -56,6 +59,7 @@ func (m *machines) stand(v *api.Verdict) {
 	m.standing = append(m.standing, v)
 	if v.Serial != "" && !m.named[v.Serial] {
 		m.named[v.Serial], m.serials = true, append(m.serials, v.Serial)
+		m.version = strconv.FormatUint(xxh3.HashString(m.version+" "+v.Serial), 36)
 	}
 }
 
@@ -69,7 +73,7 @@ func (m *machines) repair(r *api.Repair) {
 		m.repaired[id] = r
 	}
 	before := m.standing
-	m.standing, m.serials, m.named = nil, nil, map[string]bool{}
+	m.standing, m.serials, m.version, m.named = nil, nil, "", map[string]bool{}
 	for _, v := range before {
 		m.stand(v)
 	}
@@ -88,10 +92,10 @@ func (m *machines) isRepaired(v *api.Verdict) bool {
 }
 
 // namedSerials covers every run, since a chip that was named in one is no witness in another.
-func (m *machines) namedSerials() []string {
+func (m *machines) namedSerials() (serials []string, version string) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.serials[max(0, len(m.serials)-maxNamedSerials):]
+	return m.serials[max(0, len(m.serials)-maxNamedSerials):], m.version
 }
 
 func (m *machines) standingVerdicts() []*api.Verdict {

@@ -52,6 +52,7 @@ type server struct {
 	couriers []*courier
 	repairs  stream[*api.Repair]
 	lanes    lanes
+	decoder  decoder
 
 	mu   sync.RWMutex
 	runs map[string]*run

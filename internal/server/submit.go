@@ -10,14 +10,13 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/replayaudit/replayaudit/internal/api"
-	"github.com/replayaudit/replayaudit/internal/judge"
 	"github.com/replayaudit/replayaudit/internal/ledger"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
 const (
 	// What may wait for one run's judge. A request counts for its bytes and a fixed part.
-	maxQueuedBytes   = 128 << 20
+	maxQueuedBytes   = 32 << 20
 	requestCostBytes = 4 << 10
 	// One request makes at most this many appends. What is left is held, and comes again.
 	maxAppends = 16
@@ -42,54 +41,56 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 		return nil, unavailable("this node no longer judges")
 	}
 
+	r := s.findRun(request.Run)
+	if r != nil && len(request.Records) > 0 {
+		costBytes := int64(proto.Size(request) + requestCostBytes)
+		defer r.queuedBytes.Add(-costBytes)
+		if r.queuedBytes.Add(costBytes) > maxQueuedBytes {
+			return nil, errTooMuchWaits(r.name)
+		}
+	}
+
 	response := &api.SubmitResponse{Receipts: make([]*api.Receipt, len(request.Records))}
 	evidence := map[*api.Receipt]*pb.Evidence{}
 	for i, record := range request.Records {
 		response.Receipts[i] = &api.Receipt{}
-		if e, err := decodeEvidence(request.Run, record); err != nil {
+		if e, err := s.decoder.decode(request.Run, record); err != nil {
 			reject(response.Receipts[i], err)
 		} else {
 			evidence[response.Receipts[i]] = e
 		}
 	}
-	r := s.findRun(request.Run)
 	if len(evidence) > 0 {
 		var err error
 		if r, err = s.runForEvidence(request.Run); err != nil {
 			return nil, err
 		}
-		costBytes := int64(proto.Size(request) + requestCostBytes)
-		defer r.queuedBytes.Add(-costBytes)
-		if r.queuedBytes.Add(costBytes) > maxQueuedBytes {
-			return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("too much of run %q's evidence is waiting", r.name))
-		}
 		s.passOnRepairs(r)
 		r.hear(response.Receipts, evidence)
-		if err := s.commit(ctx, o, r); err != nil {
-			return nil, err
+		// Settled records need not wait for an append that is under way for others.
+		if len(r.committing) == 0 || !r.settle(evidence) {
+			if err := s.commit(ctx, o, r); err != nil {
+				return nil, err
+			}
+			r.settle(evidence)
 		}
-		r.settle(evidence)
 	}
 	if r != nil {
 		r.noteSetAside(request.Agent, request.SetAside)
 		response.Epoch = r.epoch
 		response.Feedback, response.Check = s.feedback(o, r, request)
 	}
+	if response.Feedback != nil {
+		if response.Feedback.Named, response.NamedVersion = s.machines.namedSerials(); response.NamedVersion == request.NamedVersion {
+			response.Feedback.Named = nil
+		}
+	}
 	return response, nil
 }
 
-func decodeEvidence(run string, record []byte) (*pb.Evidence, error) {
-	if len(record) > api.MaxRecordBytes {
-		return nil, fmt.Errorf("the record is longer than %d bytes", api.MaxRecordBytes)
-	}
-	e := &pb.Evidence{}
-	if err := proto.Unmarshal(record, e); err != nil {
-		return nil, err
-	}
-	if e.Run != run {
-		return nil, fmt.Errorf("the record is of run %.140q, not %q", e.Run, run)
-	}
-	return e, judge.Validate(e)
+// errTooMuchWaits sends an agent away for a while. Its records stay in its spool.
+func errTooMuchWaits(run string) error {
+	return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("too much of run %.140q's evidence is waiting", run))
 }
 
 func reject(receipt *api.Receipt, why error) {
@@ -110,15 +111,17 @@ func (r *run) hear(receipts []*api.Receipt, evidence map[*api.Receipt]*pb.Eviden
 	}
 }
 
-// settle lets go of the records whose consequences are all in the ledger.
-func (r *run) settle(evidence map[*api.Receipt]*pb.Evidence) {
+// settle lets go of the records whose consequences are all in the ledger, and reports whether that is all of them.
+func (r *run) settle(evidence map[*api.Receipt]*pb.Evidence) (all bool) {
 	r.entries.RLock()
 	defer r.entries.RUnlock()
+	all = true
 	for receipt, e := range evidence {
-		if r.judge.Settled(e) {
-			receipt.Outcome = api.Receipt_settled
+		if receipt.Outcome = api.Receipt_settled; !r.judge.Settled(e) {
+			receipt.Outcome, all = api.Receipt_held, false
 		}
 	}
+	return all
 }
 
 // commit writes what follows from the evidence heard so far. Requests that arrive during an append
