@@ -61,6 +61,8 @@ type RunSummary struct {
 	Open             int      `json:"open"`
 	NotDeterministic bool     `json:"not_deterministic"`
 	Halted           string   `json:"halted,omitempty"`
+	// Waits are as in Summary, for this run alone.
+	Waits history.Spread `json:"verdict_waits"`
 	// Resumed lists the checkpoints that the job was restarted from.
 	Resumed []int `json:"resumed"`
 	// NewestClean is the final resume point.
@@ -109,7 +111,7 @@ func (j *job) summarize(r *history.Run) RunSummary {
 	last := cmp.Or(r.Finished, &history.Record{})
 	s := RunSummary{
 		ID: j.ID, Exact: j.Exact(), Ended: j.ended, SHA256: last.SHA256, WallS: last.WallS,
-		Attempts: len(r.Attempts), Injected: len(r.Injected), Unnamed: r.Unnamed(),
+		Attempts: len(r.Attempts), Injected: len(r.Injected), Unnamed: r.Unnamed(), Waits: history.SpreadOf(r.Waits()),
 		Named:      each(r.Namings(), func(n history.Naming) string { return n.Chip }),
 		Resumed:    each(r.Resumed, func(r history.Record) int { return r.Step }),
 		Unresolved: len(j.status.GetUnresolved()), Open: len(j.status.GetOpen()),
@@ -205,6 +207,7 @@ func (r RunSummary) String() string {
 		}
 	}
 	add(true, "named %s", cmp.Or(brief(r.Named), "nobody"))
+	add(r.Waits.Count > 1, "all within %.2f s", r.Waits.Max)
 	add(len(r.Unnamed) > 0, "NOT named: %s", brief(r.Unnamed))
 	add(r.Unresolved > 0, "unresolved cases: %d", r.Unresolved)
 	add(r.Open > 0, "open cases: %d", r.Open)
