@@ -113,15 +113,15 @@ class Audit:
         self._board = board = Board(settings.listen_host, self._key, settings.deadline_s)
         job.discard()
         intact = job.adopt().hex() == held.state
-        holds = (self._origin, held.attempt, held.step, held.digest, held.state) if intact else None
+        holds = joining.holding(self._origin, held) if intact else None
         parts = job, group, board, self._spool, chip, settings, self._observer
-        crew, everyone = joining.form_crew(*parts, held, holds, job.assignment(1, 0))
-        joining.share_state(crew, everyone)
+        crew, holders = joining.form_crew(*parts, held, holds, job.assignment(1, 0))
+        joining.share_state(crew, holders)
         crew.named.update(crew.lineage.convicted)
         crew.note_replay_share(self._sampling.share)
         crew.data_order = job.data_order
         self._start, self._stepper, self._origin = crew.lineage, None, _TRAINED
-        return crew, max(each.holds[0] for each in everyone if each.holds) == _LOADED
+        return crew, max(holders)[0] == _LOADED
 
     def _joined(self) -> Stepper:
         if not (self._stepper and self._board):

@@ -1,9 +1,8 @@
 """Forming a crew: who is here, and which state do we all go on from?"""
 
 import json
-from collections import Counter
-from collections.abc import Sequence
-from dataclasses import asdict, dataclass, replace
+from collections.abc import Mapping
+from dataclasses import replace
 from pathlib import Path
 
 from replayaudit.board import Board
@@ -12,28 +11,20 @@ from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Lineage, Point
 from replayaudit.folder import RunFolder
 from replayaudit.job import Group, Job, PeerLostError
-from replayaudit.roster import Roster
+from replayaudit.roster import Roster, greeting
 from replayaudit.settings import Settings
 from replayaudit.spool import Spool
 from replayaudit.tally import Tally
 
 MAX_ANCESTORS = 64
 
+#: What state a worker has: 2 if it trained it itself, 1 if it loaded it, 0 if it is new; its
+#: attempt; its step; and a digest of it and its lineage.
+Holding = tuple[int, int, int, str]
 
-@dataclass(slots=True)
-class Greeting:
-    """What a worker tells the others as the group forms."""
 
-    host: str
-    name: str
-    serial: str
-    board: tuple[str, int]
-    #: (2 if it trained this state itself, 1 if it loaded it, 0 if it is new; attempt; step; the
-    #: lineage's digest; the state's fingerprint), or None if its state is damaged.
-    holds: tuple[int, int, int, str, str] | None
-    named: list[str]
-    #: A digest of the settings and the data order, which must be the same everywhere.
-    plan: str
+def holding(origin: int, lineage: Lineage) -> Holding:
+    return origin, lineage.attempt, lineage.step, digest(lineage.digest, lineage.state).hex()[:16]
 
 
 def form_crew(
@@ -45,56 +36,68 @@ def form_crew(
     settings: Settings,
     observer: Observer,
     lineage: Lineage,
-    holds: tuple[int, int, int, str, str] | None = None,
+    holds: Holding | None = None,
     data: bytes = b"",
-) -> tuple[Crew, list[Greeting]]:
-    """`data` names the order of the data, where the job can tell it."""
+) -> tuple[Crew, dict[Holding, list[int]]]:
+    """Also returns the ranks that hold each state. `holds` is None if this worker's is damaged.
+
+    `data` names the order of the data, where the job can tell it.
+    """
     folder = RunFolder(settings.folder)
     key, shared = folder.key(), replace(settings, spool=Path(), service="", listen_host="")
     # Each host has heard the same from the service, or will; a few of them may speak for all.
     named = list(spool.feedback().named) if group.rank < 64 else []
-    plan = digest(key, repr(shared), data).hex()
-    mine = Greeting(chip.host, chip.name, chip.serial, board.address, holds, named, plan)
-    everyone = _greet(group, mine)
-    board.introduce(group.rank, [(each.board[0], each.board[1]) for each in everyone])
+    plan = digest(key, repr(shared), data).hex()[:16]
+    terms = json.dumps([plan, holds, named], separators=(",", ":"))
+    roster = Roster(group.gather(greeting(chip, board.address, terms)))
+    holders, everyones_named = _compare_terms(roster)
+    board.introduce(group.rank, roster.boards)
     crew = Crew(
         job=job,
         group=group,
         board=board,
-        tally=Tally(group, board, digest(key, str(everyone[0].board))),
-        roster=Roster([Chip(host=e.host, name=e.name, serial=e.serial) for e in everyone]),
+        tally=Tally(group, board, digest(key, str(roster.boards[0]))),
+        roster=roster,
         spool=spool,
         folder=folder,
         observer=observer,
         lineage=lineage,
-        named={serial for each in everyone for serial in each.named},
+        named=everyones_named,
     )
-    return crew, everyone
+    return crew, holders
 
 
-def _greet(group: Group, mine: Greeting) -> list[Greeting]:
-    greetings = group.gather(json.dumps(asdict(mine)).encode())
-    everyone = [Greeting(**json.loads(raw)) for raw in greetings]
-    if odd := [each.name for each in everyone if each.plan != everyone[0].plan]:
-        raise ValueError(
-            f"{odd[0]} and {everyone[0].name} differ in their audit settings, data or run folder; "
-            "start all workers alike, with a folder that every host sees"
-        )
-    return everyone
+def _compare_terms(roster: Roster) -> tuple[dict[Holding, list[int]], set[str]]:
+    """Nearly all workers say the same, so each different thing is decoded once."""
+    holders: dict[Holding, list[int]] = {}
+    named: set[str] = set()
+    plans: set[str] = set()
+    for terms, ranks in roster.ranks_by_terms().items():
+        plan, holds, serials = json.loads(terms)
+        plans.add(plan)
+        if len(plans) > 1:
+            raise ValueError(
+                f"{roster.chips[ranks[0]].name} and {roster.chips[0].name} differ in their audit "
+                "settings, data or run folder; start all workers alike, with a folder that every "
+                "host sees"
+            )
+        named.update(serials)
+        if holds:
+            holders.setdefault(tuple(holds), []).extend(ranks)
+    return holders, named
 
 
-def share_state(crew: Crew, greetings: Sequence[Greeting]) -> None:
+def share_state(crew: Crew, offers: Mapping[Holding, list[int]]) -> None:
     """Gives every worker the newest state that one of them holds.
 
     A state is committed only after all replicas have voted for it, so one intact copy is enough.
     """
-    offers = Counter(tuple(each.holds) for each in greetings if each.holds)
     if not offers:
         raise ValueError("no worker holds an intact state; resume from a checkpoint")
-    best = max(offers, key=lambda offer: (offer[:3], offers[offer]))
-    if best[0] == 0 and offers[best] < len(greetings):
+    best = max(offers, key=lambda offer: (offer[:3], len(offers[offer])))
+    holders = offers[best]
+    if best[0] == 0 and len(holders) < crew.group.size:
         raise ValueError("the workers do not start from the same state; give them the same seed")
-    holders = [rank for rank, each in enumerate(greetings) if tuple(each.holds or ()) == best]
 
     crew.offer("state", crew.job.state())
     mine = crew.lineage.SerializeToString() if crew.rank == holders[0] else b""

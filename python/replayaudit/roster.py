@@ -1,37 +1,85 @@
-"""Which chip holds which rank, and on which host."""
+"""Which chip holds which rank, and on which host.
 
-from collections.abc import Sequence
+Every worker has the whole roster but needs few of its chips. So the greetings stay as they came,
+and a chip is decoded when it is asked for.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from functools import cached_property
 from itertools import zip_longest
+from typing import Any, TypeVar
 
+import numpy as np
+
+from replayaudit.board import Address
 from replayaudit.evidence_pb2 import Chip
+
+T = TypeVar("T")
+
+
+def greeting(chip: Chip, board: Address, terms: str) -> bytes:
+    """What a worker tells the others as the group forms."""
+    fields = chip.host, chip.serial, chip.name, board[0], str(board[1]), terms
+    if "\0" in "".join(fields):
+        raise ValueError(f"chip {chip.name!r}: its host, name and serial must not contain NUL")
+    return "\0".join(fields).encode()
 
 
 class Roster:
-    def __init__(self, chips: Sequence[Chip]) -> None:
-        self.chips = chips
-        self.rank_of = {chip.serial: rank for rank, chip in enumerate(chips)}
-        hosts: dict[str, list[int]] = {}
-        for rank, chip in enumerate(chips):
-            hosts.setdefault(chip.host, []).append(rank)
+    def __init__(self, greetings: Sequence[bytes]) -> None:
+        self._greetings = greetings
+        self.chips: Sequence[Chip] = _Decoded(
+            greetings, lambda f: Chip(host=f[0], serial=f[1], name=f[2])
+        )
+        self.boards: Sequence[Address] = _Decoded(greetings, lambda f: (f[3], int(f[4])))
+        if len({each.split(b"\0", 2)[1] for each in greetings}) < len(greetings):
+            raise ValueError("two workers gave the same serial; give each chip its own")
+
+        hosts = self._ranks_by(lambda each: each.partition(b"\0")[0]).values()
         self.host_count = len(hosts)
         #: The first rank of each host, which reports for it, and that host's number.
-        self.reporters = {ranks[0]: number for number, ranks in enumerate(hosts.values())}
+        self.reporters = {ranks[0]: number for number, ranks in enumerate(hosts)}
         #: All ranks, such that any stretch of them lies on as many hosts as it can.
-        self.spread = [r for row in zip_longest(*hosts.values()) for r in row if r is not None]
-        self._ring = [rank for ranks in hosts.values() for rank in ranks]
-        self._place = {rank: place for place, rank in enumerate(self._ring)}
-        self._largest_host = max(map(len, hosts.values()))
-
-        if len(self.rank_of) < len(chips):
-            raise ValueError("two workers gave the same serial; give each chip its own")
-        if 2 * self._largest_host > len(chips):
+        self.spread = [r for row in zip_longest(*hosts) for r in row if r is not None]
+        self._ring = [rank for ranks in hosts for rank in ranks]
+        self._place = np.argsort(self._ring)
+        self._largest_host = max(map(len, hosts))
+        if 2 * self._largest_host > len(greetings):
             raise ValueError(
                 "every chip needs an auditor on another host, but one host has more than half of "
                 "the chips; use at least two equal hosts, and three to name a faulty one"
             )
 
+    @cached_property
+    def rank_of(self) -> dict[str, int]:
+        """By serial. Only an inquest asks."""
+        return {each.split(b"\0", 2)[1].decode(): rank for rank, each in enumerate(self._greetings)}
+
+    def ranks_by_terms(self) -> dict[bytes, list[int]]:
+        return self._ranks_by(lambda each: each.rpartition(b"\0")[2])
+
     def audited_by(self, auditor: int, draw: int) -> int:
         """The rank that `auditor` replays. For one draw, every rank is some other host's task."""
-        size, largest = len(self.chips), self._largest_host
+        size, largest = len(self._ring), self._largest_host
         shift = largest + draw % (size - 2 * largest + 1)
-        return self._ring[(self._place[auditor] + shift) % size]
+        return self._ring[(int(self._place[auditor]) + shift) % size]
+
+    def _ranks_by(self, field: Callable[[bytes], bytes]) -> dict[bytes, list[int]]:
+        ranks = defaultdict(list)
+        for rank, each in enumerate(self._greetings):
+            ranks[field(each)].append(rank)
+        return ranks
+
+
+class _Decoded(Sequence[T]):
+    def __init__(self, greetings: Sequence[bytes], decode: Callable[[list[str]], T]) -> None:
+        self._greetings, self._decode = greetings, decode
+
+    def __len__(self) -> int:
+        return len(self._greetings)
+
+    def __getitem__(self, index: int | slice) -> Any:
+        if isinstance(index, slice):
+            return [self[rank] for rank in range(len(self))[index]]
+        return self._decode(self._greetings[index].decode().split("\0"))

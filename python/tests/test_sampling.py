@@ -1,13 +1,15 @@
 import pytest
 
 from replayaudit import Chip
-from replayaudit.roster import Roster
+from replayaudit.roster import Roster, greeting
 from replayaudit.sampling import Sampling
 
 
 @pytest.mark.parametrize("hosts", ["ab", "aabbcc", "abcabc", "aaabbc", "aaaabbbbccccdddd"])
 def test_every_chip_audits_and_is_audited_across_hosts(hosts):
-    roster = Roster([Chip(host=host, serial=str(i)) for i, host in enumerate(hosts)])
+    chips = [Chip(host=host, serial=str(i)) for i, host in enumerate(hosts)]
+    roster = Roster([greeting(chip, ("::1", 7), "") for chip in chips])
+    assert list(roster.chips) == chips
     for draw in range(20):
         audited = [roster.audited_by(rank, draw) for rank in range(len(hosts))]
         assert sorted(audited) == list(range(len(hosts)))
