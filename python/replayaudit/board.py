@@ -24,14 +24,15 @@ _LENGTH = struct.Struct("<Q")
 _IP_BIND_ADDRESS_NO_PORT = 24
 
 Address = tuple[str, int]
+Post = bytes | Array | Callable[[], bytes]
 
 
 class Board:
     def __init__(self, listen_host: str, secret: bytes, deadline_s: float) -> None:
         self._secret = secret
         self._deadline_s = deadline_s
-        self._posts: dict[str, bytes | Array] = {}
-        self._older_posts: dict[str, bytes | Array] = {}
+        self._posts: dict[str, Post] = {}
+        self._older_posts: dict[str, Post] = {}
         self._changed = threading.Condition()
         self._closed = False
         self._served: set[socket.socket] = set()
@@ -51,8 +52,16 @@ class Board:
         """This rank's parent in the tree whose root is rank 0."""
         return (self.rank - 1) // FAN_OUT
 
-    def post(self, key: str, value: bytes | Array) -> None:
-        """Offers a value. An array is not copied, so it must not change while peers may read it."""
+    @property
+    def _children(self) -> range:
+        first = self.rank * FAN_OUT + 1
+        return range(first, min(first + FAN_OUT, len(self._peers)))
+
+    def post(self, key: str, value: Post) -> None:
+        """Offers a value. An array is not copied, so it must not change while peers may read it.
+
+        A function is called, on another thread, only if a peer asks.
+        """
         with self._changed:
             self._posts[key] = value
             self._changed.notify_all()
@@ -71,17 +80,27 @@ class Board:
                 self._dialled[rank] = dial(self._peers[rank], self._deadline_s)
             peer = self._dialled[rank]
             peer.sendall(_REQUEST.pack(self._secret, key.encode(), start, stop))
-            return _receive(peer, *_LENGTH.unpack(_receive(peer, _LENGTH.size)))
+            return _reply(peer)
         except OSError as error:
             raise PeerLostError(f"rank {rank} did not give {key}: {error}") from error
+
+    def ask_children(self, key: str) -> list[bytes]:
+        """Fetches `key` from all children at once. Any thread may call it."""
+        try:
+            with contextlib.ExitStack() as stack:
+                dialled = (dial(self._peers[child], self._deadline_s) for child in self._children)
+                peers = list(map(stack.enter_context, dialled))
+                for peer in peers:
+                    peer.sendall(_REQUEST.pack(self._secret, key.encode(), 0, -1))
+                return list(map(_reply, peers))
+        except OSError as error:
+            raise PeerLostError(f"a rank below {self.rank} did not give {key}: {error}") from error
 
     def meet(self, item: bytes, merge: Callable[[list[bytes]], bytes] = b"".join) -> bytes:
         """Merges every rank's item up the tree, and gives all ranks the same result."""
         self._meetings += 1
         up, down = f"meeting/{self._meetings}/up", f"meeting/{self._meetings}/down"
-        first = self.rank * FAN_OUT + 1
-        children = range(first, min(first + FAN_OUT, len(self._peers)))
-        merged = merge([item, *(self.fetch(child, up) for child in children)])
+        merged = merge([item, *(self.fetch(child, up) for child in self._children)])
         if self.rank > 0:
             self.post(up, merged)
             merged = self.fetch(self.parent, down)
@@ -129,7 +148,8 @@ class Board:
             self._changed.wait_for(lambda: self._closed or posted(), self._deadline_s)
             if not posted():
                 raise TimeoutError(key)
-            return raw_bytes(self._posts[key] if key in self._posts else self._older_posts[key])
+            value = self._posts[key] if key in self._posts else self._older_posts[key]
+        return raw_bytes(value() if callable(value) else value)
 
 
 def dial(address: Address, timeout_s: float) -> socket.socket:
@@ -145,6 +165,10 @@ def dial(address: Address, timeout_s: float) -> socket.socket:
         peer.close()
         raise
     return peer
+
+
+def _reply(peer: socket.socket) -> bytes:
+    return _receive(peer, *_LENGTH.unpack(_receive(peer, _LENGTH.size)))
 
 
 def _receive(peer: socket.socket, size_bytes: int) -> bytes:

@@ -5,6 +5,7 @@ a worker whose copy fails that check gets the true sums over the side channel. E
 acts on the same numbers, whatever was damaged on the way.
 """
 
+from functools import partial
 from operator import mul
 
 import numpy as np
@@ -29,12 +30,16 @@ class Tally:
         phase = draw(self._key, self._taken, " ".join(fields))
         words = [limb for value in fields.values() for limb in _limbs(value)]
         mine = np.array([*words, *_limbs(self._check_word(words, phase))], np.int64)
-        self._board.post(f"tally/{self._taken}/mine", mine.tobytes())
+        key = f"tally/{self._taken}/branch"
+        add_branch = partial(self._add_branch, key, mine.tobytes())
+        self._board.post(key, add_branch)
 
         total = self._group.tally(phase, mine)
         sums = self._verified(total, phase)
         if sums is None:
-            total = self._recount()
+            total = np.frombuffer(
+                self._ask_parent() if self._board.rank else add_branch(), np.int64
+            )
             sums = self._verified(total, phase)
         if sums is None:
             raise PeerLostError("the tally is damaged even when counted again")
@@ -57,13 +62,14 @@ class Tally:
         # Each worker added the phase once, so a stale, empty or incomplete tally fails too.
         return sums if check == self._check_word(words[:-2], phase * self._group.size) else None
 
-    def _recount(self) -> Array:
-        """Asks the parent, who has either a sound copy or the same problem. The root adds anew."""
-        board, name = self._board, f"tally/{self._taken}"
-        if board.rank > 0:
-            return np.frombuffer(board.fetch(board.parent, f"{name}/total"), np.int64)
-        shares = (board.fetch(rank, f"{name}/mine") for rank in range(self._group.size))
-        return np.asarray(sum(np.frombuffer(share, np.int64) for share in shares))
+    def _ask_parent(self) -> bytes:
+        """It has either a sound copy or the same problem. The root adds anew."""
+        return self._board.fetch(self._board.parent, f"tally/{self._taken}/total")
+
+    def _add_branch(self, key: str, mine: bytes) -> bytes:
+        """Sums this worker and all below it. Their boards do that for workers that have gone on."""
+        shares = [mine, *self._board.ask_children(key)]
+        return bytes(np.sum([np.frombuffer(share, np.int64) for share in shares], 0))
 
 
 def _limbs(value: int) -> tuple[int, int]:
