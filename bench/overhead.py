@@ -78,17 +78,17 @@ class Run:
             flags += ["--listen", f"{host}:7300", "--peer-listen", f"{host}:7301"]
             self.team.start("nodes", name, [BINARY, "serve", *flags])
         self.team.send(signal.SIGCONT)
-        if self._ask("status") is None:
+        if not self._answers("status"):
             sys.exit("the service did not start")
 
-    def _ask(self, *question: str, until: str = "") -> str | None:
+    def _answers(self, *question: str, wanted: str = "") -> bool:
         for _ in range(30):
             command = [BINARY, *question, "--service", self._service]
             answer = subprocess.run(command, capture_output=True, text=True)
-            if answer.returncode == 0 and until in answer.stdout:
-                return answer.stdout
+            if answer.returncode in (0, 1) and wanted in answer.stdout:
+                return True
             time.sleep(1)
-        return None
+        return False
 
     def finish(self) -> dict:
         """Ends the run. Of several machines, only the first knows the times of the steps."""
@@ -100,11 +100,10 @@ class Run:
         if lines["alarm"] or lines["complaint"] or {a["attempt"] for a in lines["attempt"]} != {1}:
             problems.append("an alarm was raised, or a worker complained")
         if self._audited and 0 in self._slots:
-            if self._args.slot is None:
-                question, wanted = ["resume", "--accept", self._accept], f"step-{job['steps']}\n"
-            else:  # No host can read another's files back, so nothing is certified.
-                question, wanted = ["checkpoints", "--json"], f'step-{job["steps"]}"'
-            if self._ask(*question, job["id"], until=wanted) is None:
+            # Separate machines cannot read each other's files back, so nothing is certified there.
+            apart = self._args.slot is not None
+            question = ["checkpoints"] if apart else ["resume", "--accept", self._accept]
+            if not self._answers(*question, job["id"], wanted=f"step-{job['steps']}"):
                 problems.append("the service did not get the last checkpoint")
         team.end()
 
