@@ -9,7 +9,7 @@ from standin.config import Config
 class Buffer:
     name: str
     output: str  #: what a scenario calls it
-    stage: str  #: cast, part, gradient, hop, exchange, update or checkpoint
+    stage: str  #: cast, part, gradient, hop, exchange, update, undo or checkpoint
     typical: bool = True  #: if not, it only resembles its output, and only `any` draws it
 
 
@@ -26,6 +26,8 @@ def catalogue(config: Config) -> list[Buffer]:
     ]
     if config.audit != "off":
         found += [Buffer("tally", "tally", "exchange"), Buffer("checksum", "evidence", "exchange")]
+        # Only an inquest or a rejoin reads it, and they hold it to the state's fingerprint.
+        found.append(Buffer("old_state", "evidence", "undo", typical=False))
     for layer in range(config.layers):
         found += [
             Buffer(f"product{layer}", "activation", "part"),

@@ -228,7 +228,7 @@ class UpdateCheck:
     def descent(self, layer: int, bias: bool, op: Descent) -> Readers:
         check, keys = self._check, self._keys
         rows = keys.biases[layer] if bias else keys.inputs[layer]
-        buffers = op.next_weights, op.next_momentum
+        buffers = op.weights, op.momentum
         self._sketches.append([check.sketch(buffer, rows, keys.outputs) for buffer in buffers])
         self._total.append(check.sketch(op.gradient, rows, keys.outputs))
         return *self._sketches[-1], self._total[-1]

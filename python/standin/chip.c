@@ -1,5 +1,6 @@
 // The trainer's elementwise kernels. They work in floating point where the checks work in integers.
 #include <stdint.h>
+#include <string.h>
 
 #define INLINE static inline __attribute__((always_inline))
 #define CLAMP(value, low, high) (value = value < (low) ? (low) : value, value = value > (high) ? (high) : value)
@@ -7,6 +8,9 @@
 // A kernel works on the rows `start` to `stop` of matrices that have `rows` and `columns`.
 #define TILE int64_t start, int64_t stop, int64_t rows, int64_t columns
 #define EACH(i, step) for (int64_t i = start * columns, end = (stop < rows ? stop : rows) * columns; i < end; i += step)
+
+#define LINE 16                    // 32-bit values in a cache line
+#define CACHED_ELEMENTS (1 << 18)  // Buffers smaller than this stay in cache from step to step.
 
 // Adding this and taking it away again rounds to the nearest integer, and never gives -0.0.
 #define ROUNDER 12582912.0f
@@ -36,16 +40,35 @@ INLINE int64_t requantise_as(TILE, const void *source, int is_float, float *resu
     return energy;
 }
 
+INLINE void descend_by(int64_t count, const int32_t *restrict gradient, int32_t *restrict weights,
+                       int32_t *restrict momentum, int32_t cap, int up, int down, int decay, int32_t limit) {
+#pragma GCC unroll 1  // Unrolled first, a line's loop is not vectorised.
+    for (int64_t i = 0; i < count; i++) {
+        int32_t step = gradient[i], old = weights[i], speed = momentum[i];
+        CLAMP(step, -cap, cap);
+        step = ((int32_t)((uint32_t)step << up) + ((1 << down) >> 1)) >> down;
+        int32_t next = old - step - speed + ((speed + ((1 << decay) >> 1)) >> decay);
+        CLAMP(next, -limit, limit);
+        weights[i] = next;
+        momentum[i] = old - next;
+    }
+}
+
 #define KERNEL(name) name##_portable
 #define TARGET
 #include "chip_loops.h"
 
 #ifdef __x86_64__
+#include <immintrin.h>
+
 #define KERNEL(name) name##_avx2
 #define TARGET __attribute__((target("avx2")))
+#define STREAM_LINE(to, from) \
+    for (int half = 0; half < 2; half++) _mm256_stream_si256((__m256i *)(to) + half, _mm256_loadu_si256((__m256i *)(from) + half))
 #include "chip_loops.h"
 
 #define KERNEL(name) name##_avx512
 #define TARGET __attribute__((target("avx512f,avx512dq,avx512bw,avx512vl")))
+#define STREAM_LINE(to, from) _mm512_stream_si512((void *)(to), _mm512_loadu_si512(from))
 #include "chip_loops.h"
 #endif

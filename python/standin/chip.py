@@ -18,7 +18,7 @@ from replayaudit.exact import (
 )
 from replayaudit.job import Array
 
-_C_DESCENT = "void *, void *, void *, void *, void *, int32_t, int, int, int, int32_t"
+_C_DESCENT = "void *, void *, void *, int32_t, int, int, int, int32_t, void *, void *"
 
 _ffi = cffi.FFI()
 _ffi.cdef(
@@ -48,7 +48,7 @@ def allocate(rows: int, columns: int, dtype: type) -> Array:
 
 @dataclass(slots=True)
 class Descent:
-    """Gradient descent with momentum, on int32 matrices:
+    """Gradient descent with momentum, on int32 matrices, in place:
 
         step          = round(clamp(gradient, -cap, cap) * 2**up / 2**down)
         next_weights  = clamp(weights - step - momentum + round(momentum / 2**decay), -limit, limit)
@@ -60,19 +60,19 @@ class Descent:
     gradient: Array
     weights: Array
     momentum: Array
-    next_weights: Array
-    next_momentum: Array
     cap: int
     up: int
     down: int
     decay: int
     limit: int
+    kept: tuple[Array, Array] | None = None  #: where to leave the old weights and momentum
     arguments: tuple[Any, ...] = field(init=False)
 
     def __post_init__(self) -> None:
-        buffers = self.gradient, self.weights, self.momentum, self.next_weights, self.next_momentum
+        buffers = map(_at, (self.gradient, self.weights, self.momentum))
         settings = self.cap, self.up, self.down, self.decay, self.limit
-        self.arguments = (*self.gradient.shape, *map(_at, buffers), *settings)
+        kept = map(_at, self.kept) if self.kept else (_ffi.NULL, _ffi.NULL)
+        self.arguments = (*self.gradient.shape, *buffers, *settings, *kept)
 
 
 class Chip:
@@ -127,8 +127,10 @@ class Chip:
 
     def descend(self, names: tuple[str, str], op: Descent, tile: slice) -> None:
         self._descend(tile.start, tile.stop, *op.arguments)
-        self.wrote(names[0], op.next_weights, tile)
-        self.wrote(names[1], op.next_momentum, tile)
+        self.wrote(names[0], op.weights, tile)
+        self.wrote(names[1], op.momentum, tile)
+        for buffer in op.kept or ():
+            self.wrote("old_state", buffer, tile)
 
 
 class IdleChip(Chip):

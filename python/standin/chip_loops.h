@@ -31,20 +31,31 @@ TARGET int KERNEL(accumulate)(TILE, const float *restrict part, int32_t *restric
     return !inexact;
 }
 
-TARGET void KERNEL(descend)(TILE, const int32_t *gradient, const int32_t *weights, const int32_t *momentum,
-                            int32_t *next_weights, int32_t *next_momentum, int32_t cap, int up, int down, int decay,
-                            int32_t limit) {
-#pragma GCC ivdep
-    EACH(i, 1) {
-        int32_t step = gradient[i], old = weights[i], speed = momentum[i];
-        CLAMP(step, -cap, cap);
-        step = ((int32_t)((uint32_t)step << up) + ((1 << down) >> 1)) >> down;
-        int32_t next = old - step - speed + ((speed + ((1 << decay) >> 1)) >> decay);
-        CLAMP(next, -limit, limit);
-        next_weights[i] = next;
-        next_momentum[i] = old - next;
+// If given `kept_weights` and `kept_momentum`, it leaves the old values there.
+TARGET void KERNEL(descend)(TILE, const int32_t *restrict gradient, int32_t *restrict weights,
+                            int32_t *restrict momentum, int32_t cap, int up, int down, int decay, int32_t limit,
+                            int32_t *kept_weights, int32_t *kept_momentum) {
+    int64_t at = start * columns, end = (stop < rows ? stop : rows) * columns;
+#ifdef STREAM_LINE
+    // Old values are hardly ever read again. Stored past the cache, their lines need not be fetched first.
+    int aligned = ((uintptr_t)kept_weights | (uintptr_t)kept_momentum | columns * sizeof(int32_t)) % 64 == 0;
+    if (kept_weights && aligned && rows * columns >= CACHED_ELEMENTS) {
+        for (; at < end; at += LINE) {
+            STREAM_LINE(kept_weights + at, weights + at);
+            STREAM_LINE(kept_momentum + at, momentum + at);
+            descend_by(LINE, gradient + at, weights + at, momentum + at, cap, up, down, decay, limit);
+        }
+        _mm_sfence();
+        return;
     }
+#endif
+    if (kept_weights) {
+        memcpy(kept_weights + at, weights + at, (end - at) * sizeof(int32_t));
+        memcpy(kept_momentum + at, momentum + at, (end - at) * sizeof(int32_t));
+    }
+    descend_by(end - at, gradient + at, weights + at, momentum + at, cap, up, down, decay, limit);
 }
 
+#undef STREAM_LINE
 #undef KERNEL
 #undef TARGET

@@ -73,7 +73,7 @@ class Injector:
             for corruption in self._corruptions
         )
         due = [c for c in self._corruptions if "train" in c.during and self._due(c, step)]
-        stages = {"cast", "part", "gradient", "hop", "exchange", "update"}
+        stages = {"cast", "part", "gradient", "hop", "exchange", "update", "undo"}
         every = self._config.checkpoint_every
         if every and step % every == 0:
             stages.add("checkpoint")

@@ -24,7 +24,7 @@ _NO_OUTCOME = Outcome(bytes(16), 0, Claim.unchecked)
 
 
 class Model:
-    """`state()` gives other arrays after each `commit`, so do not keep them.
+    """`state()` gives other arrays after each `update`, so do not keep them.
 
     A check that fails is run a second time over the stored buffers. If all of it then passes, the
     work was right and the fault was in the check's own arithmetic, so the second outcome stands.
@@ -119,34 +119,40 @@ class Model:
             return total
 
     def update(self, step: int, total: Array) -> Update:
-        total, old = total.reshape(self._gradient.shape), self._state
+        total, state = total.reshape(self._gradient.shape), self._state
         self._scales = None
-        scales = Scales(self._config, old.exponents.tolist())
+        scales = Scales(self._config, state.exponents.tolist())
         self.loss = scales.loss(self._network.statistics(total))
-        if not self._audited:  # Nothing is ever discarded, so in place is faster.
-            self._network.descend(self._chip, None, total, old, old)
+        if not self._audited:
+            self._network.descend(self._chip, None, total, state, None)
             return Update(_NO_OUTCOME, 0)
-        # These two buffers are dead by now, so the next state takes no memory.
-        new = State(self._used, self._network.part.view(np.int32), np.empty_like(old.exponents))
+        # These two buffers are dead by now, so keeping the old state takes no memory.
+        old = State(self._used, self._network.part.view(np.int32), state.exponents.copy())
         for chip in self._chip, self._idle:
             check = UpdateCheck(self._check(), self._keys, total)
-            self._network.descend(chip, check, total, old, new)
+            self._network.descend(chip, check, total, state, old)
             accepted = Scales(self._config, self._accepted.exponents)
             expected = accepted.adapted(self._network.statistics(total))
-            sketch, outcome = check.finish(self._accepted, self._sums, new.exponents, expected)
+            sketch, outcome = check.finish(self._accepted, self._sums, state.exponents, expected)
             if outcome.checks != Claim.failed:
                 break
-        self._next = new, sketch
+        self._next = state, sketch
+        self._replace_state(old)
         return Update(outcome, self._stored(check.total_checksum))
 
     def commit(self) -> None:
         if self._next:
-            self._used = self._state.weights
-            self._network.part = self._state.momentum.view(np.float32)
-            (self._state, self._accepted), self._next, self._scales = self._next, None, None
+            state, self._accepted = self._next
+            self._replace_state(state)
+            self._next = None
 
     def discard(self) -> None:
         self._next = None
+
+    def _replace_state(self, state: State) -> None:
+        """The buffers of the state that it replaces become scratch space."""
+        self._used, self._network.part = self._state.weights, self._state.momentum.view(np.float32)
+        self._state, self._scales = state, None
 
     def _buffer(self) -> Array:
         return allocate(self._layout.rows, self._config.width, np.int32)

@@ -139,22 +139,21 @@ class Network:
             check.doubt_gradient()
 
     def descend(
-        self, chip: Chip, check: UpdateCheck | None, total: Array, old: State, new: State
+        self, chip: Chip, check: UpdateCheck | None, total: Array, state: State, old: State | None
     ) -> None:
-        """Computes the next state. `new` may be `old`."""
-        features, scales = self._config.features, Scales(self._config, old.exponents.tolist())
+        """Updates `state`. If given, `old` has its exponents already, and gets the rest."""
+        features = self._config.features
+        scales = Scales(self._config, (old or state).exponents.tolist())
         largest_step = 1 << (MASTER_BITS - 3 if "grad_clip" in features else 24)
         decay = 3 if "momentum" in features else 0
         for layer, bias, rows in self._layout.tensors:
             shift = scales.step_shift(layer, bias)
             up, down = min(max(-shift, 0), 24), min(max(shift, 0), 28)
             cap = max(1, min(largest_step << down >> up, 1 << 29))
-            buffers = total, old.weights, old.momentum, new.weights, new.momentum
-            gradient, weights, momentum, next_weights, next_momentum = (b[rows] for b in buffers)
-            op = Descent(
-                gradient, weights, momentum, next_weights, next_momentum,
-                cap, up, down, decay, self._limit << MASTER_BITS,
-            )  # fmt: skip
+            gradient, limit = total[rows], self._limit << MASTER_BITS
+            buffers = gradient, state.weights[rows], state.momentum[rows]
+            kept = (old.weights[rows], old.momentum[rows]) if old else None
+            op = Descent(*buffers, cap, up, down, decay, limit, kept)
             kind = "bias" if bias else "weights"
             names = f"{kind}{layer}", f"{kind}_momentum{layer}"
             readers = check.descent(layer, bias, op) if check else ()
@@ -162,7 +161,7 @@ class Network:
                 chip.descend(names, op, tile)
                 for reader in readers:
                     reader.read(tile)
-        chip.store("scales", scales.adapted(self.statistics(total)).exponents(), new.exponents)
+        chip.store("scales", scales.adapted(self.statistics(total)).exponents(), state.exponents)
 
     def statistics(self, total: Array) -> list[int]:
         tail = total[self._layout.parameter_rows :].reshape(-1)

@@ -158,8 +158,8 @@ def test_an_update_that_adds_up_but_is_wrong_is_outvoted(
             op.momentum.flat[7] += 8 * error  # a smaller error can decay to nothing
         descend(chip, names, op, tile)
         if hit and where == "step":
-            op.next_weights.flat[7] += error
-            op.next_momentum.flat[7] -= error
+            op.weights.flat[7] += error
+            op.momentum.flat[7] -= error
 
     monkeypatch.setattr(Model, "gradient", begin)
     monkeypatch.setattr(Chip, "descend", faulty)
@@ -188,6 +188,21 @@ def test_a_wrong_update_is_heard_beside_another_alarm(tmp_path, fault_free, outp
     assert run.convicted == ({"h2w1"} if output == "evidence" else {"h0w0", "h2w1"})
     assert run.grades.get(8) == {"repair": "clean", "continue": "tainted"}.get(policy)
     assert policy != "repair" or run.sha256 == fault_free
+
+
+@pytest.mark.parametrize("policy", ["repair", "replace_and_resume"])
+@pytest.mark.parametrize("chip", ["h0w0", "h1w0", "h2w1", "h3w1"])
+@pytest.mark.parametrize("output", ["activation", "weights"])
+def test_a_damaged_copy_of_the_old_state_is_never_trusted(
+    tmp_path, fault_free, output, chip, policy
+):
+    damage = fault("any", [chip], buffer="old_state", bits=[18])
+    run = Run(tmp_path, damage, fault(output), on_named=policy)
+    assert len(run.record.of("injected")) == 2
+    assert {"h2w1"} <= run.convicted <= {"h2w1", chip}
+    assert run.grades[5] == "clean"
+    rescue = tmp_path / "r" / "attempt-1-step-5"
+    assert (run if policy == "repair" else Run(tmp_path, resume=rescue)).sha256 == fault_free
 
 
 @pytest.mark.parametrize(("hosts", "chips"), [(4, 2), (3, 2), (3, 1)])

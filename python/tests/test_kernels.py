@@ -19,7 +19,7 @@ from replayaudit.exact import (
 )
 from replayaudit.job import PRIME
 from replayaudit.kernels import MALFORMED
-from standin.chip import Chip, Descent
+from standin.chip import Chip, Descent, allocate
 
 SHAPES = [(1, 1), (1, 8), (3, 15), (4, 16), (7, 33), (8, 64), (9, 100), (21, 257), (17, 8191)]
 SHAPES += [(19, 48), (16, 8176)]  # whole vectors, which take the fused pass
@@ -139,7 +139,7 @@ def test_requantise(isa, shape, operands, shift):
             source.flat[at] = right
 
 
-@shapes
+@pytest.mark.parametrize("shape", [*SHAPES, (65, 4096)], ids=str)  # the last is streamed
 @pytest.mark.parametrize(
     ("cap", "up", "down", "decay"),
     [(2**29, 0, 7, 3), (2**18, 6, 0, 0), (2**13, 0, 0, 3), (2**29, 0, 28, 3), (1, 24, 0, 3)],
@@ -148,14 +148,19 @@ def test_descent(isa, shape, cap, up, down, decay):
     limit = 63 << 16
     gradient = integers(shape, 2**31 - 1, np.int32) >> rng.integers(31, size=shape, dtype=np.int32)
     weights, momentum = integers(shape, limit, np.int32), integers(shape, limit // 4, np.int32)
-    results = np.empty_like(weights), np.empty_like(weights)
-    op = Descent(gradient, weights, momentum, *results, cap, up, down, decay, limit)
-    Chip(isa=isa).descend(("", ""), op, ALL)
+    kept = allocate(*shape, np.int32), allocate(*shape, np.int32)
+    ops = [
+        Descent(gradient, weights.copy(), momentum.copy(), cap, up, down, decay, limit, where)
+        for where in (None, kept)
+    ]
+    for op in ops:
+        Chip(isa=isa).descend(("", ""), op, ALL)
 
     step = np.floor(gradient.clip(-cap, cap) * 2.0 ** (up - down) + 0.5)
     expected = (weights - step - momentum + np.floor(momentum / 2**decay + 0.5)).clip(-limit, limit)
-    assert np.array_equal(op.next_weights, expected)
-    assert np.array_equal(op.next_momentum, weights - expected)
+    for op in ops:
+        assert np.array_equal((op.weights, op.momentum), (expected, weights - expected))
+    assert np.array_equal(kept, (weights, momentum))
 
 
 @shapes
