@@ -153,7 +153,7 @@ def _coordinate(
 ) -> list[Address]:
     addresses, lines = {0: mine}, dict[int, socket.socket]()
     with contextlib.ExitStack() as stack:
-        server = stack.enter_context(socket.create_server(coordinator, backlog=size))
+        server = stack.enter_context(_listen(coordinator, size))
         server.settimeout(RENDEZVOUS_S)
         while len(lines) < size - 1:
             line = stack.enter_context(server.accept()[0])
@@ -167,6 +167,18 @@ def _coordinate(
         for rank, line in lines.items():
             line.sendall(json.dumps([addresses[peer] for peer in neighbours(rank)]).encode())
     return [addresses[peer] for peer in neighbours(0)]
+
+
+def _listen(coordinator: Address, backlog: int) -> socket.socket:
+    """No rejoin mends a port that stays taken, and the other ranks would wait for an hour."""
+    deadline = time.monotonic() + HANDSHAKE_S
+    while True:
+        try:
+            return socket.create_server(coordinator, backlog=backlog)
+        except OSError as error:
+            if time.monotonic() > deadline:
+                raise ValueError(f"slot 0 cannot listen ({error}); use another address") from error
+        time.sleep(0.05)
 
 
 def _hung_up(line: socket.socket) -> bool:

@@ -1,3 +1,4 @@
+import socket
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -6,6 +7,7 @@ import pytest
 from replayaudit import PeerLostError
 from replayaudit.board import Board
 from replayaudit.tally import Tally
+from standin import links
 from standin.exchange import Butterfly
 from standin.local import free_address
 
@@ -35,6 +37,13 @@ def test_every_rank_gets_the_sum(size, length):
         return group.exchange(1, gradients[group.rank])
 
     assert all((total == gradients.sum(0)).all() for total in on_all(size, work))
+
+
+def test_a_coordinator_whose_port_is_taken_says_so_and_is_no_lost_peer(monkeypatch):
+    monkeypatch.setattr(links, "HANDSHAKE_S", 0.1)
+    address = free_address()
+    with socket.create_server(address), pytest.raises(ValueError, match="cannot listen"):
+        Butterfly(address, "run", 0, 2, None).form()
 
 
 def test_a_rank_in_another_phase_fails_everyone():
