@@ -40,7 +40,7 @@ class ExactInquest(Inquest):
         claimed_checksum: int,
     ) -> None:
         """Examines every gradient, sampled replay, hop and copy. Several may be wrong at once."""
-        mine = [*self._own_gradient(gradient), *self._sample(gradient, sampled), *self._own_hops()]
+        mine = [*self._own_gradient(gradient), *self._own_hops(), *self._sample(gradient, sampled)]
         mine += [claim for claim in reopened if self._can_reopen(claim)]
         cases = self._cases(mine)
         for case, ruling in zip(cases, self._court.hear(cases), strict=True):
@@ -176,12 +176,16 @@ class ExactInquest(Inquest):
 
     def _vote_again(self, mine: Claim, reopened: Sequence[Claim]) -> None:
         """Hears cases from before a crash, about the work that all replicas have just redone."""
-        same = mine.work.kind, mine.work.inputs
+        if not any(claim.work.kind == mine.work.kind for claim in reopened):
+            return
+        # Replicas can have had different totals, so all go by the majority's inputs.
+        panel, majority = self._panel(mine)
+        panel = [claim for claim in panel if claim.work == majority.work]
+        same = majority.work.kind, majority.work.inputs
         for case in cases_of(c for c in reopened if (c.work.kind, c.work.inputs) == same):
-            again = Claim()
-            again.CopyFrom(mine)
-            again.work.CopyFrom(case.work)
-            (panel, majority), accused = self._panel(again), [claim.chip for claim in case.claims]
+            for claim in panel:
+                claim.work.CopyFrom(case.work)
+            accused = [claim.chip for claim in case.claims]
             # Whoever bears an accused out is heard too, however few they are.
             sides = {c.fingerprint for c in case.claims if c.checks != Claim.failed}
             sides.add(majority.fingerprint)

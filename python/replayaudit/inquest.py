@@ -23,6 +23,7 @@ OLD_NEWS_STEPS = 200
 #: What a tally can show. The first that holds is given as the reason for the inquest.
 REASONS = {
     "alarms": "a self-check failed",
+    "changed": "a gradient changed after it was claimed",
     "disputes": "a sampled replay differs",
     "exchange": "the exchange gave a wrong result",
     "replicas": "the replicas differ",

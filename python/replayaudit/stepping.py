@@ -55,6 +55,7 @@ class Stepper:
         try:
             draft = self._draft(
                 crew.group.exchange(step, gradient.values),
+                gradient.values,
                 whole.checksum,
                 alarms=failed,
                 disputes=mismatch,
@@ -109,7 +110,7 @@ class Stepper:
             mismatch -= draw(audited, part, outcome.fingerprint, outcome.checksum)
         return replays, mismatch
 
-    def _draft(self, total: Array, claimed: int, **more: int) -> Draft:
+    def _draft(self, total: Array, sent: Array, claimed: int, **more: int) -> Draft:
         """Updates first, beside the old state, so that one tally covers the whole step."""
         crew = self.crew
         update = crew.job.update(crew.step, total)
@@ -123,6 +124,8 @@ class Stepper:
             copy=draw(update.total_checksum),
             state=vote,
             bad_updates=failed,
+            # The total shows any one gradient that changed, but two such errors can cancel.
+            changed=crew.job.checksum(sent) != claimed,
             **more,
         )
         unanimous = crew.tally.unanimous
@@ -203,7 +206,7 @@ class Stepper:
 
         total[...] = np.frombuffer(crew.board.meet(values.tobytes(), add), total.dtype)
         joining.begin_attempt(crew)
-        draft = self._draft(total, claimed)
+        draft = self._draft(total, values, claimed)
         if not draft.sum_is_right:
             crew.job.discard()
             raise StoppedError(inquest.finding)

@@ -168,6 +168,31 @@ def test_an_update_that_adds_up_but_is_wrong_is_outvoted(
     assert run.sha256 == fault_free
 
 
+def test_two_errors_that_cancel_in_the_sum_are_both_named(tmp_path, monkeypatch):
+    exchange = Butterfly.exchange
+
+    def faulty(group, step, gradient):
+        gradient[7] += (step == 6) * {4: 1, 5: -1}.get(group.rank, 0)
+        return exchange(group, step, gradient)
+
+    monkeypatch.setattr(Butterfly, "exchange", faulty)
+    assert Run(tmp_path).convicted == {"h2w0", "h2w1"}
+
+
+def test_an_open_update_is_heard_though_one_replica_has_another_total(tmp_path, fault_free):
+    broken = []
+
+    def break_once(line):
+        if line["kind"] == "alarm" and not broken:
+            broken.append(line)
+            raise PeerLostError("as if this worker had been cut off")
+
+    own_copy = fault("reduced_grad", ["h1w0"], on_recompute="identical")
+    run = Run(tmp_path, fault("weights"), own_copy, on_named="repair", watch=break_once)
+    assert run.convicted == {"h1w0", "h2w1"}
+    assert run.sha256 == fault_free
+
+
 def test_several_chips_wrong_in_one_step(tmp_path, fault_free):
     faults = [
         fault("weight_grad", ["h0w0", "h0w1"]),
