@@ -1,74 +1,189 @@
 """What the whole audit costs a Llama: torchrun --standalone --nproc-per-node 3 bench/pytorch.py
 
-A plain job and an audited one take turns in the same processes, so both meet the same noise.
-Times are rank 0's CPU seconds.
+Whole steps, exchange and AdamW included, take turns in the same processes: plain, with
+deterministic kernels, under sdcguard, and audited. Each is compared with its own round's.
 """
 
 import argparse
+import contextlib
+import logging
 import os
 import statistics
 import tempfile
 import time
-from pathlib import Path
+from collections import defaultdict
 
 import torch
 import torch.distributed as dist
-from torch.utils._python_dispatch import _disable_current_modes
+from sdcguard import SDCGuard
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+from torch.nn.parallel import DistributedDataParallel
+from torch.utils._python_dispatch import (
+    TorchDispatchMode,
+    _disable_current_modes,
+    is_traceable_wrapper_subclass_type,
+)
 
-from replayaudit.sampling import MAX_WINDOW_STEPS, Sampling
+from replayaudit.sampling import MAX_WINDOW_STEPS, Sample, Sampling
 from replayaudit.torch import Audit
-from standin.config import Config
-from standin.llama_job import LlamaJob
+from replayaudit.torch.screen import DEFAULT_LEVEL
+from standin import llama
 
-DEFAULTS = {"parallel": "ddp", "dtype": "float32", "width": 2048, "rows": 1024, "steps": 12}
+#: The preflight comes first, and then the screen compiles its checks.
+WARM_STEPS = 3
 
 parser = argparse.ArgumentParser(description=__doc__)
-for flag, default in DEFAULTS.items():
-    parser.add_argument(f"--{flag}", type=type(default), default=default)
-parser.add_argument("--screen", default="auto", help="a level, or none")
-args = vars(parser.parse_args())
-screen = args.pop("screen")
+parser.add_argument("--parallel", default="ddp", choices=["ddp", "fsdp"])
+parser.add_argument("--dtype", default="bfloat16", choices=["bfloat16", "float32"])
+parser.add_argument("--width", type=int, default=2048)
+parser.add_argument("--layers", type=int, default=1)
+parser.add_argument("--rows", type=int, default=4, help="sequences on each rank in a step")
+parser.add_argument("--length", type=int, default=1024)
+parser.add_argument("--threads", type=int, default=1, help="for each rank")
+parser.add_argument("--rounds", type=int, default=5)
+parser.add_argument("--samples", type=int, default=3, help="sampled steps, after the rounds")
+parser.add_argument("--screen", default=DEFAULT_LEVEL, help="a level, or none")
+options = parser.parse_args()
 
+
+class Job:
+    def __init__(self):
+        dtype = getattr(torch, options.dtype)
+        self.llama = self.model = llama.model(options.width, options.layers, dtype).train()
+        if options.parallel == "ddp":
+            self.model = DistributedDataParallel(self.llama)
+        else:
+            mesh = init_device_mesh("cpu", (dist.get_world_size(),))
+            for module in (*self.llama.model.layers, self.llama):
+                fully_shard(module, mesh=mesh)
+        self.optimizer = torch.optim.AdamW(self.model.parameters(), 0.25 / options.width)
+
+    def gradient(self, tokens):
+        self.model(tokens, labels=tokens).loss.backward()
+
+    def step(self, step):
+        self.gradient(llama.batch(step, dist.get_rank(), options.rows, options.length))
+        self.optimizer.step()
+        self.optimizer.zero_grad()
+
+
+class Stopwatch(TorchDispatchMode):
+    """Whole steps vary by more than the audit costs, so also time the job's own operators.
+
+    What is left of the thread's processor time is the audit's, and a little of Python's.
+    """
+
+    def __init__(self):
+        super().__init__()
+        self.spent_s, self._seen = 0.0, set()
+
+    def beneath(self, step, during):
+        """Only the first run of each half is the job's own."""
+        own = during in ("train", "update") and (step, during) not in self._seen
+        self._seen.add((step, during))
+        return self if own else contextlib.nullcontext()
+
+    def __torch_dispatch__(self, func, types, args=(), kwargs=None):
+        if any(map(is_traceable_wrapper_subclass_type, types)):
+            return NotImplemented
+        start = time.thread_time()
+        result = func(*args, **(kwargs or {}))
+        self.spent_s += time.thread_time() - start
+        return result
+
+
+def timed(name, job, step, context=None):
+    dist.barrier()
+    stopwatch.spent_s, start, thread_start = 0.0, time.perf_counter(), time.thread_time()
+    with context or contextlib.nullcontext():
+        job.step(step)
+    outside_s = time.thread_time() - thread_start - stopwatch.spent_s
+    with _disable_current_modes():
+        mine = torch.tensor([time.perf_counter() - start, stopwatch.spent_s, outside_s])
+        dist.all_reduce(mine)
+    means = (mine / dist.get_world_size()).tolist()
+    for table, seconds in zip((wall, inside, outside), means, strict=True):
+        table[name].append(seconds)
+    say(f"step {step + 1}, {name}: {means[0]:.2f} s, {means[2]:.2f} outside the job's operators")
+
+
+def rivals(step):
+    with _disable_current_modes():
+        timed("deterministic", plain, step, stopwatch)
+        torch.use_deterministic_algorithms(False)
+        timed("plain", plain, step, stopwatch)
+        guard.protect(plain.llama)
+        timed("sdcguard", plain, step, guard.on_step(step))
+        guard.unprotect()
+        torch.use_deterministic_algorithms(True)
+
+
+def say(line):
+    if dist.get_rank() == 0:
+        print(line, flush=True)
+
+
+def spread(shares):
+    return f"{statistics.median(shares):+.1%} ({min(shares):+.1%} to {max(shares):+.1%})"
+
+
+def added(name, base):
+    return spread([own / other - 1 for own, other in zip(wall[name], wall[base], strict=True)])
+
+
+def summary():
+    own_s = [a - b for a, b in zip(outside["audited"], outside["deterministic"], strict=True)]
+    own = [a / b for a, b in zip(own_s, inside["audited"], strict=True)]
+    step_s = statistics.median(wall["deterministic"])
+    flops = 6 * options.rows * options.length * sum(p.numel() for p in plain.model.parameters())
+    # A sample's waits for other ranks count too, so take out only the job's own share of the step.
+    late = {k: [a - b for a, b in zip(wall[k], inside[k], strict=True)] for k in wall}
+    extra_s = statistics.mean(late["sampled"]) - statistics.mean(late["audited"])
+    sample = extra_s / step_s
+    say(f"{vars(options)}, {dist.get_world_size()} ranks, PyTorch {torch.__version__}")
+    say(f"a step: {step_s:.1f} s, {flops / step_s / options.threads / 1e9:.0f} GFLOP/s a core")
+    say(f"exchange and waits: {statistics.median(late['deterministic']) / step_s:.1%} of it")
+    say(f"the screen {audit.report.describe() if audit.report else 'is off'}")
+    say(f"deterministic kernels, against plain: {added('deterministic', 'plain')}")
+    say(f"sdcguard on every step, against plain: {added('sdcguard', 'plain')}")
+    say(f"a sound audited step, against deterministic: {added('audited', 'deterministic')}")
+    say(f"  the audit's own time, against the job's operators in the same step: {spread(own)}")
+    say(f"a sample: {sample:.2f} steps; the first step: {wall['warm-up'][0] / step_s:.1f}")
+    say(f"in all, by own time: {statistics.median(own) + sample / MAX_WINDOW_STEPS:.2%}")
+
+
+logging.getLogger("replayaudit").setLevel(logging.ERROR)
+torch.set_num_threads(options.threads)
 torch.use_deterministic_algorithms(True)
 dist.init_process_group("gloo")
-config = Config(workload="llama", hosts=dist.get_world_size(), layers=1, micro_batches=2, **args)
-plain, audited = LlamaJob(config), LlamaJob(config)
-sampled_step = config.steps - 1
-
-
-def cpu_s(job, gradient, step):
-    start = time.process_time()
-    gradient(*job.batches(step))
-    job.update()
-    return time.process_time() - start
-
+plain, audited, stopwatch, guard = Job(), Job(), Stopwatch(), SDCGuard(every=1)
+wall, inside, outside = defaultdict(list), defaultdict(list), defaultdict(list)
+# A sample comes once in a window. Here they come in a row, and are weighed afterwards.
+sampled_from = WARM_STEPS + options.rounds
+Sampling.at = lambda self, step: Sample([0], step) if step > sampled_from else None
 
 with tempfile.TemporaryDirectory() as own:
     folder = [own]
     dist.broadcast_object_list(folder)
-    if dist.get_rank() == 0:
-        keys = (os.urandom(16) for _ in range(10_000))
-        key = next(key for key in keys if Sampling(key, 1, 0, 200).at(sampled_step))
-        Path(own, "key").write_bytes(key)
-    dist.barrier()
     os.environ |= {"REPLAYAUDIT_HOST": "h{rank}", "REPLAYAUDIT_SPOOL": own}
-    level = None if screen == "none" else screen
-    audit = Audit(audited.model, audited.optimizer, run="bench", folder=folder[0], screen=level)
-    gradient = audit.gradient(audited.gradient)
-    ratios, plain_s = [], []
-    for step in audit.steps(config.steps):
-        ratios.append(cpu_s(audited, gradient, step))
-        with _disable_current_modes():
-            plain_s.append(cpu_s(plain, plain.gradient, step))
-        ratios[-1] /= plain_s[-1]
-
-if dist.get_rank() == 0:
-    # The screen compiles its checks in the first few steps. A sampled update is replayed a step on.
-    sound = statistics.median(ratios[3 : sampled_step - 1])
-    sample = ratios[sampled_step - 1] + ratios[sampled_step] - 2 * sound
-    print(
-        f"{args}, screen {screen}: a plain step takes {statistics.median(plain_s):.2f} s. A sound "
-        f"step costs {sound - 1:.1%} more, a sample {sample:.2f} steps, and the first step "
-        f"{ratios[0]:.1f}. In all: {sound - 1 + sample / MAX_WINDOW_STEPS:.1%}"
+    audit = Audit(
+        audited.model,
+        audited.optimizer,
+        run="bench",
+        folder=folder[0],
+        screen=None if options.screen == "none" else options.screen,
+        beneath=stopwatch.beneath,
     )
+    audited.gradient = audit.gradient(audited.gradient)
+    for step in audit.steps(sampled_from + options.samples):
+        name = "warm-up" if step < WARM_STEPS else "audited" if step < sampled_from else "sampled"
+        timed(name, audited, step)
+        if name == "audited":
+            rivals(step)
+        elif step == 1:
+            with _disable_current_modes():
+                plain.step(step)  # AdamW makes its state, and DDP its buckets
+                plain.step(step)
+summary()
 dist.destroy_process_group()
