@@ -1,7 +1,7 @@
 PYTHON ?= python3
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 
-NATIVE := go.mod go.sum $(wildcard python/*/*.[ch]) \
+NATIVE := go.mod go.sum $(wildcard python/*/*.[ch] python/*/*/*.c) \
 	$(shell find cmd internal -type f -not -name '*_test.go' -not -path '*/testdata/*')
 
 .PHONY: all torch test lint test-python test-go demo proto lock clean
@@ -63,7 +63,7 @@ lock:
 		| grep -vxFf requirements.lock > requirements-torch.lock
 
 clean:
-	rm -rf .venv bin build dist out python/*/*.so
+	rm -rf .venv bin build dist out python/*/*.so python/*/*/*.so
 
 # Over 10,000 single injections, and a million fault-free worker-steps. About 15 minutes on 8 cores.
 .PHONY: campaign

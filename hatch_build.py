@@ -30,7 +30,7 @@ def has_go(root):
 
 def build_kernels(root):
     compiler = c_compiler() or [sys.executable, "-m", "ziglang", "cc"]
-    for source in sorted(root.glob("python/*/*.c")):
+    for source in sorted(root.glob("python/**/*.c")):
         library = source.with_name(f"lib{source.stem}.so")
         # A running worker has the old file mapped, so replace it and never write into it.
         fresh = library.with_suffix(".new.so")

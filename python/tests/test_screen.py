@@ -1,6 +1,7 @@
 """The floating-point self-check: silent on right arithmetic, and loud on wrong."""
 
 import warnings
+from functools import partial
 
 import pytest
 import torch
@@ -10,7 +11,8 @@ from torch.distributed.tensor import DTensor, Replicate, Shard, init_device_mesh
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils.checkpoint import checkpoint, create_selective_checkpoint_contexts
 
-from replayaudit.torch.screen import Level, Screen, fusing, products
+from replayaudit.torch import folds, fusing
+from replayaudit.torch.screen import Level, Screen, products
 from standin import llama
 from standin.torch_injector import computed
 
@@ -220,9 +222,8 @@ def test_sees_the_local_tensors_of_a_dtensor(tmp_path):
 
 
 def test_the_two_halves_that_a_gpu_multiplies_keep_16_bits_of_a_checksum():
-    b, signs = random(96, 200), random(products.TILE).sign().float()
-    whole, _ = products._checksums(b, signs)
-    high, low = products._split_checksums(b, signs)[0].float().chunk(2, -1)
+    whole = random(96, 4, dtype=torch.float32)
+    high, low = products._halves(whole)[0].float().chunk(2, -1)
     assert ((high + low - whole).abs() <= whole.abs() * 2**-16).all()
 
 
@@ -244,10 +245,35 @@ def test_fused_checks_give_the_same_answers(monkeypatch):
         for target, wrong in enumerate([["aten.mm.default"], ["aten.silu.default"], []] * 2):
             findings = screened(lambda: F.silu(x @ y), Fault(target % 3)).findings
             assert [finding.operator for finding in findings] == wrong
-    assert len(fusing._kernels) == 4
+    assert len(fusing._kernels) == {"cpu": 4, "cuda": 6}[DEVICE]
     if any("InvalidCxxCompiler" in str(warning.message) for warning in caught):
         pytest.skip("no C++ compiler")
     assert not [warning for warning in caught if "replayaudit" in str(warning.message)]
+
+
+def test_a_new_step_size_needs_no_new_kernel(monkeypatch):
+    monkeypatch.setattr(fusing, "SMALLEST", 0)
+    monkeypatch.setattr(fusing, "_kernels", {})
+    x, y = random(64), random(64).exp()
+    for step in range(1, 5):
+        update = partial(x.addcdiv_, y, y, value=1 / step)
+        assert not screened(update).findings
+        assert screened(update, Fault(0)).findings
+    assert len(fusing._kernels) == 1
+
+
+@pytest.mark.parametrize("dtype", DTYPES)
+@pytest.mark.parametrize("order", ["rows", "columns"])
+def test_a_large_product_is_checked_to_its_last_corner(order, dtype):
+    """Its sides cut the CPU's blocks and bands short."""
+    a, b = random(1088, 1088, dtype=dtype), random(2112, 1088, dtype=dtype)
+    a, b = (a, b.T.contiguous()) if order == "rows" else (a.T, b.T)
+    c, signs = a @ b, random(folds.TILE).sign().float()
+    assert not products.check(a, b, c, None, signs)[0]
+    for place in (0, 0), (-1, -1):
+        damaged = c.clone()
+        damaged[place] += 0.3 * c.abs().mean()
+        assert products.check(a, b, damaged, None, signs)[0]
 
 
 def test_compiled_code_stays_compiled_and_the_report_says_so():

@@ -79,7 +79,7 @@ def test_playing_leaves_the_random_state_alone():
 def test_a_fold_counts_each_element_once_in_its_bucket(shape):
     pieces = torch.randint(-9, 9, shape).bfloat16()
     padded = nn.functional.pad(pieces.double(), (0, -shape[1] % 4096)).view(-1, 4096)
-    assert _fold(pieces, sizes=True).tolist() == [
+    assert _fold(pieces).tolist() == [
         padded.sum(0).tolist(),
         padded.abs().sum(0).tolist(),
     ]

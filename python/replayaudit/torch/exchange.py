@@ -11,6 +11,8 @@ from torch._ops import OpOverload
 from torch.distributed.distributed_c10d import _resolve_process_group
 
 from replayaudit.digest import draw
+from replayaudit.torch.folds import TILE, Size, fold
+from replayaudit.torch.fusing import fused
 from replayaudit.torch.prints import Print, fingerprint, tensors_in, unwatched
 
 NAMESPACES = {"c10d", "_c10d_functional", "_dtensor"}
@@ -40,8 +42,8 @@ _OPERATORS: dict[str, tuple[str, int | None, int | None]] = {
 }
 _SUM, _AVERAGE = 0, 1
 _BUCKETS = 4096
-#: A chunk stays in a CPU's cache between its two sums.
-_CHUNK_ROWS = {"cpu": 32, "cuda": 4096}
+#: The most rows that are added up in float32.
+_CHUNK_ROWS = {"cpu": TILE, "cuda": 4096}
 
 
 class Collective:
@@ -131,7 +133,7 @@ class Sums:
         split = call.size if call.pattern == "scatter" else 1
         with unwatched():
             for tensor in call.sent:
-                total, size = _fold(tensor.detach().reshape(split, -1), sizes=True)
+                total, size = _fold(tensor.detach().reshape(split, -1))
                 # The collective rounds once for each rank, and the two folds once for each row.
                 limits, terms = torch.finfo(tensor.dtype), tensor.numel() // _BUCKETS + split
                 rows = min(terms, _CHUNK_ROWS[tensor.device.type])
@@ -145,7 +147,7 @@ class Sums:
             share = call.scale / (call.size if call.pattern == "reduce" else 1)
             with unwatched():
                 for tensor in call.received:
-                    self._books[0] -= _fold(tensor.detach().reshape(1, -1), sizes=False)[0] * share
+                    self._books[0] -= _fold(tensor.detach().reshape(1, -1))[0] * share
 
     def wrong(self) -> Print:
         """A collective. On a GPU it does not wait."""
@@ -161,9 +163,15 @@ class Sums:
         return bool(call.scale) and here and not unclear
 
 
-def _fold(pieces: Tensor, sizes: bool) -> Tensor:
-    """Each bucket's sum over all pieces and, with `sizes`, the sum of its absolute values."""
+def _fold(pieces: Tensor) -> Tensor:
+    """Each bucket's sum over all pieces, and the sum of its absolute values."""
     folded = pieces.new_zeros(2, _BUCKETS, dtype=torch.float64)
+    tiled = pieces.shape[1] - pieces.shape[1] % (TILE * _BUCKETS)
+    if tiled and pieces.dtype != torch.float64:
+        matrices = pieces[:, :tiled].unflatten(1, (-1, _BUCKETS)).mT
+        both = fold(matrices, pieces.new_ones(TILE, dtype=torch.float32), Size.MAGNITUDE)
+        folded += torch.stack(fused(_total, *both))
+        pieces = pieces[:, tiled:]
     rows = pieces.shape[1] // _BUCKETS
     body = pieces[:, : rows * _BUCKETS].unflatten(1, (rows, _BUCKETS))
     most = _CHUNK_ROWS[pieces.device.type]
@@ -173,6 +181,9 @@ def _fold(pieces: Tensor, sizes: bool) -> Tensor:
     for chunk in (*chunks, *pieces[:, None, rows * _BUCKETS :].split(most)):
         wide = chunk.to(torch.promote_types(chunk.dtype, torch.float32))
         folded[0, : chunk.shape[2]] += wide.sum((0, 1))
-        if sizes:
-            folded[1, : chunk.shape[2]] += wide.abs().sum((0, 1))
+        folded[1, : chunk.shape[2]] += wide.abs().sum((0, 1))
     return folded
+
+
+def _total(*folds: Tensor) -> list[Tensor]:
+    return [each.mT.double().sum((0, 1)) for each in folds]

@@ -5,7 +5,7 @@ import ctypes
 import functools
 from collections.abc import Iterator
 from contextlib import AbstractContextManager
-from typing import Any
+from typing import Any, cast
 
 import torch
 import xxhash
@@ -13,14 +13,17 @@ from torch import Tensor
 from torch.distributed.tensor import DTensor
 
 from replayaudit.digest import draw
+from replayaudit.torch.fusing import fused
+from replayaudit.torch.memory import side_by_side
 
 #: A number, or one that is still on the device. `resolve` turns the second kind into the first.
 Print = int | Tensor
 #: A tensor, and a wrong print that this chip took of it.
 Slip = tuple[Tensor, Print]
 
+_PIECE_BYTES = 4 << 20
 _ROW_WORDS = 4096
-_CHUNK_ROWS = 4096
+_CHUNK_ROWS = 1 << 14
 _WORD = {1: torch.uint8, 2: torch.int16}
 _slips: list[Slip] | None = None  # not per thread, because a backward pass may run on another
 
@@ -79,7 +82,7 @@ def _fingerprint(tensor: Tensor) -> Print:
         tensor = local(tensor).detach()
         tensor = (tensor if tensor.layout == torch.strided else tensor.to_dense()).contiguous()
         if tensor.is_cpu or not tensor.numel():
-            return xxhash.xxh3_64_intdigest(host_bytes(tensor))
+            return _on_host(host_bytes(tensor))
         words = tensor.reshape(-1).as_strided([tensor.numel()], [1])
         words = words.view(_WORD.get(tensor.element_size(), torch.int32))
         return _on_device(words)
@@ -111,17 +114,32 @@ def combine(prints: list[Print]) -> int:
     return draw(*map(int, prints))
 
 
+def _on_host(raw: memoryview) -> int:
+    if len(raw) <= _PIECE_BYTES:
+        return xxhash.xxh3_64_intdigest(raw)
+    pieces = [raw[start : start + _PIECE_BYTES] for start in range(0, len(raw), _PIECE_BYTES)]
+    return draw(*side_by_side(xxhash.xxh3_64_intdigest, pieces))
+
+
 def _on_device(words: Tensor) -> Tensor:
     """Sums the words modulo 2^64, each times an odd weight for its row and one for its column."""
     columns, rows = _weights(words.device)
-    total = words.new_zeros((), dtype=torch.int64)
-    for chunk in words.split(_ROW_WORDS * _CHUNK_ROWS):
-        whole = len(chunk) // _ROW_WORDS
-        body, rest = chunk[: whole * _ROW_WORDS], chunk[whole * _ROW_WORDS :]
-        total = total * rows[-1] + (rest * columns[: len(rest)]).sum()
-        if whole:
-            total += ((body.view(whole, -1) * columns).sum(1) * rows[:whole]).sum()
-    return total
+    total, *others = (
+        fused(_weighted_sum, chunk, columns, rows)[0]
+        for chunk in words.split(_ROW_WORDS * _CHUNK_ROWS)
+    )
+    for other in others:
+        total = total * rows[-1] + other
+    return cast(Tensor, total)
+
+
+def _weighted_sum(words: Tensor, columns: Tensor, rows: Tensor) -> tuple[Tensor]:
+    whole = len(words) // _ROW_WORDS
+    body, rest = words[: whole * _ROW_WORDS], words[whole * _ROW_WORDS :]
+    total = (rest * columns[: len(rest)]).sum() if len(rest) else 0
+    if whole:
+        total += ((body.view(whole, -1) * columns).sum(1) * rows[:whole]).sum()
+    return (cast(Tensor, total),)
 
 
 @functools.cache

@@ -11,7 +11,7 @@ import torch
 from torch import Tensor
 from torch.utils._pytree import TreeSpec, tree_flatten, tree_unflatten
 
-from replayaudit.torch.screen.fusing import fused
+from replayaudit.torch.fusing import fused
 from replayaudit.torch.screen.rounding import TINY, WIDER, half_ulp, unit
 
 aten = torch.ops.aten
@@ -26,11 +26,18 @@ class Rule:
     size: Callable[..., Any] = lambda true, *args, **kwargs: true.abs()
     #: Whether 16-bit kernels are known to keep their inner values in float32.
     wide_inside: bool = False
+    #: The operator, written so that its numbers may be tensors. Then one compiled check serves for
+    #: every step size.
+    formula: Callable[..., Any] | None = None
 
 
 def _terms(true: Tensor, first: Any, *rest: Any, **kwargs: Any) -> Any:
     """For first + something, which may cancel."""
     return abs(first) + (true - first).abs()
+
+
+def _times(factor: Any, x: Tensor) -> Any:
+    return x if factor is None else factor * x
 
 
 def _exponential(true: Tensor, x: Tensor) -> Tensor:
@@ -65,12 +72,12 @@ _EXACT = (
 )
 RULES: dict[Any, Rule] = {
     **dict.fromkeys(_EXACT, Rule()),
-    aten.mul: Rule(2, wide_inside=True),
-    aten.add: Rule(3, _terms, wide_inside=True),
-    aten.sub: Rule(3, _terms, wide_inside=True),
-    aten.div: Rule(4, wide_inside=True),
-    aten.addcmul: Rule(6, _terms),
-    aten.addcdiv: Rule(8, _terms),
+    aten.mul: Rule(2, wide_inside=True, formula=lambda x, y: x * y),
+    aten.add: Rule(3, _terms, True, lambda x, y, alpha=None: x + _times(alpha, y)),
+    aten.sub: Rule(3, _terms, True, lambda x, y, alpha=None: x - _times(alpha, y)),
+    aten.div: Rule(4, wide_inside=True, formula=lambda x, y, rounding_mode=None: x / y),
+    aten.addcmul: Rule(6, _terms, formula=lambda x, y, z, value=None: x + _times(value, y) * z),
+    aten.addcdiv: Rule(8, _terms, formula=lambda x, y, z, value=None: x + _times(value, y) / z),
     aten.lerp: Rule(
         8, lambda true, start, end, weight: (start.abs() + end.abs()) * (1 + abs(weight))
     ),
@@ -98,11 +105,21 @@ def check(operator: Any, args: Any, kwargs: dict[str, Any], out: Tensor) -> Tens
     tensors = [leaf for leaf in leaves if isinstance(leaf, Tensor)]
     if any(tensor.device != out.device or tensor.is_complex() for tensor in tensors):
         return None
-    (wrong,) = fused(_compare, operator, spec, out, *leaves)
+    # An operand of another type, or a Python number, may be rounded before it is used.
+    alike = all(tensor.dtype == out.dtype for tensor in tensors)
+    plain = alike and not any(type(leaf) in (int, float) for leaf in leaves)
+    if RULES[operator.overloadpacket].formula:
+        leaves = [
+            out.new_full((), leaf, dtype=torch.float64) if type(leaf) is float else leaf
+            for leaf in leaves
+        ]
+    (wrong,) = fused(_compare, operator, spec, plain, out, *leaves)
     return wrong  # type: ignore[no-any-return]
 
 
-def _compare(operator: Any, spec: TreeSpec, out: Tensor, *leaves: Any) -> tuple[Tensor]:
+def _compare(
+    operator: Any, spec: TreeSpec, plain: bool, out: Tensor, *leaves: Any
+) -> tuple[Tensor]:
     rule = RULES[operator.overloadpacket]
     wide = WIDER[out.dtype] if rule.roundings else torch.float32
     # Only indices and masks stay as they are.
@@ -116,12 +133,9 @@ def _compare(operator: Any, spec: TreeSpec, out: Tensor, *leaves: Any) -> tuple[
     args, kwargs = tree_unflatten(widened, spec)
     if operator.overloadpacket in (aten._softmax, aten._log_softmax):
         args = (*args[:2], False)
-    true = operator(*args, **kwargs)
+    true = (rule.formula or operator)(*args, **kwargs)
     size = rule.size(true, *args, **kwargs)
     tolerance = half_ulp(true, out.dtype)
-    # An operand of another type, or a Python number, may be rounded before it is used.
-    alike = all(leaf.dtype == out.dtype for leaf in leaves if isinstance(leaf, Tensor))
-    plain = alike and not any(type(leaf) in (int, float) for leaf in leaves)
     if not (plain and operator.overloadpacket in (aten.mul, aten.add, aten.sub)):
         inner = torch.float32 if rule.wide_inside and plain else out.dtype
         tolerance = tolerance + rule.roundings * (unit(inner) * size + TINY)

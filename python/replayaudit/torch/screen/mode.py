@@ -12,7 +12,10 @@ from torch._dynamo.utils import counters
 from torch.utils._python_dispatch import TorchDispatchMode, is_traceable_wrapper_subclass_type
 from torch.utils._pytree import tree_map_only
 
-from replayaudit.torch.screen import elementwise, foreach, fusing, products, recomputed, scaling
+from replayaudit.torch import fusing
+from replayaudit.torch.folds import TILE
+from replayaudit.torch.memory import copy_of
+from replayaudit.torch.screen import elementwise, foreach, products, recomputed, scaling
 from replayaudit.torch.screen.report import DEFAULT_LEVEL, LEVELS, Finding, Level, Report
 from replayaudit.torch.screen.rounding import WIDER
 
@@ -173,7 +176,7 @@ class Screen(TorchDispatchMode):
         """New in each step, so errors that cancel in one checksum do not cancel for ever."""
         if device not in self._signs:
             generator = torch.Generator(device).manual_seed(self._random.getrandbits(63))
-            coins = torch.randint(2, (products.TILE,), generator=generator, device=device)
+            coins = torch.randint(2, (TILE,), generator=generator, device=device)
             self._signs[device] = coins.float() * 2 - 1
         return self._signs[device]
 
@@ -214,7 +217,7 @@ def _listed(value: Any) -> list[Any]:
 def _before_overwriting(args: Any) -> Any:
     """The arguments, with copies of the first and of any that is another name for it."""
     overwritten = {tensor.data_ptr() for tensor in _listed(args[0])}
-    return tree_map_only(Tensor, lambda x: x.clone() if x.data_ptr() in overwritten else x, args)
+    return tree_map_only(Tensor, lambda x: copy_of(x) if x.data_ptr() in overwritten else x, args)
 
 
 def _is_real(value: Any) -> bool:

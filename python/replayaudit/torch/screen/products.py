@@ -4,21 +4,20 @@ docs/screen.md derives the tolerance.
 """
 
 import math
+from itertools import product
 
 import torch
 from torch import Tensor
 
-from replayaudit.torch.screen.fusing import fused
-from replayaudit.torch.screen.rounding import TINY, half_ulp, unit
-
-#: Columns in a tile. Halving it halves the tolerance, and doubles the checksums' arithmetic.
-TILE = 64
+from replayaudit.torch.folds import TILE, Size, fold, tiles_of
+from replayaudit.torch.fusing import fused
+from replayaudit.torch.screen.rounding import TINY, half_ulp, least_half_ulp, unit
 
 #: Standard deviations allowed to the accumulators' error: 2·exp(-8²/2) is 3e-14.
 _DEVIATIONS = 8
 
-#: A CPU widens this many values at a time. A copy of a whole operand is mostly page faults.
-_BAND_VALUES = 1 << 19
+#: Each core widens a block at a time, which stays in its cache. These are its sides in memory.
+_BLOCK = 256, 1024
 
 
 def check(
@@ -27,31 +26,39 @@ def check(
     """Whether `c` is wrong, and the mean tolerance as a share of its mean magnitude."""
     _refuse_narrow_sums(a)
     drift = _DEVIATIONS * unit(torch.float32) * math.sqrt(2 * (a.shape[-1] + TILE) / 3)
+    checksums, b_squares = fold(b, signs, Size.SQUARE)
     if a.is_cuda and a.dtype == torch.bfloat16:
         # Tensor cores take only bfloat16, so the checksums go through them in two halves.
-        halves, squares = fused(_split_checksums, b, signs)
         multiply = torch.mm if a.dim() == 2 else torch.bmm
-        expected = multiply(a, halves, out_dtype=torch.float32)
+        expected = multiply(a, fused(_halves, checksums)[0], out_dtype=torch.float32)
+        (a_squares,) = fused(_row_squares, a)
         drift += unit(torch.bfloat16) ** 2
     else:
-        checksums, squares = fused(_checksums, b, signs)
-        expected = _wide_product(a, checksums)
+        expected, a_squares = _wide_product(a, checksums)
         drift += _DEVIATIONS * _operand_unit(a.device)
-    (a_norms,) = fused(_row_norms, a)
-    b_norms = _norms(squares.sum(-2, keepdim=True), b.shape[-2] * TILE)
-    wrong, tolerance = fused(_compare, c, bias, signs, expected, a_norms, b_norms, drift)
+    squares = a_squares, b_squares.sum(-2, keepdim=True), a.shape[-1]
+    if bias is None:
+        sums = *fold(c, signs, Size.BINADE), None
+    else:
+        sums = fused(_fold_without_bias, c, bias, signs)
+    wrong, tolerance = fused(_compare, *sums, expected, *squares, drift, c.dtype)
     return wrong, tolerance
 
 
-def _wide_product(a: Tensor, checksums: Tensor) -> Tensor:
-    band = max(256, _BAND_VALUES * a.shape[-2] // a.numel())
-    if a.dtype == torch.float32 or a.is_cuda or a.shape[-2] <= band:
-        return a.float() @ checksums
-    wide = torch.empty_like(a[..., :band, :], dtype=torch.float32)
-    parts = [
-        wide[..., : part.shape[-2], :].copy_(part) @ checksums for part in torch.split(a, band, -2)
-    ]
-    return torch.cat(parts, -2)
+def _wide_product(a: Tensor, checksums: Tensor) -> tuple[Tensor, Tensor]:
+    """A times the checksums in float32, and the sum of the squares of each row of A."""
+    if a.is_cuda or a.dim() > 2 or a.numel() <= math.prod(_BLOCK):
+        return a.float() @ checksums, fused(_row_squares, a)[0]
+    sides = _BLOCK[0] * torch.get_num_threads(), _BLOCK[1]
+    height, width = sides if a.stride(1) == 1 else sides[::-1]
+    wide = torch.empty_like(a[:height, :width], dtype=torch.float32)
+    expected, squares = wide.new_zeros(len(a), checksums.shape[1]), wide.new_zeros(len(a), 1)
+    for row, column in product(range(0, len(a), height), range(0, a.shape[1], width)):
+        rows, columns = slice(row, row + height), slice(column, column + width)
+        block = wide[: len(a) - row, : a.shape[1] - column].copy_(a[rows, columns])
+        expected[rows].addmm_(block, checksums[columns])
+        squares[rows] += block.square_().sum(1, keepdim=True)
+    return expected, squares
 
 
 def _refuse_narrow_sums(a: Tensor) -> None:
@@ -71,63 +78,47 @@ def _operand_unit(device: torch.device) -> float:
     return {"tf32": 2.0**-10, "bf16": 2.0**-8}.get(backend.matmul.fp32_precision, 0.0)
 
 
-def _tiles(matrix: Tensor) -> Tensor:
-    """[..., rows, tiles, TILE]"""
-    if short := -matrix.shape[-1] % TILE:
-        matrix = torch.nn.functional.pad(matrix, (0, short))
-    return torch.unflatten(matrix.float(), -1, (-1, TILE))
+def _row_squares(a: Tensor) -> tuple[Tensor]:
+    return (a.float().square().sum(-1, keepdim=True),)
 
 
-def _norms(squares: Tensor, terms: int) -> Tensor:
-    return (squares + terms * TINY).sqrt()  # Each square may have underflowed.
-
-
-def _row_norms(a: Tensor) -> tuple[Tensor]:
-    return (_norms(a.float().square().sum(-1, keepdim=True), a.shape[-1]),)
-
-
-def _checksums(b: Tensor, signs: Tensor) -> tuple[Tensor, Tensor]:
-    """B·R, and the sum of the squares that went into each element of it."""
-    tiles = _tiles(b)
-    if b.stride(-1) == 1:
-        return (tiles * signs).sum(-1), tiles.square().sum(-1)
-    # The same sums in the order of a transposed matrix's memory, which is 30 times as fast.
-    tiles = tiles.movedim(-3, -1)
-    return (tiles * signs[:, None]).sum(-2).mT, tiles.square().sum(-2).mT
-
-
-def _split_checksums(b: Tensor, signs: Tensor) -> tuple[Tensor, Tensor]:
-    checksums, squares = _checksums(b, signs)
+def _halves(checksums: Tensor) -> tuple[Tensor]:
     # Rounded by hand, because a compiler may drop a cast that is cast back.
     high = ((checksums.view(torch.int32) + 0x8000) & -0x10000).view(torch.float32)
-    return torch.cat([high, checksums - high], -1).bfloat16(), squares
+    return (torch.cat([high, checksums - high], -1).bfloat16(),)
+
+
+def _fold_without_bias(c: Tensor, bias: Tensor, signs: Tensor) -> tuple[Tensor, Tensor, Tensor]:
+    """As `fold` gives for the bare product, and the size of what was added to each tile."""
+    tiles, added = tiles_of(c), tiles_of(bias.expand(c.shape))
+    # The product may be rounded before the bias is added, as well as after.
+    rounding = half_ulp(tiles, c.dtype) + half_ulp(tiles - added, c.dtype)
+    return ((tiles - added) * signs).sum(-1), rounding.sum(-1) / unit(c.dtype), added.abs().sum(-1)
 
 
 def _compare(
-    c: Tensor,
-    bias: Tensor | None,
-    signs: Tensor,
+    sums: Tensor,
+    binades: Tensor,
+    added: Tensor | None,
     expected: Tensor,
-    a_norms: Tensor,
-    b_norms: Tensor,
+    a_squares: Tensor,
+    b_squares: Tensor,
+    inner: int,
     drift: float,
+    dtype: torch.dtype,
 ) -> tuple[Tensor, Tensor]:
-    tiles = _tiles(c)
-    if expected.shape[-1] != tiles.shape[-2]:
+    if expected.shape != sums.shape:
         high, low = expected.chunk(2, -1)
         expected = high + low
-    rounding = half_ulp(tiles, c.dtype)
-    reach = a_norms * b_norms  # No partial sum of the product is larger.
-    if bias is not None:
-        added = _tiles(bias.expand(c.shape))
-        tiles = tiles - added
-        rounding = rounding + half_ulp(tiles, c.dtype)  # The product may be rounded first.
-        reach = reach + added.abs().sum(-1)
-    rounding = rounding.sum(-1)
+    # No partial sum of the product is larger. Each square may have underflowed.
+    reach = (a_squares + inner * TINY).sqrt() * (b_squares + inner * TILE * TINY).sqrt()
+    if added is not None:
+        reach = reach + added
+    rounding = binades * unit(dtype) + TILE * least_half_ulp(dtype)
     tolerance = rounding + drift * reach
-    error = ((tiles * signs).sum(-1) - expected).abs()
+    error = (sums - expected).abs()
     # Inf and NaN are right only if the operands were large enough, or not finite themselves.
-    wrong = torch.where(error < math.inf, error > tolerance, reach < torch.finfo(c.dtype).max)
+    wrong = torch.where(error < math.inf, error > tolerance, reach < torch.finfo(dtype).max)
     # Half an ulp is on average 0.72 units of a value's magnitude.
-    magnitude = rounding.sum() / (0.72 * unit(c.dtype) * TILE)
+    magnitude = rounding.sum() / (0.72 * unit(dtype) * TILE)
     return wrong.any(), tolerance.sum() / magnitude

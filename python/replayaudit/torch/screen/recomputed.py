@@ -14,7 +14,7 @@ from torch import Tensor
 from torch.utils import checkpoint
 from torch.utils._python_dispatch import _get_current_dispatch_mode_stack
 
-from replayaudit.torch.screen.fusing import fused
+from replayaudit.torch.fusing import fused
 
 _BITS = {torch.bfloat16: torch.int16, torch.float16: torch.int16, torch.float32: torch.int32}
 

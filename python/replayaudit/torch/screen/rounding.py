@@ -30,4 +30,8 @@ def half_ulp(values: Tensor, dtype: torch.dtype) -> Tensor:
         u = unit(values.dtype)
         q = values * (0.5 + u)
         half = (q - q * (1 - u)).abs() * (unit(dtype) / u)
-    return half + max(FLOOR, torch.finfo(dtype).tiny * unit(dtype))
+    return half + least_half_ulp(dtype)
+
+
+def least_half_ulp(dtype: torch.dtype) -> float:
+    return max(FLOOR, torch.finfo(dtype).tiny * unit(dtype))

@@ -10,7 +10,8 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from replayaudit.torch.screen.fusing import fused
+from replayaudit.torch.fusing import fused
+from replayaudit.torch.memory import blank_like
 from replayaudit.torch.screen.rounding import FLOOR
 
 aten = torch.ops.aten
@@ -93,10 +94,7 @@ def check(operator: Any, args: Any, kwargs: dict[str, Any], outs: list[Any]) -> 
 
 
 def _scaled(x: Tensor, factor: float) -> Tensor:
-    """Laid out and aligned as `x` is, since a kernel may choose its order of addition by those."""
-    offset = int(x.storage_offset()) % 64
-    span = 1 + sum((size - 1) * stride for size, stride in zip(x.shape, x.stride(), strict=True))
-    copy = x.new_empty(offset + span).as_strided(x.shape, x.stride(), offset)
+    copy = blank_like(x)
     once = tuple(slice(None) if stride else slice(1) for stride in x.stride())
     torch.mul(x[once], factor, out=copy[once])
     return copy

@@ -13,7 +13,7 @@ import torch
 from torch import Tensor
 
 #: Smaller operands stay in the cache, so fusing would never repay the seconds that it takes.
-SMALLEST = int(os.environ.get("REPLAYAUDIT_FUSE_FROM", 1 << 20))
+SMALLEST = int(os.environ.get("REPLAYAUDIT_FUSE_FROM", 1 << 18))
 
 _MOST_KERNELS = 512
 _MOST_SIGHTINGS = 65536
@@ -30,7 +30,7 @@ def fused(check: Callable[..., Any], *args: Any) -> Any:
         return check(*args)
     key = check, *(_layout(arg) if isinstance(arg, Tensor) else arg for arg in args)
     if key not in _kernels:
-        # What comes in only one step, such as an odd batch or a step size, is not worth a kernel.
+        # What comes in only one step, such as an odd batch, is not worth a kernel.
         if key not in _seen_earlier or len(_kernels) >= _MOST_KERNELS:
             _seen_now.add(key)
             return check(*args)

@@ -1,0 +1,51 @@
+"""The audit's passes over large tensors, which small jobs never reach."""
+
+import pytest
+import torch
+
+from replayaudit.kernels import INSTRUCTION_SETS
+from replayaudit.torch import folds, memory, prints
+
+
+@pytest.fixture(autouse=True)
+def threads():
+    before = torch.get_num_threads()
+    torch.set_num_threads(2)
+    yield
+    torch.set_num_threads(before)
+
+
+@pytest.mark.parametrize("instructions", INSTRUCTION_SETS)
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float32])
+@pytest.mark.parametrize("size", folds.Size)
+def test_every_kernel_folds_as_the_tensor_code_does(monkeypatch, instructions, dtype, size):
+    monkeypatch.setattr(folds, "_kernel", folds._library[f"fold_{instructions}"])
+    monkeypatch.setattr(folds, "_PIECE_VALUES", 1 << 15)
+    signs = torch.randn(folds.TILE).sign()
+    # Small integers add up exactly in any order.
+    rows, columns = (torch.randint(-99, 99, s).to(dtype) for s in [(2, 331, 192), (2, 320, 203)])
+    for matrix in (rows, columns.mT, rows[1], rows[:, 1:], rows[..., :128]):
+        both = folds.fold(matrix, signs, size), folds.plain_fold(matrix, signs, size)
+        assert all(map(torch.equal, *both))
+
+
+@pytest.mark.parametrize("take", [prints.fingerprint, prints._on_device])
+def test_a_print_depends_on_every_piece_and_not_on_the_threads(monkeypatch, take):
+    monkeypatch.setattr(prints, "_CHUNK_ROWS", 256)
+    words = torch.randint(1 << 30, (3, 1 << 20), dtype=torch.int32)
+    flat = torch.cat([words.view(-1), words[0, :7]])
+    seen = [int(take(flat))]
+    torch.set_num_threads(1)
+    assert int(take(flat)) == seen[0]
+    for place in (0, 1 << 20, -8, -1):
+        flat[place] ^= 1
+        seen.append(int(take(flat)))
+    seen += [int(take(words.view(-1))), int(take(words[[1, 0, 2]].view(-1)))]
+    assert len(set(seen)) == len(seen)
+
+
+def test_a_large_copy_is_whole_and_its_own():
+    original = torch.arange(5 << 20)[3:]
+    copy = memory.copy_of(original)
+    original += 1
+    assert torch.equal(copy + 1, original)
