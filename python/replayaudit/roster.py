@@ -45,7 +45,7 @@ class Roster:
         self._ring = [rank for ranks in hosts for rank in ranks]
         self._place = np.argsort(self._ring)
         self._largest_host = max(map(len, hosts))
-        if 2 * self._largest_host > len(greetings):
+        if self.host_count > 1 and 2 * self._largest_host > len(greetings):
             raise ValueError(
                 "every chip needs an auditor on another host, but one host has more than half of "
                 "the chips; use at least two equal hosts, and three to name a faulty one"
@@ -62,6 +62,8 @@ class Roster:
     def audited_by(self, auditor: int, draw: int) -> int:
         """The rank that `auditor` replays. For one draw, every rank is some other host's task."""
         size, largest = len(self._ring), self._largest_host
+        if self.host_count == 1:  # any other chip, or its own
+            largest = min(1, size // 2)
         shift = largest + draw % (size - 2 * largest + 1)
         return self._ring[(int(self._place[auditor]) + shift) % size]
 

@@ -17,7 +17,7 @@ def save(crew: Crew, trusted: Sequence[int], rescue: bool) -> Path | None:
     """Has the `trusted` ranks, whose state is the voted one, write and verify a checkpoint."""
     chips, lineage = crew.roster.chips, crew.lineage
     writers = trusted[: checkpoint.MAX_SHARDS]
-    if len({chips[rank].host for rank in writers}) < 2:
+    if len({chips[rank].host for rank in writers}) < min(2, crew.roster.host_count):
         return None
     path = crew.folder.checkpoint_path(lineage.attempt, lineage.step)
     if crew.rank in writers:
@@ -30,7 +30,8 @@ def save(crew: Crew, trusted: Sequence[int], rescue: bool) -> Path | None:
     mine = Checkpoint()
     for shard, writer in enumerate(writers):
         after = [*writers[shard:], *writers[:shard]]
-        if crew.rank == next(rank for rank in after if chips[rank].host != chips[writer].host):
+        elsewhere = (rank for rank in after if chips[rank].host != chips[writer].host)
+        if crew.rank == next(elsewhere, writer):  # the judge certifies no job of one host
             expected = checkpoint.contents(crew.job.state(), lineage, shard, len(writers))
             for name, pieces in expected.items():
                 file = checkpoint.read_back(path / name, pieces)

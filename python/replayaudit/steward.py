@@ -97,7 +97,8 @@ class Steward:
             return False
         self._saved_step = crew.lineage.step
         if crew.rank == 0 and settings.checkpoint_keep:
-            feedback = crew.spool.feedback() if settings.honour_pin else None
+            may_be_pinned = settings.honour_pin and crew.roster.host_count > 1
+            feedback = crew.spool.feedback() if may_be_pinned else None
             if feedback and self.spared:
                 feedback.pinned.extend(map(str, crew.folder.path.glob(self.spared)))
             crew.folder.prune(settings.checkpoint_keep, feedback)

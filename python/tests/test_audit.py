@@ -373,6 +373,12 @@ def test_a_case_whose_checkpoint_is_damaged_stays_open(tmp_path, fault_free):
     assert run.sha256 == fault_free
 
 
-def test_one_host_is_refused(tmp_path):
-    with pytest.raises(ValueError, match="at least two equal hosts"):
-        Run(tmp_path, hosts=1)
+@pytest.mark.parametrize("chips", [1, 4])
+def test_one_host_trains_but_nobody_is_named_and_nothing_certified(tmp_path, service, chips):
+    job = {"id": f"alone-{chips}", "hosts": 1, "workers_per_host": chips, "on_named": "continue"}
+    run = Run(tmp_path, fault("weight_grad", ["h0w0"]), **job)
+    assert run.record.codes == {FINISHED}
+    assert run.hearings[0].note == "too few hosts to be witnesses"
+    service.catch_up(run.spools)
+    assert service.named(job["id"]) == []
+    assert set(service.grades(job["id"]).values()) == {"tainted"}
