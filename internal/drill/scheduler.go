@@ -84,6 +84,11 @@ func (j *job) run(ctx context.Context) (err error) {
 				why = "the trainer cannot run"
 				return fmt.Errorf("run %s cannot go on: %s", j.ID, detail)
 			}
+			if j.Audit == "off" && result == refused { // No service will say that this one is damaged.
+				j.mu.Lock()
+				j.checkpoints = slices.DeleteFunc(j.checkpoints, func(r history.Record) bool { return r.Path == from.Path })
+				j.mu.Unlock()
+			}
 			process.Sleep(ctx, 2*time.Second) // The service may not have seen the damage to a checkpoint yet.
 		case lost:
 			j.replaceNamed()
