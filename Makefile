@@ -122,11 +122,16 @@ ledger-faults:
 	go test ./internal/ledger -v -timeout 2h -run TestHistoriesAreLinearizable -faults 500 -seed $(or $(SEED),1)
 
 # Hostile scenarios, checked by code that shares nothing with the drill; see docs/promises.md.
-# About 10 minutes. Other draws: make review REVIEW=61-200
-REVIEW ?= review/scenarios/*.toml 1-60
+# About 15 minutes. Other draws: make review REVIEW='61-200 c31-200'
+REVIEW ?= review/scenarios/*.toml 1-60 c1-30
 .PHONY: review
 review: torch
 	.venv/bin/python review/run.py $(REVIEW)
+
+# Tiny jobs whose groups break at any call, judged by a real service. About a seed a second.
+.PHONY: fuzz-workers
+fuzz-workers: all
+	OPENBLAS_NUM_THREADS=1 .venv/bin/python review/fuzz.py $(or $(SEEDS),1 500)
 
 # The service under generated hosts; see docs/scale.md. About 13 minutes on 16 cores.
 .PHONY: scale
