@@ -6,7 +6,7 @@ and a chip is decoded when it is asked for.
 
 from collections import defaultdict
 from collections.abc import Callable, Sequence
-from functools import cached_property
+from functools import cached_property, lru_cache
 from itertools import zip_longest
 from typing import Any, TypeVar
 
@@ -14,6 +14,8 @@ import numpy as np
 
 from replayaudit.board import Address
 from replayaudit.evidence_pb2 import Chip
+
+MAX_DECODED = 4096
 
 T = TypeVar("T")
 
@@ -76,12 +78,16 @@ class Roster:
 
 class _Decoded(Sequence[T]):
     def __init__(self, greetings: Sequence[bytes], decode: Callable[[list[str]], T]) -> None:
-        self._greetings, self._decode = greetings, decode
+        @lru_cache(MAX_DECODED)
+        def at(rank: int) -> T:
+            return decode(greetings[rank].decode().split("\0"))
+
+        self._at, self._ranks = at, range(len(greetings))
 
     def __len__(self) -> int:
-        return len(self._greetings)
+        return len(self._ranks)
 
     def __getitem__(self, index: int | slice) -> Any:
         if isinstance(index, slice):
-            return [self[rank] for rank in range(len(self))[index]]
-        return self._decode(self._greetings[index].decode().split("\0"))
+            return list(map(self._at, self._ranks[index]))
+        return self._at(index)

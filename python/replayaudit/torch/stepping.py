@@ -6,6 +6,7 @@ tally, or at a checkpoint's, by the state as it is then.
 
 import contextlib
 import logging
+from bisect import bisect_left
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
@@ -71,7 +72,7 @@ class Stepper:
         self._screen = Screen(settings.screen) if settings.screen else None
         self._update_screen = Screen(settings.screen) if settings.screen else None
         self._switches = kernel_switches()
-        self._replicas = state.replicas()
+        self._replicas = sorted(state.replicas())
         alone = list(state.whole_parameters()) if len(self._replicas) == 1 else []
         self._shared = shared_weights(self.crew, alone)
         #: The prints of the state, as of the last tally.
@@ -123,10 +124,12 @@ class Stepper:
     @property
     def alone(self) -> bool:
         """Replicas on three hosts check each other's updates. Any other is done twice, by tape."""
-        chips = self.crew.roster.chips
-        return len({chips[rank].host for rank in self._replicas}) < min(
-            3, self.crew.roster.host_count
-        )
+        roster, hosts = self.crew.roster, set()
+        for rank in self._replicas:  # a step must not read all of a large job's replicas
+            hosts.add(roster.chips[rank].host)
+            if len(hosts) >= min(3, roster.host_count):
+                return False
+        return True
 
     def settle(self) -> None:
         """Takes a tally of the state alone, as a checkpoint and the job's end need."""
@@ -347,7 +350,7 @@ class Stepper:
 
     def _vote(self, value: int) -> int:
         balance = Balance([], [])
-        balance.alike([value], self._replicas.index(self.crew.rank), len(self._replicas))
+        balance.alike([value], bisect_left(self._replicas, self.crew.rank), len(self._replicas))
         return balance.total()
 
     def _vote_on_shared(self, run: Run) -> int:
