@@ -10,9 +10,6 @@ import run
 PARALLEL = ["ddp", "fsdp", "hsdp", "tp", "pp"]
 STEPS = 10
 BLOWS = ["crash", "crash", "stall", "power_loss", "disk_full"]
-#: The screen has a tolerance, and a collective hides who summed. So a fault may go unnamed, or
-#: unseen; what is promised is that no other chip is named, and that the job gets on.
-UNSEEN = "# allow: was never named\n# allow: finished tainted\n"
 
 
 def corruption(r, name, chip):
@@ -70,8 +67,23 @@ def scenario(seed):
     }
 
 
+def excuses(drawn):
+    """What docs/pytorch.md does not promise for this scenario."""
+    (job,) = drawn["run"]
+    in_place = job["parallel"] in ("ddp", "hsdp")
+    for fault in drawn["corruption"]:
+        output = fault["output"]
+        untraced = output == "reduction_sum" or (output == "grad_after_evidence" and in_place)
+        if untraced and fault["on_recompute"] != "correct":
+            yield "the job did not finish"
+    # The screen has a tolerance, so a small error may go unseen.
+    yield from ("was never named", "finished tainted")
+
+
 def review(seed):
-    return run.review(f"llama-{seed}", UNSEEN + draw.toml(scenario(seed)))
+    drawn = scenario(seed)
+    allowed = "".join(f"# allow: {excuse}\n" for excuse in excuses(drawn))
+    return run.review(drawn["name"], allowed + draw.toml(drawn))
 
 
 if __name__ == "__main__":

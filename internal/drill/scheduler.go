@@ -91,9 +91,9 @@ func (j *job) run(ctx context.Context) (err error) {
 			}
 			process.Sleep(ctx, 2*time.Second) // The service may not have seen the damage to a checkpoint yet.
 		case lost:
-			j.replaceNamed()
+			j.replaceNamed(false)
 		case stopped:
-			if j.awaitNaming(ctx); j.replaceNamed() {
+			if j.awaitNaming(ctx); j.replaceNamed(fruitless > 0) {
 				fruitless = 0
 			} else if fruitless++; fruitless > maxFruitless {
 				why = "it keeps being stopped, and no host can be replaced"
@@ -255,8 +255,9 @@ func (j *job) awaitNaming(ctx context.Context) {
 }
 
 // replaceNamed swaps every host with a named chip for a spare, and reports whether it swapped any.
-func (j *job) replaceNamed() (swapped bool) {
-	for j.OnNamed == "replace_and_resume" {
+// A job that repairs keeps its hosts unless it is stuck, as a Llama is whose chip errs in every redo.
+func (j *job) replaceNamed(stuck bool) (swapped bool) {
+	for j.OnNamed == "replace_and_resume" || j.OnNamed == "repair" && stuck {
 		named := locked(j, j.namedHosts)
 		if len(named) == 0 || !j.replace(named[0]) {
 			break
@@ -286,10 +287,8 @@ func (j *job) nextStart(ctx context.Context) (from history.Record) {
 		answer := j.consult(ctx, rescuePatience, func(a *api.NewestCleanResponse) bool {
 			return a.Path == newest.Path || len(a.Lost) > 0 && a.Lost[0].Path == newest.Path
 		})
-		if from.Reason = "nothing is certified"; answer.GetAvailable() {
+		if from.Reason = cmp.Or(answer.GetProblem(), "nothing is certified"); answer.GetAvailable() {
 			from = history.Record{Attempt: int(answer.Attempt), Step: int(answer.Step), Path: answer.Path, Reason: answer.Grade.String()}
-		} else if answer.GetPath() != "" {
-			from.Reason = answer.Problem
 		}
 	}
 	if ctx.Err() == nil {

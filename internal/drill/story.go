@@ -83,7 +83,7 @@ func (d *drill) showProgress(ctx context.Context) {
 	for process.Sleep(ctx, progressPeriod) {
 		for _, j := range d.jobs[:min(len(d.jobs), maxRunsShown)] {
 			j.mu.Lock()
-			if certified := "no checkpoint is certified yet"; j.ended == "" {
+			if certified := "no checkpoint is " + j.Accept + " yet"; j.ended == "" {
 				if j.resume.GetPath() != "" {
 					certified = fmt.Sprintf("checkpoint %d is %v", j.resume.Step, j.resume.Grade)
 				}

@@ -213,7 +213,7 @@ func (r RunSummary) String() string {
 	add(r.Open > 0, "open cases: %d", r.Open)
 	add(r.NotDeterministic, "not deterministic")
 	add(r.Halted != "", "certified no more: %s", r.Halted)
-	add(r.NewestClean.Path == "", "no checkpoint is certified")
+	add(r.NewestClean.Path == "", "no checkpoint has the grade that the run accepts")
 	add(r.NewestClean.Path != "", "checkpoint %d is %s", r.NewestClean.Step, r.NewestClean.Grade)
 	add(r.NewestClean.Path != "" && !r.NewestClean.Available, "its files are not usable")
 	return r.ID + ": " + strings.Join(parts, "; ")

@@ -3,6 +3,7 @@
 import difflib
 import json
 import os
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -28,6 +29,11 @@ def count(*_):
 optimizers.register_optimizer_step_pre_hook(count)
 sys.path.insert(0, os.path.dirname(sys.argv[1]))
 runpy.run_path(sys.argv[1], run_name="__main__")
+"""
+ONLY_CLEAN = """
+service = { service_nodes = 1, ledger_nodes = 1 }
+run = [{ id = "r", workload = "llama", hosts = 3, spare_hosts = 1, steps = 3, pack = true }]
+corruption = [{ worker = "h1w0", output = "activation", bits = [30], steps = [3] }]
 """
 
 
@@ -78,6 +84,15 @@ def test_a_drill_replaces_a_llamas_faulty_host(tmp_path):
     done = subprocess.run([*drill, "--out", tmp_path], capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
     assert "named h1w0; checkpoint 20 is screened" in done.stdout
+
+
+def test_a_packed_llama_that_accepts_only_clean_starts_over_and_says_why(tmp_path):
+    (tmp_path / "drill.toml").write_text(ONLY_CLEAN)
+    drill = [Path(sys.executable).with_name("replayaudit"), "drill", tmp_path / "drill.toml"]
+    done = subprocess.run([*drill, "--out", tmp_path / "out"], capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+    assert re.search(r"resume point: checkpoint 0 \(.* is only screened\)", done.stdout)
+    assert re.search(r"finished with state \w+; named h1w0; no checkpoint has", done.stdout)
 
 
 @pytest.mark.parametrize("output", ["reduced_grad", "reduction_sum"])

@@ -73,6 +73,14 @@ func TestSidesMayBeListsOrLoneTargets(t *testing.T) {
 	}
 }
 
+func TestPackGivesWayToTorchDistributed(t *testing.T) {
+	for keys, want := range map[string]bool{"": true, "workload = 'llama'": false, "exchange = 'torch'": false} {
+		if got := parse(t, run+"pack = true\n"+keys).Runs[0].Pack; got != want {
+			t.Errorf("with %q, pack is %v", keys, got)
+		}
+	}
+}
+
 func TestARunKeyMeansOneCopyOrAll(t *testing.T) {
 	s := parse(t, run+"count = 3\n[[corruption]]\nrun = 'job-1'\nworker = 'h1'\nsteps = 5")
 	if len(s.RunsOf("job")) != 3 || s.Runs[2].ID != "job-2" || len(s.Plan(s.Runs[0])) != 0 {
