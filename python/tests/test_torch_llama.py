@@ -111,6 +111,15 @@ def test_the_lowest_bit_of_an_update_names_its_chip(tmp_path, service, parallel)
     assert list(job.grades) == ["attempt-1-step-0"]
 
 
+@pytest.mark.parametrize("step", [1, 3])
+def test_a_shard_of_the_gradient_that_changes_in_a_sampled_step_names_its_chip(
+    tmp_path, service, step
+):
+    job = Job(tmp_path, service, "fsdp", replay_share=1)
+    assert job.train(fault("h1w0", step, output="reduced_grad", bits=[22])).codes == {STOPPED}
+    assert job.named == [("h1w0", step)]
+
+
 def test_a_fault_that_repeats_is_not_blamed_on_those_downstream(tmp_path, service):
     job = Job(tmp_path, service, "tp", hosts=4, on_named="continue")
     assert job.train(fault("h0w0", 3, on_recompute="identical", **LARGE)).codes == {FINISHED}

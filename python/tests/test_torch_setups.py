@@ -15,7 +15,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit import checkpoint
 from replayaudit.evidence_pb2 import Evidence
-from replayaudit.torch import Audit, StoppedError
+from replayaudit.torch import Audit, StoppedError, stepping
 from standin import gloo
 from standin.torch_injector import TorchInjector
 
@@ -40,7 +40,7 @@ def job(rank, coordinator, root, flaw, resume=None):
     torch.manual_seed(0)
     gloo.connect(coordinator, rank, 3)
     inner = nn.Sequential(nn.Linear(8, 8), nn.BatchNorm1d(8), nn.Dropout(), nn.Linear(8, 1))
-    model = fully_shard(inner) if flaw == "clamps" else DistributedDataParallel(inner)
+    model = fully_shard(inner) if flaw in ("clamps", "edits") else DistributedDataParallel(inner)
     if flaw == "clashes":
         nn.init.constant_(inner[0].weight, rank)
     optimizer = torch.optim.SGD(model.parameters(), 0.01, momentum=0.9)
@@ -48,6 +48,10 @@ def job(rank, coordinator, root, flaw, resume=None):
     if flaw == "compiled":
         inner.compile()
     torch.manual_seed(rank)
+
+    if flaw == "misprints" and rank == 1:  # every other print of one weight
+        right, weight = stepping.fingerprint, inner[0].weight
+        stepping.fingerprint = lambda each: right(each) ^ (each is weight and next(calls) % 2 == 0)
 
     def forward_backward(batch):
         batch = double(batch) * (next(calls) if flaw == "counts" else 1)
@@ -64,6 +68,8 @@ def job(rank, coordinator, root, flaw, resume=None):
         audited = audit.gradient(forward_backward)
         for _ in audit.steps(8):
             audited(torch.randn(4, 8).index_fill(1, torch.tensor([0]), UNLUCKY))
+            if flaw == "edits":
+                inner[0].weight.grad.to_local().numpy()[0] = 1
             scaler.step(optimizer)
             scaler.update()
             optimizer.zero_grad(set_to_none=False)
@@ -83,6 +89,7 @@ def job(rank, coordinator, root, flaw, resume=None):
         ("kernel", "Their kernels differ"),
         ("counts", "other results each time"),
         ("bypasses", "torch.library"),
+        ("edits", "torch.library"),
         ("clashes", "different weights called 0.weight"),
         ("switches", "torch.backends"),
         ("unsynced", "sync them"),
@@ -99,6 +106,10 @@ def test_it_is_refused(tmp_path, flaw, advice):
 
 def test_a_defect_that_always_repeats_is_not_taken_for_another_kernel(tmp_path):
     assert on_ranks(3, job, tmp_path, "defect") == ["replays went against h1/cpu1"] * 3
+
+
+def test_a_wrong_print_of_a_right_state_is_no_dissent(tmp_path):
+    assert on_ranks(3, job, tmp_path / "a", "misprints") == on_ranks(3, job, tmp_path / "b", "")
 
 
 def accumulate(rank, coordinator, root):

@@ -114,7 +114,7 @@ class Audit:
             self._checkpoint_if_due(crew.lineage.step)
         for done in range(crew.lineage.step, proof.lineage.step if proof else count):
             stepper.rest, self._due = self._state.rest(), True
-            with stepper.guard if stepper.alone else contextlib.nullcontext():
+            with stepper.guard if stepper.replicas.too_few else contextlib.nullcontext():
                 try:
                     yield done
                 finally:

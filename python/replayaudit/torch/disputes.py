@@ -49,7 +49,7 @@ class TapeInquest(Inquest):
     def anyone(self, mine: bool) -> bool:
         return bool(self._crew.board.meet(b"y" * mine, lambda items: max(items)))
 
-    def into_samples(self, sample: Sample, first: bool) -> None:
+    def into_samples(self, sample: Sample, first: bool, update: bool) -> None:
         """In a job's `first` steps, a difference that may be the set-up's is refused."""
         crew, own = self._crew, sample.own
         if sample.dispute:
@@ -61,11 +61,13 @@ class TapeInquest(Inquest):
                 crew.board.post(f"kernels/{mine.work.inputs}", self._player.signature(mine.work))
         replays = self._court.collect(sample.dispute[1:])
         against = [claim for claim in replays if claim.work.rank == crew.rank]
-        problem, claims, faithful = "", [], True
+        problem, claims, faithful, repeats = "", [], True, False
         if against and own and sample.tape:
             faithful, repeats = self._player.play_own(sample.tape, own.work.step)
+        excused = first and update and self._others_are_faithful(sample, faithful)
+        if against and own:
             claims = [own, *against] if faithful else []
-            if not faithful and own.work.step == 1:
+            if not faithful and own.work.step == 1 and not excused:
                 problem = (
                     "a tensor changed between two operators; register custom kernels with "
                     "torch.library, and do not write to tensors through NumPy or pointers"
@@ -105,11 +107,13 @@ class TapeInquest(Inquest):
         on the tape, and turn every witness against a healthy one, so it is checked first.
         """
         crew, tape, claims, problem = self._crew, work.tape, [], ""
+        # An update's inputs were copied as it began, so that later damage to them does show.
+        rerun = vouch or kind == Work.gradient
         if not said or not tape:
             pass
         elif said.record.course != work.record().course:
             problem = "the step took another course when it was run again"
-        elif tape.thorough and not self._player.play_own(tape, crew.step)[0]:
+        elif rerun and tape.thorough and not self._player.play_own(tape, crew.step)[0]:
             problem = "a value changed between two operators"
         if vouch:
             mine = tape if said and not problem else None
@@ -193,6 +197,15 @@ class TapeInquest(Inquest):
         if self._doubt and not self.finding.spoiled:
             self._record_untraced(self._doubt, [*{c.serial: c for c in self._suspects}.values()])
         return self.finding
+
+    def _others_are_faithful(self, sample: Sample, faithful: bool) -> bool:
+        """A collective. If another rank's tape of the same operators is, the job's code is too."""
+        mine = b"%d" % sample.tape.operators if sample.tape else b""
+
+        def distinct(items: list[bytes]) -> bytes:
+            return b" ".join(sorted(set(b" ".join(items).split())))
+
+        return mine in self._crew.board.meet(mine * faithful, distinct).split()
 
     def _same_kernels(self, own: Claim, replay: Claim) -> bool:
         """Whether these two can differ only by a fault. No right kernel fails its checks."""

@@ -1,6 +1,5 @@
 """Refuses a job whose right answers could differ, since that could get a healthy chip named."""
 
-import json
 import os
 import platform
 from collections import Counter
@@ -15,10 +14,13 @@ from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.crew import Crew
 from replayaudit.digest import digest
-from replayaudit.torch.prints import combine, fingerprint
+from replayaudit.torch.prints import combine, fingerprint, resolve
+from replayaudit.torch.running import Gradient
 from replayaudit.torch.state import State, resolved
 from replayaudit.torch.tape import kernel_switches
 
+#: Lazy set-up, such as DDP's new buckets, changes the first runs. Two in a row must then be alike.
+MAX_TRIAL_RUNS = 5
 #: These choose kernels, or the order in which they add.
 _VARIABLES = (
     "ATEN_CPU_CAPABILITY",
@@ -105,21 +107,21 @@ def clash(crew: Crew, state: State) -> str:
     return ""
 
 
-def shared_weights(crew: Crew, names: list[str]) -> dict[str, int]:
-    """A collective. Finds which of these weights other ranks name too, as they do the unsplit ones
-    under tensor parallelism. Gives each a factor such that all its holders' factors sum to 0."""
-
-    def merge(items: list[bytes]) -> bytes:
-        holders: dict[str, tuple[int, int]] = {}  # how many, and the first
-        for name, (count, rank) in (pair for item in items for pair in json.loads(item).items()):
-            earlier, first = holders.get(name, (0, rank))
-            holders[name] = earlier + count, first
-        return json.dumps(holders).encode()
-
-    mine = json.dumps(dict.fromkeys(names, (1, crew.rank))).encode()
-    holders = json.loads(crew.board.meet(mine, merge))
-    shared = {name: holders[name] for name in names if holders[name][0] > 1}
-    return {name: 1 - count * (first == crew.rank) for name, (count, first) in shared.items()}
+def rehearse(crew: Crew, gradient: Gradient, excused: bool) -> None:
+    """A collective. Refuses a job whose step gives other results when it is run again."""
+    last = None
+    for _ in range(MAX_TRIAL_RUNS):
+        watch = gradient.run("preflight").watch
+        resolve(watch.prints)
+        differs, last = watch.record() != last, watch.record()
+        sums = crew.tally.take(differs=differs, excused=excused)
+        if not sums["differs"] or sums["excused"]:
+            return
+    advice = (
+        "the same step gives other results each time. Pass the batch to the audited function "
+        "as an argument, and keep counters, clocks and private random generators out of it"
+    )
+    refuse(crew, advice if differs else "")
 
 
 def environment(device: torch.device) -> dict[str, str]:

@@ -7,7 +7,6 @@ from typing import Any
 
 import numpy as np
 import torch
-import torch.distributed as dist
 from torch import Tensor, nn
 from torch.distributed.tensor import DTensor
 from torch.nn.parallel import DistributedDataParallel
@@ -54,16 +53,6 @@ class State:
 
     def gradients(self) -> list[Tensor]:
         return [p.grad for p in self.parameters.values() if p.grad is not None]
-
-    def replicas(self) -> list[int]:
-        """The ranks that hold all that this one holds, with this one."""
-        groups = set()
-        for model in self.models:
-            if isinstance(model, DistributedDataParallel) and not model.parameters_to_ignore:
-                groups.add(tuple(dist.get_process_group_ranks(model.process_group)))
-            else:
-                groups |= {_replicas_of(parameter) for parameter in model.parameters()}
-        return list(groups.pop()) if len(groups) == 1 else [dist.get_rank()]
 
     def chance(self) -> dict[str, Any]:
         """The state of every global random generator."""
@@ -170,12 +159,6 @@ def resolved(prints: list[Print]) -> list[Print]:
 def versions(tensors: Sequence[Tensor]) -> list[tuple[int, int]]:
     """Numbers that change when one of these tensors is written in place, or given other data."""
     return [(tensor._version, local(tensor).data_ptr()) for tensor in tensors]
-
-
-def _replicas_of(parameter: Tensor) -> tuple[int, ...]:
-    if isinstance(parameter, DTensor) and parameter.placements[0].is_replicate():
-        return tuple(dist.get_process_group_ranks(parameter.device_mesh.get_group(0)))
-    return (dist.get_rank(),)
 
 
 def _plain(name: str) -> str:

@@ -6,7 +6,6 @@ tally, or at a checkpoint's, by the state as it is then.
 
 import contextlib
 import logging
-from bisect import bisect_left
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
@@ -20,10 +19,10 @@ from replayaudit.sampling import Sampling
 from replayaudit.steward import Steward, StoppedError
 from replayaudit.torch import saving
 from replayaudit.torch.disputes import TAPED_UPDATE, Statement, TapeInquest, sampled_work
-from replayaudit.torch.exchange import Balance
-from replayaudit.torch.preflight import refuse, shared_weights
+from replayaudit.torch.preflight import refuse, rehearse
 from replayaudit.torch.prints import Print, careful, combine, fingerprint, resolve
 from replayaudit.torch.replaying import Beneath, Player, Sample
+from replayaudit.torch.replicas import Replicas
 from replayaudit.torch.running import Gradient, Run, Update
 from replayaudit.torch.screen import Report, Screen
 from replayaudit.torch.settings import TorchSettings, free_memory_bytes
@@ -34,8 +33,6 @@ from replayaudit.torch.watch import Guard, Record, Watch
 
 #: Unless `replay_share` asks for more, a sample is this share of one step's operators.
 SAMPLED_STRETCH = 1 / 8
-#: Lazy set-up, such as DDP's new buckets, changes the first runs. Two in a row must then be alike.
-MAX_TRIAL_RUNS = 5
 
 log = logging.getLogger("replayaudit")
 
@@ -72,9 +69,7 @@ class Stepper:
         self._screen = Screen(settings.screen) if settings.screen else None
         self._update_screen = Screen(settings.screen) if settings.screen else None
         self._switches = kernel_switches()
-        self._replicas = sorted(state.replicas())
-        alone = list(state.whole_parameters()) if len(self._replicas) == 1 else []
-        self._shared = shared_weights(self.crew, alone)
+        self.replicas = Replicas(self.crew, state)
         #: The prints of the state, as of the last tally.
         self.held: list[Print] = []
         self.update: Update | None = None
@@ -95,7 +90,7 @@ class Stepper:
         step = self.crew.step + bool(self.update)
         gradient = Gradient(self._state, self._beneath, step, function, call)
         if step == self._first_step > 1:
-            self._rehearse(gradient, excused=False)  # so as to go on just like an unbroken run
+            rehearse(self.crew, gradient, excused=False)  # so as to go on just like an unbroken run
         run, finding = self._try(gradient, step, self._sample_tape(step))
         if finding.spoiled and self._settings.on_error == "repair":
             joining.begin_attempt(self.crew)
@@ -121,16 +116,6 @@ class Stepper:
             self.update.close()
             self.guard.protect(self._state.tensors().values())
 
-    @property
-    def alone(self) -> bool:
-        """Replicas on three hosts check each other's updates. Any other is done twice, by tape."""
-        roster, hosts = self.crew.roster, set()
-        for rank in self._replicas:  # a step must not read all of a large job's replicas
-            hosts.add(roster.chips[rank].host)
-            if len(hosts) >= min(3, roster.host_count):
-                return False
-        return True
-
     def settle(self) -> None:
         """Takes a tally of the state alone, as a checkpoint and the job's end need."""
         self._tally([], Doubts)
@@ -155,7 +140,7 @@ class Stepper:
             refuse(self.crew, advice)
         inquest = TapeInquest(self._player, reasons[0])
         if doubts.sample:
-            inquest.into_samples(doubts.sample, first)
+            inquest.into_samples(doubts.sample, first, update=False)
         if reasons != ["disputes"] and not (step == 1 and inquest.explained):
             self._examine_gradient(inquest, gradient, run.watch, bool(doubts.alarms), reasons)
         inquest.into_exhibit(gradient.exhibit)
@@ -187,10 +172,10 @@ class Stepper:
                     log.warning("%s, step %d: %s", crew.chip.name, step, finding)
             if step == 1:
                 with gradient.keep():
-                    self._rehearse(gradient, excused=bool(flags[0]))
+                    rehearse(crew, gradient, excused=bool(flags[0]))
             doubts = Doubts(exchange=watch.balance.total() + int(flags[1]))
             doubts.alarms = bool(flags[0] or watch.unchanged.total())
-            doubts.replicas = self._vote(combine(run.gradients)) + self._vote_on_shared(run)
+            doubts.replicas = self.replicas.vote_on_gradients(run.gradients)
             doubts.strays = self._strays(step, "gradient", watch)
             if tape:
                 self._cross_check(doubts, tape, Work.micro_batch, step)
@@ -287,7 +272,7 @@ class Stepper:
         with self._beneath(self.crew.step, "update"):
             watch, again, flags = update.watch, update.again(), [update.flag]
         resolve(self.held, watch.prints, watch.balance.prints, again, flags, *waiting)
-        doubts = Doubts(exchange=watch.balance.total(), replicas=self._vote(combine(self.held)))
+        doubts = Doubts(exchange=watch.balance.total(), replicas=self.replicas.vote(self.held))
         doubts.strays = self._strays(self.crew.step, "update", watch)
         if watch.tape:
             if self._update_screen:
@@ -299,14 +284,11 @@ class Stepper:
     def _examine_update(self, watch: Watch, doubts: Doubts, reasons: list[str]) -> Finding:
         crew, inquest = self.crew, TapeInquest(self._player, reasons[0])
         if doubts.sample:
-            inquest.into_samples(doubts.sample, first=crew.step == self._first_step)
+            inquest.into_samples(doubts.sample, crew.step == self._first_step, update=True)
         said = Statement(crew.chip, watch.record(), failed=bool(doubts.alarms))
         inquest.into_tape(TAPED_UPDATE, said if said.failed else None, watch, vouch=False)
         if "replicas" in reasons:
-            # If the job goes on, those that differ are nobody's replica any more.
-            dissenters = inquest.into_replicas(said.record, self._replicas)
-            others = [rank for rank in self._replicas if rank not in dissenters]
-            self._replicas = [crew.rank] if crew.rank in dissenters else others
+            self.replicas.split_off(inquest.into_replicas(said.record, self.replicas.ranks))
         if "exchange" in reasons:
             inquest.blame_exchange()
         finding = inquest.close()
@@ -331,34 +313,6 @@ class Stepper:
         saving.save(crew, self._state, self.held, self.rest, path, rescue)
         self.trail = replace(trail, previous=path.name, began=crew.lineage.state, entries=[])
         return True
-
-    def _rehearse(self, gradient: Gradient, excused: bool) -> None:
-        """Refuses a job whose step gives other results when it is run again."""
-        tally, last = self.crew.tally, None
-        for _ in range(MAX_TRIAL_RUNS):
-            watch = gradient.run("preflight").watch
-            resolve(watch.prints)
-            differs, last = watch.record() != last, watch.record()
-            sums = tally.take(differs=differs, excused=excused)
-            if not sums["differs"] or sums["excused"]:
-                return
-        advice = (
-            "the same step gives other results each time. Pass the batch to the audited function "
-            "as an argument, and keep counters, clocks and private random generators out of it"
-        )
-        refuse(self.crew, advice if differs else "")
-
-    def _vote(self, value: int) -> int:
-        balance = Balance([], [])
-        balance.alike([value], bisect_left(self._replicas, self.crew.rank), len(self._replicas))
-        return balance.total()
-
-    def _vote_on_shared(self, run: Run) -> int:
-        if self.crew.lineage.grade == Grade.tainted:  # the copies may have drifted apart
-            return 0
-        names = (name for name, each in self._state.parameters.items() if each.grad is not None)
-        prints = zip(names, run.gradients, strict=True)
-        return sum(self._shared[n] * draw(n, int(each)) for n, each in prints if n in self._shared)
 
     def _cross_check(self, doubts: Doubts, tape: Tape | None, kind: Work.Kind, step: int) -> None:
         work, pairing = sampled_work(self._player, kind, step), draw(self._key, "pairing", step)
@@ -392,4 +346,4 @@ class Stepper:
         return self._tape(range(start + 1, start + 1 + length))
 
     def _update_tape(self, sampled: bool) -> Tape | None:
-        return Tape(sampled, float("inf")) if self.alone else None
+        return Tape(sampled, float("inf")) if self.replicas.too_few else None

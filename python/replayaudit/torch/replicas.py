@@ -1,0 +1,84 @@
+"""Who else holds what this rank holds. Their prints must be alike, which checks every bit."""
+
+import json
+from collections.abc import Collection, Sequence
+
+import torch.distributed as dist
+from torch import Tensor
+from torch.distributed.tensor import DTensor
+from torch.nn.parallel import DistributedDataParallel
+
+from replayaudit.crew import Crew
+from replayaudit.digest import draw
+from replayaudit.evidence_pb2 import Grade
+from replayaudit.torch.prints import Print, combine
+from replayaudit.torch.state import State
+
+
+class Replicas:
+    """Making it is a collective. Each vote sums to 0 over all ranks if the copies are alike."""
+
+    def __init__(self, crew: Crew, state: State) -> None:
+        self._crew, self._state = crew, state
+        self._become(_ranks(state))
+        unsplit = list(state.whole_parameters()) if len(self.ranks) == 1 else []
+        self._shared = _shared_weights(crew, unsplit)
+
+    def vote(self, prints: list[Print]) -> int:
+        return draw(combine(prints)) * _factor(self._crew.rank, self.ranks[0], len(self.ranks))
+
+    def vote_on_gradients(self, prints: list[Print]) -> int:
+        """Ranks that are no replicas may share some weights, as under tensor parallelism."""
+        total = self.vote(prints)
+        if self._shared and self._crew.lineage.grade != Grade.tainted:  # or they may have drifted
+            names = (name for name, p in self._state.parameters.items() if p.grad is not None)
+            for name, each in zip(names, prints, strict=True):
+                total += self._shared.get(name, 0) * draw(name, int(each))
+        return total
+
+    def split_off(self, dissenters: Collection[int]) -> None:
+        """If the job goes on, those that differ are nobody's replica any more."""
+        rank, others = self._crew.rank, [each for each in self.ranks if each not in dissenters]
+        self._become([rank] if rank in dissenters else others)
+
+    def _become(self, ranks: Sequence[int]) -> None:
+        roster = self._crew.roster
+        #: The ranks that hold all that this one holds, with this one.
+        self.ranks = ranks
+        #: Replicas on three hosts check each other's updates. Any other is done twice, by tape.
+        self.too_few = len({roster.chips[rank].host for rank in ranks}) < min(3, roster.host_count)
+
+
+def _factor(rank: int, first: int, count: int) -> int:
+    return 1 - count if rank == first else 1
+
+
+def _ranks(state: State) -> list[int]:
+    groups = set()
+    for model in state.models:
+        if isinstance(model, DistributedDataParallel) and not model.parameters_to_ignore:
+            groups.add(tuple(dist.get_process_group_ranks(model.process_group)))
+        else:
+            groups |= {_holders(parameter) for parameter in model.parameters()}
+    return list(groups.pop()) if len(groups) == 1 else [dist.get_rank()]
+
+
+def _holders(parameter: Tensor) -> tuple[int, ...]:
+    if isinstance(parameter, DTensor) and parameter.placements[0].is_replicate():
+        return tuple(dist.get_process_group_ranks(parameter.device_mesh.get_group(0)))
+    return (dist.get_rank(),)
+
+
+def _shared_weights(crew: Crew, names: list[str]) -> dict[str, int]:
+    """A collective. The factor of each of these weights that other ranks name too."""
+
+    def merge(items: list[bytes]) -> bytes:
+        holders: dict[str, tuple[int, int]] = {}  # the first, and how many
+        for name, (rank, count) in (pair for item in items for pair in json.loads(item).items()):
+            first, earlier = holders.get(name, (rank, 0))
+            holders[name] = first, earlier + count
+        return json.dumps(holders).encode()
+
+    mine = json.dumps(dict.fromkeys(names, (crew.rank, 1))).encode()
+    holders = json.loads(crew.board.meet(mine, merge))
+    return {name: _factor(crew.rank, *holders[name]) for name in names if holders[name][1] > 1}
