@@ -27,6 +27,8 @@ const (
 	requestTimeout = 5 * time.Second
 	leaderPoll     = 25 * time.Millisecond
 	scrubEvery     = 10 * time.Minute
+	// The database's pages are released after each scrub, and whenever it has grown by this much.
+	releaseEveryBytes = 4 << 20
 )
 
 // A member is one run of etcd under one ticket.
@@ -133,11 +135,16 @@ func (m *member) catchUp() {
 // scrub finds rot that no read has met, while other copies are still good; damage ends the member.
 // Heads are checked far more often, since a rotten one makes this copy skip appends that others apply.
 func (m *member) scrub() {
+	releasedAtBytes := int64(0)
 	for last := time.Now(); m.ctx.Err() == nil; sleep(m.ctx, runningPoll) {
 		m.streams(m.ctx, math.MaxInt64)
 		if time.Since(last) > scrubEvery {
 			m.walk(func(string, Entry) error { return nil })
-			last = time.Now()
+			last, releasedAtBytes = time.Now(), 0
+		}
+		if size := m.etcd.Backend().Size(); size >= releasedAtBytes+releaseEveryBytes {
+			m.releasePages()
+			releasedAtBytes = size
 		}
 	}
 }
