@@ -1,7 +1,6 @@
 """The audit as a trainer sees it: `join` a group, then `step` until done, then `finish`."""
 
 import contextlib
-import logging
 from pathlib import Path
 
 from replayaudit import checkpoint, joining, reopening, saving
@@ -17,8 +16,6 @@ from replayaudit.stepping import Stepper
 from replayaudit.steward import StoppedError
 
 _NEW, _LOADED, _TRAINED = range(3)
-
-log = logging.getLogger("replayaudit")
 
 
 class Audit:
@@ -123,8 +120,6 @@ class Audit:
         crew.named.update(crew.lineage.convicted)
         crew.note_replay_share(self._sampling.share)
         crew.data_order = job.data_order
-        if crew.roster.host_count == 1 and crew.rank == 0:
-            log.warning("one host can raise alarms, but it takes two to certify and three to name")
         self._start, self._stepper, self._origin = crew.lineage, None, _TRAINED
         return crew, max(holders)[0] == _LOADED
 

@@ -1,6 +1,7 @@
 """Forming a crew: who is here, and which state do we all go on from?"""
 
 import json
+import logging
 from collections.abc import Mapping
 from dataclasses import replace
 from pathlib import Path
@@ -17,6 +18,8 @@ from replayaudit.spool import Spool
 from replayaudit.tally import Tally
 
 MAX_ANCESTORS = 64
+
+log = logging.getLogger("replayaudit")
 
 #: What state a worker has: 2 if it trained it itself, 1 if it loaded it, 0 if it is new; its
 #: attempt; its step; and a digest of it and its lineage.
@@ -51,6 +54,8 @@ def form_crew(
     terms = json.dumps([plan, holds, named], separators=(",", ":"))
     roster = Roster(group.gather(greeting(chip, board.address, terms)))
     holders, everyones_named = _compare_terms(roster)
+    if roster.host_count == 1 and group.rank == 0:
+        log.warning("one host can raise alarms, but it takes two to certify and three to name")
     board.introduce(group.rank, roster.boards)
     crew = Crew(
         job=job,

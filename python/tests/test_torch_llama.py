@@ -25,17 +25,18 @@ LOWEST = {"output": "weight_grad", "bits": [0], "elements": 64}
 
 def chip(rank, coordinator, config, spools, faults, resume, verify):
     os.environ["REPLAYAUDIT_VERIFY"] = str(verify or "")
-    name, lines = f"{'v' if verify else 'h'}{rank}", []
+    slot, index = divmod(rank, config.workers_per_host)
+    name, lines = f"{'v' if verify else 'h'}{slot}", []
     host = Host(
         name=name,
-        slot=rank,
+        slot=slot,
         coordinator=coordinator,
         spool=spools / name,
         resume=resume,
         faults=faults,
     )
     try:
-        return LlamaWorker(config, host, 0, lines.append).run(), lines
+        return LlamaWorker(config, host, index, lines.append).run(), lines
     except SystemExit as proved:
         return proved.code, lines
 
@@ -128,6 +129,13 @@ def test_a_fault_that_repeats_is_not_blamed_on_those_downstream(tmp_path, servic
         "screened",
         "tainted",
     )
+
+
+def test_one_host_stops_on_an_error_but_names_and_certifies_nothing(tmp_path, service):
+    job = Job(tmp_path, service, "fsdp", hosts=1, workers_per_host=2)
+    assert job.train(fault("h0w1", 3, output="weights", bits=[0])).codes == {STOPPED}
+    assert job.named == []
+    assert "screened" not in job.grades.values()
 
 
 def test_a_repaired_step_leaves_no_trace(tmp_path, service):

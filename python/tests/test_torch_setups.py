@@ -26,6 +26,8 @@ UNLUCKY = 1.25
 @torch.library.custom_op("tests::double", mutates_args=())
 def double(x: torch.Tensor) -> torch.Tensor:
     doubled = x * (2 + 2**-20 * int(os.environ.get("ODD_KERNEL", 0)))
+    if len(x) == 5 and os.environ.get("ODD_FOR_FIVE") == "1":
+        doubled += 2**-20
     defect = (x == UNLUCKY) * int(os.environ.get("DEFECT", 0))
     return doubled + 2**-20 * defect
 
@@ -34,6 +36,7 @@ def job(rank, coordinator, root, flaw, resume=None):
     """Returns the error that ended it, or else its weights."""
     os.environ |= {"REPLAYAUDIT_HOST": "h{rank}", "REPLAYAUDIT_SPOOL": str(root / "spools")}
     os.environ["ODD_KERNEL"] = str(int(flaw == "kernel" and rank == 1))
+    os.environ["ODD_FOR_FIVE"] = str(int(flaw == "shape" and rank == 1))
     os.environ["DEFECT"] = str(int(flaw == "defect" and rank == 1))
     torch.use_deterministic_algorithms(flaw != "nondeterministic")
     torch.set_num_threads(1 + (flaw == "threads" and rank == 1))
@@ -64,10 +67,11 @@ def job(rank, coordinator, root, flaw, resume=None):
 
     try:
         options = {"checkpoint_every": 4, "extra": {"scaler": scaler}, "resume": resume}
+        options["replay_share"] = int(flaw == "shape")
         audit = Audit(model, optimizer, run="r", folder=root / "run", **options)
         audited = audit.gradient(forward_backward)
-        for _ in audit.steps(8):
-            audited(torch.randn(4, 8).index_fill(1, torch.tensor([0]), UNLUCKY))
+        for done in audit.steps(8):
+            audited(torch.randn(4 + (done == 5), 8).index_fill(1, torch.tensor([0]), UNLUCKY))
             if flaw == "edits":
                 inner[0].weight.grad.to_local().numpy()[0] = 1
             scaler.step(optimizer)
@@ -106,6 +110,11 @@ def test_it_is_refused(tmp_path, flaw, advice):
 
 def test_a_defect_that_always_repeats_is_not_taken_for_another_kernel(tmp_path):
     assert on_ranks(3, job, tmp_path, "defect") == ["replays went against h1/cpu1"] * 3
+
+
+def test_a_kernel_that_differs_only_for_a_later_shape_names_nobody(tmp_path):
+    for error in on_ranks(3, job, tmp_path, "shape"):
+        assert "Their kernels differ" in error
 
 
 def test_a_wrong_print_of_a_right_state_is_no_dissent(tmp_path):

@@ -225,10 +225,7 @@ def _form_crew(group: GlooGroup, chip: Chip, settings: TorchSettings, observer: 
     board = Board(settings.listen_host, RunFolder(settings.folder).key(), settings.deadline_s)
     lineage = Lineage(grade=Grade.screened if settings.screen else Grade.sampled)
     job = cast(Job, None)  # only the exact protocol asks a job for replays; here tapes do that
-    crew = joining.form_crew(job, group, board, spool, chip, settings, observer, lineage)[0]
-    if crew.roster.host_count == 1:
-        raise ValueError("use at least two equal hosts, and three to name a faulty chip")
-    return crew
+    return joining.form_crew(job, group, board, spool, chip, settings, observer, lineage)[0]
 
 
 def _program(models: Sequence[nn.Module]) -> dict[str, str]:

@@ -50,37 +50,33 @@ class TapeInquest(Inquest):
         return bool(self._crew.board.meet(b"y" * mine, lambda items: max(items)))
 
     def into_samples(self, sample: Sample, first: bool, update: bool) -> None:
-        """In a job's `first` steps, a difference that may be the set-up's is refused."""
-        crew, own = self._crew, sample.own
+        """A difference that may be the set-up's names nobody. In a `first` step it is refused."""
+        crew, own, tape = self._crew, sample.own, sample.tape
         if sample.dispute:
-            theirs, mine = sample.dispute
-            announce_replay(crew, mine.work, [theirs.chip])
-            if first and crew.claim(mine.work, self._player.replay(mine.work), replay=True) != mine:
-                mine.checks = Claim.failed
-            if first:
-                crew.board.post(f"kernels/{mine.work.inputs}", self._player.signature(mine.work))
+            announce_replay(crew, sample.dispute[1].work, [sample.dispute[0].chip])
         replays = self._court.collect(sample.dispute[1:])
         against = [claim for claim in replays if claim.work.rank == crew.rank]
-        problem, claims, faithful, repeats = "", [], True, False
-        if against and own and sample.tape:
-            faithful, repeats = self._player.play_own(sample.tape, own.work.step)
+        faithful, unclear, problem = True, False, ""
+        if against and own and tape:
+            faithful, repeats = self._player.play_own(tape, own.work.step)
+            passed = Claim.failed not in (own.checks, against[0].checks)  # as any right kernel does
+            unclear = repeats and passed and not self._player.has_vetted(tape)
+        if self._kernels_differ(sample, against if unclear else []):
+            problem = (
+                f"it and {against[0].chip.name} each get their own result from the same "
+                "operators, every time. Their kernels differ, or either one is broken for good"
+            )
         excused = first and update and self._others_are_faithful(sample, faithful)
-        if against and own:
-            claims = [own, *against] if faithful else []
-            if not faithful and own.work.step == 1 and not excused:
-                problem = (
-                    "a tensor changed between two operators; register custom kernels with "
-                    "torch.library, and do not write to tensors through NumPy or pointers"
-                )
-            elif first and repeats and not self._same_kernels(own, against[0]):
-                problem = (
-                    f"it and {against[0].chip.name} each get their own result from the same "
-                    "operators, every time. Their kernels differ, or either one is broken for good"
-                )
+        if not faithful and crew.step == 1 and not excused:
+            problem = (
+                "a tensor changed between two operators; register custom kernels with "
+                "torch.library, and do not write to tensors through NumPy or pointers"
+            )
         if first:
             refuse(crew, problem)
+        self.doubt(f"{crew.chip.name}: {problem}", crew.chip if problem else None)
         self.doubt("a value changed between two operators", None if faithful else crew.chip)
-        self._hear(claims)
+        self._hear([own, *against] if own and against and faithful and not problem else [])
 
     def into_gradients(
         self, said: Statement, rerun: Callable[[bool], Watch], vouch: bool = False
@@ -207,13 +203,19 @@ class TapeInquest(Inquest):
 
         return mine in self._crew.board.meet(mine * faithful, distinct).split()
 
-    def _same_kernels(self, own: Claim, replay: Claim) -> bool:
-        """Whether these two can differ only by a fault. No right kernel fails its checks."""
-        if Claim.failed in (own.checks, replay.checks):
-            return True
-        auditor = self._crew.roster.rank_of[replay.chip.serial]
-        theirs = self._crew.board.fetch(auditor, f"kernels/{own.work.inputs}")
-        return bool(theirs) and theirs == self._player.signature(own.work)
+    def _kernels_differ(self, sample: Sample, against: Sequence[Claim]) -> bool:
+        """A collective. Compares this chip's kernels with those of an auditor `against` it."""
+        crew, player, unsteady = self._crew, self._player, b"unsteady"
+        for claim in self._court.collect(against):
+            if claim in sample.dispute:
+                steady = crew.claim(claim.work, player.replay(claim.work), replay=True) == claim
+                signature = player.signature(claim.work) if steady else unsteady
+                crew.board.post(f"kernels/{claim.work.inputs}", signature)
+        if not against:
+            return False
+        work, auditor = against[0].work, crew.roster.rank_of[against[0].chip.serial]
+        mine, theirs = player.signature(work), crew.board.fetch(auditor, f"kernels/{work.inputs}")
+        return theirs != unsteady and not (mine and mine == theirs)
 
     def _hear(self, mine: Sequence[Claim]) -> None:
         cases = self._cases(mine)

@@ -15,7 +15,7 @@ from replayaudit.evidence_pb2 import Claim, Work
 from replayaudit.job import Outcome, PeerLostError
 from replayaudit.torch.prints import combine, resolve
 from replayaudit.torch.state import resolved
-from replayaudit.torch.tape import Tape, play
+from replayaudit.torch.tape import Tape, kernels_of, play
 
 #: Gives the context that a step's "train", "update", "replay" or "preflight" work runs in,
 #: beneath the audit's own modes. A drill's injector lives there.
@@ -23,6 +23,7 @@ Beneath = Callable[[int, str], AbstractContextManager[object]]
 
 #: Plays of a tape on other numbers, all of which two chips must get alike to have the same kernels.
 STIRS = 8
+MAX_VETTED = 100_000
 
 log = logging.getLogger("replayaudit")
 
@@ -40,6 +41,7 @@ class Player:
     def __init__(self, crew: Crew, beneath: Beneath) -> None:
         self.crew, self._beneath = crew, beneath
         self._rounds = 0
+        self._vetted: set[bytes] = set()
 
     def offer(self, tape: Tape, turns: Sequence[Sequence[int]]) -> bytes:
         """Posts a tape, and which probes its claim is about. Returns a digest of all of it."""
@@ -70,6 +72,14 @@ class Player:
             log.warning("cannot play the tape of rank %d: %s", work.rank, error)
             return outcome([], Claim.failed)  # a crash is never a wrong number
         return outcome([combine([prints[i] for i in turn]) for turn in turns], Claim.unchecked)
+
+    def vet(self, tape: Tape) -> None:
+        """Notes that another host has got the same bits from these operators on these shapes."""
+        if len(self._vetted) < MAX_VETTED:
+            self._vetted |= kernels_of(tape.program)
+
+    def has_vetted(self, tape: Tape) -> bool:
+        return kernels_of(tape.program) <= self._vetted
 
     def signature(self, work: Work) -> bytes:
         """Of the very kernels that this work uses. Empty if it cannot be taken.

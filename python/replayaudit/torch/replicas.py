@@ -43,10 +43,11 @@ class Replicas:
 
     def _become(self, ranks: Sequence[int]) -> None:
         roster = self._crew.roster
+        hosts = {roster.chips[rank].host for rank in ranks}
         #: The ranks that hold all that this one holds, with this one.
         self.ranks = ranks
         #: Replicas on three hosts check each other's updates. Any other is done twice, by tape.
-        self.too_few = len({roster.chips[rank].host for rank in ranks}) < min(3, roster.host_count)
+        self.too_few = len(ranks) == 1 or len(hosts) < min(3, roster.host_count)
 
 
 def _factor(rank: int, first: int, count: int) -> int:

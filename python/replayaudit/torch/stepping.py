@@ -132,6 +132,7 @@ class Stepper:
         self._reopen(gradient)
         if not reasons or self.steward.quiet:
             if tape and not reasons:
+                self._player.vet(tape)
                 self.steward.replays_agreed()
             return run, Finding(spoiled=bool(reasons))
 
@@ -246,6 +247,8 @@ class Stepper:
             sums, state = self._count(earlier, doubts)
         if update:
             reasons = _reasons(sums, "update")
+            if earlier.sample and earlier.sample.tape and not reasons:
+                self._player.vet(earlier.sample.tape)
             if reasons and not self.steward.quiet:
                 self._spoiled |= self._examine_update(update.watch, earlier, reasons).spoiled
             self._spoiled |= bool(reasons) and self.steward.quiet

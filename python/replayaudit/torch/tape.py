@@ -242,6 +242,12 @@ def play(
     return prints
 
 
+def kernels_of(program: Sequence[Instruction]) -> set[bytes]:
+    """Each operator with the types and layouts of its tensors, by which a kernel is chosen."""
+    calls = (each for each in program if each[0] == "call")
+    return {digest(call[1], repr([view[3:] for view in _views_in(call)])) for call in calls}
+
+
 def default_generator(device: torch.device) -> torch.Generator:
     if device.type == "cpu":
         return torch.default_generator
@@ -323,8 +329,12 @@ def _union(known: list[Span], new: Span) -> list[Span]:
 
 
 def _storages_in(value: Any) -> Iterator[int]:
+    return (view[0] for view in _views_in(value))
+
+
+def _views_in(value: Any) -> Iterator[list[Any]]:
     if isinstance(value, list):
         for item in value:
-            yield from _storages_in(item)
+            yield from _views_in(item)
     elif isinstance(value, dict) and "view" in value:
-        yield value["view"][0]
+        yield value["view"]
