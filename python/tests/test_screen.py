@@ -285,6 +285,12 @@ def test_compiled_code_stays_compiled_and_the_report_says_so():
     assert "outside compiled kernels" in report.describe()
 
 
+@pytest.mark.parametrize("dtype", DTYPES)
+def test_a_huge_value_does_not_hide_behind_its_own_rounding(dtype):
+    x, weight, bias = (random(*shape, dtype=dtype) for shape in ((4, 8), (8, 8), (8,)))
+    assert screened(lambda: torch.addmm(bias, x, weight), Fault(0, lambda _: 3e38)).findings
+
+
 def test_an_unknown_level_is_refused():
     with pytest.raises(ValueError, match="must be one of light"):
         Screen("most")

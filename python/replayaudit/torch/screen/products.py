@@ -114,6 +114,8 @@ def _compare(
     reach = (a_squares + inner * TINY).sqrt() * (b_squares + inner * TILE * TINY).sqrt()
     if added is not None:
         reach = reach + added
+    # No right tile is larger than this, and a wild value must not widen its own tolerance to inf.
+    binades = binades.minimum(4 * math.sqrt(TILE) * reach)
     rounding = binades * unit(dtype) + TILE * least_half_ulp(dtype)
     tolerance = rounding + drift * reach
     error = (sums - expected).abs()
