@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
-from replayaudit.court import Court, announce_replay, cases_of, hop_outcome
+from replayaudit.court import Court, announce_replay, hop_outcome
 from replayaudit.crew import Crew
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
@@ -59,7 +59,7 @@ class ExactInquest(Inquest):
         self._own_hops()
 
     def into_update(self, mine: Claim, reopened: Sequence[Claim]) -> None:
-        self._vote_again(mine, reopened)
+        self._vote_again(mine, self._crew.roster.spread, reopened)
         self._vote(mine, self._panel(mine)[0])
 
     def blame_exchange(self) -> None:
@@ -141,7 +141,7 @@ class ExactInquest(Inquest):
         work = crew.work(Work.copy, digest(crew.lineage.state, claimed_checksum))
         checksum = crew.job.checksum(total)
         mine = crew.claim(work, Outcome(digest(total), checksum, Claim.unchecked))
-        self._vote_again(mine, reopened)
+        self._vote_again(mine, crew.roster.spread, reopened)
         panel, majority = self._panel(mine)
         dissents = mine.fingerprint != majority.fingerprint
         if dissents and checksum != claimed_checksum % PRIME and self._damaged_own_copy(total):
@@ -173,21 +173,3 @@ class ExactInquest(Inquest):
         majority = majority_of(panel)
         self.reference = crew.roster.rank_of[majority.chip.serial]
         return panel, majority
-
-    def _vote_again(self, mine: Claim, reopened: Sequence[Claim]) -> None:
-        """Hears cases from before a crash, about the work that all replicas have just redone."""
-        if not any(claim.work.kind == mine.work.kind for claim in reopened):
-            return
-        # Replicas can have had different totals, so all go by the majority's inputs.
-        panel, majority = self._panel(mine)
-        panel = [claim for claim in panel if claim.work == majority.work]
-        same = majority.work.kind, majority.work.inputs
-        for case in cases_of(c for c in reopened if (c.work.kind, c.work.inputs) == same):
-            for claim in panel:
-                claim.work.CopyFrom(case.work)
-            accused = [claim.chip for claim in case.claims]
-            # Whoever bears an accused out is heard too, however few they are.
-            sides = {c.fingerprint for c in case.claims if c.checks != Claim.failed}
-            sides.add(majority.fingerprint)
-            witnesses = [c for c in panel if c.fingerprint in sides and c.chip not in accused]
-            self._hear_replicas([*case.claims[:MAX_DISSENTERS], *witnesses])

@@ -85,6 +85,22 @@ class Inquest:
             for case in cases_of([*voters, *dissenters]):
                 self._hear_replicas(case.claims)
 
+    def _vote_again(self, mine: Claim, replicas: Sequence[int], reopened: Sequence[Claim]) -> None:
+        """Hears cases from before a crash, if replicas have just had the same inputs again."""
+        for case in cases_of(claim for claim in reopened if claim.work.kind == mine.work.kind):
+            sits = self._crew.rank in self._panel_of(replicas)
+            panel = self._court.collect([mine] * (sits and mine.work.inputs == case.work.inputs))
+            if not panel:
+                continue
+            for claim in panel:
+                claim.work.CopyFrom(case.work)
+            accused = [claim.chip for claim in case.claims]
+            # Whoever bears an accused out is heard too, however few they are.
+            sides = {c.fingerprint for c in case.claims if c.checks != Claim.failed}
+            sides.add(majority_of(panel).fingerprint)
+            witnesses = [c for c in panel if c.fingerprint in sides and c.chip not in accused]
+            self._hear_replicas([*case.claims[:MAX_DISSENTERS], *witnesses])
+
     def _hear_replicas(self, claims: Sequence[Claim]) -> None:
         """Hears work that every replica did. The replays have been made already."""
         crew, ruling = self._crew, rule(claims, self._crew.named)

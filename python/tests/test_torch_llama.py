@@ -8,12 +8,13 @@ from unittest.mock import Mock
 import pytest
 from ranks import on_ranks
 
+from replayaudit import PeerLostError
 from replayaudit.evidence_pb2 import Evidence
 from replayaudit.sampling import Sampling
 from standin.config import Config
 from standin.llama_worker import LlamaWorker
 from standin.local import Record
-from standin.worker import FINISHED, STOPPED, Host
+from standin.worker import FINISHED, PEER_LOST, STOPPED, Host
 
 PARALLEL = ["ddp", "fsdp", "hsdp", "tp", "pp"]
 LARGE = {"output": "activation", "bits": [30]}
@@ -23,7 +24,7 @@ LARGE_IN_BFLOAT16 = {"output": "activation", "bits": [28]}
 LOWEST = {"output": "weight_grad", "bits": [0], "elements": 64}
 
 
-def chip(rank, coordinator, config, spools, faults, resume, verify):
+def chip(rank, coordinator, config, spools, faults, mortal, resume, verify):
     os.environ["REPLAYAUDIT_VERIFY"] = str(verify or "")
     slot, index = divmod(rank, config.workers_per_host)
     name, lines = f"{'v' if verify else 'h'}{slot}", []
@@ -35,8 +36,14 @@ def chip(rank, coordinator, config, spools, faults, resume, verify):
         resume=resume,
         faults=faults,
     )
+
+    def output(line):
+        lines.append(line)
+        if mortal and line["kind"] == "replay_started":
+            raise PeerLostError("as if the job had been killed")
+
     try:
-        return LlamaWorker(config, host, index, lines.append).run(), lines
+        return LlamaWorker(config, host, index, output).run(), lines
     except SystemExit as proved:
         return proved.code, lines
 
@@ -50,11 +57,11 @@ class Job:
             **{"features": ["dropout", "grad_clip"], "folder": str(root / "run"), **keys},
         }
 
-    def train(self, *corruptions, resume=None, verify=None, **keys):
+    def train(self, *corruptions, resume=None, verify=None, mortal=False, **keys):
         config, faults = Config(**self.keys | keys), self.root / f"{uuid.uuid4().hex}.json"
         faults.write_text(json.dumps({"corruptions": corruptions}))
         paths = [name and self.root / "run" / name for name in (resume, verify)]
-        results = on_ranks(config.chips, chip, config, self.root / "spools", faults, *paths)
+        results = on_ranks(config.chips, chip, config, self.root / "spools", faults, mortal, *paths)
         if config.audit != "off":
             self.service.catch_up(self.root / "spools")
         lines = [line for _, printed in results for line in printed]
@@ -76,6 +83,15 @@ class Job:
 
 def fault(chip, step, **how):
     return {"id": chip, "chips": [chip], "steps": [step], **how}
+
+
+def spare_from_samples(job, step):
+    """Gives the run a key whose sample leaves this step alone."""
+    keys, window = (bytes([n]) * 16 for n in range(256)), job.keys["checkpoint_every"]
+    (job.root / "run").mkdir()
+    (job.root / "run" / "key").write_bytes(
+        next(key for key in keys if not Sampling(key, 1, 0, window).at(step))
+    )
 
 
 def final(record):
@@ -136,6 +152,20 @@ def test_one_host_stops_on_an_error_but_names_and_certifies_nothing(tmp_path, se
     assert job.train(fault("h0w1", 3, output="weights", bits=[0])).codes == {STOPPED}
     assert job.named == []
     assert "screened" not in job.grades.values()
+
+
+@pytest.mark.parametrize(
+    ("parallel", "output"), [("ddp", "weights"), ("fsdp", "weights"), ("tp", "bias_grad")]
+)
+def test_a_case_that_a_crash_cuts_short_is_heard_after_the_restart(
+    tmp_path, service, parallel, output
+):
+    job = Job(tmp_path, service, parallel, checkpoint_every=4)
+    spare_from_samples(job, 3)
+    assert job.train(fault("h1w0", 3, output=output, bits=[22]), mortal=True).codes == {PEER_LOST}
+    assert job.named == []
+    assert job.train(resume="attempt-1-step-0").codes == {STOPPED}
+    assert job.named == [("h1w0", 3)]
 
 
 def test_a_repaired_step_leaves_no_trace(tmp_path, service):
@@ -238,11 +268,7 @@ def test_a_sum_that_blows_up_stops_the_job_and_names_nobody(tmp_path, service, p
 )
 def test_verify_finds_what_the_screen_misses(tmp_path, service, parallel, how, named):
     job = Job(tmp_path, service, parallel, steps=6)
-    (tmp_path / "run").mkdir()
-    keys = (bytes([n]) * 16 for n in range(256))  # take one whose sample leaves step 4 alone
-    (tmp_path / "run" / "key").write_bytes(
-        next(key for key in keys if not Sampling(key, 1, 0, 2).at(4))
-    )
+    spare_from_samples(job, 4)
     assert not job.train(fault("h1w0", 4, **how)).of("alarm")
     assert job.train(verify="attempt-1-step-2").codes == {FINISHED}
     record = job.train(verify="attempt-1-step-6")

@@ -6,7 +6,14 @@ from dataclasses import dataclass
 from replayaudit.court import announce_replay
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
-from replayaudit.inquest import MAX_SUSPECTS, Finding, Inquest, majority_of, raise_alarm
+from replayaudit.inquest import (
+    MAX_SUSPECTS,
+    Finding,
+    Inquest,
+    is_old_news,
+    majority_of,
+    raise_alarm,
+)
 from replayaudit.ruling import Ruling
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replaying import Player, Sample, TapeCourt, outcome
@@ -126,6 +133,8 @@ class TapeInquest(Inquest):
                 claims[0].chip.CopyFrom(said.chip)
                 if _urgent(claims[0]):
                     raise_alarm(crew, claims[0])
+                elif not (vouch or is_old_news(crew, [said.chip])):
+                    crew.folder.keep_open(claims[0])
             if not tape.whole:  # then it can convict, but not acquit
                 problem = "the disputed work does not fit in max_tape_bytes"
         self.doubt(problem, said.chip if said and problem else None)
@@ -139,27 +148,29 @@ class TapeInquest(Inquest):
         said = Statement(crew.chip, exhibit.record(), failed=True) if left and exhibit else None
         self.into_tape(Work.micro_batch, said, exhibit or Watch(None, None), vouch=False)
 
-    def into_reopened(self, claims: Sequence[Claim], rerun: Callable[[bool], Watch]) -> None:
+    def into_reopened(self, claims: Sequence[Claim], again: Watch) -> None:
         """Hears claims that a crash left open, if this run gives the very tapes that they name."""
         crew, mine = self._crew, []
-        again = rerun(any(claim.work.rank == crew.rank for claim in claims))
         for claim in claims:
-            if claim.work.rank == crew.rank and again.tape:
+            if claim.work.rank == crew.rank and claim.work.kind != Work.update:
                 turns = again.probes_by_turn()[: claim.work.part]
-                if self._player.offer(again.tape, turns).hex() == claim.work.inputs:
+                if again.tape and self._player.offer(again.tape, turns).hex() == claim.work.inputs:
                     mine.append(claim)
                 else:
                     crew.folder.close_claim(claim)
         self._hear(mine)
 
+    def into_reopened_update(
+        self, claims: Sequence[Claim], again: Watch, replicas: Sequence[int]
+    ) -> None:
+        self.into_reopened(claims, again)
+        self._vote_again(self._replica_claim(again.record(), replicas), replicas, claims)
+
     def into_replicas(self, record: Record, replicas: Sequence[int]) -> set[int]:
         """Compares updates that several ranks did alike. Returns the ranks that dissent."""
-        crew = self._crew
-        work = crew.work(Work.update, digest(*record.given), replicas[0])
-        mine = crew.claim(work, outcome(record.made, Claim.unchecked))
+        crew, mine = self._crew, self._replica_claim(record, replicas)
         crew.board.post(f"replica/{crew.step}", mine.SerializeToString())
-        members = set(replicas)
-        sitting = self._panel_of([rank for rank in crew.roster.spread if rank in members])
+        sitting = self._panel_of(replicas)
         panel = [Claim.FromString(crew.board.fetch(r, f"replica/{crew.step}")) for r in sitting]
         if not self.explained:  # by a tape, where the replicas are too few to be witnesses
             self._vote(mine, panel)
@@ -193,6 +204,10 @@ class TapeInquest(Inquest):
         if self._doubt and not self.finding.spoiled:
             self._record_untraced(self._doubt, [*{c.serial: c for c in self._suspects}.values()])
         return self.finding
+
+    def _replica_claim(self, record: Record, replicas: Sequence[int]) -> Claim:
+        work = self._crew.work(Work.update, digest(*record.given), replicas[0])
+        return self._crew.claim(work, outcome(record.made, Claim.unchecked))
 
     def _others_are_faithful(self, sample: Sample, faithful: bool) -> bool:
         """A collective. If another rank's tape of the same operators is, the job's code is too."""

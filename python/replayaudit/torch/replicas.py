@@ -20,7 +20,8 @@ class Replicas:
 
     def __init__(self, crew: Crew, state: State) -> None:
         self._crew, self._state = crew, state
-        self._become(_ranks(state))
+        ranks = set(_ranks(state))
+        self._become([rank for rank in crew.roster.spread if rank in ranks])
         unsplit = list(state.whole_parameters()) if len(self.ranks) == 1 else []
         self._shared = _shared_weights(crew, unsplit)
 
@@ -44,7 +45,7 @@ class Replicas:
     def _become(self, ranks: Sequence[int]) -> None:
         roster = self._crew.roster
         hosts = {roster.chips[rank].host for rank in ranks}
-        #: The ranks that hold all that this one holds, with this one.
+        #: The ranks that hold all that this one holds, with this one, as the roster spreads them.
         self.ranks = ranks
         #: Replicas on three hosts check each other's updates. Any other is done twice, by tape.
         self.too_few = len(ranks) == 1 or len(hosts) < min(3, roster.host_count)

@@ -13,7 +13,7 @@ from typing import Any
 
 from replayaudit import joining
 from replayaudit.digest import digest, draw
-from replayaudit.evidence_pb2 import Chip, Grade, Work
+from replayaudit.evidence_pb2 import Chip, Claim, Grade, Work
 from replayaudit.inquest import Finding, reasons_in
 from replayaudit.sampling import Sampling
 from replayaudit.steward import Steward, StoppedError
@@ -81,6 +81,7 @@ class Stepper:
         self.steward = Steward(self.crew, settings, self._write, unheard, bool(trail.previous))
         self.steward.spared = "attempt-*-step-0"  # a proof starts there, or from an earlier proof
         self._gradient_record = Record([], [], 0, 0)
+        self._reopened: list[Claim] = []
         self._spoiled = False
         self._first_step = self.crew.step
 
@@ -217,9 +218,13 @@ class Stepper:
         return gradient.again(self._evidence_tape() if taped else None)
 
     def _reopen(self, gradient: Gradient) -> None:
-        if due := self.steward.reopen():
+        """Those of this step's open cases that are about its update wait for the next tally."""
+        due = self.steward.reopen()
+        self._reopened += [claim for claim in due if claim.work.kind != Work.gradient]
+        if claims := [claim for claim in due if claim.work.kind == Work.gradient]:
             inquest = TapeInquest(self._player, "reopened")
-            inquest.into_reopened(due, partial(self._rerun, gradient))
+            taped = any(claim.work.rank == self.crew.rank for claim in claims)
+            inquest.into_reopened(claims, self._rerun(gradient, taped))
             self._respond(inquest.close(), repairable=True)
 
     def _tally(
@@ -246,7 +251,11 @@ class Stepper:
             earlier = replace(again, disputes=earlier.disputes, sample=earlier.sample)
             sums, state = self._count(earlier, doubts)
         if update:
-            reasons = _reasons(sums, "update")
+            reasons, reopened, self._reopened = _reasons(sums, "update"), self._reopened, []
+            if reopened:
+                inquest = TapeInquest(self._player, "reopened")
+                inquest.into_reopened_update(reopened, update.watch, self.replicas.ranks)
+                self._respond(inquest.close(), repairable=True)
             if earlier.sample and earlier.sample.tape and not reasons:
                 self._player.vet(earlier.sample.tape)
             if reasons and not self.steward.quiet:
