@@ -156,7 +156,7 @@ class Worker(Seat):
     def _settle(self, audit: Audit) -> int:
         unheard = audit.settle(self._group)
         if self.rank == 0:
-            chips = sorted({claim.chip.name for claim in unheard})
+            chips = sorted({claim.chip.name for claim in unheard if not claim.replay})
             self.tell("settled", {"step": audit.lineage.step, "still_open": chips})
         return FINISHED
 
