@@ -125,7 +125,8 @@ def say(line):
 
 
 def spread(shares):
-    return f"{statistics.median(shares):+.1%} ({min(shares):+.1%} to {max(shares):+.1%})"
+    """Means, because attention is checked only in some steps."""
+    return f"{statistics.mean(shares):+.1%} ({min(shares):+.1%} to {max(shares):+.1%})"
 
 
 def added(name, base):
@@ -144,13 +145,13 @@ def summary():
     say(f"{vars(options)}, {dist.get_world_size()} ranks, PyTorch {torch.__version__}")
     say(f"a step: {step_s:.1f} s, {flops / step_s / options.threads / 1e9:.0f} GFLOP/s a core")
     say(f"exchange and waits: {statistics.median(late['deterministic']) / step_s:.1%} of it")
-    say(f"the screen {audit.report.describe() if audit.report else 'is off'}")
+    say(f"values checked in each round: {' '.join(f'{share:.1%}' for share in coverage)}")
     say(f"deterministic kernels, against plain: {added('deterministic', 'plain')}")
     say(f"sdcguard on every step, against plain: {added('sdcguard', 'plain')}")
     say(f"a sound audited step, against deterministic: {added('audited', 'deterministic')}")
     say(f"  the audit's own time, against the job's operators in the same step: {spread(own)}")
     say(f"a sample: {sample:.2f} steps; the first step: {wall['warm-up'][0] / step_s:.1f}")
-    say(f"in all, by own time: {statistics.median(own) + sample / MAX_WINDOW_STEPS:.2%}")
+    say(f"in all, by own time: {statistics.mean(own) + sample / MAX_WINDOW_STEPS:.2%}")
 
 
 logging.getLogger("replayaudit").setLevel(logging.ERROR)
@@ -158,7 +159,8 @@ torch.set_num_threads(options.threads)
 torch.use_deterministic_algorithms(True)
 dist.init_process_group("gloo")
 plain, audited, stopwatch, guard = Job(), Job(), Stopwatch(), SDCGuard(every=1)
-wall, inside, outside = defaultdict(list), defaultdict(list), defaultdict(list)
+wall, inside, outside = (defaultdict(list) for _ in range(3))
+coverage = []
 # A sample comes once in a window. Here they come in a row, and are weighed afterwards.
 sampled_from = WARM_STEPS + options.rounds
 Sampling.at = lambda self, step: Sample([0], step) if step > sampled_from else None
@@ -180,10 +182,13 @@ with tempfile.TemporaryDirectory() as own:
         name = "warm-up" if step < WARM_STEPS else "audited" if step < sampled_from else "sampled"
         timed(name, audited, step)
         if name == "audited":
+            coverage.append(audit.report.coverage if audit.report else 0)
             rivals(step)
         elif step == 1:
             with _disable_current_modes():
-                plain.step(step)  # AdamW makes its state, and DDP its buckets
-                plain.step(step)
+                for _ in range(2):  # AdamW makes its state, and DDP its buckets
+                    plain.gradient(llama.batch(step, dist.get_rank(), 1, 16))
+                    plain.optimizer.step()
+                    plain.optimizer.zero_grad()
 summary()
 dist.destroy_process_group()

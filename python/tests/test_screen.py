@@ -12,7 +12,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils.checkpoint import checkpoint, create_selective_checkpoint_contexts
 
 from replayaudit.torch import folds, fusing
-from replayaudit.torch.screen import Level, Screen, products
+from replayaudit.torch.screen import Level, Screen, mode, products
 from standin import llama
 from standin.torch_injector import computed
 
@@ -235,6 +235,19 @@ def test_coverage_counts_what_was_left_out():
     assert 0.1 < report.tolerance < 0.25
     sampled = screened(lambda: [x * x for _ in range(400)], level=Level(0, 0, 0.25))
     assert 0.2 < sampled.coverage < 0.3
+
+
+def test_longer_sequences_are_checked_less_often_unless_all_are(monkeypatch):
+    monkeypatch.setattr(mode, "SHORT_SEQUENCE", 8)
+
+    def coverage(length, share):
+        x = random(1, 1, length, 8)
+        calls = (F.scaled_dot_product_attention(x, x, x) for _ in range(300))
+        return screened(lambda: list(calls), level=Level(0, share, 0)).coverage
+
+    assert 0.4 < coverage(4, 0.5) < 0.6
+    assert 0.08 < coverage(32, 0.5) < 0.17
+    assert coverage(32, 1) == 1
 
 
 def test_fused_checks_give_the_same_answers(monkeypatch):

@@ -17,7 +17,7 @@ from replayaudit.evidence_pb2 import Chip, Claim, Grade, Work
 from replayaudit.inquest import Finding, reasons_in
 from replayaudit.sampling import Sampling
 from replayaudit.steward import Steward, StoppedError
-from replayaudit.torch import saving
+from replayaudit.torch import fusing, saving
 from replayaudit.torch.disputes import TAPED_UPDATE, Statement, TapeInquest, sampled_work
 from replayaudit.torch.preflight import refuse, rehearse
 from replayaudit.torch.prints import Print, careful, combine, fingerprint, resolve
@@ -88,6 +88,7 @@ class Stepper:
     def gradient(self, function: Callable[..., Any], call: Any) -> Any:
         """Runs the job's gradient function, settles the step before, and begins the update."""
         self.crew.board.turn_page()
+        fusing.end_step()
         step = self.crew.step + bool(self.update)
         gradient = Gradient(self._state, self._beneath, step, function, call)
         if step == self._first_step > 1:

@@ -16,7 +16,14 @@ from replayaudit.torch import fusing
 from replayaudit.torch.folds import TILE
 from replayaudit.torch.memory import copy_of
 from replayaudit.torch.screen import elementwise, foreach, products, recomputed, scaling
-from replayaudit.torch.screen.report import DEFAULT_LEVEL, LEVELS, Finding, Level, Report
+from replayaudit.torch.screen.report import (
+    DEFAULT_LEVEL,
+    LEVELS,
+    SHORT_SEQUENCE,
+    Finding,
+    Level,
+    Report,
+)
 from replayaudit.torch.screen.rounding import WIDER
 
 aten = torch.ops.aten
@@ -150,6 +157,8 @@ class Screen(TorchDispatchMode):
         if not (tensors and all(map(_is_real, tensors))):
             return False
         share: float = getattr(self._level, kind)
+        if kind == "attention" and share < 1:
+            share *= min(1, SHORT_SEQUENCE / max(1, args[1].shape[-2]))
         return self._random.random() < share
 
     def _check(

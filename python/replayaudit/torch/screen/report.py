@@ -2,6 +2,10 @@
 
 from dataclasses import dataclass, field
 
+#: Checking attention costs as much as attention does, which grows with the length of a sequence.
+#: So beyond this length its share, unless that is 1, falls in proportion.
+SHORT_SEQUENCE = 1024
+
 
 @dataclass(frozen=True, slots=True)
 class Level:
