@@ -44,8 +44,11 @@ def test_a_print_depends_on_every_piece_and_not_on_the_threads(monkeypatch, take
     assert len(set(seen)) == len(seen)
 
 
-def test_a_large_copy_is_whole_and_its_own():
-    original = torch.arange(5 << 20)[3:]
-    copy = memory.copy_of(original)
-    original += 1
-    assert torch.equal(copy + 1, original)
+def test_scratch_is_used_again_but_never_while_a_view_of_it_lives(monkeypatch):
+    monkeypatch.setattr(memory, "_spares", [])
+    original = torch.arange(1 << 20)[3:]
+    tail = memory.scratch_copy(original)[-2:]
+    address = memory.scratch_copy(-original).data_ptr()
+    assert torch.equal(tail, original[-2:])
+    assert memory.scratch_copy(original * 2).data_ptr() == address
+    assert len(memory._spares) == 2

@@ -1,9 +1,8 @@
 """The audit is bound by memory. These keep its passes and copies as cheap as the device allows."""
 
-import ctypes
 import functools
-import mmap
 import os
+import threading
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
@@ -13,8 +12,11 @@ from torch import Tensor
 
 T = TypeVar("T")
 
-#: From this size on, the C library maps each allocation afresh.
-_MAPPED_BYTES = 32 << 20
+_SMALLEST_SPARE_BYTES = 1 << 20
+_MOST_SPARES = 4
+
+_spares: list[torch.UntypedStorage] = []
+_choosing = threading.Lock()
 
 
 def side_by_side(work: Callable[[Any], T], pieces: Sequence[Any]) -> list[T]:
@@ -25,34 +27,34 @@ def side_by_side(work: Callable[[Any], T], pieces: Sequence[Any]) -> list[T]:
     return list(_pool(threads, os.getpid()).map(work, pieces))
 
 
-def storage(size_bytes: int, device: torch.device | str) -> torch.UntypedStorage:
-    """Not filled, as `torch.empty` is under deterministic kernels, and on huge pages if it can be.
-
-    On small ones, most of the cost of a large copy is the faults that bring them in.
-    """
-    fresh = torch.UntypedStorage(size_bytes, device=device)
-    if (
-        fresh.device.type == "cpu"
-        and size_bytes >= _MAPPED_BYTES
-        and hasattr(mmap, "MADV_HUGEPAGE")
-    ):
-        start = ctypes.c_void_p(fresh.data_ptr() & -mmap.PAGESIZE)
-        ctypes.CDLL(None).madvise(start, ctypes.c_size_t(size_bytes), mmap.MADV_HUGEPAGE)
-    return fresh
-
-
-def blank_like(tensor: Tensor, device: torch.device | str | None = None) -> Tensor:
+def scratch_like(tensor: Tensor) -> Tensor:
     """Laid out and aligned alike, since a kernel may choose its order of addition by those."""
     offset, strides = int(tensor.storage_offset()) % 64, tensor.stride()
     span = 1 + sum((size - 1) * stride for size, stride in zip(tensor.shape, strides, strict=True))
-    room = storage((offset + max(0, span)) * tensor.element_size(), device or tensor.device)
-    return tensor.new_empty(0, device=room.device).set_(room, offset, tensor.shape, strides)
+    size_bytes = (offset + max(0, span)) * tensor.element_size()
+    with _choosing:
+        room = _storage(size_bytes, tensor.device)
+        return tensor.new_empty(0).set_(room, offset, tensor.shape, strides)
 
 
-def copy_of(tensor: Tensor, device: torch.device | str | None = None) -> Tensor:
-    if tensor.nbytes < _MAPPED_BYTES or not tensor.is_contiguous():
-        return tensor.to(device or tensor.device, copy=True)
-    return blank_like(tensor, device).copy_(tensor)
+def scratch_copy(tensor: Tensor) -> Tensor:
+    return scratch_like(tensor).copy_(tensor) if tensor.is_contiguous() else tensor.clone()
+
+
+def _storage(size_bytes: int, device: torch.device) -> torch.UntypedStorage:
+    """On a CPU most of the cost of a large copy is its page faults, so a few are used again."""
+    if device.type != "cpu" or size_bytes < _SMALLEST_SPARE_BYTES:
+        return torch.UntypedStorage(size_bytes, device=device)
+    idle = [i for i, each in enumerate(_spares) if torch._C._storage_Use_Count(each._cdata) == 1]
+    for place in idle:
+        if _spares[place].nbytes() >= size_bytes:
+            return _spares[place]
+    fresh = torch.UntypedStorage(size_bytes, device=device)
+    if idle:
+        _spares[idle[0]] = fresh
+    elif len(_spares) < _MOST_SPARES:
+        _spares.append(fresh)
+    return fresh
 
 
 @functools.lru_cache(1)

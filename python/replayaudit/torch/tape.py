@@ -15,7 +15,6 @@ from torch._ops import OpOverload
 from torch.multiprocessing.reductions import StorageWeakRef
 
 from replayaudit.digest import digest, draw
-from replayaudit.torch import memory
 from replayaudit.torch.prints import Print, fingerprint, tensors_in, unwatched
 
 #: An instruction is ["load", view, leaf], ["probe", view], or
@@ -164,7 +163,7 @@ class Tape:
 
     def _keep(self, raw: Tensor) -> int:
         with unwatched():
-            leaf = memory.copy_of(raw, "cpu" if self.thorough else raw.device)
+            leaf = raw.to("cpu" if self.thorough else raw.device, copy=True)
         if self.thorough:  # FSDP2 gathers the same weights for each pass and each micro-batch
             with unwatched():
                 number = self._numbers.setdefault(digest(leaf.numpy()), len(self.leaves))
@@ -212,7 +211,7 @@ def play(
             case {"view": [number, device, size_bytes, dtype, *place]}:
                 with unwatched():
                     if number not in storages:
-                        storages[number] = memory.storage(size_bytes, device)
+                        storages[number] = torch.UntypedStorage(size_bytes, device=device)
                     elif storages[number].nbytes() < size_bytes:
                         storages[number].resize_(size_bytes)
                     empty = torch.empty(0, dtype=getattr(torch, dtype), device=device)

@@ -14,7 +14,7 @@ from torch.utils._pytree import tree_map_only
 
 from replayaudit.torch import fusing
 from replayaudit.torch.folds import TILE
-from replayaudit.torch.memory import copy_of
+from replayaudit.torch.memory import scratch_copy
 from replayaudit.torch.screen import elementwise, foreach, products, recomputed, scaling
 from replayaudit.torch.screen.report import (
     DEFAULT_LEVEL,
@@ -226,7 +226,9 @@ def _listed(value: Any) -> list[Any]:
 def _before_overwriting(args: Any) -> Any:
     """The arguments, with copies of the first and of any that is another name for it."""
     overwritten = {tensor.data_ptr() for tensor in _listed(args[0])}
-    return tree_map_only(Tensor, lambda x: copy_of(x) if x.data_ptr() in overwritten else x, args)
+    return tree_map_only(
+        Tensor, lambda x: scratch_copy(x) if x.data_ptr() in overwritten else x, args
+    )
 
 
 def _is_real(value: Any) -> bool:

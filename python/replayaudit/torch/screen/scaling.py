@@ -11,7 +11,7 @@ import torch
 from torch import Tensor
 
 from replayaudit.torch.fusing import fused
-from replayaudit.torch.memory import blank_like
+from replayaudit.torch.memory import scratch_like
 from replayaudit.torch.screen.rounding import FLOOR
 
 aten = torch.ops.aten
@@ -94,7 +94,7 @@ def check(operator: Any, args: Any, kwargs: dict[str, Any], outs: list[Any]) -> 
 
 
 def _scaled(x: Tensor, factor: float) -> Tensor:
-    copy = blank_like(x)
+    copy = scratch_like(x)
     once = tuple(slice(None) if stride else slice(1) for stride in x.stride())
     torch.mul(x[once], factor, out=copy[once])
     return copy
