@@ -115,6 +115,9 @@ def excuses(scenario):
             yield f"^{run['id']}: (P3|live: clean ends|live: .* tainted|.* fault-free state)"
         if run["retention"] == "newest":  # it deletes clean checkpoints
             yield f"^{run['id']}: (live: clean ends|P4: .* went back)"
+        events = [e for e in scenario["event"] if e["run"] == run["id"]]
+        if any(e["kind"] == "rollback" and e.get("on") == "injected" for e in events):
+            yield f"^{run['id']}: P3"  # it kills the chip as it errs
         faults = [c["output"] for c in scenario["corruption"] if c["run"] == run["id"]]
         if run.get("audit") == "replay" and {"evidence", "any"} & {*faults}:
             # With no self-check, a wrong fingerprint looks just like a wrong value on the way.
