@@ -14,6 +14,7 @@ const (
 	// matchingReports is how many hosts must say the same of a checkpoint.
 	matchingReports     = 3
 	maxUnmatchedReports = 1 << 14
+	maxRelays           = 1 << 12
 	maxDrafts           = 64
 )
 
@@ -21,10 +22,38 @@ const (
 type reports struct {
 	// senders lists the hosts that sent each report with a checkpoint.
 	senders *recent[digest, []string]
+	// firstRelay has the first host that relayed another's word for a report.
+	firstRelay *recent[relayKey, string]
 	// drafts are certificates that have their reports, but have not been checked against the cases.
 	drafts     []*pb.Certificate
 	overwrites []*pb.Overwrite
 	facts      *pb.Facts
+}
+
+type relayKey struct {
+	report digest
+	host   string
+}
+
+// backers notes a report, and returns the hosts that stand behind it. As with a hearing's claims, a
+// host's word counts if it sent it itself, or two others relay it.
+func (held *reports) backers(d digest, sender string, relayedFor []string) []string {
+	hosts, _ := held.senders.get(d)
+	add := func(host string) {
+		if len(hosts) < matchingReports && !slices.Contains(hosts, host) {
+			hosts = append(hosts, host)
+			held.senders.put(d, hosts)
+		}
+	}
+	add(sender)
+	for _, host := range relayedFor {
+		if first, ok := held.firstRelay.get(relayKey{d, host}); !ok {
+			held.firstRelay.put(relayKey{d, host}, sender)
+		} else if first != sender {
+			add(host)
+		}
+	}
+	return hosts
 }
 
 // addsFacts reports whether a report tells more than the known facts, which may be nil.
@@ -36,8 +65,8 @@ func (j *Judge) reportSettled(r *pb.Report) bool {
 	return !addsFacts(r, j.facts) && (r.Checkpoint == nil || j.shelf.knows(keyOfReport(r)))
 }
 
-func (j *Judge) holdReport(host string, r *pb.Report) {
-	held := &j.reports
+func (j *Judge) holdReport(ev *pb.Evidence) {
+	held, r := &j.reports, ev.GetReport()
 	if addsFacts(r, j.facts) && addsFacts(r, held.facts) {
 		held.facts = &pb.Facts{Hosts: r.Hosts, Chips: r.Chips}
 		if r.Lineage.NotDeterministic {
@@ -57,11 +86,7 @@ func (j *Judge) holdReport(host string, r *pb.Report) {
 		held.drafts = slices.Delete(held.drafts, i, i+1)
 	}
 	d := digestOf(r)
-	senders, _ := held.senders.get(d)
-	if len(senders) < matchingReports && !slices.Contains(senders, host) {
-		senders = append(senders, host)
-		held.senders.put(d, senders)
-	}
+	senders := held.backers(d, ev.Sender.Host, ev.RelayedFor)
 	switch {
 	case tainted || uint32(len(senders)) >= min(matchingReports, r.Hosts):
 		if len(held.drafts) < maxDrafts {

@@ -64,7 +64,7 @@ func New(run string, namedElsewhere func(serial string) bool) *Judge {
 		docket:         newDocket(),
 		shelf:          shelf{byKey: map[checkpointKey]*Checkpoint{}},
 		inbox:          inbox{byWork: map[workKey]*bundle{}},
-		reports:        reports{senders: newRecent[digest, []string](maxUnmatchedReports)},
+		reports:        reports{senders: newRecent[digest, []string](maxUnmatchedReports), firstRelay: newRecent[relayKey, string](maxRelays)},
 		hosts:          newRecent[string, Host](maxHosts),
 	}
 }
@@ -81,7 +81,7 @@ func (j *Judge) Submit(ev *pb.Evidence) error {
 	switch {
 	case j.Settled(ev):
 	case ev.GetReport() != nil:
-		j.holdReport(ev.Sender.Host, ev.GetReport())
+		j.holdReport(ev)
 	default:
 		j.inbox.hold(ev)
 	}

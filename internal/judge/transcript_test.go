@@ -106,7 +106,11 @@ func (s *session) play(t *testing.T, d *datadriven.TestData) string {
 		r.Hosts, r.ChipsCounted = number(arg("hosts", "4")), number(arg("counted", "8"))
 		r.Checkpoint.Path = arg("path", r.Checkpoint.Path)
 		r.Checkpoint.Files[0].ReaderHost, r.Checkpoint.Files[0].Matches = arg("reader", "h1"), !d.HasArg("torn")
-		entries = s.send(reported(r, args["from"]...)...)
+		records := reported(r, args["from"]...)
+		for _, record := range records {
+			record.RelayedFor = args["for"]
+		}
+		entries = s.send(records...)
 	case "resend":
 		entries = s.resend()
 	case "failover":

@@ -54,7 +54,10 @@ func Validate(ev *pb.Evidence) error {
 	case ev.GetHearing() != nil:
 		return validateHearing(ev.GetHearing())
 	case ev.GetReport() != nil:
-		return validateReport(ev.GetReport())
+		if len(ev.RelayedFor) >= matchingReports {
+			return fmt.Errorf("a report may be relayed for at most %d hosts", matchingReports-1)
+		}
+		return errors.Join(short("a host's name", ev.RelayedFor...), validateReport(ev.GetReport()))
 	}
 	return errors.New("the record holds no claim, hearing or report; is the service older than the library?")
 }

@@ -213,7 +213,9 @@ type Evidence struct {
 	//	*Evidence_Report
 	Body isEvidence_Body `protobuf_oneof:"body"`
 	// Records that the sender has had to drop so far, because its spool or disk was full.
-	Dropped       uint32 `protobuf:"varint,6,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Dropped uint32 `protobuf:"varint,6,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// With a report from a job of three hosts: the other hosts that showed the sender the same one.
+	RelayedFor    []string `protobuf:"bytes,7,rep,name=relayed_for,json=relayedFor,proto3" json:"relayed_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +303,13 @@ func (x *Evidence) GetDropped() uint32 {
 		return x.Dropped
 	}
 	return 0
+}
+
+func (x *Evidence) GetRelayedFor() []string {
+	if x != nil {
+		return x.RelayedFor
+	}
+	return nil
 }
 
 type isEvidence_Body interface {
@@ -1114,14 +1123,16 @@ var File_replayaudit_evidence_proto protoreflect.FileDescriptor
 
 const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1areplayaudit/evidence.proto\x12\vreplayaudit\"\xf6\x01\n" +
+	"\x1areplayaudit/evidence.proto\x12\vreplayaudit\"\x97\x02\n" +
 	"\bEvidence\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12)\n" +
 	"\x06sender\x18\x02 \x01(\v2\x11.replayaudit.ChipR\x06sender\x12*\n" +
 	"\x05claim\x18\x03 \x01(\v2\x12.replayaudit.ClaimH\x00R\x05claim\x120\n" +
 	"\ahearing\x18\x04 \x01(\v2\x14.replayaudit.HearingH\x00R\ahearing\x12-\n" +
 	"\x06report\x18\x05 \x01(\v2\x13.replayaudit.ReportH\x00R\x06report\x12\x18\n" +
-	"\adropped\x18\x06 \x01(\rR\adroppedB\x06\n" +
+	"\adropped\x18\x06 \x01(\rR\adropped\x12\x1f\n" +
+	"\vrelayed_for\x18\a \x03(\tR\n" +
+	"relayedForB\x06\n" +
 	"\x04body\"F\n" +
 	"\x04Chip\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +

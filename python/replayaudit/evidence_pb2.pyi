@@ -21,20 +21,22 @@ screened: Grade
 clean: Grade
 
 class Evidence(_message.Message):
-    __slots__ = ("run", "sender", "claim", "hearing", "report", "dropped")
+    __slots__ = ("run", "sender", "claim", "hearing", "report", "dropped", "relayed_for")
     RUN_FIELD_NUMBER: _ClassVar[int]
     SENDER_FIELD_NUMBER: _ClassVar[int]
     CLAIM_FIELD_NUMBER: _ClassVar[int]
     HEARING_FIELD_NUMBER: _ClassVar[int]
     REPORT_FIELD_NUMBER: _ClassVar[int]
     DROPPED_FIELD_NUMBER: _ClassVar[int]
+    RELAYED_FOR_FIELD_NUMBER: _ClassVar[int]
     run: str
     sender: Chip
     claim: Claim
     hearing: Hearing
     report: Report
     dropped: int
-    def __init__(self, run: _Optional[str] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., hearing: _Optional[_Union[Hearing, _Mapping]] = ..., report: _Optional[_Union[Report, _Mapping]] = ..., dropped: _Optional[int] = ...) -> None: ...
+    relayed_for: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, run: _Optional[str] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., hearing: _Optional[_Union[Hearing, _Mapping]] = ..., report: _Optional[_Union[Report, _Mapping]] = ..., dropped: _Optional[int] = ..., relayed_for: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Chip(_message.Message):
     __slots__ = ("host", "name", "serial")

@@ -6,9 +6,11 @@ from pathlib import Path
 
 from replayaudit import checkpoint
 from replayaudit.crew import Crew
-from replayaudit.digest import draw
+from replayaudit.digest import digest, draw
 from replayaudit.evidence_pb2 import Checkpoint, Report
 from replayaudit.job import PeerLostError
+
+HOSTS_TO_CERTIFY = 3
 
 log = logging.getLogger("replayaudit")
 
@@ -51,22 +53,41 @@ def vouch(crew: Crew, saved: Checkpoint) -> None:
     sums = crew.tally.take(chips=1, checkpoint=view)
     if not crew.tally.unanimous(sums["checkpoint"], view):
         raise PeerLostError("the workers disagree about what they saved")
-    report(crew, sums["chips"], saved)
+    mine, peers = _report_of(crew, sums["chips"], saved), list[str]()
+    try:
+        if crew.roster.host_count == HOSTS_TO_CERTIFY:
+            peers = _hosts_that_agree(crew, mine)
+    finally:
+        if mine:
+            crew.spool.report(mine, peers)
+
+
+def _hosts_that_agree(crew: Crew, mine: Report | None) -> list[str]:
+    """With no host to spare, each relays the others' word, so that one may be cut off."""
+    word = digest(mine.SerializeToString()) if mine else b""
+    shown = f"{word.hex()}{crew.chip.host}\0".encode() if mine else b""
+    others = (each for each in crew.board.meet(shown).decode().split("\0") if each)
+    hosts = (each.removeprefix(word.hex()) for each in others if each.startswith(word.hex()))
+    return [host for host in hosts if host != crew.chip.host]
 
 
 def report_end(crew: Crew) -> None:
     report(crew, crew.tally.take(chips=1)["chips"])
 
 
-def report(crew: Crew, chips_counted: int, saved: Checkpoint | None = None) -> None:
-    if crew.rank in crew.roster.reporters:
-        hosts, chips = crew.roster.host_count, len(crew.roster.chips)
-        crew.spool.report(
-            Report(
-                lineage=crew.lineage,
-                hosts=hosts,
-                chips=chips,
-                chips_counted=chips_counted,
-                checkpoint=saved,
-            )
-        )
+def report(crew: Crew, chips_counted: int) -> None:
+    if mine := _report_of(crew, chips_counted, None):
+        crew.spool.report(mine)
+
+
+def _report_of(crew: Crew, chips_counted: int, saved: Checkpoint | None) -> Report | None:
+    """None unless this worker reports for its host."""
+    if crew.rank not in crew.roster.reporters:
+        return None
+    return Report(
+        lineage=crew.lineage,
+        hosts=crew.roster.host_count,
+        chips=len(crew.roster.chips),
+        chips_counted=chips_counted,
+        checkpoint=saved,
+    )

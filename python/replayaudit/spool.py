@@ -14,6 +14,7 @@ import sys
 import time
 import zlib
 from collections import deque
+from collections.abc import Sequence
 from pathlib import Path
 
 from google.protobuf import json_format
@@ -66,12 +67,14 @@ class Spool:
     def hearing(self, hearing: Hearing) -> None:
         self._hearings.append((hearing, self._write(Evidence(hearing=hearing), MAX_RECORDS)))
 
-    def report(self, report: Report) -> None:
+    def report(self, report: Report, relayed_for: Sequence[str] = ()) -> None:
         progress = not report.HasField("checkpoint")
         if not progress and report.lineage.grade != Grade.tainted:
             self._repeat_hearings()
         limit = MAX_RECORDS - RESERVED_FOR_CASES
-        path = self._write(Evidence(report=report), limit, keep=not progress)
+        path = self._write(
+            Evidence(report=report, relayed_for=relayed_for), limit, keep=not progress
+        )
         if path and progress:
             if self._last_progress:
                 with contextlib.suppress(OSError):
