@@ -105,12 +105,13 @@ func (j *job) consult(ctx context.Context, patience time.Duration, enough func(*
 	nodes := j.drill.cluster.nodes
 	askers := each(nodes, func(n *node) *readers.Asker { return j.asker("scheduler", n, time.Second) })
 	for i := 0; ctx.Err() == nil; process.Sleep(ctx, period) {
+		asked := time.Now()
 		quick, cancel := context.WithTimeout(ctx, time.Second)
 		answer := j.askResume(quick, askers[i])
 		cancel()
 		if answer == nil {
 			i = (i + 1) % len(nodes)
-		} else if patience -= period; patience < 0 || enough(answer) {
+		} else if patience -= period + time.Since(asked); patience < 0 || enough(answer) {
 			return answer
 		}
 	}
