@@ -9,6 +9,7 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [The baseline](baseline.md), and why it first named 100% and not 18% |
 | **The inquest** | [Inquests meet on a side channel](inquests-off-the-collectives.md) |
 | | [Blaming the right chip for a wrong sum](who-can-be-blamed.md) |
+| | [Cases that outlive their job](cases-that-outlive-their-job.md) |
 | **The service** | [From the spool to a verdict](spool-to-verdict.md) |
 | | [A judge that any node can take over](a-judge-that-any-node-can-take-over.md) |
 | | [No node trusts its disk](no-node-trusts-its-disk.md) |
@@ -21,4 +22,5 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | **Proof** | [Simulating the judge](simulating-the-judge.md) |
 | | [Staging faults without root](staging-faults-without-root.md) |
 | | [How `make chaos` gets to a thousand faults](chaos.md) |
+| | [Hunting hangs](hunting-hangs.md), and combinations nobody wrote |
 | | [An independent review](independent-review.md), and [one of the PyTorch path](independent-review-of-pytorch.md) |

@@ -37,7 +37,7 @@ The scenario key `rate` fires at its onset and then by chance, which makes five 
   not keep the nodes' logs, so this cause is inferred. We ran the seeds again, but for the last two of 25 for the waits.
 - One (`replay-0.05/activation`, seed 52) had not ended after eight minutes, where one is usual, and we released its machine before
   we noticed. The same clash on the trainer's port might explain it, but **we do not know the cause.** That seed then finished in 32 of 32 more runs.
-  The count of 100 has the first of those.
+  The count of 100 has the first of those. [That clash does give such a hang](hunting-hangs.md).
 
 ## Noise
 

@@ -23,7 +23,7 @@ seconds, as median / slowest 1% / slowest.
 No promise broke, and every run ended on the fault-free state. The clock runs on through whatever fault
 comes next, the job's own restarts included, so the tails are upper bounds. The 18.0 s is too close to
 the limit and is **not explained**: the folders of passing drills were deleted. `CHAOS=-keep` now keeps them.
-It did not come back when the same seeds ran on a less busy machine.
+It did not come back when the same seeds ran on a less busy machine. [Later it did, with logs](hunting-hangs.md#the-18-s-heal).
 
 A leader's death added at most 1.4 s to a verdict on 3 nodes and 1.1 s on 5 (six deaths each, by crash and
 by power loss, at the fault, the first replay and the proposal; 0.05 s when left alone).

@@ -105,6 +105,8 @@ an event never fired. Neither failure was run again, or excused in its file.
   deleted the pinned one. The service rightly said that no clean one was usable. The checker does not know
   of pruning, and expected step 50, whose files were gone.
 
+Both were fixed later, [in the system](cases-that-outlive-their-job.md), and so were findings 3, 7 and 8.
+
 **PyTorch,** 11 more drills. Finding 10 is fixed. So is the naming of an update's auditor on one replay:
 that drill keeps promise 1, as do three new ones that sample every step (pp, fsdp, tp). Four drills, that one
 among them, still show what the PyTorch review left open. One exits with 2 and one is given up, both with
