@@ -64,13 +64,23 @@ func (l *Ledger) Append(ctx context.Context, stream string, after Head, entries 
 // Read returns up to limit entries of the stream, beginning with number from (the first is 1). It is
 // linearizable. A page may be short of limit anywhere; only an empty page marks the end.
 func (l *Ledger) Read(ctx context.Context, stream string, from uint64, limit int) ([]Entry, error) {
+	return l.readFrom(ctx, l.current, stream, from, limit)
+}
+
+// ReadCopy is Read without asking a majority. It may end early, but has at least the entries up to
+// any head that this node has returned.
+func (l *Ledger) ReadCopy(ctx context.Context, stream string, from uint64, limit int) ([]Entry, error) {
+	return l.readFrom(ctx, func(context.Context) (*member, error) { return l.serving() }, stream, from, limit)
+}
+
+func (l *Ledger) readFrom(ctx context.Context, source func(context.Context) (*member, error), stream string, from uint64, limit int) ([]Entry, error) {
 	if err := checkName(stream); err != nil {
 		return nil, err
 	}
 	if limit <= 0 || limit > MaxPageEntries {
 		limit = MaxPageEntries
 	}
-	m, err := l.current(ctx)
+	m, err := source(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -90,9 +100,9 @@ func (l *Ledger) Head(ctx context.Context, stream string) (Head, error) {
 }
 
 // Streams lists, by name, at least the streams that grew after since (0 for all), and the revision
-// up to which that list is complete. It is linearizable.
+// up to which that list is complete. It asks no majority: Barrier says whether that revision is current.
 func (l *Ledger) Streams(ctx context.Context, since Revision) ([]Stream, Revision, error) {
-	m, err := l.current(ctx)
+	m, err := l.serving()
 	if err != nil {
 		return nil, 0, err
 	}

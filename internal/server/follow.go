@@ -59,7 +59,7 @@ func (s *server) catchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// Each read waits for a majority, and reads made together share the wait.
+	// Answers wait for this, so it reads the node's own copy, which holds only what a majority has.
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(64)
 	for _, grown := range streams {

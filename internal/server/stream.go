@@ -69,10 +69,11 @@ func (s *stream[M]) take(entries []ledger.Entry) error {
 	return nil
 }
 
+// readUpTo takes a head that this node's ledger has returned, so its own copy will do.
 func (s *stream[M]) readUpTo(ctx context.Context, target ledger.Head) error {
 	head := s.end()
 	for ; head.Seq < target.Seq; head = s.end() {
-		page, err := s.read(ctx, head.Seq+1, ledger.MaxPageEntries)
+		page, err := s.ledger.ReadCopy(ctx, s.name, head.Seq+1, ledger.MaxPageEntries)
 		if err != nil {
 			return err
 		}
