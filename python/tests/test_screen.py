@@ -209,6 +209,14 @@ def test_an_operand_that_is_overwritten_under_another_name_raises_no_alarm():
     assert (report.findings, report.coverage) == ((), 1)
 
 
+def test_a_gradient_that_is_scaled_into_a_bucket_is_checked():
+    gradient, bucket = random(8, 8), random(100)
+    scale = partial(torch.mul, gradient, 1 / 3, out=bucket[7:71].view(8, 8))
+    assert not screened(scale).findings
+    assert screened(scale, Fault(0)).findings
+    assert not screened(lambda: torch.mul(gradient, 3, out=gradient)).findings
+
+
 def test_sees_the_local_tensors_of_a_dtensor(tmp_path):
     dist.init_process_group("gloo", f"file://{tmp_path}/store", rank=0, world_size=1)
     try:

@@ -35,6 +35,8 @@ _IDLE = (
     *(aten.empty, aten.empty_like, aten.empty_strided, aten.new_empty, aten.new_empty_strided),
 )
 _COPIES = (aten.copy, aten._foreach_copy)
+#: DDP scales each gradient into its bucket with one of these.
+_INTO = {aten.mul.out: aten.mul.Tensor, aten.div.out: aten.div.Tensor}
 _MOST_FINDINGS = 16
 
 
@@ -80,10 +82,14 @@ class Screen(TorchDispatchMode):
         kind, pure = _classify(func)
         if kind == "idle":
             return func(*args, **kwargs)
-        inputs = args
+        inputs, options = args, kwargs
         if kind != "unknown" and not self._drawn(kind, args):
             kind = "unknown"
-        if kind != "unknown" and pure is not func and pure.overloadpacket not in _COPIES:
+        if func in _INTO:
+            options, out = {}, kwargs["out"]
+            if any(isinstance(x, Tensor) and torch._C._is_alias_of(x, out) for x in args):  # type: ignore[attr-defined]
+                kind = "unknown"
+        elif kind != "unknown" and pure is not func and pure.overloadpacket not in _COPIES:
             with torch._C._DisableTorchDispatch():
                 inputs = _before_overwriting(args)
         result = func(*args, **kwargs)
@@ -97,7 +103,7 @@ class Screen(TorchDispatchMode):
             wrong = None
             if kind != "unknown" and all(out is None or _is_real(out) for out in outs):
                 with torch._C._DisableTorchDispatch():
-                    wrong = self._check(kind, pure, inputs, kwargs, outs)
+                    wrong = self._check(kind, pure, inputs, options, outs)
                     known = wrong is not None and wrong.is_cpu and pure is func
                     if self.on_wrong and known and wrong:
                         self.on_wrong(func, args, kwargs, result)
@@ -207,6 +213,8 @@ def _classify(func: Any) -> tuple[str, Any]:
         return "idle", func
     if packet in _PRODUCTS:
         return "products" if func._overloadname in ("default", "out") else "unknown", func
+    if func in _INTO:
+        return "others", _INTO[func]
     if any(argument.is_out for argument in func._schema.arguments):
         return "unknown", func
     if func.namespace == "aten" and packet.__name__.endswith("_"):
