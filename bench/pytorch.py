@@ -44,6 +44,7 @@ parser.add_argument("--threads", type=int, default=1, help="for each rank")
 parser.add_argument("--rounds", type=int, default=5)
 parser.add_argument("--samples", type=int, default=3, help="sampled steps, after the rounds")
 parser.add_argument("--screen", default=DEFAULT_LEVEL, help="a level, or none")
+parser.add_argument("--quick-start", action="store_true", help="a short batch in the first step")
 options = parser.parse_args()
 
 
@@ -62,8 +63,9 @@ class Job:
     def gradient(self, tokens):
         self.model(tokens, labels=tokens).loss.backward()
 
-    def step(self, step):
-        self.gradient(llama.batch(step, dist.get_rank(), options.rows, options.length))
+    def step(self, step, short=False):
+        shape = (1, 16) if short else (options.rows, options.length)
+        self.gradient(llama.batch(step, dist.get_rank(), *shape))
         self.optimizer.step()
         self.optimizer.zero_grad()
 
@@ -97,7 +99,7 @@ def timed(name, job, step, context=None):
     dist.barrier()
     stopwatch.spent_s, start, thread_start = 0.0, time.perf_counter(), time.thread_time()
     with context or contextlib.nullcontext():
-        job.step(step)
+        job.step(step, short=options.quick_start and step == 0)
     outside_s = time.thread_time() - thread_start - stopwatch.spent_s
     with _disable_current_modes():
         mine = torch.tensor([time.perf_counter() - start, stopwatch.spent_s, outside_s])
@@ -150,7 +152,9 @@ def summary():
     say(f"sdcguard on every step, against plain: {added('sdcguard', 'plain')}")
     say(f"a sound audited step, against deterministic: {added('audited', 'deterministic')}")
     say(f"  the audit's own time, against the job's operators in the same step: {spread(own)}")
-    say(f"a sample: {sample:.2f} steps; the first step: {wall['warm-up'][0] / step_s:.1f}")
+    if not options.quick_start:
+        say(f"the first step: {wall['warm-up'][0] / step_s:.1f} steps")
+    say(f"a sample: {sample:.2f} steps")
     say(f"in all, by own time: {statistics.mean(own) + sample / MAX_WINDOW_STEPS:.2%}")
 
 
@@ -187,8 +191,6 @@ with tempfile.TemporaryDirectory() as own:
         elif step == 1:
             with _disable_current_modes():
                 for _ in range(2):  # AdamW makes its state, and DDP its buckets
-                    plain.gradient(llama.batch(step, dist.get_rank(), 1, 16))
-                    plain.optimizer.step()
-                    plain.optimizer.zero_grad()
+                    plain.step(step, short=True)
 summary()
 dist.destroy_process_group()
