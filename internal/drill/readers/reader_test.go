@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -20,6 +21,7 @@ import (
 type fakeNode struct {
 	down, stale atomic.Bool
 	asked       atomic.Int64
+	stall       sync.RWMutex
 }
 
 func (f *fakeNode) start(t *testing.T, name string, reaches bool) Node {
@@ -30,6 +32,8 @@ func (f *fakeNode) start(t *testing.T, name string, reaches bool) Node {
 		if f.asked.Add(1); f.down.Load() {
 			panic(http.ErrAbortHandler)
 		}
+		f.stall.RLock()
+		defer f.stall.RUnlock()
 		answer.ServeHTTP(w, r)
 	}))
 	t.Cleanup(server.Close)
@@ -82,5 +86,17 @@ func TestReadsThatFailOrAreStaleCountAsTheSlowest(t *testing.T) {
 		if other.asked.Load() > 0 {
 			t.Error("the reader got through a partition")
 		}
+	}
+}
+
+func TestAReadDoesNotWaitForTheOneBefore(t *testing.T) {
+	var own, other fakeNode
+	own.stall.Lock()
+	r := readWhile(t, &own, &other, false, func() {
+		defer own.stall.Unlock()
+		own.awaitReads(t, maxInFlight/2)
+	})
+	if r.Errors > 0 {
+		t.Errorf("a read was sent only once another had timed out: %+v", r)
 	}
 }
