@@ -37,7 +37,7 @@ TARGET uint64_t KERNEL(project)(TILE, const int32_t *matrix, int is_float, const
         height = stop - top < 8 ? 1 : 8;
 #ifdef LANES
         if (height == 8)
-            done = KERNEL(narrow_rows)(matrix, top, columns, row_key, key, right, left, &malformed, 0, 0, 0, 0);
+            done = KERNEL(narrow_rows)(matrix, top, columns, row_key, key, right, left, &malformed, 0, 0, 0, 0, 0);
 #endif
         for (int r = 0; r < height; r++) {
             int64_t sum = 0;
@@ -87,7 +87,8 @@ TARGET int64_t KERNEL(requantised)(TILE, const Requantise *given, const int64_t 
         // One loop for each usual choice of operands, so that none tests a pointer for every element.
 #define WITH(floats, with_bias, with_target, with_gate)                                                           \
     if (op.is_float == floats && !!op.bias == with_bias && !!op.target == with_target && !!op.gate == with_gate) \
-    KERNEL(narrow_rows)(0, top, columns, row_key, result_key, right, left, &wrong, &op, source_key, sums, &energy)
+    KERNEL(narrow_rows)(0, top, columns, row_key, result_key, right, left, &wrong, &op, source_key, sums, &energy, \
+                        (stop - start) * columns)
         WITH(0, 0, 0, 0);
         else WITH(1, 1, 0, 0);
         else WITH(1, 1, 0, 1);

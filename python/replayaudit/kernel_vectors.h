@@ -92,11 +92,12 @@ TARGET INLINE VECTOR KERNEL(expected)(const Requantise *op, VECTOR source, int64
 // Both projections of eight rows of 8-bit values. Two rows are packed into one vector of 16-bit lanes.
 //
 // If they are the result of an `op`, the same pass checks that, and adds each row of its source times
-// `source_key` to `source_sums`, and the result's squares to `energy`.
+// `source_key` to `source_sums`, and the result's squares to `energy`. That is so much arithmetic for
+// each line that fetching the source's next tile meanwhile, `next_tile` elements on, is nearly free.
 TARGET INLINE int64_t KERNEL(narrow_rows)(const int32_t *matrix, int64_t top, int64_t columns, const int64_t *row_key,
                                           const Key *key, int64_t *right, int64_t *left, int32_t *malformed,
                                           const Requantise *op, const Key *source_key, __int128 *source_sums,
-                                          int64_t *energy) {
+                                          int64_t *energy, int64_t next_tile) {
     int64_t whole = columns - columns % LANES;
     VECTOR bad = {0}, shifted = {0}, interleave;
     for (int lane = 0; lane < LANES / 2; lane++) interleave[lane] = lane % 2 ? 0x0f0e07060d0c0504 : 0x0b0a030209080100;
@@ -118,6 +119,7 @@ TARGET INLINE int64_t KERNEL(narrow_rows)(const int32_t *matrix, int64_t top, in
                     if (op) {
                         VECTOR source = KERNEL(integers)(op->source + row + c, op->is_float, &bad);
                         KERNEL(wide_add)(by_limb[r], source, source_key, c);
+                        __builtin_prefetch(op->source + row + c + next_tile, 0, 2);
                         values[r % 2] = KERNEL(expected)(op, source, row, c, &bad);
                     } else {
                         values[r % 2] = KERNEL(integers)(matrix + row + c, 1, &bad);
