@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	// A follower calls an election after 16 to 32 heartbeats of silence: 0.8 to 1.6 s. See also succession.go.
-	heartbeatMs   = 50
-	electionTicks = 16
+	// A follower calls an election after 8 to 16 heartbeats of silence: 0.8 to 1.6 s. See also succession.go.
+	heartbeatMs   = 100
+	electionTicks = 8
 
 	requestTimeout = 5 * time.Second
 	leaderPoll     = 25 * time.Millisecond
@@ -151,12 +151,10 @@ func (m *member) scrub() {
 
 // watch keeps the status current, and wakes whoever waits on Changed.
 func (l *Ledger) watch(m *member) {
-	// The watch only ends the wait early. If etcd drops it, the ticker still sees every change.
+	// The watch only ends the wait early. If etcd drops it, polling still sees every change.
 	stream := m.etcd.KV().NewWatchStream()
 	defer stream.Close()
 	stream.Watch(0, []byte(headPrefix), []byte(headsEnd), 0)
-	ticker := time.NewTicker(leaderPoll)
-	defer ticker.Stop()
 
 	var leader types.ID
 	var revision Revision
@@ -173,15 +171,20 @@ func (l *Ledger) watch(m *member) {
 				go l.holdLifeline(reign, m, ticket(leader))
 			}
 		}
-		l.setLeader(m.describe(leader))
+		peer, unready := m.describe(leader)
+		l.setLeader(peer, unready)
 		if now := m.revision(); now != revision {
 			revision = now
 			l.update(func() { l.status.SizeBytes = m.etcd.Backend().SizeInUse() })
 		}
+		poll := runningPoll // Waking is most of what an idle node costs.
+		if unready != "" {
+			poll = leaderPoll
+		}
 		select {
 		case <-stream.Chan():
 		case <-elected:
-		case <-ticker.C:
+		case <-time.After(poll):
 		case <-m.ctx.Done():
 		}
 	}
