@@ -133,10 +133,10 @@ review: torch
 fuzz-workers: all
 	OPENBLAS_NUM_THREADS=1 .venv/bin/python review/fuzz.py $(or $(SEEDS),1 500)
 
-# The service under generated hosts; see docs/scale.md. About 13 minutes on 16 cores.
+# The service under generated hosts; see docs/scale.md. About 25 minutes on 32 cores.
 .PHONY: scale
 scale: all
-	for name in ceiling capacity storm forty-days; do \
+	for name in ceiling capacity storm fifty-runs million-in-one forty-days eighty-days; do \
 		.venv/bin/replayaudit drill scenarios/$$name.toml --out out/$$name || exit; \
 	done
 

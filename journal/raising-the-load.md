@@ -38,6 +38,8 @@ The same load then ran through, with the generator at most 0.07 s late. On one v
 | now | 32,768 | 28.1 s | 25,655 | 105 MiB | 92,000 |
 | now | 131,072 | 42.6 s | 46,184 | 206 MiB | 243,000 |
 
+Three alternating rounds on a slower machine later gave [37,000 and 159,000](../docs/scale.md#chips-for-each-core).
+
 Turns rely on agents behaving. So each node also passes on only 32 requests of a run at a time, and
 closes idle connections beyond 8,192 (3751225). We added both by reasoning, and have no figure without them.
 
@@ -72,16 +74,35 @@ Reading the code for the 40-day run, we found that a page of `Checkpoints` copie
 a monitor for good. Now the list stays encoded, and monitors are let go (2994e7b). With 2,880 checkpoints
 the largest node went from 184 to 152 MiB, and a page from 4.4 to 2.7 ms.
 
-Memory is bounded but not flat. Over the 40 days a node grew from 70 to 170 MiB. With 4,096, 8,192 and
-12,288 checkpoints behind it, it peaked at 168, 235 and 265 MiB. The list stops at 4,096; etcd's mapped
-file and its last 10,000 raft entries count too, but we did not measure their shares.
+That left memory bounded but not flat: over the 40 days a node grew from 70 to 170 MiB. A heap profile near the
+end showed 17 MiB in the judge's list of checkpoints, 12 of it lists of files, and 11 MiB of raft entries. The
+collector doubles all that, and `/proc` showed another 17 MiB of etcd's mapped file. etcd's index, which we
+had suspected, was too small to show.
+
+- Only the newest 16 checkpoints of a grade keep their files (3fc10b0). An older one's are read from the ledger, and
+  only if its folder still exists. To forget them would have been simpler, but a job that has lost its recent checkpoints
+  must be able to fall back to a milestone. Neighbours share their list of ancestors.
+- Each survey of files copied the whole list, several times a second. Now it stops when it has enough.
+- raft keeps 1,000 entries for a follower that is behind, not 5,000.
+
+Over 80 days a node's own memory then went 54, 62, 72, 72, 75, 76, 75, 77 MiB. But its mapped pages went from 41 to 73, in step
+with the ledger. They are cache, which the kernel can take back, so we hesitated. But they count as resident for
+every monitor and for the out-of-memory killer, and the scrub touches them all, so a node would look as large as its
+ledger. Now it unmaps them as the ledger grows and after each scrub (d5dd4a7). That frees nothing by itself: the pages stay cached.
+[The result](../docs/scale.md#a-long-history).
+
+What still grows is small: each verdict, a line for each checkpoint that was found deleted, etcd's index, and every
+run that ever was, at up to about 4 MiB (our estimate).
 
 ## 4. A million chips
 
 `scenarios/million.toml` has 131,072 hosts in four runs, each generated on its own machine. Nothing
 broke but the reads, as above. All 100 chips were named, the slowest in 2.75 s during the election, and the
 largest node took 458 MiB. Every node sat at its limit of connections. The leader used 2.1 of its 8 cores, and
-the others 0.8 to 1.5. One run of that size was not tried.
+the others 0.8 to 1.5. Later we tried one run of that size (`million-in-one`), and 131,200 chips in 50 runs (`fifty-runs`), each on a quiet machine of 32
+cores. All chips were named within 2.9 s and no node passed 554 MiB. Small runs take shorter turns, so 50 of them made 488,000 calls in
+about two minutes, where one run of eight times the size made 964,000 in three. Locally, on 16 cores at a load of over 40, the
+million stalled at its first alarm and we stopped it.
 
 ## 5. A storm
 
@@ -89,9 +110,36 @@ In `scenarios/storm.toml` 16,384 hosts lose power and return, send everything ag
 raise an alarm in one step, while 600 readers never drain. Another run's 55 verdicts took 0.41 s at the
 median and 0.45 s at worst, of which 0.4 s is its step and replay. The largest node took 827 MiB.
 
-The storm's own run did worse. An inquest hears about 1,024 cases, and only 994 chips were named, in up to
-6.6 s. Nobody innocent was named and nothing later was clean. We have not found out what became of the
-other 30; the judge's limit of 1,024 kept cases is the suspect.
+The storm's own run did worse: only 994 chips were named. We suspected the judge's limit of 1,024 kept cases, and
+**that was a wrong guess**. The history showed that exactly 994 had been replayed, and the judge had named them all.
+
+- An inquest heard only 1,024 cases, and the real library had room for the replays of fewer still. A meeting now holds about
+  5,000 alarms, and their replays get five times that room.
+- The other 30 found no witness. Candidates were 64 neighbouring hosts, and the 512 faulty ones were neighbours too,
+  as a rack is. The library would have called accused chips, which the judge bars once they are named. Candidates now come from all over the job.
+
+A test of the judge alone did then find a way to lose verdicts. With more hearings than its inbox holds, and one host's copies
+arriving after another's, it dropped the oldest each time, so no two copies ever met: 0 of 12,288 were named in 12 rounds. We
+considered refusing new cases instead, but copies whose peers are lost could then fill the inbox for good. It now drops every eighth
+case whose step is spoiled already, and their agents send them again. Verdicts also share appends, unless one bars a
+witness of another (all in d5badcd).
+
+## 6. The storm on a starved machine
+
+When we repeated the old storm locally, at a load near 50, it collapsed: 651,000 calls sent 21 GiB, a node took 1.9 GiB, the leader
+changed again and again, and only 248 chips were named. The 40 days did likewise, with 4.2 GiB. So the bounds held on paper only.
+A request was decoded before it was counted, and decoded reports were 70% of the heap. Every agent sent its whole backlog every half second,
+and to all five nodes, since a slow node looks like a dead one. Each witness's claim took a large report along before its turn.
+
+- A run's queue is 32 MiB, not 128, and is checked before decoding. Equal reports are decoded once and shared.
+- A request that has waited 0.5 s for its lane is turned away, before its client would ask a second node. Then the client asks
+  nobody else, and the agent waits longer each time, in proportion to its job.
+- After a failure a call is 32 KiB, and doubles. Claims go first, and alone.
+- The list of named chips is sent only when it has changed.
+
+We made these changes together, and have no figure for each. On a quiet machine the storm, now with four times the cases, took 150,000
+calls, 1.4 GiB and 517 MiB, and all 4,096 were named in 8.9 s. Two of those are the step and replay, and the generator ran up to 1.6 s late.
+**We have no like-for-like run on a starved machine**: our one try was void before the alarms, as the generator fell behind.
 
 ## What would break at ten million, on paper
 
@@ -102,7 +150,10 @@ That is 1,250,000 hosts.
   hundred hosts should report a checkpoint at all, and the rest only if it stays uncertified. Followers
   should hand out feedback themselves.
 - **Connections.** Past 41,000 hosts most calls open a new one, with a handshake under TLS.
-- **Feedback** lists up to 4,096 named chips in every reply. It needs a version, so that it is sent once.
+- **Feedback** lists up to 4,096 named chips, and every host fetches the whole list whenever one more is named.
+  It should get only what is new.
+- **A storm** of more than 5,000 chips is not heard in full, and every worker rules on every case. Cases should be
+  heard by their witnesses and relays alone.
 - **The judge** remembers the progress of 131,072 hosts a run, and a hearing has room for 512 claims.
 - **Joining.** A step and an inquest use a tree, but when a job starts every worker gets every other's
   greeting and builds the whole roster: some 300 bytes a chip, so 3 GB on each worker. It is 40 MB
