@@ -30,12 +30,14 @@ No chip without a fault was named, and nothing was wrongly called `clean`.
 | On gloo, a stand-in chip that kept damaging its own copy of the sum was never named, and the run was given up | Fixed in 8ab5104; `gloo-own-copy` |
 | Repairing DDP's step 1 ended on other bits than a fault-free run | Fixed in cba94e8; `llama-repair-first-step` |
 | A PyTorch job ignored the supervisor's `REPLAYAUDIT_RESUME` (found by reading) | Changed in 8ab5104; not tried by the review |
-| On three hosts, a chip with the same low-bit error in training and replays from step 1 is refused as another kernel. Nobody is named, and the drill exits with 2 | Open |
-| A chip that keeps spoiling its own fingerprints alike (tp, `audit = "replay"`, `repair`) stops the job until it is given up, and is not named | Open; it no longer exits with 2 |
-| Under `continue`, such faults leave unresolved cases, so sound checkpoints go uncertified | Open; it errs on the safe side |
-| Of two chips that err in one tensor-parallel step, only the first was named | Open; a chip answers only until it is given something wrong |
-| `reduction_sum` on gloo, and `grad_after_evidence` in a DDP Llama, named nobody | A wrong sum is documented as unresolved |
-| In bfloat16 a scenario's bit 30 is the sign, not the top of the exponent. One such flip passed the screen | Open; most bfloat16 drills here therefore flipped signs |
+| On three hosts, a chip with the same low-bit error in training and replays from step 1 is refused as another kernel. Nobody is named, and the drill exits with 2 | Fixed in 7340d05, unless it errs on all numbers |
+| A chip that keeps spoiling its own fingerprints alike (tp, `audit = "replay"`, `repair`) stops the job until it is given up, and is not named | Fixed in 7340d05 |
+| Under `continue`, such faults leave unresolved cases, so sound checkpoints go uncertified | Fixed in 7340d05 |
+| Of two chips that err in one tensor-parallel step, only the first was named | Fixed in 7340d05 on a CPU; open on a GPU |
+| `reduction_sum` on gloo, and `grad_after_evidence` in a DDP Llama, named nobody | A wrong sum is documented as unresolved, and DDP sums in place. FSDP2 and tensor parallelism now name the chip |
+| In bfloat16 a scenario's bit 30 is the sign, not the top of the exponent. One such flip passed the screen | Bits are scaled in proportion, so most bfloat16 drills here flipped signs. That flip was within the tolerance; a vote now sees it |
+
+[What a tape cannot show](what-a-tape-cannot-show.md) tells of the later fixes, which this review has not seen.
 
 ## Wrong guesses
 

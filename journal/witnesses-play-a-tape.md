@@ -15,7 +15,7 @@ Only the last was built; the others were ruled out on paper.
 |---|---|
 | A witness calls the job's function with the accused's batch | Works for DDP, and for FSDP2 if all ranks do it at once. It has nothing for tensor or pipeline parallelism, and needs a hook for each wrapper |
 | Swap roles, and run the step again | Mesh coordinates and stages are fixed when the model is built |
-| Keep the failing operator's inputs, and redo that operator | The screen learns of a failure only at the step's one wait, when the inputs are gone. It also cannot name a chip for an error that the screen misses, which `verify` must |
+| Keep the failing operator's inputs, and redo that operator | The screen learns of a failure only at the step's one wait, when the inputs are gone. It also cannot name a chip for an error that the screen misses, which `verify` must. We [later added it](what-a-tape-cannot-show.md) beside the tape, for CPUs |
 | **Fingerprint what crosses the chip's edge; on an alarm, run again and record a tape** | |
 
 The first run costs a fingerprint of each collective's input and output. The tape is plain operators on

@@ -1,4 +1,4 @@
-"""Draws hostile Llama drills and has run.py check them: llamas.py FROM TO"""
+"""Draws hostile Llama drills and has run.py check them: llamas.py [SEED | FROM-TO]..."""
 
 import random
 import sys
@@ -87,7 +87,9 @@ def review(seed):
 
 
 if __name__ == "__main__":
+    spans = (argument.split("-") for argument in sys.argv[1:])
+    seeds = [seed for span in spans for seed in range(int(span[0]), int(span[-1]) + 1)]
     with ThreadPoolExecutor(3) as pool:
-        passed = list(pool.map(review, range(int(sys.argv[1]), int(sys.argv[2]) + 1)))
+        passed = list(pool.map(review, seeds))
     print(f"{sum(passed)} of {len(passed)} passed; the records are in {run.OUT}")
     sys.exit(not all(passed))

@@ -82,7 +82,6 @@ class LlamaWorker(Seat):
                     self.tell("step", {"step": done + 1, "loss": loss})
         except StoppedError as stop:
             self.stopped(trainer.lineage.step + 1, stop)  # type: ignore[union-attr]
-            print(*getattr(stop, "__notes__", []) * (self.rank == 0), end="", file=sys.stderr)
             raise _Stopped from None
         self.finished(lambda: _sha256(state))
 

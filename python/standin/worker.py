@@ -70,7 +70,8 @@ class Seat:
         self.tell("injected", fields)
 
     def stopped(self, step: int, stop: StoppedError) -> None:
-        self.tell("stopped", {"step": step, "convicted": stop.convicted, "reason": str(stop)})
+        said = {"reason": str(stop), "advice": " ".join(getattr(stop, "__notes__", []))}
+        self.tell("stopped", {"step": step, "convicted": stop.convicted, **said})
 
     def keep_pace(self) -> None:
         """Call it before each step."""

@@ -168,6 +168,14 @@ def test_a_case_that_a_crash_cuts_short_is_heard_after_the_restart(
     assert job.named == [("h1w0", 3)]
 
 
+def test_a_job_that_stops_says_which_checkpoints_the_chip_touched(tmp_path, service):
+    advice = (
+        Job(tmp_path, service, "ddp").train(fault("h1w0", 4, **LARGE)).of("stopped")[0]["advice"]
+    )
+    assert "It touched attempt-1-step-2 to attempt-1-step-3" in advice
+    assert f"--checkpoint {tmp_path}/run/attempt-1-step-3" in advice
+
+
 def test_a_repaired_step_leaves_no_trace(tmp_path, service):
     job = Job(tmp_path, service, "ddp", on_named="repair")
     assert final(job.train(fault("h0w0", 3, **LARGE))) == job.unaudited()

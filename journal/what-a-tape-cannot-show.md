@@ -1,0 +1,80 @@
+# Naming the PyTorch chips that a step's tape did not show
+
+[A review](independent-review-of-pytorch.md) left five ways for a faulty chip to go unnamed. Each needed other
+evidence than a [tape of the whole step](witnesses-play-a-tape.md). Options marked "on paper" were not built.
+
+## A chip that is wrong alike from step 1
+
+It repeats its result, its screen passes, and so does its auditor's. A healthy chip with another kernel looks
+the same, so the preflight refused the job.
+
+| option | |
+|---|---|
+| Trust the comparison of set-ups, and name it | On paper. The first replay exists for what that comparison misses, such as a custom kernel built differently |
+| Name it only if it fails to repeat its own tape | On paper. It would pass our drills, but only because the injector spares a chip's play of its own tape |
+| **Both chips play the tape on slightly other numbers** | Another kernel gives other bits there too. A defect that depends on the data does not |
+
+The numbers are moved by one or two ulps at each operator, as often up as down; a steady factor would grow to
+infinity in a deep model, where all kernels agree. The test's defect lives in a custom operator, out of the
+injector's hands. A chip that is slightly wrong on all numbers is still refused and not named.
+
+Writing this showed a hole on the other side: a kernel that differs only for a shape that step 1 did not have
+would have got a healthy chip named at a later sample. So the comparison now runs for any dispute about
+operators and shapes that no other host has yet matched.
+
+## Wrong fingerprints
+
+A wrong print of what a chip received looked like a bad exchange, and stopped or tainted a sound job. Taking
+every print twice would double their cost, so only inquests, repairs and step 1 do. A doubted step is run again,
+and stands if that run is sound, is replayed in full, and leaves the same bytes. It goes on as a new attempt,
+which needed no change to the judge: the case on record is not in its ancestry.
+
+That kept the job going but still named nobody when only received prints were hit. An outvoted print is itself
+wrong work, so it is now heard, on a tape that holds one tensor. It is taken from a private copy, or a
+collective that was still writing could make a healthy chip differ from itself.
+
+## Two chips in one step
+
+The second chip's inputs came from the first one's error, which the second run does not repeat. Hearing the
+second run would help only with a fault that comes back, and that one is named a step later anyway. We had
+ruled out keeping the failing operator, because a GPU learns of the failure too late. A CPU knows at once, so
+there it is kept. On a GPU the gap remains.
+
+## A gradient that changes after its fingerprint
+
+Where a collective leaves its input alone (FSDP2, tensor parallelism), the input is fingerprinted again once the
+result has arrived. That sees the lowest bit, and costs one more pass over it. DDP sums in place, so nothing is
+left to look at. Giving the collective a copy would have named the chip in our drills, and only moved the
+unwatched moment to the copy; summing by other collectives would change the job's bits. It stays unresolved.
+
+## The sign flip that the screen missed under tensor parallelism
+
+We expected a bug in the screen. The value was 0.0065 in a tile whose mean was 0.089, so the error was 0.013
+against a derived tolerance of 0.016: the screen was right to pass it. But the product was the output layer,
+which every rank computes alike, and we had treated such ranks as having no replicas at all. They now vote on
+the gradients of the weights that they share, which sees any bit of them. A flip that small in a split layer
+still waits for a sample or for `verify`.
+
+We left the injector as it was. It scales a bit's number in proportion for every type, so bit 30 of 32 is bit 15
+of 16, the sign. Keeping each bit's role would have made this test easier to pass, which is no reason.
+
+## What drawn drills found next
+
+`review/llamas.py` draws Llama drills over every kind of parallelism, output, policy and several events.
+
+- Under FSDP2, a shard of the gradient that changed before a *sampled* update named nobody, though any other
+  update would have. The sampled tape saw "a value changed between two operators", and took it for a kernel that
+  bypasses the dispatcher. Now that excuse holds only in step 1, and only if no other rank's tape of as many operators is faithful.
+- A crash during a hearing lost every case whose screen had passed. Those claims are now kept open too.
+- `repair` runs the step again on the same chip, so a fault that came back ended 8 of the first 50 runs, with the chip
+  named. Patching in a witness's values would take a run for each collective in a chain of them. We did not
+  build that; the drill now does what an operator would, and replaces the host.
+- A test that failed about one time in four was no bad test. A speed-up of the screen had let a value near 2e38 make
+  its own tolerance infinite, in products with a bias: 91 of 300 flips of bit 30 passed. Now none do.
+
+## One protocol
+
+The two kinds of job had each their own recording of rulings, vote, policy, rescue, retention and reports. They
+now share `inquest.py` and `steward.py` (e8a7390). We expected fewer lines, and got 31 more: the copies were
+short, and two new files have their own imports. What we gained is that PyTorch jobs got what only exact ones
+had: old news is not heard in every step, and a vote that a crash cut short is heard again.
