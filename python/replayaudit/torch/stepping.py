@@ -28,7 +28,7 @@ from replayaudit.torch.screen import Report, Screen
 from replayaudit.torch.settings import TorchSettings, free_memory_bytes
 from replayaudit.torch.state import State, prints_of, resolved
 from replayaudit.torch.tape import Tape, demand_switches, kernel_switches
-from replayaudit.torch.trail import Entry, Trail
+from replayaudit.torch.trail import Entry, Trail, advice
 from replayaudit.torch.watch import Guard, Record, Watch
 
 #: Unless `replay_share` asks for more, a sample is this share of one step's operators.
@@ -315,7 +315,12 @@ class Stepper:
         self.update, self._spoiled = None, False
 
     def _respond(self, finding: Finding, repairable: bool) -> None:
+        crew, run = self.crew, self._settings.run
         self.steward.respond(finding, repairable)
+        if finding.convicted and crew.rank == 0:  # a job that stops says so in its error
+            names = ", ".join(chip.name for chip in finding.convicted.values())
+            touched = advice(crew, run, self.trail.previous, finding.convicted)
+            log.warning("replays went against %s. %s", names, touched)
 
     def _write(self, rescue: bool, accused: Sequence[Chip]) -> bool:
         crew, trail = self.crew, self.trail
