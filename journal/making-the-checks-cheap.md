@@ -1,6 +1,7 @@
 # Making the checks cheap
 
-We aimed for checks and fingerprints under 1% of a step. **We got from 8.3% to between 3.2% and 3.8%.**
+We aimed for checks and fingerprints under 1% of a step. **We got from 8.3% to between 3.2% and 3.8%,** and in
+[a second round](#the-second-round) to about 2%. [Measurements](../docs/measurements.md#overhead) has the whole audit's cost.
 
 The measure is `bench/account.py`: one process with the shape of `scenarios/overhead.toml` (width 4,096, 2 layers,
 4 micro-batches of 1,024 rows), with audited and unaudited steps in turn. It leaves out the exchange, the
@@ -70,11 +71,60 @@ Updating in place may save 15 ms more, which one process could not show at all (
 last voted state would then exist only as something to be computed back, on the chips under suspicion.
 We kept the spare copy.
 
+## The second round
+
+Whole runs could not resolve any of this, so we first built [a benchmark that can](../docs/measurements.md#overhead).
+It read 4.65% at 4778dfb (one round), where adding up the parts had said 3.7%. **Our sum was too low:** it had left out the
+service, and parts timed in one process do not fight for memory. Times below are on a Xeon, with other jobs running.
+
+| commit | change | ms a step, before and after |
+|---|---|---|
+| f3f3ae4 | one tally a step | 4.65% to 4.03% of the step, one round each |
+| 17b9ef2 | relation, source's sketch and projections in one pass | all checks: 90 to 65 |
+| cfcd1a9 | update in place, and stream the old state aside | the update, beyond the baseline's: 23 to 38, then 0 to 5 |
+| d7e0a59 | fetch the next tile in that one pass | the activations' kernels and their checks: 54 to 47 |
+| 9e5bfcf | idle nodes wake half as often | processor time of a node: 42 to 27 ms a second |
+
+**One tally.** The update now comes before the tally, and takes the total's checksum while it has the total in cache. We had
+thought that this needed a third spare buffer. It does not: a micro-batch's gradient is dead by then. The price is in the
+inquest, which now meets a wrong total and a wrong update in one step. Dropping the early update would have been simpler,
+but a one-off fault in it would then never be named. So replicas vote among those that had the same total.
+
+**One pass.** We had counted a seventh fewer instructions, and got a quarter less time: in cache, 31 µs a tile became 22.
+Two calls from Python for each tile went too.
+
+**Streaming the old state, not the new.** Storing into a cold buffer first fetches it. We had tried streaming the *next*
+state past the cache, which the checks must then read from memory. The other way round is nearly free, since nothing reads
+the old state on a sound step. For the update's loop alone, in ms:
+
+| in place | into spare buffers | those cleared first | those prefetched | **in place, old values streamed** | the same, 16 bytes at a time | the same, in a pass of its own |
+|---|---|---|---|---|---|---|
+| 35 | 58 | 62 | 52 | **40** | 42 against 29 | 53 against 29 |
+
+The copy is not checked when it is made. Whoever uses it holds it to the state's fingerprint first, the injector can hit it,
+and `test_a_damaged_copy_of_the_old_state_is_never_trusted` does.
+
+**Prefetching works only under enough arithmetic.** In the fused pass it hides 8 ms. In the plain sketch it still loses:
+the update with its checks went from 66 to 77 ms. Fetching the result's next tile as well as the source's gave nothing more.
+
+**The idle service.** An audited worker was preempted 1,600 times a step, and an unaudited one 110 times. Each idle node woke
+1,080 times a second, and 80% of its time was Go's scheduler. Three of them took 1.6% of the 8 cores. Polling the leader
+every 250 ms while all is well, and raft's heartbeat at 100 ms with the same election timeout, halved the wakings. With
+`GOMAXPROCS=1` it would be 19 ms a second, but a node must also serve 131,072 chips.
+
+**One step back.** Two chips of a host flipped the same bit of their gradients after claiming them, in opposite directions.
+The total was exactly right, and neither was named. So each worker now reads its gradient again after the exchange. That
+costs 12 ms, and we kept it.
+
 ## What is left
 
-One tally in place of two would save about 20 ms, and needs a third spare buffer.
-Fusing the three passes of an elementwise check would save about a seventh of
-their instructions, by count; we did not build it.
+| | ms of about 4,700 | why it stays |
+|---|---|---|
+| the sampled replay | 29 | A thinner sample would be a weaker guard, and not a faster one. With 50-step windows and 8 micro-batches it is 0.25% |
+| five sketches of 134 MB: the gradient twice, the total, the next weights and momentum | 35 | Each runs at 70% or more of the multiplier's or the memory's limit |
+| the fused passes and other projections | 30 | |
+| waiting at the tally | 23 | Not waiting needs two more buffers, or 25% more memory |
+| Python; products kept beside their activations | 16 | The second look after a failed check reads those products |
 
 ## The baseline, and other shapes
 
