@@ -25,13 +25,17 @@ operators and shapes that no other host has yet matched.
 ## Wrong fingerprints
 
 A wrong print of what a chip received looked like a bad exchange, and stopped or tainted a sound job. Taking
-every print twice would double their cost, so only inquests, repairs and step 1 do. A doubted step is run again,
+every print twice would double their cost, so only inquests, repairs, checkpoints, step 1 and an update's few collectives do. A doubted step is run again,
 and stands if that run is sound, is replayed in full, and leaves the same bytes. It goes on as a new attempt,
 which needed no change to the judge: the case on record is not in its ancestry.
 
 That kept the job going but still named nobody when only received prints were hit. An outvoted print is itself
 wrong work, so it is now heard, on a tape that holds one tensor. It is taken from a private copy, or a
 collective that was still writing could make a healthy chip differ from itself.
+
+We thought that was all, until the new test failed on a run whose sample fell on another step: the wrong print was on
+the tape of a sampled update, which cannot be run again. A later play of that tape now stands for it if it ends in the
+same state. A test that spoils every 7th or 101st print, wherever it is, then found two more places.
 
 ## Two chips in one step
 

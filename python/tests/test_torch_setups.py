@@ -14,8 +14,8 @@ from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit import checkpoint
-from replayaudit.evidence_pb2 import Evidence
-from replayaudit.torch import Audit, StoppedError, stepping
+from replayaudit.evidence_pb2 import Evidence, Grade
+from replayaudit.torch import Audit, StoppedError, prints, stepping
 from standin import gloo
 from standin.torch_injector import TorchInjector
 
@@ -119,6 +119,37 @@ def test_a_kernel_that_differs_only_for_a_later_shape_names_nobody(tmp_path):
 
 def test_a_wrong_print_of_a_right_state_is_no_dissent(tmp_path):
     assert on_ranks(3, job, tmp_path / "a", "misprints") == on_ranks(3, job, tmp_path / "b", "")
+
+
+def misprint(rank, coordinator, root, period):
+    """Shards, with every step sampled. Rank 1 gets one print in `period` wrong, wherever it is."""
+    os.environ |= {"REPLAYAUDIT_HOST": "h{rank}", "REPLAYAUDIT_SPOOL": str(root / "spools")}
+    torch.use_deterministic_algorithms(True)
+    torch.set_num_threads(1)
+    torch.manual_seed(0)
+    gloo.connect(coordinator, rank, 4)
+    model = fully_shard(nn.Linear(8, 8))
+    optimizer = torch.optim.AdamW(model.parameters())
+    options = {"replay_share": 1, "checkpoint_every": 2, "on_error": "continue"}
+    audit = Audit(model, optimizer, run="r", folder=root / "run", **options)
+    right, calls = prints._fingerprint, itertools.count(1)
+    if rank == 1:
+        prints._fingerprint = lambda tensor: right(tensor) ^ (next(calls) % period == 0)
+    audited = audit.gradient(lambda batch: model(batch).square().sum().backward())
+    for _ in audit.steps(12):
+        audited(torch.randn(4, 8))
+        nn.utils.clip_grad_norm_(model.parameters(), 1.0)
+        optimizer.step()
+        optimizer.zero_grad()
+    return audit.lineage.grade
+
+
+@pytest.mark.parametrize("period", [7, 101])
+def test_wrong_prints_anywhere_taint_no_step_and_no_file(tmp_path, period):
+    assert on_ranks(4, misprint, tmp_path, period) == [Grade.screened] * 4
+    records = (Evidence.FromString(p.read_bytes()[8:]) for p in tmp_path.glob("spools/*/outbox/*"))
+    files = [file for record in records for file in record.report.checkpoint.files]
+    assert files and all(file.matches for file in files)
 
 
 def accumulate(rank, coordinator, root):

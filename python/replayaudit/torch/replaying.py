@@ -4,7 +4,7 @@ import json
 import logging
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import torch
 
@@ -13,7 +13,7 @@ from replayaudit.crew import Crew
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Claim, Work
 from replayaudit.job import Outcome, PeerLostError
-from replayaudit.torch.prints import combine, resolve
+from replayaudit.torch.prints import Print, careful, combine, resolve
 from replayaudit.torch.state import resolved
 from replayaudit.torch.tape import Tape, kernels_of, play
 
@@ -86,7 +86,8 @@ class Player:
 
         Another kernel gives other bits on other numbers too. A defect seldom does.
         """
-        plays = [self.replay(work, stir) for stir in range(1, STIRS + 1)]
+        with careful():
+            plays = [self.replay(work, stir) for stir in range(1, STIRS + 1)]
         crashed = any(each.checks == Claim.failed for each in plays)
         return b"" if crashed else digest(*(each.fingerprint for each in plays))
 
@@ -96,11 +97,19 @@ class Player:
         A tape is not faithful if a value changed between operators. A kernel that bypasses the
         dispatcher does that on a healthy chip, so nobody may be named on such a tape.
         """
-        with self._beneath(step, "preflight"):
+        with careful(), self._beneath(step, "preflight"):
             prints = play(tape.program, tape.leaves.__getitem__)
         resolve(prints, tape.prints)
         first = next((i for i, seen in enumerate(tape.prints) if seen != prints[i]), None)
         return first is None or first in tape.results, first is None
+
+    def restate(self, sample: Sample, prints: list[Print]) -> Sample:
+        """The sample with other prints in this rank's claim."""
+        if not (sample.tape and sample.own):
+            return sample
+        sample.tape.prints = prints
+        own = self.crew.claim(sample.own.work, outcome([combine(prints)], Claim.unchecked))
+        return replace(sample, own=own)
 
     def cross_check(self, tape: Tape | None, work: Work, pairing: int, failed: bool) -> Sample:
         """A collective: has a chip on another host play each rank's thorough tape."""

@@ -23,7 +23,7 @@ from replayaudit.torch.replaying import Beneath
 from replayaudit.torch.screen import Screen
 from replayaudit.torch.state import State, prints_of, versions
 from replayaudit.torch.tape import Tape, play
-from replayaudit.torch.watch import MISPLACED_WRITE, Watch
+from replayaudit.torch.watch import MISPLACED_WRITE, UpdateWatch, Watch
 
 
 @dataclass(slots=True)
@@ -134,7 +134,7 @@ class Update:
         screen: Screen | None,
     ) -> None:
         self._state, self._screen = state, screen
-        self.watch = Watch(tape, None)
+        self.watch = UpdateWatch(tape, None)
         self.watch.given([inputs])
         if tape:  # its copies are taken now, so that later damage to the originals shows
             for tensor in (*state.gradients(), *state.tensors().values()):

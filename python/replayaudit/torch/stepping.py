@@ -243,13 +243,12 @@ class Stepper:
         doubts = doubt()
         sums, state = self._count(earlier, doubts)
         changed = not update and crew.lineage.state not in ("", state)
-        if changed or sums["update alarms"] or sums["update replicas"]:
+        if changed or any(sums[f"update {name}"] for name in ("alarms", "disputes", "replicas")):
             with careful():  # the state is still there, so a wrong print of it is no dissent
                 self.held = [fingerprint(tensor) for tensor in self._state.tensors().values()]
                 if update:
                     update.watch.remade(self.held)
-                again = self._doubt_update([])
-            earlier = replace(again, disputes=earlier.disputes, sample=earlier.sample)
+                earlier = self._doubt_update([], earlier)
             sums, state = self._count(earlier, doubts)
         if update:
             reasons, reopened, self._reopened = _reasons(sums, "update"), self._reopened, []
@@ -276,7 +275,7 @@ class Stepper:
         )
         return sums, f"{sums['state']:016x}"
 
-    def _doubt_update(self, waiting: list[list[Print]]) -> Doubts:
+    def _doubt_update(self, waiting: list[list[Print]], before: Doubts | None = None) -> Doubts:
         """Holds the step's one wait for the device, which also brings what else is `waiting`."""
         update = self.update
         if not update:
@@ -292,6 +291,9 @@ class Stepper:
                 self._update_screen.finish()
             made = [combine([again[i] for i in turn]) for turn in watch.probes_by_turn()]
             doubts.alarms = bool(flags[0]) or made != watch.record().made
+        if before and before.sample:  # A play that ends in the same state can stand for the first.
+            doubts.disputes, sample = before.disputes, before.sample
+            doubts.sample = sample if doubts.alarms else self._player.restate(sample, again)
         return doubts
 
     def _examine_update(self, watch: Watch, doubts: Doubts, reasons: list[str]) -> Finding:
@@ -327,8 +329,9 @@ class Stepper:
         if self.update:  # it worked in place, so the committed state is gone
             return False
         path = crew.folder.checkpoint_path(crew.lineage.attempt, crew.lineage.step)
-        trail.write(crew, path.name, saving.rest_print(self.rest))
-        saving.save(crew, self._state, self.held, self.rest, path, rescue)
+        with careful():
+            trail.write(crew, path.name, saving.rest_print(self.rest))
+            saving.save(crew, self._state, self.held, self.rest, path, rescue)
         self.trail = replace(trail, previous=path.name, began=crew.lineage.state, entries=[])
         return True
 

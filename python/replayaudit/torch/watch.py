@@ -13,7 +13,15 @@ from torch.utils._python_dispatch import TorchDispatchMode, is_traceable_wrapper
 
 from replayaudit.torch import exchange
 from replayaudit.torch.exchange import Balance, Collective, Sums
-from replayaudit.torch.prints import Print, combine, fingerprint, local, tensors_in, unwatched
+from replayaudit.torch.prints import (
+    Print,
+    careful,
+    combine,
+    fingerprint,
+    local,
+    tensors_in,
+    unwatched,
+)
 from replayaudit.torch.tape import Tape, reads_values, roles, span_of
 
 MISPLACED_WRITE = (
@@ -179,6 +187,22 @@ class Watch(TorchDispatchMode):
             return False
         scatters = (call for call in self._in_flight if call.pattern == "scatter")
         return any(_overlaps(call.received, args[0]) for call in scatters)
+
+
+class UpdateWatch(Watch):
+    """An update cannot be run again to clear up a wrong print, and it sends little."""
+
+    def _communicate(self, func: OpOverload, args: Any, kwargs: dict[str, Any]) -> Any:
+        with careful():
+            return super()._communicate(func, args, kwargs)
+
+    def _returned(self, call: Collective) -> None:
+        with careful():
+            super()._returned(call)
+
+    def _arrived(self, call: Collective) -> None:
+        with careful():
+            super()._arrived(call)
 
 
 class Guard(TorchDispatchMode):
