@@ -3,7 +3,7 @@
 import contextlib
 from pathlib import Path
 
-from replayaudit import checkpoint, joining, reopening, saving
+from replayaudit import checkpoint, joining, reopening, reporting
 from replayaudit.board import Board
 from replayaudit.crew import Crew, Observer
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Lineage
@@ -95,7 +95,7 @@ class Audit:
     def finish(self) -> None:
         """Reports the last step, and waits until no peer needs this worker any more."""
         crew = self._joined().crew
-        saving.report_end(crew)
+        reporting.report_end(crew)
         crew.part()
         self.leave()
 

@@ -34,6 +34,11 @@ MAX_LOG_BYTES = 1 << 20
 log = logging.getLogger("replayaudit")
 
 
+def find_command() -> str:
+    """The `replayaudit` that was installed with this library, though it may not be on PATH."""
+    return shutil.which("replayaudit", path=Path(sys.executable).parent) or "replayaudit"
+
+
 class Spool:
     def __init__(self, folder: Path, run: str, chip: Chip, service: str) -> None:
         self._folder, self._run, self._chip, self._service = folder, run, chip, service
@@ -104,8 +109,7 @@ class Spool:
         try:
             with open(self._folder / "agent.lock", "a") as lock:
                 fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
-            beside_python = shutil.which("replayaudit", path=Path(sys.executable).parent)
-            command = [beside_python or "replayaudit", "agent", "--spool", str(self._folder)]
+            command = [find_command(), "agent", "--spool", str(self._folder)]
             # Appends, or an agent that gives up would overwrite the log of the one that runs.
             with open(self._folder / "agent.log", "a") as output:
                 if output.tell() > MAX_LOG_BYTES:

@@ -3,7 +3,7 @@ and writes checkpoints and reports. Every worker makes the same calls, in the sa
 
 from collections.abc import Callable, Sequence
 
-from replayaudit import saving
+from replayaudit import reporting
 from replayaudit.crew import Crew
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Chip, Claim, Grade
@@ -108,7 +108,7 @@ class Steward:
         """Reports the committed step if it ends a window, unless its checkpoint has done so."""
         step = self._crew.lineage.step
         if step % MAX_WINDOW_STEPS == 0 and step != self._saved_step:
-            saving.report(self._crew, self._chips_counted)
+            reporting.report(self._crew, self._chips_counted)
 
     def _remember(self, finding: Finding) -> None:
         crew, lineage = self._crew, self._crew.lineage

@@ -4,7 +4,6 @@ import contextlib
 import functools
 import json
 import logging
-import shutil
 import subprocess
 import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -14,8 +13,7 @@ from typing import Any, ParamSpec, TypeVar, cast
 from torch import nn
 from torch.optim import Optimizer
 
-from replayaudit import joining
-from replayaudit import saving as reporting
+from replayaudit import joining, reporting
 from replayaudit.board import Board
 from replayaudit.crew import Crew, Observer
 from replayaudit.digest import digest
@@ -23,7 +21,7 @@ from replayaudit.evidence_pb2 import Chip, Grade, Lineage
 from replayaudit.folder import RunFolder
 from replayaudit.inquest import Finding
 from replayaudit.job import Job, PeerLostError
-from replayaudit.spool import Spool
+from replayaudit.spool import Spool, find_command
 from replayaudit.steward import StoppedError
 from replayaudit.torch import preflight, saving, trail
 from replayaudit.torch.group import GlooGroup
@@ -242,8 +240,7 @@ def _recommendation(settings: TorchSettings) -> tuple[str, str]:
     how = "give resume=PATH, or resume=None to start again"
     if not settings.service:
         return "", f"{settings.folder} has checkpoints, but no service is set to choose one; {how}"
-    binary = shutil.which("replayaudit", path=Path(sys.executable).parent) or "replayaudit"
-    command = [binary, "resume", settings.run, "--accept", settings.accept]
+    command = [find_command(), "resume", settings.run, "--accept", settings.accept]
     try:
         asked = subprocess.run([*command, "--service", settings.service], capture_output=True)
     except OSError as error:

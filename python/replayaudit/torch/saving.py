@@ -15,7 +15,7 @@ from torch.distributed.checkpoint.api import CheckpointException
 from torch.distributed.checkpoint.metadata import Metadata, TensorStorageMetadata
 from torch.distributed.tensor import DTensor
 
-from replayaudit import checkpoint, saving
+from replayaudit import checkpoint, reporting
 from replayaudit.crew import Crew
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Checkpoint, File, Lineage
@@ -65,7 +65,7 @@ def save(
     crew.tell("checkpoint", step=crew.lineage.step, path=str(path), rescue=rescue)
     if crew.rank == 0 and (bad := [file.name for file in files if not file.matches]):
         log.warning("%s will be tainted: %s does not hold the job's state", path, bad[0])
-    saving.vouch(crew, Checkpoint(path=str(path), files=files, rescue=rescue))
+    reporting.vouch(crew, Checkpoint(path=str(path), files=files, rescue=rescue))
 
 
 def load(crew: Crew, state: State, path: Path) -> tuple[Lineage, str]:
