@@ -13,8 +13,6 @@ import threading
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 
-os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")  # a chip is one core; NumPy reads this on import
-
 from standin.config import Config
 from standin.worker import BAD_INPUT, FINISHED, Host, Line, Worker
 
@@ -38,15 +36,17 @@ def parse() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def run(args: argparse.Namespace) -> int:
-    config = Config.load(args.job)
-    if "TORCHELASTIC_RUN_ID" in os.environ:  # torchrun starts each chip, and says which it is
-        args.slot, args.chip = divmod(int(os.environ["RANK"]), config.workers_per_host)
-        args.coordinator = "{MASTER_ADDR}:{MASTER_PORT}".format(**os.environ)
-        args.host = (args.host or "h{slot}").format(slot=args.slot)
-        args.spool /= args.host
-        if not config.uses_torch or int(os.environ["WORLD_SIZE"]) != config.chips:
-            raise ValueError(f'under torchrun, give "exchange": "torch" and {config.chips} ranks')
+def fill_in_from_torchrun(args: argparse.Namespace, config: Config) -> None:
+    """It starts each chip, and says which it is."""
+    args.slot, args.chip = divmod(int(os.environ["RANK"]), config.workers_per_host)
+    args.coordinator = "{MASTER_ADDR}:{MASTER_PORT}".format(**os.environ)
+    args.host = (args.host or "h{slot}").format(slot=args.slot)
+    args.spool /= args.host
+    if not config.uses_torch or int(os.environ["WORLD_SIZE"]) != config.chips:
+        raise ValueError(f'under torchrun, give "exchange": "torch" and {config.chips} ranks')
+
+
+def host_of(args: argparse.Namespace, config: Config) -> Host:
     if None in (args.host, args.slot, args.coordinator):
         raise ValueError("give --host, --slot and --coordinator, or start it with torchrun")
     if args.settle and (config.workload != "standin" or config.audit == "off"):
@@ -56,7 +56,7 @@ def run(args: argparse.Namespace) -> int:
         raise ValueError(f"--coordinator {args.coordinator}: give HOST:PORT")
     if not (0 <= args.slot < config.hosts and 0 <= (args.chip or 0) < config.workers_per_host):
         raise ValueError(f"the job has {config.hosts} slots of {config.workers_per_host} chips")
-    host = Host(
+    return Host(
         name=args.host,
         slot=args.slot,
         coordinator=(socket.gethostbyname(name), int(port)),
@@ -66,6 +66,13 @@ def run(args: argparse.Namespace) -> int:
         faults=args.faults,
         settle=args.settle,
     )
+
+
+def run(args: argparse.Namespace) -> int:
+    config = Config.load(args.job)
+    if "TORCHELASTIC_RUN_ID" in os.environ:
+        fill_in_from_torchrun(args, config)
+    host = host_of(args, config)
     printing = threading.Lock()
 
     def output(line: Line) -> None:
