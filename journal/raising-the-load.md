@@ -114,7 +114,8 @@ The storm's own run did worse: only 994 chips were named. We suspected the judge
 **that was a wrong guess**. The history showed that exactly 994 had been replayed, and the judge had named them all.
 
 - An inquest heard only 1,024 cases, and the real library had room for the replays of fewer still. A meeting now holds about
-  5,000 alarms, and their replays get five times that room.
+  5,000 alarms, and their replays get eight times that room. Disputed samples shared that meeting at first, so in a sampled step
+  they crowded alarms out. The test showed it only when its random key put the sample on the faulty step; they now meet apart.
 - The other 30 found no witness. Candidates were 64 neighbouring hosts, and the 512 faulty ones were neighbours too,
   as a rack is. The library would have called accused chips, which the judge bars once they are named. Candidates now come from all over the job.
 

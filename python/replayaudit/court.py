@@ -52,7 +52,7 @@ class Court:
             if not undecided:
                 break
             mine = [self._replay(case, on_record) for case, ranks in summons if crew.rank in ranks]
-            for claim in self.collect(mine, room=WITNESSES + 1):  # for every case that got in
+            for claim in self.collect(mine, room=2 * WITNESSES):  # for every case that got in
                 by_work[claim.work.SerializeToString()].claims.append(claim)
         return [rule(case.claims, crew.named) for case in cases]
 

@@ -40,9 +40,11 @@ class ExactInquest(Inquest):
         claimed_checksum: int,
     ) -> None:
         """Examines every gradient, sampled replay, hop and copy. Several may be wrong at once."""
-        mine = [*self._own_gradient(gradient), *self._own_hops(), *self._sample(gradient, sampled)]
+        mine = [*self._own_gradient(gradient), *self._own_hops()]
+        disputed = self._sample(gradient, sampled)
         mine += [claim for claim in reopened if self._can_reopen(claim)]
-        cases = self._cases(mine)
+        # Samples have a meeting of their own, or in a storm they would crowd alarms out.
+        cases = self._cases(mine, disputed) if sampled else self._cases(mine)
         for case, ruling in zip(cases, self._court.hear(cases), strict=True):
             self._record(case, ruling)
             work, kinds = case.work, (Work.micro_batch, Work.gradient)

@@ -56,9 +56,9 @@ class Inquest:
         if reason and crew.rank == 0:
             crew.tell("alarm", reason=REASONS[reason])
 
-    def _cases(self, mine: Iterable[Claim]) -> list[Hearing]:
-        """Everyone's disputed work, as far as it is worth a hearing."""
-        cases = cases_of(self._court.collect(mine))
+    def _cases(self, *meetings: Iterable[Claim]) -> list[Hearing]:
+        """Everyone's disputed work that is worth a hearing, given this worker's in each meeting."""
+        cases = cases_of(claim for mine in meetings for claim in self._court.collect(mine))
         fresh = [case for case in cases if not is_old_news(self._crew, [case.claims[0].chip])]
         self.finding.spoiled |= len(fresh) < len(cases)
         if fresh:

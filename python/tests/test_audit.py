@@ -126,14 +126,16 @@ def test_continuing_taints_what_follows_and_blames_nobody_else(tmp_path, output)
     assert run.grades == {0: "clean", 4: "clean", 5: "clean", 8: "tainted"}
 
 
+@pytest.mark.parametrize("share", [None, 1])
 def test_every_alarm_that_fits_a_meeting_is_heard_by_witnesses_outside_its_rack(
-    tmp_path, monkeypatch
+    tmp_path, monkeypatch, share
 ):
     monkeypatch.setattr(court, "MAX_MEETING_BYTES", 2000)
     monkeypatch.setattr(court, "CANDIDATES", 4)
     rack = {f"h{host}w0" for host in range(4, 16)}
     faults = fault("weight_grad", sorted(rack), steps=[2])
-    run = Run(tmp_path, faults, hosts=32, workers_per_host=1, steps=2, on_named="continue")
+    job = {"hosts": 32, "workers_per_host": 1, "steps": 2, "replay_share": share}
+    run = Run(tmp_path, faults, on_named="continue", **job)
     # The judge does not count a witness once it is named itself.
     serials = {c.chip.serial for h in run.hearings for c in h.claims if not c.replay}
     assert {c.chip.name for h in run.hearings for c in rule(h.claims, serials).convicted} == rack
