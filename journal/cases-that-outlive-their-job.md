@@ -13,7 +13,8 @@ The data is easy: each attempt's file in the run's folder now holds the job's `d
 | Write the rescue checkpoint before the replays, not after | The verdict waits for one checkpoint | **Chosen**, where no writer has over 32 MiB |
 
 Above that size the verdict's deadline wins, and the gap remains. The 32 MiB is a guess at what a disk writes and
-reads back well within the deadline's one second; it was not tuned.
+reads back well within the deadline's one second; it was not tuned. With the tiny model the median wait for a verdict was 68 and 88 ms,
+against 53 and 31 with the rescue after the replays (`make detection ARGS='--experiments waits --seeds 1'`, seeds 1 and 2, on 16 busy cores).
 
 **The whole step is run again**, not only the disputed work. A hop, a copy and an update all need every rank's
 gradient, and this way the ordinary inquest hears them with no new code. It is an attempt of its own, so the

@@ -20,7 +20,8 @@ average near 170, gave ten gaps of 15 to 28 s between clean checkpoints. Three s
 - One was a bug in the drill's scheduler. It should wait 4 s for the newest checkpoint's certificate, but counted 50 ms for each
   answer however long that took, and waited 18 s. It now counts the time.
 
-The original run's logs are gone, so we cannot say which it was. The ledger test that once timed out was not looked into again.
+After that fix, seeds 2 to 5, which include the three, passed on both sizes: 608 faults, and at most 7.9 s. But those cores were
+less busy too, and on cores as starved as before the limit would probably be missed again. The original run's logs are gone, so we cannot say which it was. The ledger test that once timed out was not looked into again.
 
 ## New combinations
 
@@ -40,7 +41,7 @@ Drills strike at six named moments, a few dozen times a minute. The fuzzer strik
    heard again, so they went to different meetings and waited 300 s. They now go by the majority's inputs.
 3. A wrong hop was put on record only after a wait for peers, so a lost peer lost it. It now comes first.
 
-Its other findings are limits, now in [the promises](../docs/promises.md#what-is-not-promised).
+Its other findings are limits, now in [the promises](../docs/promises.md#what-is-not-promised). With those excused, seeds 5,000 to 5,999 all passed.
 
 **The only node's disk.** The drill called it a broken promise when a cluster of one lost its disk. Promise 4 is about a minority, so
 that is now a note. The check is unchanged wherever the nodes could know what they have lost.
