@@ -140,7 +140,9 @@ scale: all
 		.venv/bin/replayaudit drill scenarios/$$name.toml --out out/$$name || exit; \
 	done
 
-# What the whole audit costs a PyTorch job. About 5 minutes on 3 cores.
+# What the whole audit costs a PyTorch job; see docs/pytorch.md. About 15 minutes on 3 cores.
+# At width 8,192 each rank needs about 25 GB.
+RANKS ?= 3
 .PHONY: pytorch-overhead
 pytorch-overhead: torch
-	.venv/bin/python -m torch.distributed.run --standalone --local-addr 127.0.0.1 --nproc-per-node 3 bench/pytorch.py $(ARGS)
+	.venv/bin/python -m torch.distributed.run --standalone --local-addr 127.0.0.1 --nproc-per-node $(RANKS) bench/pytorch.py $(ARGS)

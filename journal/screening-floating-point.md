@@ -69,3 +69,4 @@ only noise.
 So we timed `standard` alone against unwatched passes, taking turns: 4.9% (2.2 to 7.1), in 6 pairs of its own.
 The default is at the limit, not safely under it. The next things to save are the float64 checks of float32
 operators, about a third of the elementwise cost, and the second read of A for its norms.
+[The whole audit](the-whole-pytorch-audit.md) goes on from here.

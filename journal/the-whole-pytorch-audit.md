@@ -1,0 +1,71 @@
+# What the whole PyTorch audit costs
+
+**The problem.** The screen alone was 4.7% at width 8,192, and nobody had timed it together with the prints, the
+check of the sums, the tally and the samples. We guessed 7.5%. It was **13.3%**: 12.2% on a sound step and 1.2%
+for samples (the library of 4778dfb; bfloat16, DDP, 2,048 tokens a step on each of two ranks of three threads).
+[docs/pytorch.md](../docs/pytorch.md#what-it-costs) has the figures as they are now.
+
+## Measuring it
+
+Two steps that do the same work differed by up to 13% on our shared machine, and one takes a minute. So
+`bench/pytorch.py` gives two figures. One is whole steps by the clock, taking turns. The other puts a stopwatch
+beneath the audit, and sets the time outside the job's own operators against the time inside them, in the same
+step. It leaves the exchange out of the step, which counts against us. It cannot see what the audit does to the
+job's caches, nor a wait for the slowest rank; the first figure can.
+
+The earlier benchmarks of the screen had turned off the filling of fresh memory, which the audit demands. This one
+leaves it on.
+
+## Where it went
+
+One core reads 11 GB/s, or 0.18 ns for a bfloat16, however it prefetches. A step of 2,048 tokens spends about
+165 ns on each weight, so every pass over the weights costs 0.1% at best. Nanoseconds for each element:
+
+| pass | before | after | what changed |
+|---|---|---|---|
+| the sums' check, sent and received | 1.52 + 0.69 | 0.30 + 0.30 | It widened each chunk and read it three times. Now it is `fold` |
+| checksums of a transposed weight | 0.73 | 0.26 | Inductor read 64 rows at once, too many for the prefetcher. `fold` reads 8 |
+| checksums of a weight | 0.34 | 0.27 | `fold` |
+| norms of A's rows | 0.48 | in the cache | taken from the block that was just widened |
+| a print | 0.27, on one thread | 0.27, shared among the job's threads | hashed in pieces of 4 MiB |
+
+The first three, and the comparison of C, turned out to be one operation: add up tiles of 64 values, and their
+sizes. That is `folds.py`, with 90 lines of C for a CPU and tensor code for the rest (8d3d2d3). We had preferred
+Inductor to any kernel by hand; one kernel with four uses changed that. Products went from 2.7% to 1.9%, of which
+about 1% is the checksums' own product, a 64th of the job's.
+
+Prints were the part that we had missed in our guess. There are six passes a step under DDP, and they ran on one
+thread while the job used three.
+
+The update of a shard never ran its two dearest checks fused, because Adam's step size was a constant of the
+kernel and changes in every step. Numbers are now passed as tensors.
+
+## What failed
+
+**Huge pages.** Most of a large copy's cost is page faults, so we asked for huge pages (8d3d2d3), and a copy went
+from 1.36 to 0.51 ns. Twenty minutes later, with the machine's memory in heavy use, the same 256 MiB copy took 1.1 to
+5.8 s on huge pages and 0.3 to 0.4 s on small ones. The screen now uses a few buffers again and again (f87aebf).
+
+**The rewrite opened a hole.** With a bias, a value flipped to 2e38 made its own tolerance infinite, and passed.
+Fault tests found it within the quarter hour (e26f2ed).
+
+**The size of the block** in which A is widened hardly matters: seven sizes from 0.5 to 8 MiB were within 20%.
+
+## What we kept, and what we added
+
+Printing the optimizer's state only now and then would save 0.15% at 4,096 tokens. But a wrong moment would show
+steps later, when the update that made it can no longer be heard. Taking a print and a fold in one read would save
+about 0.1%, and tie together two checks that are better apart. We built neither.
+
+The benchmark also showed that the screen covered 80% of a DDP step's values, not 98%. DDP scales each gradient into
+its bucket with an operator that we did not check, so a flip there reached every replica unseen. It is checked now,
+for about 0.2%. FSDP2's copies to and from its buffers still are not.
+
+Checking attention costs as much as attention, so one call in four was a fixed share only at a fixed length. The
+share now falls beyond 1,024 tokens a sequence.
+
+## What is not known
+
+We asked for a GPU every ten minutes or so, and got none. Its prints and folds are now fused, but have only
+been traced with fake tensors. All the audit's cost is memory traffic, so the share rises with the speed of the
+products: on a CPU with AMX, or on a GPU, expect several times these figures.
