@@ -244,12 +244,7 @@ func (d *drill) play(ctx context.Context) (timedOut bool, failure error) {
 		end()
 	}
 
-	for stirred := int64(-1); stirred != d.stirred.Load() && live.Err() == nil; {
-		for d.busy.Load() > 0 && process.Sleep(live, 20*time.Millisecond) {
-		}
-		stirred = d.stirred.Load()
-		process.Sleep(live, d.scenario.Drain.Duration())
-	}
+	d.drain(live)
 	timedOut = errors.Is(live.Err(), context.DeadlineExceeded)
 	end()
 	events.Wait()
@@ -264,6 +259,16 @@ func (d *drill) play(ctx context.Context) (timedOut bool, failure error) {
 	}
 	watchers.Wait()
 	return timedOut, failure
+}
+
+// drain waits until no event or reader has been at work for the scenario's quiet time.
+func (d *drill) drain(ctx context.Context) {
+	for stirred := int64(-1); stirred != d.stirred.Load() && ctx.Err() == nil; {
+		for d.busy.Load() > 0 && process.Sleep(ctx, 20*time.Millisecond) {
+		}
+		stirred = d.stirred.Load()
+		process.Sleep(ctx, d.scenario.Drain.Duration())
+	}
 }
 
 // occupy holds the drain back until done is called.

@@ -207,9 +207,16 @@ func (e *event) isForGood(v victims) bool {
 	case "disk_loss", "disk_old", "disk_rot":
 		return false
 	case "crash", "power_loss", "stall":
-		return e.For == nil && e.Every == 0 && len(v.machines) > 0 && v.machines[0].node != nil
+		return e.isOpenEnded() && len(v.machines) > 0 && v.machines[0].node != nil
 	}
-	return e.For == nil && e.Every == 0
+	return e.isOpenEnded()
+}
+
+func (e *event) isOpenEnded() bool { return e.For == nil && e.Every == 0 }
+
+// losesHosts tells whether a host that the event strikes is gone, and gives its place to a spare.
+func (e *event) losesHosts() bool {
+	return e.isOpenEnded() && (e.Kind == "crash" || e.Kind == "power_loss")
 }
 
 func (e *event) duration() time.Duration {

@@ -113,7 +113,7 @@ func (e *event) strikeGenerated(s *staged, machines []machine) error {
 	if !slices.Contains([]string{"crash", "stall", "power_loss", "disk_loss"}, e.Kind) {
 		return errors.New("a generated host has no disk and no clock")
 	}
-	forGood := e.For == nil && e.Every == 0 && (e.Kind == "crash" || e.Kind == "power_loss")
+	forGood := e.losesHosts()
 	for _, j := range e.drill.jobs {
 		var replaced, returning []int
 		struck, working := false, map[*host]bool{}

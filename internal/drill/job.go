@@ -159,6 +159,11 @@ func (j *job) activeHosts() []*host {
 	return locked(j, func() []*host { return slices.Clone(j.slots) })
 }
 
+// allWorkers includes those of spares and of replaced hosts.
+func (j *job) allWorkers() []*worker {
+	return slices.Concat(each(j.hosts, func(h *host) []*worker { return h.workers })...)
+}
+
 func (j *job) nudge() {
 	select {
 	case j.wake <- struct{}{}:

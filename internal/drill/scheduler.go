@@ -114,7 +114,7 @@ func (j *job) launch(ctx context.Context, resume string) (result outcome, detail
 	var deadline time.Time
 	for ctx.Err() == nil {
 		j.mu.Lock()
-		now, why, alive := j.review(resume, result == running)
+		now, why, alive := j.tend(resume, result == running)
 		j.mu.Unlock()
 		if result == running && now != running {
 			deadline = time.Now().Add(windDown)
@@ -132,17 +132,13 @@ func (j *job) launch(ctx context.Context, resume string) (result outcome, detail
 		}
 	}
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		var programs []*process.Program
-		for _, h := range j.hosts {
-			programs = append(programs, each(h.workers, func(w *worker) *process.Program { return &w.Program })...)
-		}
-		leaveStacks(programs)
+		leaveStacks(each(j.allWorkers(), func(w *worker) *process.Program { return &w.Program }))
 	}
 	return running, ""
 }
 
-// review looks at the workers, starts those that are due, and counts those worth waiting for.
-func (j *job) review(resume string, mayStart bool) (result outcome, detail string, alive int) {
+// tend looks at the workers, starts those that are due, and counts those worth waiting for.
+func (j *job) tend(resume string, mayStart bool) (result outcome, detail string, alive int) {
 	var missing []*worker
 	exits, holders := map[int]*worker{}, 0
 	for _, h := range j.slots {
@@ -213,24 +209,19 @@ func (j *job) start(w *worker, resume string) error {
 }
 
 func (j *job) killWorkers() {
-	for _, h := range j.hosts {
-		for _, w := range h.workers {
-			w.Kill()
-		}
+	workers := j.allWorkers()
+	for _, w := range workers {
+		w.Kill()
 	}
-	for _, h := range j.hosts {
-		for _, w := range h.workers {
-			if w.started != nil {
-				<-w.started.Done
-			}
+	for _, w := range workers {
+		if w.started != nil {
+			<-w.started.Done
 		}
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	for _, h := range j.hosts {
-		for _, w := range h.workers {
-			w.started = nil
-		}
+	for _, w := range workers {
+		w.started = nil
 	}
 	j.begun, j.restarts = false, j.restarts+1
 }

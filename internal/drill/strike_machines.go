@@ -76,7 +76,7 @@ func (e *event) strike(s *staged, m machine) error {
 	}
 
 	restarts := each(m.programs, (*process.Program).Down)
-	hostIsGone := m.host != nil && m.chip == "" && e.For == nil && e.Every == 0 && (e.Kind == "crash" || e.Kind == "power_loss")
+	hostIsGone := m.host != nil && m.chip == "" && e.losesHosts()
 	if hostIsGone && m.job.replace(m.host) {
 		return nil
 	}
