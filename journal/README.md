@@ -17,6 +17,7 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [From a verdict to a resumed run](the-operators-side.md) |
 | **Scale** | [Every claim, or a tally](every-claim-or-a-tally.md) |
 | | [Raising the load](raising-the-load.md) |
+| | [Reads through an election](reads-through-an-election.md) |
 | **PyTorch** | [Witnesses play a tape](witnesses-play-a-tape.md) |
 | | [What a tape cannot show](what-a-tape-cannot-show.md), and one protocol for both kinds of job |
 | | [Screening floating point](screening-floating-point.md) |

@@ -53,7 +53,8 @@ A follower served 44,000 barriers and 5,400 appends a second to 64 callers.
 | 1 to 2 s | 1.26 / 1.68 s | 0 |
 
 We expected the shortest to flap on starved cores, and it did not. We still left slack, because etcd
-sends no heartbeat while it waits for `fsync`, and we did not measure slow disks.
+sends no heartbeat while it waits for `fsync`, and we did not measure slow disks. A leader whose process dies
+is now [replaced without the timer](reads-through-an-election.md).
 
 ## Caught on paper
 

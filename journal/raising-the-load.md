@@ -65,7 +65,7 @@ the reads or several. CPU is no target and time is, so we removed the pacing (b4
 Locally the slowest 1% then took 63 ms, at a load of 20 to 40 or more, with the nodes using 6 cores and not 4.4.
 That still misses the limit. We had no time to repeat the whole ceiling on separate machines, and expect a
 miss there: in two shorter runs without pacing, each with an election, it was 0.7 s and 1.2 s. A quicker
-election, or answers that wait less long for one, would be next.
+election, or answers that wait less long for one, [came next](reads-through-an-election.md).
 
 ## 3. Old checkpoints
 
