@@ -71,7 +71,7 @@ func runNode(encoded string) {
 		case "stand":
 			l.runningMember().tellRaft(raftpb.MsgForgetLeader)
 			l.runningMember().tellRaft(raftpb.MsgHup)
-			time.Sleep(4 * heartbeatMs * time.Millisecond)
+			time.Sleep(heartbeatMs * time.Millisecond)
 		case "term":
 			resp.Term = l.runningMember().etcd.Term()
 		case "head":
