@@ -72,7 +72,7 @@ We found this by reading, and **could not measure it**. The machines differ more
 | Second set, whole, after | 5.5 ms | 19 ms |
 
 The first set grew slower with every run, and its host took up to 470 s of processor time from one node in a quarter of
-an hour. In the second no node lost more than 18 s in six minutes.
+an hour. In the second no node lost more than 18 s in six minutes, though a generator lost 123.
 
 ## What is left
 
