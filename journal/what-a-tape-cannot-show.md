@@ -31,7 +31,9 @@ which needed no change to the judge: the case on record is not in its ancestry.
 
 That kept the job going but still named nobody when only received prints were hit. An outvoted print is itself
 wrong work, so it is now heard, on a tape that holds one tensor. It is taken from a private copy, or a
-collective that was still writing could make a healthy chip differ from itself.
+collective that was still writing could make a healthy chip differ from itself. It is filed as a replay of the right
+print, so it names the chip and spoils no step. A fault that spares second runs still escaped in one test run of
+four, so after an unresolved inquest the next 50 steps take their prints twice as well.
 
 We thought that was all, until the new test failed on a run whose sample fell on another step: the wrong print was on
 the tape of a sampled update, which cannot be run again. A later play of that tape now stands for it if it ends in the
@@ -75,6 +77,9 @@ of 16, the sign. Keeping each bit's role would have made this test easier to pas
   build that; the drill now does what an operator would, and replaces the host.
 - A test that failed about one time in four was no bad test. A speed-up of the screen had let a value near 2e38 make
   its own tolerance infinite, in products with a bias: 91 of 300 flips of bit 30 passed. Now none do.
+
+Seeds 1 to 100 named no healthy chip and called nothing clean. They ran as the fixes were made; the eight runs above
+and three others were run again afterwards, and finished. Three runs still cannot: their fault is inside a sum, and comes back.
 
 ## One protocol
 

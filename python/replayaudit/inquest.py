@@ -28,6 +28,7 @@ REASONS = {
     "exchange": "the exchange gave a wrong result",
     "replicas": "the replicas differ",
     "strays": "it differs from the original run",
+    "misprints": "two fingerprints of one tensor differ",
     "reopened": "a case was left open",
 }
 

@@ -230,6 +230,16 @@ def test_wrong_prints_in_every_step_spoil_nothing(tmp_path, service, parallel, o
     assert [chip for chip, _ in job.named] == ["h1w0"]
 
 
+@pytest.mark.parametrize("on_named", ["continue", "replace_and_resume"])
+def test_wrong_prints_that_never_repeat_in_a_second_run_name_their_chip(
+    tmp_path, service, on_named
+):
+    job = Job(tmp_path, service, "tp", steps=8, on_named=on_named)
+    job.train({"id": "c", "chips": ["h1w0"], "output": "evidence", "onset": 4, "every": 1})
+    assert [chip for chip, _ in job.named] == ["h1w0"]
+    assert "tainted" not in job.grades.values()
+
+
 def test_a_chip_that_errs_after_a_bad_value_reached_it_is_named_too(tmp_path, service):
     job = Job(tmp_path, service, "tp", hosts=4, layers=2)
     how = {"output": "activation", "bits": [23], "elements": 8}

@@ -16,7 +16,9 @@ from replayaudit.inquest import (
 )
 from replayaudit.ruling import Ruling
 from replayaudit.torch.preflight import refuse
+from replayaudit.torch.prints import Slip, careful, combine
 from replayaudit.torch.replaying import Player, Sample, TapeCourt, outcome
+from replayaudit.torch.tape import Tape
 from replayaudit.torch.watch import Record, Watch
 
 #: Not `update`: that kind says that every claim is a replica's, so the original would be a witness.
@@ -147,6 +149,18 @@ class TapeInquest(Inquest):
         left = crew.chip not in heard
         said = Statement(crew.chip, exhibit.record(), failed=True) if left and exhibit else None
         self.into_tape(Work.micro_batch, said, exhibit or Watch(None, None), vouch=False)
+
+    def into_slips(self, slips: Sequence[Slip]) -> None:
+        """Training went by the right print, so the outvoted one is heard as a replay of it."""
+        crew, claims = self._crew, []
+        for tensor, wrong in slips[:1]:
+            tape = Tape(True, float("inf"))
+            with careful():
+                inputs = self._player.offer(tape, [[tape.probe(tensor)]])
+            work = crew.work(Work.micro_batch, inputs, crew.rank)
+            claims.append(crew.claim(work, outcome([combine(tape.prints)], Claim.unchecked)))
+            claims.append(crew.claim(work, outcome([combine([wrong])], Claim.failed), replay=True))
+        self._hear(claims)
 
     def into_reopened(self, claims: Sequence[Claim], again: Watch) -> None:
         """Hears claims that a crash left open, if this run gives the very tapes that they name."""

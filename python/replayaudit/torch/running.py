@@ -1,7 +1,7 @@
 """The two halves of a step on one chip: the gradient, which can be run again, and the update."""
 
 import contextlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
@@ -12,6 +12,7 @@ from torch.utils._pytree import tree_map_only
 from replayaudit.torch.exchange import Sums
 from replayaudit.torch.prints import (
     Print,
+    Slip,
     careful,
     fingerprint,
     local,
@@ -49,8 +50,9 @@ class Gradient:
         gradients = (parameter.grad for parameter in state.parameters.values())
         self._gradients = [None if each is None else (each, _clone(each)) for each in gradients]
         self._runs = 0
-        #: The first operator that failed the screen, or print that was outvoted, in any run.
+        #: The first operator that failed the screen, as a piece of work by itself.
         self.exhibit: Watch | None = None
+        self.slips: list[Slip] = []
 
     def run(self, during: str, tape: Tape | None = None, screen: Screen | None = None) -> Run:
         """A collective. The caller must `keep` what an earlier run left, if that is to stand."""
@@ -82,15 +84,16 @@ class Gradient:
         with careful() as slips, self.keep():
             watch = self.run("train", tape).watch
         resolve(watch.prints)
-        if slips and not self.exhibit:
-            ((tensor, wrong),) = slips
-            self.exhibit = _exhibit(Tape(True, float("inf")), [tensor], [wrong])
+        self.slips += slips
         return watch
 
     def _keep_operator(self, func: Any, args: Any, kwargs: dict[str, Any], result: Any) -> None:
         if not self.exhibit:
-            tape, made = Tape(True, float("inf")), list(map(fingerprint, tensors_in(result)))
-            self.exhibit = _exhibit(tape, tensors_in(tape.call(func, args, kwargs)), made)
+            tape = Tape(True, float("inf"))
+            self.exhibit = watch = Watch(tape, None)
+            watch.given([0])  # all that it was given is on the tape
+            watch.probe(tensors_in(tape.call(func, args, kwargs)))
+            watch.made([fingerprint(tensor) for tensor in tensors_in(result)])
 
     def rewind(self) -> None:
         state = self._state
@@ -176,15 +179,6 @@ class Update:
         """Does the update once more, on copies, and returns what its probes see."""
         tape = self.watch.tape
         return play(tape.program, tape.leaves.__getitem__) if tape else []
-
-
-def _exhibit(tape: Tape, outputs: Iterable[Tensor], made: list[Print]) -> Watch:
-    """A small piece of work that can be heard by itself, since all its inputs are on its tape."""
-    watch = Watch(tape, None)
-    watch.given([0])
-    watch.probe(outputs)
-    watch.made(made)
-    return watch
 
 
 def _clone(tensor: Tensor) -> Tensor:

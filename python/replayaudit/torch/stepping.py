@@ -15,12 +15,12 @@ from replayaudit import joining
 from replayaudit.digest import digest, draw
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Work
 from replayaudit.inquest import Finding, reasons_in
-from replayaudit.sampling import Sampling
+from replayaudit.sampling import MAX_WINDOW_STEPS, Sampling
 from replayaudit.steward import Steward, StoppedError
 from replayaudit.torch import fusing, saving
 from replayaudit.torch.disputes import TAPED_UPDATE, Statement, TapeInquest, sampled_work
 from replayaudit.torch.preflight import refuse, rehearse
-from replayaudit.torch.prints import Print, careful, combine, fingerprint, resolve
+from replayaudit.torch.prints import Print, Slip, careful, combine, fingerprint, resolve
 from replayaudit.torch.replaying import Beneath, Player, Sample
 from replayaudit.torch.replicas import Replicas
 from replayaudit.torch.running import Gradient, Run, Update
@@ -82,6 +82,7 @@ class Stepper:
         self.steward.spared = "attempt-*-step-0"  # a proof starts there, or from an earlier proof
         self._gradient_record = Record([], [], 0, 0)
         self._reopened: list[Claim] = []
+        self._wary_until_step = 0
         self._spoiled = False
         self._first_step = self.crew.step
 
@@ -125,9 +126,12 @@ class Stepper:
     def _try(
         self, gradient: Gradient, step: int, tape: Tape | None, repairing: bool = False
     ) -> tuple[Run, Finding]:
-        # These runs cannot be done again, so a wrong print must not spoil them.
-        with careful() if repairing or step == 1 else contextlib.nullcontext():
+        # A repair and step 1 cannot be done again, so a wrong print must not spoil them.
+        wary = repairing or step == 1 or step <= self._wary_until_step
+        with careful() if wary else contextlib.nullcontext(list[Slip]()) as gradient.slips:
             run, doubts, reasons = self._run(gradient, step, tape)
+        if wary and self.crew.tally.take(misprints=len(gradient.slips))["misprints"]:
+            reasons.append("misprints")
         first = step == self._first_step
         if first and tape:  # what does not fit on this tape will not fit on later ones
             self._limit_samples(1.0 if tape.whole else tape.operators / run.watch.operators)
@@ -144,10 +148,13 @@ class Stepper:
         inquest = TapeInquest(self._player, reasons[0])
         if doubts.sample:
             inquest.into_samples(doubts.sample, first, update=False)
-        if reasons != ["disputes"] and not (step == 1 and inquest.explained):
+        if set(reasons) - {"disputes", "misprints"} and not (step == 1 and inquest.explained):
             self._examine_gradient(inquest, gradient, run.watch, bool(doubts.alarms), reasons)
         inquest.into_exhibit(gradient.exhibit)
+        inquest.into_slips(gradient.slips)
         finding = inquest.close()
+        if finding.unresolved:  # if a print was at fault, the next one is caught in the act
+            self._wary_until_step = step + MAX_WINDOW_STEPS
         if finding.spoiled and step > 1 and (right := self._confirm(gradient, finding)):
             finding = Finding(convicted=finding.convicted)
             self._respond(finding, repairable=True)
