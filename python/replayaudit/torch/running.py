@@ -135,8 +135,10 @@ class Update:
         inputs: int,
         tape: Tape | None,
         screen: Screen | None,
+        wary: bool,
     ) -> None:
         self._state, self._screen = state, screen
+        self._care: Callable[[], Any] = careful if wary else contextlib.nullcontext
         self.watch = UpdateWatch(tape, None)
         self.watch.given([inputs])
         if tape:  # its copies are taken now, so that later damage to the originals shows
@@ -146,7 +148,7 @@ class Update:
         self._to_step = set(map(id, state.optimizers))
         self._versions: list[tuple[int, int]] | None = None
         self._modes = contextlib.ExitStack()
-        for mode in (context, screen or contextlib.nullcontext(), self.watch):
+        for mode in (context, self._care(), screen or contextlib.nullcontext(), self.watch):
             self._modes.enter_context(mode)
 
     def stepped(self, optimizer: torch.optim.Optimizer) -> bool:
@@ -165,7 +167,8 @@ class Update:
         self._versions = versions(tensors)
         self.watch.land()
         self.watch.given(prints_of([len(self._to_step), state.settings()]))
-        self.watch.probe(tensors)
+        with self._care():
+            self.watch.probe(tensors)
         if self._screen:
             self.flag = self._screen.flag()
 

@@ -111,7 +111,7 @@ class Stepper:
         inputs = combine([*self.held, *run.gradients])
         context, screen = self._beneath(step, "update"), self._update_screen if tape else None
         self.guard.protect([])
-        self.update = Update(self._state, context, inputs, tape, screen)
+        self.update = Update(self._state, context, inputs, tape, screen, wary=step == 1)
         return run.result
 
     def close_update(self) -> None:
@@ -298,9 +298,12 @@ class Stepper:
                 self._update_screen.finish()
             made = [combine([again[i] for i in turn]) for turn in watch.probes_by_turn()]
             doubts.alarms = bool(flags[0]) or made != watch.record().made
-        if before and before.sample:  # A play that ends in the same state can stand for the first.
-            doubts.disputes, sample = before.disputes, before.sample
-            doubts.sample = sample if doubts.alarms else self._player.restate(sample, again)
+        if before and before.sample:
+            doubts.disputes, doubts.sample = before.disputes, before.sample
+            # A play that ends in the same state can stand for the first, except in the preflight,
+            # which must see a write that bypasses the dispatcher even if the update is skipped.
+            if not doubts.alarms and self.crew.step > 1:
+                doubts.sample = self._player.restate(before.sample, again)
         return doubts
 
     def _examine_update(self, watch: Watch, doubts: Doubts, reasons: list[str]) -> Finding:
