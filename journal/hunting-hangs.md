@@ -21,7 +21,13 @@ average near 170, gave ten gaps of 15 to 28 s between clean checkpoints. Three s
   answer however long that took, and waited 18 s. It now counts the time.
 
 After that fix, seeds 2 to 5, which include the three, passed on both sizes: 608 faults, and at most 7.9 s. But those cores were
-less busy too, and on cores as starved as before the limit would probably be missed again. The original run's logs are gone, so we cannot say which it was. The ledger test that once timed out was not looked into again.
+less busy too, and on cores as starved as before the limit would probably be missed again. The original run's logs are gone, so we cannot say which it was.
+
+## The ledger's tests under load
+
+With six copies of the suite under the race detector on 8 shared cores, two tests failed in all six, and no other did.
+`TestFailingDiskCostsOnlyItsNode` must write about 20 MiB within 30 s, and `TestADeadLeaderIsReplacedBeforeRaftsTimerRunsOut`
+needs one election quicker than raft's timer. Both depend on the machine's speed. Their limits are unchanged, and the first timeout is still not explained.
 
 ## New combinations
 
