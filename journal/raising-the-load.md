@@ -140,7 +140,8 @@ and to all five nodes, since a slow node looks like a dead one. Each witness's c
 
 We made these changes together, and have no figure for each. On a quiet machine the storm, now with four times the cases, took 150,000
 calls, 1.4 GiB and 517 MiB, and all 4,096 were named in 8.9 s. Two of those are the step and replay, and the generator ran up to 1.6 s late.
-**We have no like-for-like run on a starved machine**: our one try was void before the alarms, as the generator fell behind.
+**We have no like-for-like run on a starved machine**: in three tries, old code and new, the generator fell behind. In the one that reached
+the alarms, at a load over 100, no node passed 451 MiB and the other run's verdicts took up to 1.3 s. The 40 days, at such a load, now took 126 MiB.
 
 ## What would break at ten million, on paper
 
