@@ -10,16 +10,19 @@ import (
 )
 
 // All hosts of a job write the same report in the same instant, and the service needs three.
-// So the larger the job, the longer each agent takes. The first three still arrive within a few
+// So the larger the job, the longer each agent takes. The first three still arrive within tens of
 // milliseconds, and a job of any size makes about as many calls a second as one of a thousand hosts.
 // Claims and hearings wait only if the service has turned them away.
 const (
 	spreadPerHost = time.Millisecond
-	maxSpread     = 16 * time.Second
-	restPerHost   = 4 * time.Millisecond
-	maxRest       = 50 * time.Second // Less than an idle connection lives.
-	firstBackOff  = 500 * time.Millisecond
-	maxBackOff    = 8 * time.Second
+	// Many jobs of a few hundred hosts may report in the same second, so those take longer still.
+	smallJobHosts        = 32
+	spreadPerFurtherHost = 10 * time.Millisecond
+	maxSpread            = 16 * time.Second
+	restPerHost          = 4 * time.Millisecond
+	maxRest              = 50 * time.Second // Less than an idle connection lives.
+	firstBackOff         = 500 * time.Millisecond
+	maxBackOff           = 8 * time.Second
 )
 
 // crowd is how many hosts send a record: all of the job's for a report, and as good as none otherwise.
@@ -33,7 +36,8 @@ func crowdOf(record []byte) crowd {
 
 // turn draws how long this host lets the others go first.
 func (c crowd) turn() time.Duration {
-	return rand.N(min(time.Duration(c)*spreadPerHost, maxSpread) + 1)
+	spread := max(time.Duration(c)*spreadPerHost, (time.Duration(c)-smallJobHosts)*spreadPerFurtherHost)
+	return rand.N(min(spread, maxSpread) + 1)
 }
 
 // rest is the least time between two calls that only fetch feedback.
