@@ -45,6 +45,7 @@ parser.add_argument("--rounds", type=int, default=5)
 parser.add_argument("--samples", type=int, default=3, help="sampled steps, after the rounds")
 parser.add_argument("--screen", default=DEFAULT_LEVEL, help="a level, or none")
 parser.add_argument("--quick-start", action="store_true", help="a short batch in the first step")
+parser.add_argument("--no-rivals", action="store_true", help="no plain steps, and no sdcguard")
 options = parser.parse_args()
 
 
@@ -107,12 +108,14 @@ def timed(name, job, step, context=None):
     means = (mine / dist.get_world_size()).tolist()
     for table, seconds in zip((wall, inside, outside), means, strict=True):
         table[name].append(seconds)
-    say(f"step {step + 1}, {name}: {means[0]:.2f} s, {means[2]:.2f} outside the job's operators")
+    say(f"step {step + 1}, {name}: {means[0]:.2f} s; {means[1]:.2f} in, {means[2]:.2f} outside")
 
 
 def rivals(step):
     with _disable_current_modes():
         timed("deterministic", plain, step, stopwatch)
+        if options.no_rivals:
+            return
         torch.use_deterministic_algorithms(False)
         timed("plain", plain, step, stopwatch)
         guard.protect(plain.llama)
@@ -148,8 +151,9 @@ def summary():
     say(f"a step: {step_s:.1f} s, {flops / step_s / options.threads / 1e9:.0f} GFLOP/s a core")
     say(f"exchange and waits: {statistics.median(late['deterministic']) / step_s:.1%} of it")
     say(f"values checked in each round: {' '.join(f'{share:.1%}' for share in coverage)}")
-    say(f"deterministic kernels, against plain: {added('deterministic', 'plain')}")
-    say(f"sdcguard on every step, against plain: {added('sdcguard', 'plain')}")
+    if not options.no_rivals:
+        say(f"deterministic kernels, against plain: {added('deterministic', 'plain')}")
+        say(f"sdcguard on every step, against plain: {added('sdcguard', 'plain')}")
     say(f"a sound audited step, against deterministic: {added('audited', 'deterministic')}")
     say(f"  the audit's own time, against the job's operators in the same step: {spread(own)}")
     if not options.quick_start:

@@ -20,11 +20,24 @@ _choosing = threading.Lock()
 
 
 def side_by_side(work: Callable[[Any], T], pieces: Sequence[Any]) -> list[T]:
-    """Works on as many threads as the job's own operators use. `work` must release the GIL."""
+    """Works on as many threads as the job's own operators use. `work` must release the GIL.
+
+    The caller is one of them, as it is in those operators, so its processor time shows the cost.
+    """
     threads = torch.get_num_threads()
-    if threads == 1 or len(pieces) == 1:
-        return [work(piece) for piece in pieces]
-    return list(_pool(threads, os.getpid()).map(work, pieces))
+    results: list[Any] = [None] * len(pieces)
+    places = iter(range(len(pieces)))
+
+    def take_turns() -> None:
+        for place in places:
+            results[place] = work(pieces[place])
+
+    count = min(threads, len(pieces)) - 1
+    helpers = [_pool(threads - 1, os.getpid()).submit(take_turns) for _ in range(count)]
+    take_turns()
+    for helper in helpers:
+        helper.result()
+    return results
 
 
 def scratch_like(tensor: Tensor) -> Tensor:
