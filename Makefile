@@ -123,7 +123,7 @@ ledger-faults:
 
 # Hostile scenarios, checked by code that shares nothing with the drill; see docs/promises.md.
 # About 15 minutes. Other draws: make review REVIEW='61-200 c31-200'
-REVIEW ?= review/scenarios/*.toml 1-60 c1-30
+REVIEW ?= review/scenarios/*.toml 1-60 c1-30 p1-20
 .PHONY: review
 review: torch
 	.venv/bin/python review/run.py $(REVIEW)
@@ -132,6 +132,13 @@ review: torch
 .PHONY: fuzz-workers
 fuzz-workers: all
 	OPENBLAS_NUM_THREADS=1 .venv/bin/python review/fuzz.py $(or $(SEEDS),1 500)
+
+# What a drill cannot stage: the kernels' paths, restarts, crowded steps and repairs. About 5 minutes.
+.PHONY: review-workers
+review-workers: all
+	for each in framed.py 'sweep.py 1 100' 'restarts.py 1 150' 'crowds.py 1 120' 'repairs.py 1 8'; do \
+		OPENBLAS_NUM_THREADS=1 .venv/bin/python review/$$each || exit; \
+	done
 
 # The service under generated hosts; see docs/scale.md. About 25 minutes on 32 cores.
 .PHONY: scale

@@ -1,6 +1,7 @@
 """Runs drills and checks their histories independently: run.py [FILE.toml | SEED | FROM-TO]...
 
-A seed is draw.py's, or combine.py's after a `c`, as in c1-50. AT_ONCE says how many run together.
+A seed is draw.py's, combine.py's after a `c`, as in c1-50, or pile.py's after a `p`.
+AT_ONCE says how many run together.
 A scenario may excuse findings that the promises allow, with comment lines `# allow: REGEX`.
 """
 
@@ -18,6 +19,7 @@ from pathlib import Path
 import check
 import combine
 import draw
+import pile
 
 OUT = Path("out/review")
 BINARY = Path(sys.executable).with_name("replayaudit")
@@ -110,8 +112,8 @@ def scenarios(arguments):
         if argument.endswith(".toml"):
             yield Path(argument).stem, Path(argument).read_text()
         else:
-            source = combine if argument.startswith("c") else draw
-            first, _, last = argument.removeprefix("c").partition("-")
+            source = {"c": combine, "p": pile}.get(argument[0], draw)
+            first, _, last = argument.lstrip("cp").partition("-")
             for seed in range(int(first), int(last or first) + 1):
                 scenario = source.scenario(seed)
                 excuses = combine.excuses(scenario) if source is combine else []
