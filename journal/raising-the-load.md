@@ -104,6 +104,11 @@ cores. All chips were named within 2.9 s and no node passed 554 MiB. Small runs 
 about two minutes, where one run of eight times the size made 964,000 in three. Locally, on 16 cores at a load of over 40, the
 million stalled at its first alarm and we stopped it.
 
+The 50 runs did break the reads: the slowest 1% took 696 ms. We put that down to the election, wrongly: the slow seconds were
+those in which the runs reported. Each spread its 328 reports over a third of a second, and all 50 chose the same third. Now each host
+beyond a job's first 32 adds 10 ms to the spread, not 1 (b454df0). The slowest 1% then took 26 ms, the slowest verdict 2.11 s and not 2.85,
+and the largest node 382 MiB and not 604. The million in one run is at the cap of 16 s either way, and its reads still miss, at 333 ms.
+
 ## 5. A storm
 
 In `scenarios/storm.toml` 16,384 hosts lose power and return, send everything again, and then 4,096 chips
