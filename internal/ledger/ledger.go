@@ -4,7 +4,7 @@
 // To read the code: streams.go is the API, and chain.go its encoding. admission.go is a node's life,
 // with roster.go for joining a live quorum and coldstart.go for when there is none. member.go and
 // tend.go run etcd, and succession.go replaces a dead leader early. disk.go writes etcd's files, and
-// scan.go reads them back without trusting them.
+// scan.go and database.go read them back without trusting them.
 package ledger
 
 import (

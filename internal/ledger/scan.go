@@ -10,9 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
-	"time"
 
-	"go.etcd.io/bbolt"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
@@ -81,16 +79,14 @@ func (c *chains) checkHeads() error {
 // readDatabase follows a database file, and returns the last log entry that was applied to it.
 func (c *chains) readDatabase(path string) (applied position, err error) {
 	err = survive(func() error {
-		db, err := bbolt.Open(path, 0o400, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
-		if err != nil {
-			return fmt.Errorf("%w: %w", ErrDamaged, err)
-		}
-		defer db.Close()
-		return db.View(func(tx *bbolt.Tx) error {
-			meta := tx.Bucket(schema.Meta.Name())
-			applied.Index = binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
-			applied.Term = binary.BigEndian.Uint64(meta.Get(schema.MetaTermKeyName))
-			return tx.Bucket(schema.Key.Name()).ForEach(c.record)
+		return withDatabase(path, func(db database) error {
+			meta := map[string][]byte{}
+			if err := db.rows(schema.Meta.Name(), func(key, value []byte) error { meta[string(key)] = value; return nil }); err != nil {
+				return err
+			}
+			applied.Index = binary.BigEndian.Uint64(meta[string(schema.MetaConsistentIndexKeyName)])
+			applied.Term = binary.BigEndian.Uint64(meta[string(schema.MetaTermKeyName)])
+			return db.rows(schema.Key.Name(), c.record)
 		})
 	})
 	if err == nil {

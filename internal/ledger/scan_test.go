@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -68,6 +70,27 @@ func TestDamageNeverPassesForAWholeDisk(t *testing.T) {
 	t.Logf("%d spoilt disks: %d called damaged, the rest whole or honestly older", tried, noticed)
 }
 
+// One flipped bit can do this. A node that died of it would die again at every start.
+func TestAPageThatPointsAtItselfIsDamage(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	l := openReady(t, Config{Dir: dir})
+	fill(t, l, 30, 200)
+	l.Close()
+	path := datadir.ToBackendFileName(filepath.Join(dir, currentDir))
+	file, err := os.ReadFile(path)
+	must(err)
+	for page := range slices.Chunk(file, os.Getpagesize()) {
+		if native.Uint16(page[8:]) == branchPage {
+			copy(page[pageHeaderBytes+8:], page[:8])
+		}
+	}
+	must(os.WriteFile(path, file, 0o600))
+	if err := BackupStopped(dir, io.Discard); !errors.Is(err, ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestRotUnderARunningNodeIsNeverServed(t *testing.T) {
 	t.Parallel()
 	rotten := func(t *testing.T, part func(heads map[string]Head) []byte) *Ledger {
@@ -80,11 +103,10 @@ func TestRotUnderARunningNodeIsNeverServed(t *testing.T) {
 		db, err := os.OpenFile(datadir.ToBackendFileName(l.disk.path(currentDir)), os.O_RDWR, 0)
 		must(err)
 		data, _ := os.ReadFile(db.Name())
-		for at := range data {
-			if bytes.HasPrefix(data[at:], good) {
-				_, err = db.WriteAt([]byte{good[0] ^ 1}, int64(at))
-				must(err)
-			}
+		for at := bytes.Index(data, good); at >= 0; at = bytes.Index(data, good) {
+			data[at] ^= 1
+			_, err = db.WriteAt(data[at:at+1], int64(at))
+			must(err)
 		}
 		must(db.Close())
 		return l

@@ -1,0 +1,109 @@
+package ledger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+
+	"go.etcd.io/bbolt"
+)
+
+// A database is a bbolt file that may be damaged. bbolt trusts its pages: it follows their offsets with
+// unchecked pointers, and a page that points back at itself overflows the stack, which no recover
+// survives. So it only finds the root, which has a checksum, and the tree is read here, as slices.
+// An offset that leaves its page panics; use it within survive.
+type database struct {
+	file      []byte
+	pageBytes uint64
+	root      uint64
+}
+
+// The layout of version 2 of bbolt's files. It opens no other.
+const (
+	pageHeaderBytes   = 16 // id 8, kind 2, count 2, further pages 4
+	elementBytes      = 16 // of a branch: key 8, child's id 8; of a leaf: flags 4, offset 4, key size 4, value size 4
+	bucketHeaderBytes = 16 // root's id 8, sequence 8; if the id is 0, the bucket's only page follows
+	branchPage        = 1
+	leafPage          = 2
+	maxTreeDepth      = 64 // each level at least doubles the pages
+)
+
+var native = binary.NativeEndian
+
+func withDatabase(path string, read func(database) error) error {
+	db, err := bbolt.Open(path, 0o400, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	defer db.Close()
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return db.View(func(tx *bbolt.Tx) error {
+		file, err := syscall.Mmap(int(f.Fd()), 0, int(tx.Size()), syscall.PROT_READ, syscall.MAP_SHARED)
+		if err != nil {
+			return err
+		}
+		defer syscall.Munmap(file)
+		return read(database{file, uint64(db.Info().PageSize), uint64(tx.Cursor().Bucket().Root())})
+	})
+}
+
+// rows visits a bucket in the order of its keys. What it hands over lasts only as long as withDatabase.
+func (d database) rows(bucket []byte, visit func(key, value []byte) error) error {
+	var header []byte
+	err := d.descend(d.root, 0, func(name, value []byte) error {
+		if bytes.Equal(name, bucket) {
+			header = value
+		}
+		return nil
+	})
+	switch {
+	case err != nil:
+		return err
+	case header == nil:
+		return fmt.Errorf("%w: the database has no bucket %q", ErrDamaged, bucket)
+	case native.Uint64(header) == 0:
+		return leafRows(header[bucketHeaderBytes:], visit)
+	}
+	return d.descend(native.Uint64(header), 0, visit)
+}
+
+func (d database) descend(id uint64, depth int, visit func(key, value []byte) error) error {
+	page := d.file[id*d.pageBytes:]
+	if native.Uint64(page) != id || depth > maxTreeDepth {
+		return fmt.Errorf("%w: page %d is out of place", ErrDamaged, id)
+	}
+	page = cut(page, 0, (1+uint64(native.Uint32(page[12:])))*d.pageBytes)
+	if native.Uint16(page[8:]) != branchPage {
+		return leafRows(page, visit)
+	}
+	for i := range uint64(native.Uint16(page[10:])) {
+		if err := d.descend(native.Uint64(page[pageHeaderBytes+i*elementBytes+8:]), depth+1, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func leafRows(page []byte, visit func(key, value []byte) error) error {
+	if native.Uint16(page[8:]) != leafPage {
+		return fmt.Errorf("%w: a page of an unknown kind", ErrDamaged)
+	}
+	for i := range uint64(native.Uint16(page[10:])) {
+		element := page[pageHeaderBytes+i*elementBytes:]
+		at, keyBytes, valueBytes := uint64(native.Uint32(element[4:])), uint64(native.Uint32(element[8:])), uint64(native.Uint32(element[12:]))
+		if err := visit(cut(element, at, keyBytes), cut(element, at+keyBytes, valueBytes)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// cut leaves no capacity beyond the part, so that no later slicing can reach past it.
+func cut(b []byte, at, size uint64) []byte { return b[at : at+size : at+size] }
