@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"encoding/gob"
-	"encoding/json"
 	"net/http"
 	"strings"
 	"testing"
@@ -13,8 +12,9 @@ import (
 var testClient = &http.Client{Timeout: 2 * requestTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
 
 func (n *node) do(req request) (resp response) {
-	body, _ := json.Marshal(req)
-	r, err := testClient.Post("http://"+n.PeerListen+"/test", "application/json", bytes.NewReader(body))
+	var body bytes.Buffer
+	must(gob.NewEncoder(&body).Encode(req))
+	r, err := testClient.Post("http://"+n.PeerListen+"/test", "application/octet-stream", &body)
 	if err == nil {
 		defer r.Body.Close()
 		err = gob.NewDecoder(r.Body).Decode(&resp)

@@ -31,6 +31,7 @@ func TestMain(m *testing.M) {
 type nodeSpec struct {
 	Config
 	MaxFileBytes uint64 // makes the disk fail
+	NoTimer      bool   // puts raft's election timer an hour away
 }
 
 type request struct {
@@ -54,6 +55,9 @@ func runNode(encoded string) {
 	if spec.MaxFileBytes > 0 {
 		must(syscall.Setrlimit(syscall.RLIMIT_FSIZE, &syscall.Rlimit{Cur: spec.MaxFileBytes, Max: spec.MaxFileBytes}))
 	}
+	if spec.NoTimer {
+		electionTicks = int(time.Hour.Milliseconds() / heartbeatMs)
+	}
 	spec.Log = slog.New(slog.NewTextHandler(os.Stderr, nil))
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	go func() { io.Copy(io.Discard, os.Stdin); os.Exit(0) }() // never outlive the test
@@ -62,16 +66,21 @@ func runNode(encoded string) {
 	l.Handle("/test", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var req request
 		var resp response
-		err := json.NewDecoder(r.Body).Decode(&req)
+		err := gob.NewDecoder(r.Body).Decode(&req)
 		switch req.Op {
 		case "append":
 			resp.Head, err = l.Append(r.Context(), req.Stream, req.After, req.Data)
 		case "fill the disk":
 			l.disk.reserve.Store(1 << 60)
 		case "stand":
-			l.runningMember().tellRaft(raftpb.MsgForgetLeader)
-			l.runningMember().tellRaft(raftpb.MsgHup)
-			time.Sleep(heartbeatMs * time.Millisecond)
+			m := l.runningMember()
+			if m == nil {
+				err = ErrUnavailable
+				break
+			}
+			m.tellRaft(raftpb.MsgForgetLeader)
+			m.tellRaft(raftpb.MsgHup)
+			time.Sleep(4 * heartbeatMs * time.Millisecond)
 		case "term":
 			resp.Term = l.runningMember().etcd.Term()
 		case "head":

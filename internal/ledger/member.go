@@ -19,11 +19,12 @@ import (
 	"go.etcd.io/etcd/server/v3/features"
 )
 
-const (
-	// A follower calls an election after 8 to 16 heartbeats of silence: 0.8 to 1.6 s. See also succession.go.
-	heartbeatMs   = 100
-	electionTicks = 8
+// A follower calls an election after 8 to 16 heartbeats of silence: 0.8 to 1.6 s. Only the tests of
+// succession.go change it.
+var electionTicks = 8
 
+const (
+	heartbeatMs    = 100
 	requestTimeout = 5 * time.Second
 	leaderPoll     = 25 * time.Millisecond
 	scrubEvery     = 10 * time.Minute

@@ -1,53 +1,75 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
 
-// Raft's own timer never calls an election in less than this.
-const beforeTimer = (electionTicks - 2) * heartbeatMs * time.Millisecond
+// Here raft's timer is out of reach. So every election is one that somebody called, however slow the machine.
+func startWithoutTimer(t *testing.T) *cluster {
+	c := newCluster(t, 5)
+	for _, n := range c.nodes {
+		n.NoTimer = true
+	}
+	c.start(c.nodes...)
+	c.elect()
+	return c
+}
 
-// Raft's timer can never be this quick, so one success is proof. The other tries are for a busy machine.
-func TestADeadLeaderIsReplacedBeforeRaftsTimerRunsOut(t *testing.T) {
+func (n *node) leads() bool { return n.status().Leader == n.Peer }
+
+// elect does the timer's job, until all nodes serve.
+func (c *cluster) elect() {
+	turn := 0
+	eventually(c.t, "a leader", func() bool {
+		led := slices.ContainsFunc(c.nodes, (*node).leads)
+		if !led {
+			c.nodes[turn%len(c.nodes)].do(request{Op: "stand"})
+			turn++
+		}
+		return led
+	})
+	c.awaitReady(c.nodes...)
+}
+
+// One success is proof. The heirs may split the vote and leave it to the timer, so there are more tries.
+func TestADeadLeaderIsReplacedWithoutRaftsTimer(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 5)
-	for range 10 {
+	const tries = 10
+	c := startWithoutTimer(t)
+	for range tries {
 		roles := c.roles()
-		roles[1].write("before")
-		began := time.Now()
+		roles[0].write("before")
 		c.kill(roles[0])
-		roles[1].write("after")
-		if time.Since(began) < beforeTimer {
-			return
+		for end := time.Now().Add(patience / tries); time.Now().Before(end); time.Sleep(leaderPoll) {
+			if slices.ContainsFunc(roles[1:], (*node).leads) {
+				roles[1].write("after")
+				return
+			}
 		}
 		c.start(roles[0])
-		c.awaitReady(c.nodes...)
+		c.elect()
 	}
 	t.Error("every election waited for the timer")
 }
 
-// A round that outlasts raft's timer proves nothing, since the machine may have stalled the leader.
 func TestAFollowerThatWronglyThinksTheLeaderDeadDeposesNobody(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 5)
-	for i := 1; i < len(c.nodes); i++ {
-		eventually(t, "a round without a stall", func() bool {
-			c.awaitReady(c.nodes...)
-			roles, began := c.roles(), time.Now()
-			term := func() uint64 {
-				roles[0].write("x")
-				return roles[0].do(request{Op: "term"}).Term
-			}
-			before := term()
-			if err := roles[i].do(request{Op: "stand"}).Err; err != "" {
-				t.Fatal(err)
-			}
-			after, quick := term(), time.Since(began) < beforeTimer
-			if quick && after != before {
-				t.Fatalf("%s forced an election: the term went from %d to %d", roles[i].Peer.Name, before, after)
-			}
-			return quick
-		})
+	c := startWithoutTimer(t)
+	roles := c.roles()
+	term := func() uint64 {
+		roles[0].write("x")
+		return roles[0].do(request{Op: "term"}).Term
+	}
+	before := term()
+	for _, follower := range roles[1:] {
+		c.awaitReady(c.nodes...)
+		if err := follower.do(request{Op: "stand"}).Err; err != "" {
+			t.Fatal(err)
+		}
+		if after := term(); after != before {
+			t.Fatalf("%s forced an election: the term went from %d to %d", follower.Peer.Name, before, after)
+		}
 	}
 }
