@@ -25,9 +25,20 @@ less busy too, and on cores as starved as before the limit would probably be mis
 
 ## The ledger's tests under load
 
-With six copies of the suite under the race detector on 8 shared cores, two tests failed in all six, and no other did.
-`TestFailingDiskCostsOnlyItsNode` must write about 20 MiB within 30 s, and `TestADeadLeaderIsReplacedBeforeRaftsTimerRunsOut`
-needs one election quicker than raft's timer. Both depend on the machine's speed. Their limits are unchanged, and the first timeout is still not explained.
+With six copies of the suite under the race detector on 8 shared cores, four tests timed out and a fifth crashed.
+We took it all for starvation. **A wrong guess**: one was a bug in the node, and three were faults of the tests.
+
+- **A spoilt page could kill a node at every start.** The crash was the race build's pointer check, inside bbolt, so switching
+  that check off would have ended it. But it was right: bbolt follows a page's offsets unchecked. We made a page point at
+  itself, and an ordinary build took memory until it hit the limit we had set, which no `recover` survives. Checking the tree
+  first would have kept a backup from saving what precedes the damage. So `database.go` reads the pages itself, as slices. A running
+  etcd still trusts its file and may die of rot, but the next start finds the damage and fetches a good copy.
+- **The two tests of early elections raced raft's timer.** Now it is an hour away in them, so a stall can neither cause an election nor
+  hide one. Two planted bugs show that they still notice.
+- **The test of released pages had only one chance.** etcd serves its last write from a cache until the next, so later rounds
+  mapped nothing to release. Spoiling the first round made it wait its full 30 s. It now empties that cache first.
+- **The failing disk was starvation**, as far as we can tell. It needs 17 appends of 1 MiB, and each one that we timed went through. The harness
+  sent them as JSON, and no longer does. The test of rot compared 16 MiB a byte at a time. No limit was raised.
 
 ## New combinations
 
