@@ -128,6 +128,13 @@ REVIEW ?= review/scenarios/*.toml 1-60 c1-30 p1-20
 review: torch
 	.venv/bin/python review/run.py $(REVIEW)
 
+# The independent review of the PyTorch path.
+.PHONY: review-pytorch
+review-pytorch: torch
+	.venv/bin/python review/run.py review/llama-scenarios/*.toml
+	.venv/bin/python review/torch_jobs.py
+	.venv/bin/python review/screen_edges.py
+
 # Tiny jobs whose groups break at any call, judged by a real service. About a seed a second.
 .PHONY: fuzz-workers
 fuzz-workers: all

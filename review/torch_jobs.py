@@ -1,0 +1,192 @@
+"""PyTorch jobs that no drill can describe, judged by a real service: torch_jobs.py [CASE]...
+
+The cases are in torch_cases.py. This file uses only public names and the command line.
+"""
+
+import contextlib
+import hashlib
+import json
+import multiprocessing
+import os
+import shutil
+import socket
+import subprocess
+import sys
+import time
+import traceback
+from pathlib import Path
+
+import torch
+import torch.distributed as dist
+import torch_cases
+
+from replayaudit.torch import Audit
+
+OUT = Path("out/review/torch").absolute()
+BINARY = Path(sys.executable).with_name("replayaudit")
+PATIENCE_S = 400
+FORK = multiprocessing.get_context("fork")
+
+
+def train(job, options):
+    """Returns a digest of all that this rank holds in the end."""
+    model, optimizer = job.build()
+    if options is None:
+        steps, gradient = range(job.steps), job.gradient
+    else:
+        options = {"checkpoint_every": 3, "beneath": job.beneath} | job.options | options
+        audit = Audit(model, optimizer, **options)
+        steps, gradient = audit.steps(job.steps), audit.gradient(job.gradient)
+    for done in steps:
+        job.step = done + 1
+        gradient(job.batch())
+        job.update()
+    held = hashlib.sha256()
+    for each in model.state_dict().values():
+        each = each.to_local() if hasattr(each, "to_local") else each
+        held.update(each.reshape(-1).contiguous().view(torch.uint8).numpy().tobytes())
+    return held.hexdigest()[:12]
+
+
+def rank_main(job, rank, root, start, hosts, options):
+    os.environ |= {"REPLAYAUDIT_HOST": f"{hosts}{rank}", "GLOO_SOCKET_IFNAME": "lo"}
+    os.environ["REPLAYAUDIT_SPOOL"] = str(root / "spools")
+    os.dup2(os.open(root / f"{start}-{rank}.log", os.O_WRONLY | os.O_CREAT), 2)
+    torch.use_deterministic_algorithms(True)
+    torch.set_num_threads(1)
+    torch.manual_seed(0)
+    store = dist.FileStore(str(root / f"{start}.store"), job.ranks)
+    dist.init_process_group("gloo", store=store, rank=rank, world_size=job.ranks)
+    job.rank, job.host = rank, f"{hosts}{rank}"
+    try:
+        ending = "finished " + train(job, options)
+    except SystemExit:
+        ending = "proved"
+    except Exception as error:
+        traceback.print_exc()
+        ending = f"{type(error).__name__}: {error}"
+    (root / f"{start}-{rank}.tmp").write_text(ending)
+    (root / f"{start}-{rank}.tmp").rename(root / f"{start}-{rank}.end")
+    time.sleep(PATIENCE_S)  # slower ranks may still need this one's sockets
+
+
+class Run:
+    """One run of one job, through all its starts."""
+
+    def __init__(self, name, job, service):
+        self.name, self.job, self.service, self.root = name, job, service, OUT / name
+        self.starts = 0
+        shutil.rmtree(self.root, ignore_errors=True)
+        self.root.mkdir(parents=True)
+
+    def unaudited(self):
+        return self._start("h", None)
+
+    def train(self, hosts="h", resume=None):
+        return self._start(hosts, {"resume": resume and self.root / "run" / resume})
+
+    def verify(self, checkpoint, hosts="v"):
+        return self._start(hosts, {"verify": str(self.root / "run" / checkpoint)})
+
+    def forget(self):
+        """Starts over with another key, and so with other draws."""
+        for each in "run", "spools":
+            shutil.rmtree(self.root / each)
+
+    def named(self):
+        return sorted(each["host"] for each in self._ask("verdicts"))
+
+    def grades(self):
+        return {Path(each["path"]).name: each["grade"] for each in self._ask("checkpoints")}
+
+    def offered(self):
+        """Where the service would have the job resume, at the lowest grade."""
+        self.grades()
+        ask = [BINARY, "resume", self.name, "--accept", "sampled", "--service", self.service]
+        path = subprocess.run(ask, capture_output=True, text=True).stdout.strip()
+        self.note(f"offered {Path(path).name}")
+        return path
+
+    def _start(self, hosts, options):
+        """Returns how each rank ended."""
+        self.starts += 1
+        options = options and options | {"run": self.name, "folder": self.root / "run"}
+        rest = self.root, self.starts, hosts, options
+        ranks = [
+            FORK.Process(target=rank_main, args=(self.job, rank, *rest))
+            for rank in range(self.job.ranks)
+        ]
+        ends = [self.root / f"{self.starts}-{rank}.end" for rank in range(len(ranks))]
+        for each in ranks:
+            each.start()
+        wait(lambda: all(end.exists() for end in ends))
+        for each in ranks:
+            each.kill()
+        said = [end.read_text() if end.exists() else "hangs" for end in ends]
+        self.note(f"{hosts}: {said[0][:260]}")
+        return said
+
+    def _ask(self, what):
+        spools, to = self.root / "spools", ["--service", self.service]
+        agents = [
+            subprocess.Popen([BINARY, "agent", "--spool", each, *to], stderr=subprocess.DEVNULL)
+            for each in spools.iterdir()
+        ]
+        wait(lambda: not any(spools.glob("*/outbox/*.ev")))
+        for agent in agents:
+            agent.kill()
+            agent.wait()
+        said = subprocess.run([BINARY, what, self.name, "--json", *to], capture_output=True).stdout
+        (self.root / f"{what}.json").write_bytes(said)
+        return json.loads(said or "{}").get(what, [])
+
+    def note(self, line):
+        with open(self.root / "record.txt", "a") as record:
+            print(f"    {line}", file=record)
+
+
+def wait(done):
+    deadline = time.monotonic() + PATIENCE_S
+    while not done() and time.monotonic() < deadline:
+        time.sleep(0.1)
+
+
+def review(name, service):
+    job = getattr(torch_cases, name)()
+    run = Run(name, job, service)
+    broken = list(job.check(run))
+    run.note(f"named {run.named()}; {run.grades()}")
+    record = (run.root / "record.txt").read_text()
+    print(f"{'FAIL' if broken else 'ok'} {name} {'; '.join(broken)}\n{record}", end="", flush=True)
+    sys.exit(bool(broken))
+
+
+@contextlib.contextmanager
+def serving():
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        address = "{}:{}".format(*probe.getsockname())
+    data = OUT / f"service-{os.getpid()}"
+    command = [BINARY, "serve", "--data", data, "--listen", address]
+    node = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+    try:
+        status = [BINARY, "status", "--service", address, "--timeout", "60s"]
+        subprocess.run(status, check=True, capture_output=True)
+        yield address
+    finally:
+        node.kill()
+        node.wait()
+        shutil.rmtree(data)
+
+
+if __name__ == "__main__":
+    torch.optim.SGD([torch.zeros(1)])  # its imports are slow, so do them before the forks
+    names, at_once = sys.argv[1:] or torch_cases.names(), int(os.environ.get("AT_ONCE", 3))
+    with serving() as address:
+        cases = [FORK.Process(target=review, args=(name, address)) for name in names]
+        for case in cases:
+            wait(lambda: sum(each.is_alive() for each in cases) < at_once)
+            case.start()
+        for case in cases:
+            case.join()
+    print(f"{sum(not case.exitcode for case in cases)} of {len(cases)} passed; see {OUT}")
+    sys.exit(any(case.exitcode for case in cases))
