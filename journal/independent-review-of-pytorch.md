@@ -37,7 +37,7 @@ No chip without a fault was named, and nothing was wrongly called `clean`.
 | `reduction_sum` on gloo, and `grad_after_evidence` in a DDP Llama, named nobody | A wrong sum is documented as unresolved, and DDP sums in place. FSDP2 and tensor parallelism now name the chip |
 | In bfloat16 a scenario's bit 30 is the sign, not the top of the exponent. One such flip passed the screen | Bits are scaled in proportion, so most bfloat16 drills here flipped signs. That flip was within the tolerance; a vote now sees it |
 
-[What a tape cannot show](what-a-tape-cannot-show.md) tells of the later fixes, which this review has not seen.
+[What a tape cannot show](what-a-tape-cannot-show.md) tells of the later fixes, which the second review read.
 
 ## Wrong guesses
 
@@ -45,3 +45,50 @@ The reviewer first said that gloo hides nothing about a damaged copy. It does: t
 the sum could be the culprit, so dissent alone must not name a chip.
 
 Not tried: a GPU, long runs, wide models under faults, partitions, and the operator's commands while nodes fail.
+
+# The second review
+
+Another reviewer, who wrote none of the system, read what had changed since 4778dfb and ran what is now
+`make review-pytorch`, at 62bcefd, on one busy machine. A drill trains one Llama on like hosts, so it
+cannot show what a *healthy* host does when the job or the fleet is odd. Most of the new cases
+([`torch_cases.py`](../review/torch_cases.py)) are therefore small jobs of their own, judged by a real service.
+
+## What held
+
+- Eight new Llama drills on three service nodes, with 80 reads a second, while the ledger crashed, lost
+  power or disks, or was cut off. Each chip that spoilt training was named, no healthy one was, no checkpoint of any
+  grade was offered after a corruption, and each untainted job ended on the unaudited bits.
+- Batch norm with validation, bucket views with unused weights, FSDP2 in mixed precision, and wide autocast
+  gave the same bits with the audit, and after a restart, and were then proved.
+- `verify` found low bits in a gradient and in a shard's update, after a restart on other hosts. A faulty verifier
+  named nobody. Nothing was wrongly called `clean`.
+- The faster screen saw every large fault at the edges of its tiles and blocks, in three layouts.
+
+## What broke
+
+| case | finding | at 4778dfb |
+|---|---|---|
+| `DataChangedInDataclass` | A batch that is a dataclass was not fingerprinted. One edited row made `verify` **name a healthy chip** | the same |
+| `DataclassEditedInPlace` | Nor was it copied for a second run. One chip's fault got **a healthy one named** beside it, in training | not run |
+| `LibraryChangedBetweenProofs` | A string argument changed in one stage of two ranks. `verify` **named both** | not run |
+| `VerifierHasOtherKernel` | The verifiers had another build of a kernel that step 5 first used. **A healthy chip was named** | the same |
+| `OtherKernelInReplicasUpdate` | The replicas' vote never compares kernels, so **a host with another build was named** in step 1 | the same |
+| `OtherKernelInOneStage` | One auditor's match vetted a kernel for all. **The next auditor, of another build, was named** | not run |
+| `OtherKernelAfterRouter` | Moving the numbers broke an `==`, so both kernels got only NaN and agreed. **A healthy host was named** | refused, rightly |
+| `OneHostFlushesDenormals` | The comparison of set-ups missed that switch. **The host was named** when a softmax underflowed | the same |
+| `OneShardIsEditedThroughNumpy` | A hidden write in one shard alone **named its chip**, where the preflight should refuse the job | refused, rightly |
+| `VerifierSumsWronglyOnce`, and `…InUpdate` | One wrong sum of the *verifier's*, in step 1 or in an update, tainted a sound run | step 1: the same |
+| `ProofIsWrittenWrongly` | A proof whose files were spoilt was rightly tainted, but every later proof started from it and failed | not run |
+| `screen_edges.py` | A false alarm for a bfloat16 `mul` with a float32 `out=`. A job that has one still ran | not run |
+
+## The review's own mistakes
+
+`HiddenFlipAfterRestart` first flipped a bit that later rounding hid. The run ended on the fault-free state,
+and `verify` called it clean: it compares what a chip hands on, and not each operator. The case now
+checks that its flip changed the state. It also expected the grade to become `tainted`. A grade that is on
+record stays, and the checkpoint is no longer offered; the case now asks `resume`.
+
+`check.py` holds only `clean` to promise 2, and `llamas.py` excuses every chip that is not named. So neither
+would notice a wrong `screened`. [`screened.py`](../review/screened.py) lists those for a person to judge.
+
+Not tried: a GPU, separate machines, the screen's compiled checks at the edges, and long runs.
