@@ -71,7 +71,7 @@ campaign: all
 	.venv/bin/python bench/campaign.py
 
 # The audit's cost, and how often and how soon a chip is named; see docs/measurements.md.
-# Each takes about half an hour on 8 cores. For less: make bench ARGS='--width 1024'
+# Each takes about half an hour on 8 idle cores. For less: make bench ARGS='--width 1024'
 .PHONY: bench detection plot
 bench: all
 	.venv/bin/python bench/overhead.py $(ARGS)

@@ -194,9 +194,12 @@ def overheads(results: list[dict]) -> dict[str, list[float]]:
 
 def margin(values: list[float]) -> float:
     """Half the width of the mean's 95% interval. Each round has processes of its own."""
-    if len(values) < 2:
-        return float("nan")
     return STUDENT[: len(values) - 1][-1] * stdev(values) / len(values) ** 0.5
+
+
+def interval(values: list[float], digits: int) -> str:
+    spread = f" ± {margin(values):.{digits}f}" if len(values) > 1 else ""
+    return f"{mean(values):.{digits}f}{spread}"
 
 
 def exchange_share(results: list[dict]) -> float:
@@ -219,11 +222,9 @@ def report(results: list[dict]) -> bool:
     print(f"the exchange is {exchange_share(results):.1%} of the unaudited step")
     for variant, percents in overheads(results).items():
         added_ms = [1000 * (a["wall_s"] - b["wall_s"]) / steps for a, b in pairs(results)[variant]]
-        print(
-            f"overhead of {variant}: {mean(percents):.2f}% ± {margin(percents):.2f}, "
-            f"or {mean(added_ms):.0f} ± {margin(added_ms):.0f} ms a step (95%); rounds:",
-            ", ".join(f"{percent:.2f}" for percent in percents),
-        )
+        rounds = ", ".join(f"{percent:.2f}" for percent in percents)
+        print(f"overhead of {variant}: {interval(percents, 2)}%,", end=" ")
+        print(f"or {interval(added_ms, 0)} ms a step; rounds: {rounds}")
     problems = {f"{r['variant']}: {what}" for r in results for what in r["problems"]}
     if len({r["sha256"] for r in results}) > 1:
         problems.add("the final states differ")
@@ -255,12 +256,17 @@ def main() -> int:
         print("OPENBLAS_CORETYPE is set. If it slows the products, it hides the audit's cost.")
     with tempfile.TemporaryDirectory() as scratch:
         args.folder = args.folder or Path(scratch)
-        results = merged(read_lines(*args.load) if args.load else run_rounds(args))
+        results = read_lines(*args.load) if args.load else run_rounds(args)
+    whole = [r for r in results if "exchange_s" in r]
+    if len(whole) < len(results):
+        print(f"leaving out {len(results) - len(whole)} runs, cut short or not taken by turns")
+    results = merged(whole)
     if args.slot:
         return 0
     shapes = defaultdict(list)
     for result in results:
-        shapes[result["hosts"], result["width"], result["steps"]].append(result)
+        shape = result["hosts"], result["width"], result["steps"], result.get("commit", "")
+        shapes[shape].append(result)
         if args.load:
             append_line(args.save, result)
     right = [report(results) for _, results in sorted(shapes.items())]

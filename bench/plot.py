@@ -1,14 +1,15 @@
-"""`make plot`: draws docs/overhead.svg from the figures in bench/results."""
+"""`make plot`: draws the pictures in docs from the figures in bench/results."""
 
 from collections import defaultdict
 from pathlib import Path
-from statistics import median
+from statistics import mean, median
 
 import matplotlib.pyplot as plt
 from drills import read_lines
-from overhead import overheads
+from overhead import exchange_share, margin, overheads
 
 RESULTS = Path(__file__).parent / "results"
+DOCS = RESULTS.parents[1] / "docs"
 LINES = [
     ("sweep-baseline", "replay-1", "Baseline, replaying everything", "#b5541c"),
     ("sweep-baseline", "replay-0.05", "Baseline, replaying 5%", "#6b6b6b"),
@@ -16,11 +17,15 @@ LINES = [
 ]
 
 
-def by_width(name: str, variant: str) -> dict[int, list[float]]:
+def by(key: str, name: str) -> dict[int, list[dict]]:
     shapes = defaultdict(list)
     for result in read_lines(RESULTS / f"{name}.jsonl"):
-        shapes[result["width"]].append(result)
-    return {width: overheads(results)[variant] for width, results in sorted(shapes.items())}
+        shapes[result[key]].append(result)
+    return dict(sorted(shapes.items()))
+
+
+def by_width(name: str, variant: str) -> dict[int, list[float]]:
+    return {width: overheads(results)[variant] for width, results in by("width", name).items()}
 
 
 def detection_rate(variant: str) -> str:
@@ -29,8 +34,7 @@ def detection_rate(variant: str) -> str:
     return f"named the chip in {sum(named)} of {len(named)} runs"
 
 
-def main() -> None:
-    plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "", "font.size": 10})
+def draw_widths() -> None:
     figure, (top, bottom) = plt.subplots(
         2, sharex=True, figsize=(8, 5.5), height_ratios=[1, 2.5], layout="constrained"
     )
@@ -41,7 +45,8 @@ def main() -> None:
         axes.vlines(places, *([f(p) for p in found.values()] for f in (min, max)), colour, lw=1)
     bottom.axhline(5, color="black", linestyle=":", linewidth=1, label="The 5% limit")
     bottom.set_xscale("log", base=2)
-    bottom.set_xticks(list(found), [f"{width:,}" for width in found])
+    widths = list(by("width", "sweep-baseline"))
+    bottom.set_xticks(widths, [f"{width:,}" for width in widths])
     bottom.set_xlabel("Model width. Points are medians, and bars run from best to worst round.")
     for axes in top, bottom:
         axes.yaxis.set_major_formatter("{x:.0f}%")
@@ -51,8 +56,35 @@ def main() -> None:
     figure.legend(loc="outside upper center", frameon=False, alignment="left").set_title(
         "One chip flips an activation's lowest bit once in 5,000 steps, for 20,000 steps"
     )
-    figure.savefig(RESULTS.parents[1] / "docs" / "overhead.svg", metadata={"Date": None})
+    figure.savefig(DOCS / "overhead.svg", metadata={"Date": None})
+
+
+def draw_machines() -> None:
+    figure, axes = plt.subplots(figsize=(7, 3.6), layout="constrained")
+    labels = []
+    for place, (hosts, results) in enumerate(by("hosts", "machines").items()):
+        percents = overheads(results)["shipped"]
+        middle = mean(percents)
+        axes.plot([place - 0.08] * len(percents), percents, "o", color="#1565c0", alpha=0.35)
+        axes.errorbar(place, middle, margin(percents), fmt="s", color="#1565c0", capsize=4)
+        axes.annotate(f"{middle:.1f}%", (place + 0.05, middle), va="center")
+        if "cut_short" in results[0]:
+            labels.append(f"{hosts} machines\nruns cut short")
+        else:
+            labels.append(f"{hosts} machines\nexchange: {exchange_share(results):.0%} of a step")
+    axes.axhline(5, color="black", linestyle=":", linewidth=1, label="The 5% limit")
+    axes.axhline(0, color="gray", linewidth=0.5)
+    axes.set_xticks(range(len(labels)), labels)
+    axes.set_xlim(-0.5, len(labels) - 0.5)
+    axes.set_xlabel("Dots are rounds. Squares are means, with 95% intervals.")
+    axes.set_ylabel("Added training time")
+    axes.yaxis.set_major_formatter("{x:g}%")
+    axes.spines[["top", "right"]].set_visible(False)
+    axes.legend(frameon=False, loc="upper left")
+    figure.savefig(DOCS / "overhead-on-machines.svg", metadata={"Date": None})
 
 
 if __name__ == "__main__":
-    main()
+    plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "", "font.size": 10})
+    draw_widths()
+    draw_machines()

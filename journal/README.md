@@ -7,6 +7,7 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | **The check** | [One sketch for the check, the fingerprint and the checksum](one-sketch-for-check-and-fingerprint.md) |
 | | [Making the checks cheap](making-the-checks-cheap.md) |
 | | [The baseline](baseline.md), and why it first named 100% and not 18% |
+| | [Measuring 1% on machines that drift by 30%](taking-turns.md) |
 | **The inquest** | [Inquests meet on a side channel](inquests-off-the-collectives.md) |
 | | [Blaming the right chip for a wrong sum](who-can-be-blamed.md) |
 | | [Cases that outlive their job](cases-that-outlive-their-job.md) |
@@ -17,6 +18,7 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [From a verdict to a resumed run](the-operators-side.md) |
 | **Scale** | [Every claim, or a tally](every-claim-or-a-tally.md) |
 | | [Raising the load](raising-the-load.md) |
+| | [What a large job costs one worker](joining-a-large-job.md) |
 | | [Reads through an election](reads-through-an-election.md) |
 | **PyTorch** | [Witnesses play a tape](witnesses-play-a-tape.md) |
 | | [What a tape cannot show](what-a-tape-cannot-show.md), and one protocol for both kinds of job |

@@ -163,5 +163,5 @@ That is 1,250,000 hosts.
   heard by their witnesses and relays alone.
 - **The judge** remembers the progress of 131,072 hosts a run, and a hearing has room for 512 claims.
 - **Joining.** A step and an inquest use a tree, but when a job starts every worker gets every other's
-  greeting and builds the whole roster: some 300 bytes a chip, so 3 GB on each worker. It is 40 MB
-  already at 131,072, and would be the first thing to fail.
+  greeting and keeps the whole roster: [some 300 bytes of memory a chip](joining-a-large-job.md), so 3 GB on each
+  worker. It would be the first thing to fail.
