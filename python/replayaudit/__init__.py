@@ -1,7 +1,7 @@
 """Audits a live training run. See docs/protocol.md, and docs/integration.md to adopt it."""
 
-from replayaudit.audit import Audit
 from replayaudit.evidence_pb2 import Chip, Claim, Lineage
+from replayaudit.exact.audit import Audit
 from replayaudit.folder import RunFolder
 from replayaudit.job import Copy, Gradient, Group, Hop, Job, Outcome, PeerLostError, Update
 from replayaudit.settings import Settings

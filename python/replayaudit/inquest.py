@@ -1,7 +1,7 @@
 """The inquest: what every kind of job does with disputed work, once a tally is not sound.
 
-Which work is in dispute, and how a witness redoes it, depends on the job: see disputes.py and
-torch/disputes.py. Every worker makes the same calls, in the same order.
+Which work is in dispute, and how a witness redoes it, depends on the job: see exact/disputes.py
+and torch/disputes.py. Every worker makes the same calls, in the same order.
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence

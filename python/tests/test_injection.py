@@ -43,7 +43,7 @@ class Chip:
 @pytest.fixture(params=["one tile", "many tiles"])
 def tiling(request, monkeypatch):
     if request.param == "many tiles":
-        monkeypatch.setattr(exact, "TILE_ELEMENTS", 64)
+        monkeypatch.setattr(exact.check, "TILE_ELEMENTS", 64)
     exact.tiles.cache_clear()
     yield
     exact.tiles.cache_clear()

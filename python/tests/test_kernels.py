@@ -17,8 +17,8 @@ from replayaudit.exact import (
     checksum,
     draw_key,
 )
+from replayaudit.exact.kernels import MALFORMED
 from replayaudit.job import PRIME
-from replayaudit.kernels import MALFORMED
 from standin.chip import Chip, Descent, allocate
 
 SHAPES = [(1, 1), (1, 8), (3, 15), (4, 16), (7, 33), (8, 64), (9, 100), (21, 257), (17, 8191)]

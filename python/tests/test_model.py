@@ -90,7 +90,7 @@ def test_the_audit_mode_changes_no_state_and_no_fingerprint():
 def test_instruction_sets_and_tiles_change_nothing(monkeypatch, isa, tile_elements):
     expected, _, outcomes = train(ODD, 12)
     monkeypatch.setenv("REPLAYAUDIT_ISA", isa)
-    monkeypatch.setattr(exact, "TILE_ELEMENTS", tile_elements)
+    monkeypatch.setattr(exact.check, "TILE_ELEMENTS", tile_elements)
     exact.tiles.cache_clear()
     model, _, found = train(ODD, 12)
     exact.tiles.cache_clear()

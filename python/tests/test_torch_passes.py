@@ -3,7 +3,7 @@
 import pytest
 import torch
 
-from replayaudit.kernels import INSTRUCTION_SETS
+from replayaudit.exact.kernels import INSTRUCTION_SETS
 from replayaudit.torch import folds, memory, prints
 
 

@@ -8,7 +8,7 @@ from pathlib import Path
 import torch
 from torch import Tensor
 
-from replayaudit.kernels import INSTRUCTION_SETS
+from replayaudit.exact.kernels import INSTRUCTION_SETS
 from replayaudit.torch.fusing import fused
 from replayaudit.torch.memory import side_by_side
 

@@ -5,11 +5,12 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from replayaudit import checkpoint, joining, saving
+from replayaudit import checkpoint, joining
 from replayaudit.crew import Crew
 from replayaudit.digest import digest, draw
-from replayaudit.disputes import ExactInquest, own_alarm
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Work
+from replayaudit.exact import saving
+from replayaudit.exact.disputes import ExactInquest, own_alarm
 from replayaudit.inquest import raise_alarm, reasons_in
 from replayaudit.job import Array, Gradient, Outcome, PeerLostError, Update
 from replayaudit.sampling import Sampling

@@ -13,10 +13,10 @@ from pathlib import Path
 from replayaudit import checkpoint, joining
 from replayaudit.crew import Crew
 from replayaudit.evidence_pb2 import Claim
+from replayaudit.exact.stepping import Stepper
 from replayaudit.job import Job
 from replayaudit.sampling import Sampling
 from replayaudit.settings import Settings
-from replayaudit.stepping import Stepper
 
 #: Training waits for these, each time that a group forms.
 MAX_STEPS = 4

@@ -3,16 +3,17 @@
 import contextlib
 from pathlib import Path
 
-from replayaudit import checkpoint, joining, reopening, reporting
+from replayaudit import checkpoint, joining, reporting
 from replayaudit.board import Board
 from replayaudit.crew import Crew, Observer
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Lineage
+from replayaudit.exact import reopening
+from replayaudit.exact.stepping import Stepper
 from replayaudit.folder import RunFolder
 from replayaudit.job import Group, Job, PeerLostError
 from replayaudit.sampling import Sampling
 from replayaudit.settings import Settings
 from replayaudit.spool import Spool
-from replayaudit.stepping import Stepper
 from replayaudit.steward import StoppedError
 
 _NEW, _LOADED, _TRAINED = range(3)

@@ -22,45 +22,17 @@ import numpy as np
 import xxhash
 
 from replayaudit.evidence_pb2 import Claim
-from replayaudit.job import PRIME, Array, Outcome
-from replayaudit.kernels import (
-    C_REQUANTISE,
-    C_TILE,
-    INSTRUCTION_SETS,
+from replayaudit.exact.kernels import (
     KEY_BITS,
     MALFORMED,
-    MAX_OPERAND_SIDE,
     Kernels,
     Key,
     Keyed,
     Projections,
     Requantise,
     Requantised,
-    instruction_set,
 )
-
-__all__ = [
-    "ALL",
-    "C_REQUANTISE",
-    "C_TILE",
-    "INSTRUCTION_SETS",
-    "MAX_OPERAND_SIDE",
-    "Check",
-    "Kernels",
-    "Key",
-    "Keyed",
-    "Operand",
-    "Projections",
-    "Reader",
-    "Relation",
-    "Requantise",
-    "Requantised",
-    "Sketch",
-    "checksum",
-    "draw_key",
-    "instruction_set",
-    "tiles",
-]
+from replayaudit.job import PRIME, Array, Outcome
 
 #: The tile that is the whole matrix.
 ALL = slice(0, 1 << 62)
