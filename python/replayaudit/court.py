@@ -1,15 +1,14 @@
 """Hearings: witnesses replay disputed work, and everyone gets the same claims to rule on."""
 
+from abc import ABC, abstractmethod
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from functools import partial
 
-import numpy as np
-
 from replayaudit.crew import Crew
-from replayaudit.digest import digest, draw
+from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
-from replayaudit.job import Array, Outcome, PeerLostError
+from replayaudit.job import Outcome
 from replayaudit.ruling import Ruling, rule
 
 #: Two would do. But the whole job is waiting anyway, so more cost no time, and a witness that dies,
@@ -23,7 +22,7 @@ RELAYS = 5
 MAX_MEETING_BYTES = 1 << 20
 
 
-class Court:
+class Court(ABC):
     """Sits for one inquest. Every worker makes the same calls, in the same order."""
 
     def __init__(self, crew: Crew) -> None:
@@ -64,14 +63,6 @@ class Court:
         if crew.rank == 0:
             for claim in case.claims:
                 crew.folder.close_claim(claim)
-
-    def offer_hop(self, part: int, received: Sequence[Array]) -> bytes:
-        """Lets witnesses fetch what a hop of this worker received. Returns its digest."""
-        pieces = np.stack(received)
-        shape = f"{pieces.dtype.str} {len(pieces)}"
-        self._crew.board.post(f"hop/{self._crew.step}/{part}/shape", shape.encode())
-        self._crew.board.post(f"hop/{self._crew.step}/{part}", pieces)
-        return digest(pieces)
 
     def _witnesses(self, case: Hearing, round_: int) -> list[int]:
         crew, chips, spread = self._crew, self._crew.roster.chips, self._crew.roster.spread
@@ -115,37 +106,14 @@ class Court:
             crew.spool.claim(claim)
         return claim
 
+    @abstractmethod
     def _redo(self, work: Work) -> Outcome:
-        crew, job = self._crew, self._crew.job
-        if work.kind == Work.hop:
-            pieces = list(self._fetch_hop(work))
-            return hop_outcome(crew, pieces, job.add(work.step, pieces))
-        if work.kind == Work.micro_batch:
-            return job.replay_part(work.step, work.rank, work.part)
-        gradient = job.replay_gradient(work.step, work.rank)
-        crew.board.post(f"gradient/{work.step}/{work.rank}", gradient.values)
-        return gradient.whole
-
-    def _fetch_hop(self, work: Work) -> Array:
-        name = f"hop/{work.step}/{work.part}"
-        dtype, count = self._crew.board.fetch(work.rank, f"{name}/shape").decode().split()
-        pieces = np.frombuffer(self._crew.board.fetch(work.rank, name), dtype)
-        if (
-            digest(pieces).hex() != work.inputs
-        ):  # replaying these would put the witness in the wrong
-            raise PeerLostError(f"rank {work.rank} gave other inputs than it claimed")
-        return pieces.reshape(int(count), -1)
+        """Does another chip's work on this one."""
 
 
 def announce_replay(crew: Crew, work: Work, disputed: Iterable[Chip]) -> None:
     for chip in disputed:
         crew.tell("replayed", attempt=work.attempt, of=chip.name)
-
-
-def hop_outcome(crew: Crew, received: Sequence[Array], sent: Array) -> Outcome:
-    """Checks a sum in wider arithmetic. A hop that was fed a wild value may rightly wrap around."""
-    adds_up = np.array_equal(sent, np.sum(received, 0, np.int64).astype(sent.dtype))
-    return Outcome(digest(sent), crew.job.checksum(sent), Claim.passed if adds_up else Claim.failed)
 
 
 def cases_of(claims: Iterable[Claim]) -> list[Hearing]:

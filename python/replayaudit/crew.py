@@ -1,17 +1,15 @@
 """The workers of one job as one of them sees them, from when they form a group until it breaks."""
 
 import contextlib
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
-
-import numpy as np
 
 from replayaudit.board import Board
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Lineage, Point, Work
 from replayaudit.folder import RunFolder
-from replayaudit.job import Array, Group, Job, Outcome, PeerLostError
+from replayaudit.job import Group, Outcome, PeerLostError
 from replayaudit.roster import Roster
 from replayaudit.spool import Spool
 from replayaudit.tally import Tally
@@ -22,7 +20,6 @@ Observer = Callable[[str, dict[str, Any]], None]
 
 @dataclass(slots=True)
 class Crew:
-    job: Job
     group: Group
     board: Board
     tally: Tally
@@ -84,13 +81,6 @@ class Crew:
             attempt=attempt, step=step, kind=kind, rank=rank, part=part, inputs=inputs.hex()
         )
 
-    def gradient_work(self, rank: int, part: int | None = None) -> Work:
-        """One micro-batch of `rank` in this step, or all of them."""
-        inputs = digest(self.lineage.state, self.job.assignment(self.step, rank))
-        return self.work(
-            Work.gradient if part is None else Work.micro_batch, inputs, rank, part or 0
-        )
-
     def claim(self, work: Work, outcome: Outcome, replay: bool = False) -> Claim:
         return Claim(
             work=work,
@@ -100,13 +90,3 @@ class Crew:
             result=f"{outcome.checksum:016x}",
             checks=outcome.checks,
         )
-
-    def offer(self, name: str, arrays: Mapping[str, Array]) -> None:
-        for index, array in enumerate(arrays.values()):
-            self.board.post(f"{name}/{index}", array)
-
-    def take(self, rank: int, name: str, arrays: Mapping[str, Array]) -> None:
-        """Overwrites `arrays` with those that `rank` offers."""
-        for index, array in enumerate(arrays.values()):
-            raw = self.board.fetch(rank, f"{name}/{index}")
-            array[...] = np.frombuffer(raw, array.dtype).reshape(array.shape)

@@ -2,7 +2,6 @@
 
 import json
 import logging
-from collections.abc import Mapping
 from dataclasses import replace
 from pathlib import Path
 
@@ -11,7 +10,7 @@ from replayaudit.crew import Crew, Observer
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Lineage, Point
 from replayaudit.folder import RunFolder
-from replayaudit.job import Group, Job, PeerLostError
+from replayaudit.job import Group
 from replayaudit.roster import Roster, greeting
 from replayaudit.settings import Settings
 from replayaudit.spool import Spool
@@ -31,7 +30,6 @@ def holding(origin: int, lineage: Lineage) -> Holding:
 
 
 def form_crew(
-    job: Job,
     group: Group,
     board: Board,
     spool: Spool,
@@ -58,7 +56,6 @@ def form_crew(
         log.warning("one host can raise alarms, but it takes two to certify and three to name")
     board.introduce(group.rank, roster.boards)
     crew = Crew(
-        job=job,
         group=group,
         board=board,
         tally=Tally(group, board, digest(key, str(roster.boards[0]))),
@@ -92,29 +89,6 @@ def _compare_terms(roster: Roster) -> tuple[dict[Holding, list[int]], set[str]]:
     return holders, named
 
 
-def share_state(crew: Crew, offers: Mapping[Holding, list[int]]) -> None:
-    """Gives every worker the newest state that one of them holds.
-
-    A state is committed only after all replicas have voted for it, so one intact copy is enough.
-    """
-    if not offers:
-        raise ValueError("no worker holds an intact state; resume from a checkpoint")
-    best = max(offers, key=lambda offer: (offer[:3], len(offers[offer])))
-    holders = offers[best]
-    if best[0] == 0 and len(holders) < crew.group.size:
-        raise ValueError("the workers do not start from the same state; give them the same seed")
-
-    crew.offer("state", crew.job.state())
-    mine = crew.lineage.SerializeToString() if crew.rank == holders[0] else b""
-    lineage = Lineage.FromString(crew.board.meet(mine))
-    if crew.rank not in holders:
-        crew.take(holders[crew.rank % len(holders)], "state", crew.job.state())
-        if crew.job.adopt().hex() != lineage.state:
-            raise PeerLostError("the state that a peer gave is not the one that was voted")
-    crew.lineage = lineage
-    crew.board.meet(b"")  # nobody changes a state that another is still reading
-
-
 def begin_attempt(crew: Crew) -> None:
     """Starts a new attempt from the committed state, because its next step may run again."""
     number = str(crew.folder.new_attempt(crew.data_order)).encode() if crew.rank == 0 else b""
@@ -125,12 +99,6 @@ def begin_attempt(crew: Crew) -> None:
         del lineage.ancestors[:-MAX_ANCESTORS]
     lineage.attempt = attempt
     crew.tell("attempt", from_attempt=before, from_step=lineage.step)
-
-
-def data_has_changed(crew: Crew) -> bool:
-    """Whether any attempt, from the one that reached this state on, had other data."""
-    changed = crew.rank == 0 and crew.folder.data_orders(crew.lineage.attempt) - {crew.data_order}
-    return bool(crew.board.meet(b"!" if changed else b""))
 
 
 def open_claims(crew: Crew) -> list[Claim]:

@@ -5,9 +5,10 @@ from pathlib import Path
 
 from replayaudit import checkpoint, joining, reporting
 from replayaudit.board import Board
-from replayaudit.crew import Crew, Observer
+from replayaudit.crew import Observer
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Lineage
 from replayaudit.exact import reopening
+from replayaudit.exact.crew import ExactCrew, data_has_changed, share_state
 from replayaudit.exact.stepping import Stepper
 from replayaudit.folder import RunFolder
 from replayaudit.job import Group, Job, PeerLostError
@@ -59,7 +60,7 @@ class Audit:
     def join(self, group: Group) -> None:
         """Agrees with the group on the state to go on from, and begins a new attempt."""
         crew, on_disk = self._form(group)
-        new_data = on_disk and joining.data_has_changed(crew)
+        new_data = on_disk and data_has_changed(crew)
         unheard = reopening.hear_open_cases(crew, self._settings, self._sampling, trains_next=True)
         self._stepper = Stepper(crew, self._settings, self._sampling, unheard, on_disk)
         joining.begin_attempt(crew)
@@ -106,7 +107,7 @@ class Audit:
             self._board.close()
             self._board = None
 
-    def _form(self, group: Group) -> tuple[Crew, bool]:
+    def _form(self, group: Group) -> tuple[ExactCrew, bool]:
         """Also says whether the state has just come from a checkpoint."""
         self.leave()
         self._spool.ensure_agent()
@@ -115,9 +116,10 @@ class Audit:
         job.discard()
         intact = job.adopt().hex() == held.state
         holds = joining.holding(self._origin, held) if intact else None
-        parts = job, group, board, self._spool, chip, settings, self._observer
-        crew, holders = joining.form_crew(*parts, held, holds, job.assignment(1, 0))
-        joining.share_state(crew, holders)
+        parts = group, board, self._spool, chip, settings, self._observer
+        formed, holders = joining.form_crew(*parts, held, holds, job.assignment(1, 0))
+        crew = ExactCrew.of(formed, job)
+        share_state(crew, holders)
         crew.named.update(crew.lineage.convicted)
         crew.note_replay_share(self._sampling.share)
         crew.data_order = job.data_order

@@ -4,16 +4,17 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
-from replayaudit.court import Court, announce_replay, hop_outcome
-from replayaudit.crew import Crew
+from replayaudit.court import announce_replay
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
+from replayaudit.exact.crew import ExactCrew
+from replayaudit.exact.replaying import ExactCourt, hop_outcome
 from replayaudit.inquest import MAX_DISSENTERS, Inquest, is_old_news, majority_of, raise_alarm
 from replayaudit.job import PRIME, Array, Gradient, Outcome
 from replayaudit.ruling import Ruling
 
 
-def own_alarm(crew: Crew, gradient: Gradient) -> Claim:
+def own_alarm(crew: ExactCrew, gradient: Gradient) -> Claim:
     """The claim for a gradient whose checks failed. One bad micro-batch is quicker to replay."""
     failed = [i for i, part in enumerate(gradient.parts) if part.checks == Claim.failed]
     adds_up = sum(part.checksum for part in gradient.parts) % PRIME == gradient.whole.checksum
@@ -23,8 +24,13 @@ def own_alarm(crew: Crew, gradient: Gradient) -> Claim:
 
 
 class ExactInquest(Inquest):
-    def __init__(self, crew: Crew, reason: str, on_accused: Callable[[list[Chip]], None]) -> None:
-        super().__init__(crew, Court(crew), reason, on_accused)
+    _crew: ExactCrew
+    _court: ExactCourt
+
+    def __init__(
+        self, crew: ExactCrew, reason: str, on_accused: Callable[[list[Chip]], None]
+    ) -> None:
+        super().__init__(crew, ExactCourt(crew), reason, on_accused)
         #: A rank that holds the majority's total, or next state.
         self.reference = 0
         self._wrong_gradients: set[int] = set()  # by rank

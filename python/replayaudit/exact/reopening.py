@@ -11,8 +11,8 @@ from dataclasses import replace
 from pathlib import Path
 
 from replayaudit import checkpoint, joining
-from replayaudit.crew import Crew
 from replayaudit.evidence_pb2 import Claim
+from replayaudit.exact.crew import ExactCrew
 from replayaudit.exact.stepping import Stepper
 from replayaudit.job import Job
 from replayaudit.sampling import Sampling
@@ -23,7 +23,7 @@ MAX_STEPS = 4
 
 
 def hear_open_cases(
-    crew: Crew, settings: Settings, sampling: Sampling, trains_next: bool
+    crew: ExactCrew, settings: Settings, sampling: Sampling, trains_next: bool
 ) -> list[Claim]:
     """Returns the claims that are still open. The job is left as it was, even if a peer is lost."""
     claims = joining.open_claims(crew)
@@ -39,7 +39,7 @@ def hear_open_cases(
     return claims
 
 
-def _starts(crew: Crew, claims: Sequence[Claim], trains_next: bool) -> list[tuple[str, str]]:
+def _starts(crew: ExactCrew, claims: Sequence[Claim], trains_next: bool) -> list[tuple[str, str]]:
     """For the newest disputed steps: a checkpoint of the step before, and the order of the data."""
     folder, starts = crew.folder, []
     on_its_way = (crew.lineage.state, crew.data_order) if trains_next else None
@@ -55,7 +55,7 @@ def _starts(crew: Crew, claims: Sequence[Claim], trains_next: bool) -> list[tupl
 
 
 def _redo_step(
-    crew: Crew, settings: Settings, sampling: Sampling, path: Path, claims: list[Claim]
+    crew: ExactCrew, settings: Settings, sampling: Sampling, path: Path, claims: list[Claim]
 ) -> None:
     unusable = b""
     try:

@@ -5,13 +5,13 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from replayaudit import checkpoint, reporting
-from replayaudit.crew import Crew
 from replayaudit.evidence_pb2 import Checkpoint
+from replayaudit.exact.crew import ExactCrew
 
 log = logging.getLogger("replayaudit")
 
 
-def save(crew: Crew, trusted: Sequence[int], rescue: bool) -> Path | None:
+def save(crew: ExactCrew, trusted: Sequence[int], rescue: bool) -> Path | None:
     """Has the `trusted` ranks, whose state is the voted one, write and verify a checkpoint."""
     chips, lineage = crew.roster.chips, crew.lineage
     writers = trusted[: checkpoint.MAX_SHARDS]

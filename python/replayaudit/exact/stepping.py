@@ -6,10 +6,10 @@ from dataclasses import dataclass
 import numpy as np
 
 from replayaudit import checkpoint, joining
-from replayaudit.crew import Crew
 from replayaudit.digest import digest, draw
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Work
 from replayaudit.exact import saving
+from replayaudit.exact.crew import ExactCrew
 from replayaudit.exact.disputes import ExactInquest, own_alarm
 from replayaudit.inquest import raise_alarm, reasons_in
 from replayaudit.job import Array, Gradient, Outcome, PeerLostError, Update
@@ -38,7 +38,12 @@ class Draft:
 
 class Stepper:
     def __init__(
-        self, crew: Crew, settings: Settings, sampling: Sampling, unheard: list[Claim], saved: bool
+        self,
+        crew: ExactCrew,
+        settings: Settings,
+        sampling: Sampling,
+        unheard: list[Claim],
+        saved: bool,
     ) -> None:
         self.crew, self._settings, self._sampling = crew, settings, sampling
         self.steward = Steward(crew, settings, self._write, unheard, saved)
@@ -91,7 +96,7 @@ class Stepper:
         total_is_wrong = not inquest or inquest.finding.spoiled
         # Otherwise a chip that was fed a bad total would be blamed for its update.
         given = draft.update.total_checksum if total_is_wrong else draft.claimed
-        spoiled = self._settle(inquest, state, draft, given, reopened)
+        spoiled = self._agree(inquest, state, draft, given, reopened)
         if inquest and total_is_wrong and self._settings.on_error == "repair":
             self._commit(self._repair(inquest, gradient, draft.total), grade)
         else:
@@ -146,7 +151,7 @@ class Stepper:
             self.crew.advance(state.hex(), grade, draft.claimed, state)
         else:
             aside, inquest = self._set_aside(), self._open_inquest("replicas")
-            self._install(aside, draft, grade, self._settle(inquest, aside, draft, draft.claimed))
+            self._install(aside, draft, grade, self._agree(inquest, aside, draft, draft.claimed))
 
     def _set_aside(self) -> Mapping[str, Array]:
         """Takes the next state out of the job, as replays and a rescue need the old one."""
@@ -154,7 +159,7 @@ class Stepper:
         self.crew.job.discard()
         return state
 
-    def _settle(
+    def _agree(
         self,
         inquest: ExactInquest | None,
         state: Mapping[str, Array],

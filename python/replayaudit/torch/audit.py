@@ -8,7 +8,7 @@ import subprocess
 import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any, ParamSpec, TypeVar, cast
+from typing import Any, ParamSpec, TypeVar
 
 from torch import nn
 from torch.optim import Optimizer
@@ -20,7 +20,7 @@ from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip, Grade, Lineage
 from replayaudit.folder import RunFolder
 from replayaudit.inquest import Finding
-from replayaudit.job import Job, PeerLostError
+from replayaudit.job import PeerLostError
 from replayaudit.spool import Spool, find_command
 from replayaudit.steward import StoppedError
 from replayaudit.torch import preflight, saving, trail
@@ -89,7 +89,7 @@ class Audit:
         self._stepper = (
             Verifier(*parts, since, self._proof) if self._proof else Stepper(*parts, since)
         )
-        self._stepper.settle()
+        self._stepper.tally_state()
         self._due = False  # the step has begun, and its gradient is still to come
         for each in optimizers:
             each.register_step_post_hook(self._stepped)
@@ -122,7 +122,7 @@ class Audit:
             if not proof:
                 self._checkpoint_if_due(done + 1)
         with self._stopping():
-            stepper.settle()
+            stepper.tally_state()
             if proof:
                 self._certify(proof)
         self._finish()
@@ -186,7 +186,7 @@ class Audit:
         if stepper.steward.checkpoint_is_due(step):
             stepper.rest = self._state.rest()
             with self._stopping():
-                stepper.settle()
+                stepper.tally_state()
                 stepper.steward.save()
 
     def _certify(self, proof: Proof) -> None:
@@ -222,8 +222,7 @@ def _form_crew(group: GlooGroup, chip: Chip, settings: TorchSettings, observer: 
     spool.ensure_agent()
     board = Board(settings.listen_host, RunFolder(settings.folder).key(), settings.deadline_s)
     lineage = Lineage(grade=Grade.screened if settings.screen else Grade.sampled)
-    job = cast(Job, None)  # only the exact protocol asks a job for replays; here tapes do that
-    return joining.form_crew(job, group, board, spool, chip, settings, observer, lineage)[0]
+    return joining.form_crew(group, board, spool, chip, settings, observer, lineage)[0]
 
 
 def _program(models: Sequence[nn.Module]) -> dict[str, str]:

@@ -87,7 +87,7 @@ class Stepper:
         self._first_step = self.crew.step
 
     def gradient(self, function: Callable[..., Any], call: Any) -> Any:
-        """Runs the job's gradient function, settles the step before, and begins the update."""
+        """Runs the job's gradient function, commits the step before, and begins the update."""
         self.crew.board.turn_page()
         fusing.end_step()
         step = self.crew.step + bool(self.update)
@@ -119,7 +119,7 @@ class Stepper:
             self.update.close()
             self.guard.protect(self._state.tensors().values())
 
-    def settle(self) -> None:
+    def tally_state(self) -> None:
         """Takes a tally of the state alone, as a checkpoint and the job's end need."""
         self._tally([], Doubts)
 
