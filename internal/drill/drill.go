@@ -1,5 +1,8 @@
 // Package drill starts a real cluster, trains under it, stages a scenario's faults, and checks what
 // happened against the promises. The product never sees the scenario or the injector's log.
+//
+// A drill has one cluster, a job for each [[run]] and an event for each [[event]], and the files are
+// named after these three. They write the history, which is all that the summary's check reads.
 package drill
 
 import (
