@@ -29,7 +29,7 @@ ledger is meant to hold no bulk evidence. The judging node keeps them only in me
 
 That makes ownership a matter of speed alone. The ledger's leader judges every run, because it saves a
 hop and needs no election of its own. Safety is in the append, which is fenced on the stream's head.
-Spreading runs over nodes would change only `owner.go`. We have not needed it: one node with 8 cores,
+Spreading runs over nodes would change only `leader.go`. We have not needed it: one node with 8 cores,
 shared with its clients, took 33,800 reports a second, or answered 49,200 `NewestClean` a second, with
 3,000 certificates in the run (`BenchmarkCalls`). That is a cluster of one, where a linearizable read
 costs no round trip, so it is an upper bound.

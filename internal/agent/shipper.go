@@ -26,7 +26,7 @@ const (
 	minPause = 200 * time.Millisecond
 	maxPause = 10 * time.Second
 	// The longest pause after a failure, while fresh records are held, and while checking files.
-	// It bounds how long a new owner of the run waits for what the old one forgot.
+	// It bounds how long a new leader waits for what the old one forgot.
 	urgentPause = 500 * time.Millisecond
 	urgentFor   = 30 * time.Second
 

@@ -52,10 +52,10 @@ func (c *courier) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if o := c.server.owner.Load(); !o.here {
+		if l := c.server.leader.Load(); !l.here {
 			c.waiting.Store(0)
 			pause = courierPause
-		} else if err := c.round(o.reign); err != nil {
+		} else if err := c.round(l.reign); err != nil {
 			pause = min(2*pause, maxCourierPause)
 			c.server.Log.Warn("verdicts are waiting for a hook", "hook", c.Name, "waiting", c.waiting.Load(), "error", err, "retry_in", pause)
 		} else {

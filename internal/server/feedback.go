@@ -27,7 +27,7 @@ const (
 	maxProblemBytes = 512
 )
 
-// pins is the owner's latest survey of a run's files. It is guarded by files.mu.
+// pins is the leader's latest survey of a run's files. It is guarded by files.mu.
 type pins struct {
 	surveying  bool
 	surveyedAt time.Time
@@ -42,7 +42,7 @@ type pins struct {
 
 // feedback returns what an agent should leave for its workers, and what it should check.
 // Agents' calls drive the surveys, so a run that has ended costs nothing.
-func (s *server) feedback(o *owner, r *run, request *api.SubmitRequest) (feedback *pb.Feedback, check []*pb.Checkpoint) {
+func (s *server) feedback(l *leader, r *run, request *api.SubmitRequest) (feedback *pb.Feedback, check []*pb.Checkpoint) {
 	f, seq, now := &r.files, r.entries.end().Seq, time.Now()
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -57,7 +57,7 @@ func (s *server) feedback(o *owner, r *run, request *api.SubmitRequest) (feedbac
 		f.mu.Unlock()
 		go func() {
 			defer close(done)
-			s.survey(o.reign, r, checked)
+			s.survey(l.reign, r, checked)
 		}()
 		select {
 		case <-done:

@@ -111,13 +111,13 @@ func (s *server) barrier(ctx context.Context) (stale bool, err error) {
 // leader for longer is probably cut off, and gives up at once so that its client tries another.
 func (s *server) awaitMajority(ctx context.Context) (ledger.Revision, error) {
 	for {
-		o := s.owner.Load()
+		l := s.leader.Load()
 		revision, err := s.ledger.Barrier(ctx)
-		if err == nil || ctx.Err() != nil || o.Name == "" && time.Since(o.since) > barrierTimeout {
+		if err == nil || ctx.Err() != nil || l.Name == "" && time.Since(l.since) > barrierTimeout {
 			return revision, err
 		}
 		select {
-		case <-o.reign.Done():
+		case <-l.reign.Done():
 			if s.alive.Err() != nil {
 				return 0, err
 			}

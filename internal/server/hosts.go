@@ -12,17 +12,17 @@ import (
 
 const hostPageSize = 100
 
-// Hosts implements the API. As with Status, only the owner hears from the hosts.
+// Hosts implements the API. As with Status, only the leader hears from the hosts.
 func (s *server) Hosts(ctx context.Context, request *api.HostsRequest) (*api.HostsResponse, error) {
-	if o := s.owner.Load(); o.client != nil {
-		ctx, cancel := context.WithTimeout(ctx, ownerStatusTimeout)
+	if l := s.leader.Load(); l.client != nil {
+		ctx, cancel := context.WithTimeout(ctx, leaderStatusTimeout)
 		defer cancel()
-		if theirs, err := o.client.Hosts(ctx, request); err == nil {
+		if theirs, err := l.client.Hosts(ctx, request); err == nil {
 			return theirs, nil
 		}
 	}
 	response, err := s.hostsHere(ctx, request)
-	if err == nil && !s.owner.Load().here {
+	if err == nil && !s.leader.Load().here {
 		response.Stale = true
 	}
 	return response, err

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// Each request that a node forwards takes a connection to the owner, and some of its time.
+	// Each request that a node forwards takes a connection to the leader, and some of its time.
 	laneWidth = 32
 	// The bytes that wait for a lane are bounded as those that wait for a judge are.
 	maxLaneBytes = maxQueuedBytes
@@ -15,7 +15,7 @@ const (
 	maxLaneWait = 500 * time.Millisecond
 )
 
-// lanes gives each run its own way to the owner, so that a storm waits here and behind itself.
+// lanes gives each run its own way to the leader, so that a storm waits here and behind itself.
 type lanes struct {
 	mu    sync.Mutex
 	byRun map[string]*lane // Only those in use.

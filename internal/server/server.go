@@ -44,7 +44,7 @@ type server struct {
 	ledger *ledger.Ledger
 	// alive ends when the node stops. Work that outlasts a request runs under it.
 	alive    context.Context
-	owner    atomic.Pointer[owner]
+	leader   atomic.Pointer[leader]
 	followed atomic.Pointer[followed]
 	lagging  chan struct{}
 	watchers atomic.Int32
@@ -63,7 +63,7 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	group, ctx := errgroup.WithContext(ctx)
 	s := &server{Config: config, ledger: l, alive: ctx, lagging: make(chan struct{}, 1), runs: map[string]*run{}}
 	s.followed.Store(&followed{replaced: make(chan struct{})})
-	s.setOwner(ledger.Peer{})
+	s.setLeader(ledger.Peer{})
 	s.repairs.ledger, s.repairs.name, s.repairs.apply = l, repairsStream, s.machines.repair
 
 	options := connect.WithHandlerOptions(
@@ -93,7 +93,7 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	web.Protocols.SetUnencryptedHTTP2(true) // gRPC needs it.
 
 	group.Go(func() error { return s.follow(ctx) })
-	group.Go(func() error { s.trackOwner(ctx); return nil })
+	group.Go(func() error { s.trackLeader(ctx); return nil })
 	for _, h := range s.Hooks {
 		c := s.newCourier(h)
 		s.couriers = append(s.couriers, c)

@@ -12,17 +12,17 @@ import (
 )
 
 const (
-	ownerStatusTimeout = 700 * time.Millisecond
-	maxCasesListed     = 100
+	leaderStatusTimeout = 700 * time.Millisecond
+	maxCasesListed      = 100
 )
 
-// Status implements the API. It takes the runs from the owner if it can, because only the owner
+// Status implements the API. It takes the runs from the leader if it can, because only the leader
 // hears of progress between checkpoints and of dropped evidence.
 func (s *server) Status(ctx context.Context, request *api.StatusRequest) (*api.StatusResponse, error) {
-	if o := s.owner.Load(); o.client != nil && s.mustBeCaughtUp() == nil {
-		ctx, cancel := context.WithTimeout(ctx, ownerStatusTimeout)
+	if l := s.leader.Load(); l.client != nil && s.mustBeCaughtUp() == nil {
+		ctx, cancel := context.WithTimeout(ctx, leaderStatusTimeout)
 		defer cancel()
-		if theirs, err := o.client.Status(ctx, request); err == nil && !theirs.Stale {
+		if theirs, err := l.client.Status(ctx, request); err == nil && !theirs.Stale {
 			response := s.nodeStatus(false)
 			response.Runs = theirs.Runs
 			return response, nil

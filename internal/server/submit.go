@@ -36,8 +36,8 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 	if err := s.mustBeCaughtUp(); err != nil {
 		return nil, err
 	}
-	o := s.owner.Load()
-	if !o.here {
+	l := s.leader.Load()
+	if !l.here {
 		return nil, unavailable("this node no longer judges")
 	}
 
@@ -69,7 +69,7 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 		r.hear(response.Receipts, evidence)
 		// Settled records need not wait for an append that is under way for others.
 		if len(r.committing) == 0 || !r.settle(evidence) {
-			if err := s.commit(ctx, o, r); err != nil {
+			if err := s.commit(ctx, l, r); err != nil {
 				return nil, err
 			}
 			r.settle(evidence)
@@ -78,7 +78,7 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 	if r != nil {
 		r.noteSetAside(request.Agent, request.SetAside)
 		response.Epoch = r.epoch
-		response.Feedback, response.Check = s.feedback(o, r, request)
+		response.Feedback, response.Check = s.feedback(l, r, request)
 	}
 	if response.Feedback != nil {
 		if response.Feedback.Named, response.NamedVersion = s.machines.namedSerials(); response.NamedVersion == request.NamedVersion {
@@ -126,7 +126,7 @@ func (r *run) settle(evidence map[*api.Receipt]*pb.Evidence) (all bool) {
 
 // commit writes what follows from the evidence heard so far. Requests that arrive during an append
 // are all served by the next one.
-func (s *server) commit(ctx context.Context, o *owner, r *run) error {
+func (s *server) commit(ctx context.Context, l *leader, r *run) error {
 	select {
 	case r.committing <- struct{}{}:
 		defer func() { <-r.committing }()
@@ -145,7 +145,7 @@ func (s *server) commit(ctx context.Context, o *owner, r *run) error {
 			entry.Time = now
 		}
 		// Under the reign, not ctx: the append is for everyone who waits, not only for this caller.
-		if err := r.entries.append(o.reign, after, entries); err == nil {
+		if err := r.entries.append(l.reign, after, entries); err == nil {
 			s.logEntries(r, entries)
 		} else if errors.Is(err, ledger.ErrFull) {
 			return connect.NewError(connect.CodeResourceExhausted, err)

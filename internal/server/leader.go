@@ -15,27 +15,27 @@ import (
 	"github.com/replayaudit/replayaudit/internal/ledger"
 )
 
-// A submission waits this long for an owner, so that it lands the moment that an election ends.
+// A submission waits this long for a leader, so that it lands the moment that an election ends.
 const forwardTimeout = 10 * time.Second
 
-// owner is the node that judges, as far as this node knows.
-type owner struct {
+// leader is the node that judges, as far as this node knows.
+type leader struct {
 	ledger.Peer
 	here  bool
 	since time.Time
-	// client is nil if the owner is this node, or if there is none.
+	// client is nil if the leader is this node, or if there is none.
 	client apiconnect.AuditClient
-	// reign ends when this node learns of another owner.
+	// reign ends when this node learns of another leader.
 	reign context.Context
 	end   context.CancelFunc
 }
 
-func (s *server) trackOwner(ctx context.Context) {
+func (s *server) trackLeader(ctx context.Context) {
 	for {
 		changed := s.ledger.Changed()
-		if leader := s.ledger.Status().Leader; leader != s.owner.Load().Peer {
-			s.Log.Info("the judging node has changed", "node", leader.Name)
-			s.setOwner(leader)
+		if peer := s.ledger.Status().Leader; peer != s.leader.Load().Peer {
+			s.Log.Info("the judging node has changed", "node", peer.Name)
+			s.setLeader(peer)
 		}
 		select {
 		case <-changed:
@@ -45,18 +45,18 @@ func (s *server) trackOwner(ctx context.Context) {
 	}
 }
 
-func (s *server) setOwner(peer ledger.Peer) {
-	o := &owner{Peer: peer, here: peer.Name == s.ledger.Status().Name, since: time.Now()}
-	o.reign, o.end = context.WithCancel(s.alive)
-	if peer.Name != "" && !o.here {
-		o.client = apiconnect.NewAuditClient(s.ledger.PeerClient(), s.ledger.PeerURL(peer), connect.WithAcceptCompression("gzip", nil, nil))
+func (s *server) setLeader(peer ledger.Peer) {
+	l := &leader{Peer: peer, here: peer.Name == s.ledger.Status().Name, since: time.Now()}
+	l.reign, l.end = context.WithCancel(s.alive)
+	if peer.Name != "" && !l.here {
+		l.client = apiconnect.NewAuditClient(s.ledger.PeerClient(), s.ledger.PeerURL(peer), connect.WithAcceptCompression("gzip", nil, nil))
 	}
-	if old := s.owner.Swap(o); old != nil {
+	if old := s.leader.Swap(l); old != nil {
 		old.end()
 	}
 }
 
-// Submit brings evidence to the owner, wherever that is.
+// Submit brings evidence to the leader, wherever that is.
 func (s *server) Submit(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
 	if err := cmp.Or(checkSender(ctx, request), s.mustBeCaughtUp()); err != nil {
 		return nil, err
@@ -64,17 +64,17 @@ func (s *server) Submit(ctx context.Context, request *api.SubmitRequest) (*api.S
 	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 	defer cancel()
 	for pause := retryPause; ; pause = min(2*pause, time.Second) {
-		o := s.owner.Load()
-		response, err := s.submitTo(ctx, o, request)
+		l := s.leader.Load()
+		response, err := s.submitTo(ctx, l, request)
 		if code := connect.CodeOf(err); err == nil || code == connect.CodeInvalidArgument || code == connect.CodeResourceExhausted {
 			return response, err
 		}
 		select {
-		case <-o.reign.Done():
+		case <-l.reign.Done():
 			if s.alive.Err() != nil {
 				return nil, unavailable("this node is stopping")
 			}
-			// A new owner may turn the first try away, having yet to learn that it won.
+			// A new leader may turn the first try away, having yet to learn that it won.
 			pause = retryPause / 4
 		case <-time.After(pause):
 		case <-ctx.Done():
@@ -83,15 +83,15 @@ func (s *server) Submit(ctx context.Context, request *api.SubmitRequest) (*api.S
 	}
 }
 
-// submitTo gives up on an owner once it is deposed: a paused one would never answer.
-func (s *server) submitTo(ctx context.Context, o *owner, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+// submitTo gives up on a leader once it is deposed: a paused one would never answer.
+func (s *server) submitTo(ctx context.Context, l *leader, request *api.SubmitRequest) (*api.SubmitResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(o.reign, cancel)()
+	defer context.AfterFunc(l.reign, cancel)()
 	switch {
-	case o.here:
+	case l.here:
 		return s.submitHere(ctx, request)
-	case o.client == nil:
+	case l.client == nil:
 		return nil, errors.New(s.problem())
 	}
 	leave, err := s.lanes.enter(ctx, request.Run, proto.Size(request))
@@ -99,5 +99,5 @@ func (s *server) submitTo(ctx context.Context, o *owner, request *api.SubmitRequ
 		return nil, err
 	}
 	defer leave()
-	return o.client.Submit(ctx, request)
+	return l.client.Submit(ctx, request)
 }
