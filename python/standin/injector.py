@@ -2,11 +2,9 @@
 
 import json
 import os
-from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import dataclass
-from pathlib import Path
 
 import numpy as np
 
@@ -14,7 +12,7 @@ from replayaudit.exact import ALL, Kernels, Keyed, Projections, Requantised
 from replayaudit.job import Array
 from standin.buffers import Buffer
 from standin.config import Config
-from standin.plan import Corruption, load_plan, seeded
+from standin.plan import Corruption, Fired, load_plan, seeded
 
 #: The stages that each kind of replay goes through.
 _REPLAYED = {"part": {"part"}, "gradient": {"part", "gradient"}, "hop": {"hop"}}
@@ -48,10 +46,7 @@ class Injector:
         self._seed, self._corruptions = load_plan(plan_path, chip)
         self._host, self._emit = host, emit
         np.seterr(all="ignore")  # Faulty hardware gives no warning when it makes a NaN.
-        self._history = Path(f"{plan_path}.fired") / chip
-        self._fired: Counter[str] = Counter()
-        with suppress(FileNotFoundError):
-            self._fired.update(self._history.read_text().splitlines())
+        self._fired = Fired(plan_path, chip)
         self._step, self._rank, self._during = 0, 0, "train"
         self._work = "own"
         self._faults: list[_Fault] = []
@@ -212,10 +207,7 @@ class Injector:
             return
         self._faults = [other for other in self._faults if other is not fault]
         record = self._record(corruption)
-        self._fired[record] += 1
-        self._history.parent.mkdir(exist_ok=True)
-        with self._history.open("a") as history:
-            history.write(record + "\n")
+        self._fired.add(record)
         self._emit(
             step=self._step,
             id=corruption.id,

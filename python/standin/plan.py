@@ -3,8 +3,11 @@
 import hashlib
 import json
 import os
+from collections import Counter
 from collections.abc import Collection
+from contextlib import suppress
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 from standin.damage import OPS, PICKS, Damage
@@ -49,6 +52,25 @@ class Corruption:
         if self.every:
             return since_onset % self.every == 0
         return since_onset == 0 or seeded(seed, "due", step) < (self.rate or 0) * 2**64
+
+
+class Fired:
+    """How often a chip's corruptions have fired. It is kept on disk, so a restart remembers."""
+
+    def __init__(self, plan_path: str | os.PathLike[str] | None, chip: str) -> None:
+        self._path = Path(f"{plan_path}.fired") / chip
+        self._counts: Counter[str] = Counter()
+        with suppress(FileNotFoundError):
+            self._counts.update(self._path.read_text().splitlines())
+
+    def __getitem__(self, record: str) -> int:
+        return self._counts[record]
+
+    def add(self, record: str) -> None:
+        self._counts[record] += 1
+        self._path.parent.mkdir(exist_ok=True)
+        with self._path.open("a") as file:
+            file.write(record + "\n")
 
 
 def load_plan(path: str | os.PathLike[str], chip: str) -> tuple[int, list[Corruption]]:

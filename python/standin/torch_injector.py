@@ -4,9 +4,8 @@ import json
 import os
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass, replace
-from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -15,7 +14,7 @@ from torch import Tensor
 from torch.utils._python_dispatch import TorchDispatchMode, is_traceable_wrapper_subclass_type
 
 from replayaudit.job import Array
-from standin.plan import Corruption, load_plan, seeded
+from standin.plan import Corruption, Fired, load_plan, seeded
 
 aten = torch.ops.aten
 
@@ -75,10 +74,7 @@ class TorchInjector(TorchDispatchMode):
         super().__init__()  # type: ignore[no-untyped-call]
         self._seed, self._corruptions = load_plan(plan_path, chip) if plan_path else (0, [])
         self._host, self._emit = host or chip, emit
-        self._history = Path(f"{plan_path}.fired") / chip
-        self._fired: Counter[str] = Counter()
-        with suppress(FileNotFoundError):
-            self._fired.update(self._history.read_text().splitlines())
+        self._fired = Fired(plan_path, chip)
         self._step, self._during, self._replays = 0, "train", 0
         self._faults: list[_Fault] = []
         self._writes: Counter[str] = Counter()
@@ -174,10 +170,7 @@ class TorchInjector(TorchDispatchMode):
         if _array(wrong).tobytes() == values.tobytes():
             return
         self._faults.remove(fault)
-        self._fired[fault.record] += 1
-        self._history.parent.mkdir(exist_ok=True)
-        with self._history.open("a") as history:
-            history.write(fault.record + "\n")
+        self._fired.add(fault.record)
         self._emit(
             step=self._step,
             id=fault.corruption.id,

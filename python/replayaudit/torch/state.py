@@ -1,4 +1,4 @@
-"""The training state that this rank holds, and who else holds the same."""
+"""The training state that this rank holds."""
 
 import copy
 import random
