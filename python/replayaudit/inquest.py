@@ -150,9 +150,15 @@ def reasons_in(signs: Mapping[str, object]) -> list[str]:
     return [name for name in REASONS if signs.get(name)]
 
 
+def hosts_behind(claim: Claim, panel: Sequence[Claim]) -> list[str]:
+    """The host of each claim that has the same result from the same inputs."""
+    alike = (c for c in panel if (c.work, c.fingerprint) == (claim.work, claim.fingerprint))
+    return [other.chip.host for other in alike]
+
+
 def majority_of(panel: Sequence[Claim]) -> Claim:
     def standing(claim: Claim) -> tuple[bool, int, int]:
-        alike = [other.chip.host for other in panel if other.fingerprint == claim.fingerprint]
+        alike = hosts_behind(claim, panel)
         return claim.checks != Claim.failed, len(set(alike)), len(alike)
 
     return max(panel, key=standing)

@@ -51,6 +51,9 @@ class Job(Protocol):
     def state(self) -> Mapping[str, Array]:
         """The committed training state, as writable contiguous arrays."""
 
+    def fingerprint(self) -> bytes:
+        """Reads all that `state()` now holds, without accepting it."""
+
     def adopt(self) -> bytes:
         """Accepts what `state()` now holds, reading all of it, and returns its fingerprint."""
 

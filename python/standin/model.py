@@ -71,16 +71,13 @@ class Model:
     def export(self, step: int, piece: Array) -> Array:
         return self._injector.exported(step, piece) if self._injector else piece
 
+    def fingerprint(self) -> bytes:
+        return self._sketch_state().outcome(Check(Kernels()), self._sums).fingerprint
+
     def adopt(self) -> bytes:
         self.discard()
-        self._scales = None
-        kernels, keys, state = Kernels(), self._keys, self.state()
-        weights, momentum = (
-            checksum(kernels, state[name], keys.parameters, keys.outputs)
-            for name in ("weights", "momentum")
-        )
-        self._accepted = StateSketch(weights, momentum, state["scales"].tolist())
-        return self._accepted.outcome(Check(kernels), self._sums).fingerprint
+        self._scales, self._accepted = None, self._sketch_state()
+        return self._accepted.outcome(Check(Kernels()), self._sums).fingerprint
 
     def assignment(self, step: int, rank: int) -> bytes:
         config = self._config
@@ -148,6 +145,14 @@ class Model:
 
     def discard(self) -> None:
         self._next = None
+
+    def _sketch_state(self) -> StateSketch:
+        keys, state = self._keys, self.state()
+        weights, momentum = (
+            checksum(Kernels(), state[name], keys.parameters, keys.outputs)
+            for name in ("weights", "momentum")
+        )
+        return StateSketch(weights, momentum, state["scales"].tolist())
 
     def _replace_state(self, state: State) -> None:
         """The buffers of the state that it replaces become scratch space."""

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from replayaudit import PeerLostError, court
-from replayaudit.evidence_pb2 import Evidence, Grade
+from replayaudit.evidence_pb2 import Claim, Evidence, Grade
 from replayaudit.ruling import rule
 from standin.chip import Chip
 from standin.exchange import Butterfly
@@ -230,6 +230,26 @@ def test_a_damaged_copy_of_the_old_state_is_never_trusted(
     assert run.grades[5] == "clean"
     rescue = tmp_path / "r" / "attempt-1-step-5"
     assert (run if policy == "repair" else Run(tmp_path, resume=rescue)).sha256 == fault_free
+
+
+def test_a_bad_copy_at_the_head_of_the_panel_hides_no_wrong_update(tmp_path):
+    """The copy's lowest bit is rounded away, so that chip's next state is the majority's."""
+    faults = fault("reduced_grad", ["h0w0"]), fault("any", ["h0w0"], buffer="checksum", steps=[7])
+    updates = (
+        fault("weights", ["h3w0"]),
+        fault("activation", ["h1w0"], steps=[7]),
+        fault("optimizer_state", steps=[7]),
+    )
+    run = Run(tmp_path, *faults, *updates, on_named="repair")
+    assert run.convicted == {"h0w0", "h3w0", "h1w0", "h2w1"}
+
+
+def test_a_lone_healthy_host_does_not_doubt_its_own_copy(tmp_path):
+    faults = [fault(output, ["h0w0"], elements=32) for output in ("reduction_sum", "reduced_grad")]
+    run = Run(tmp_path, *faults, hosts=2, workers_per_host=1, on_named="continue")
+    failed = {e.claim.chip.name for e in run.evidence if e.claim.checks == Claim.failed}
+    assert failed == {"h0w0"}
+    assert run.grades[8] == "tainted"
 
 
 @pytest.mark.parametrize(("hosts", "chips"), [(4, 2), (3, 2), (3, 1)])

@@ -9,7 +9,14 @@ from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
 from replayaudit.exact.crew import ExactCrew
 from replayaudit.exact.replaying import ExactCourt, hop_outcome
-from replayaudit.inquest import MAX_DISSENTERS, Inquest, is_old_news, majority_of, raise_alarm
+from replayaudit.inquest import (
+    MAX_DISSENTERS,
+    Inquest,
+    hosts_behind,
+    is_old_news,
+    majority_of,
+    raise_alarm,
+)
 from replayaudit.job import PRIME, Array, Gradient, Outcome
 from replayaudit.ruling import Ruling
 
@@ -152,7 +159,9 @@ class ExactInquest(Inquest):
         self._vote_again(mine, crew.roster.spread, reopened)
         panel, majority = self._panel(mine)
         dissents = mine.fingerprint != majority.fingerprint
-        if dissents and checksum != claimed_checksum % PRIME and self._damaged_own_copy(total):
+        # A failed copy can be convicted in a later job, so one host's word must not make it one.
+        outvoted = dissents and len(set(hosts_behind(majority, panel))) > 1
+        if outvoted and checksum != claimed_checksum % PRIME and self._damaged_own_copy(total):
             mine.checks = Claim.failed
             raise_alarm(crew, mine)
         dissenters = self._court.collect([mine] if dissents else [])

@@ -239,7 +239,7 @@ class Stepper:
         crew, writers = self.crew, self.crew.roster.spread
         if rescue:
             trusted = crew.chip.serial not in crew.named and crew.chip not in accused
-            fit = trusted and crew.job.adopt().hex() == crew.lineage.state
+            fit = trusted and crew.job.fingerprint().hex() == crew.lineage.state
             unfit = set(crew.board.meet(b"" if fit else f"{crew.rank} ".encode()).split())
             writers = [rank for rank in writers if str(rank).encode() not in unfit]
         return bool(saving.save(crew, writers, rescue))
