@@ -1,9 +1,10 @@
 # What the whole PyTorch audit costs
 
 **The problem.** The screen alone was 4.7% at width 8,192, and nobody had timed it together with the prints, the
-check of the sums, the tally and the samples. We guessed 7.5%. It was **13.3%**: 12.2% on a sound step and 1.2%
+check of the sums, the tally and the samples. We guessed about 7.5%. It was **13.3%**: 12.2% on a sound step and 1.2%
 for samples (the library of 4778dfb; bfloat16, DDP, 2,048 tokens a step on each of two ranks of three threads).
-[docs/pytorch.md](../docs/pytorch.md#what-it-costs) has the figures as they are now.
+It is now [about 6.5%](../docs/pytorch.md#what-it-costs) on 4,096 tokens, which still misses 5%. The two are not
+like for like: on 2,048 tokens we estimate 8% now.
 
 ## Measuring it
 
@@ -34,7 +35,7 @@ sizes. That is `folds.py`, with 90 lines of C for a CPU and tensor code for the 
 Inductor to any kernel by hand; one kernel with four uses changed that. Products went from 2.7% to 1.9%, of which
 about 1% is the checksums' own product, a 64th of the job's.
 
-Prints were the part that we had missed in our guess. There are six passes a step under DDP, and they ran on one
+Our guess had assumed one thread. Prints are six passes a step under DDP, and they ran on one
 thread while the job used three.
 
 The update of a shard never ran its two dearest checks fused, because Adam's step size was a constant of the
@@ -47,9 +48,14 @@ from 1.36 to 0.51 ns. Twenty minutes later, with the machine's memory in heavy u
 5.8 s on huge pages and 0.3 to 0.4 s on small ones. The screen now uses a few buffers again and again (f87aebf).
 
 **The rewrite opened a hole.** With a bias, a value flipped to 2e38 made its own tolerance infinite, and passed.
-Fault tests found it within the quarter hour (e26f2ed).
+It was found and closed within the quarter hour (e26f2ed).
 
-**The size of the block** in which A is widened hardly matters: seven sizes from 0.5 to 8 MiB were within 20%.
+**The stopwatch flattered us.** It reads one thread's processor time, and once prints and folds ran on a pool, that
+thread slept through them. For half an hour a sound step seemed to cost 3.7 to 4.3%, while the clock said 6 to 7%. The
+caller now takes its share of the work (62bcefd), and the stopwatch says 5.6%.
+
+**The size of the block** in which A is widened hardly matters: seven sizes from 0.5 to 8 MiB were within 20% on one
+thread. On four threads the noise hid any order.
 
 ## What we kept, and what we added
 
@@ -63,6 +69,10 @@ for about 0.2%. FSDP2's copies to and from its buffers still are not.
 
 Checking attention costs as much as attention, so one call in four was a fixed share only at a fixed length. The
 share now falls beyond 1,024 tokens a sequence.
+
+To fit in 5% the default would have to check attention and take samples half as often (0.5%), and skip well over
+half of the elementwise checks (1.4% for all of them). It would then catch under half of the flips outside products,
+so we kept the coverage and report the miss.
 
 ## What is not known
 

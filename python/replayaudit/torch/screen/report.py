@@ -23,7 +23,7 @@ LEVELS = {
     "full": Level(products=1, attention=1, others=1),
 }
 
-#: The widest that costs about 5% at width 8,192, as measured on a CPU.
+#: Alone it costs under 5% at width 8,192 on a CPU. The whole audit costs more; see docs/pytorch.md.
 DEFAULT_LEVEL = "standard"
 
 
