@@ -33,20 +33,24 @@ func (c *cluster) elect() {
 	c.awaitReady(c.nodes...)
 }
 
-// One success is proof. The heirs may split the vote and leave it to the timer, so there are more tries.
+// One success is proof. The other tries are for a split vote, or a busy machine.
 func TestADeadLeaderIsReplacedWithoutRaftsTimer(t *testing.T) {
 	t.Parallel()
 	const tries = 10
+	// An election that comes no sooner than the timer's would gain nothing.
+	beforeTimer := time.Duration(electionTicks-2) * heartbeatMs * time.Millisecond
 	c := startWithoutTimer(t)
 	for range tries {
 		roles := c.roles()
 		roles[0].write("before")
+		began := time.Now()
 		c.kill(roles[0])
-		for end := time.Now().Add(patience / tries); time.Now().Before(end); time.Sleep(leaderPoll) {
-			if slices.ContainsFunc(roles[1:], (*node).leads) {
-				roles[1].write("after")
-				return
-			}
+		for !slices.ContainsFunc(roles[1:], (*node).leads) && time.Since(began) < patience/tries {
+			time.Sleep(leaderPoll)
+		}
+		if time.Since(began) < beforeTimer {
+			roles[1].write("after")
+			return
 		}
 		c.start(roles[0])
 		c.elect()
