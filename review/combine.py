@@ -112,7 +112,9 @@ def excuses(scenario):
     """Patterns of the findings that a run's own settings allow. No broken promise is among them."""
     for run in scenario["run"]:
         if run.get("audit") == "replay" and run.get("replay_share") != 1:  # it names by luck
-            yield f"^{run['id']}: (P3|live: clean ends|live: .* tainted|.* fault-free state)"
+            yield f"^{run['id']}: (P3|live: clean ends|live: the job finished tainted)"
+            if run["on_named"] == "repair":  # its new attempt keeps the errors that nobody saw
+                yield f"^{run['id']}: P2: an untainted job"
         if run["retention"] == "newest":  # it deletes clean checkpoints
             yield f"^{run['id']}: (live: clean ends|P4: .* went back)"
         events = [e for e in scenario["event"] if e["run"] == run["id"]]

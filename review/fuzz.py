@@ -96,10 +96,11 @@ def fault_free(job):
 
 def may_go_unnamed(line, run, how, cuts):
     """The limits in docs/promises.md, for one injection."""
-    together = any(o["step"] == line["step"] and o["chip"] != line["chip"] for o in run.tainting)
+    others = [o for o in run.tainting if o["step"] == line["step"] and o["chip"] != line["chip"]]
     redone = line["step"] > run.ancestry(max(run.attempts), STEPS).get(line["attempt"], 0)
     copy = line["output"] == "reduced_grad"
-    return (copy and together) or (cuts and redone and (copy or together or "audit" in how))
+    like_its_source = copy and any(o["output"] in ("reduced_grad", "reduction_sum") for o in others)
+    return like_its_source or (cuts and redone and (copy or others or "audit" in how))
 
 
 def findings(seed, folder, outbox, service):
@@ -124,8 +125,8 @@ def findings(seed, folder, outbox, service):
         history.append(answer | {"t": 1, "sent": 1, "body": json.loads(said.stdout or "{}")})
     run = check.Run(history, name)
     yield from run.safety()
-    unproven = {line["chip"] for line in run.tainting if may_go_unnamed(line, run, how, cuts)}
-    yield from (found for found in run.culprits_named() if found.split()[1] not in unproven)
+    due = {line["chip"] for line in run.tainting if not may_go_unnamed(line, run, how, cuts)}
+    yield from (found for found in run.culprits_named() if found.split()[1] in due)
     blurred = "audit" in how and any(line["output"] == "evidence" for line in run.injected)
     if not blurred:  # with no self-check, a wrong fingerprint looks like a wrong value
         yield from run.ends_clean()

@@ -74,10 +74,14 @@ def excuses(drawn):
     for fault in drawn["corruption"]:
         output = fault["output"]
         untraced = output == "reduction_sum" or (output == "grad_after_evidence" and in_place)
+        if untraced or output == "any":
+            yield from (f"{fault['worker']} .* was never named", "finished tainted")
         if untraced and fault["on_recompute"] != "correct":
             yield "the job did not finish"
-    # The screen has a tolerance, so a small error may go unseen.
-    yield from ("was never named", "finished tainted")
+    if job.get("replay_share") != 1:  # The screen has a tolerance, so a small error may go unseen.
+        yield from ("was never named", "finished tainted")
+    if any(e["kind"] in (*run.FATAL, "rollback") for e in drawn["event"]):
+        yield "was never named"  # A case that only a replay showed is lost with the job.
 
 
 def review(seed):
