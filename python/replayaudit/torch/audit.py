@@ -18,6 +18,7 @@ from replayaudit.board import Board
 from replayaudit.crew import Crew, Observer
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip, Grade, Lineage
+from replayaudit.files import write_file
 from replayaudit.folder import RunFolder
 from replayaudit.inquest import Finding
 from replayaudit.job import PeerLostError
@@ -78,6 +79,8 @@ class Audit:
         start = self._proof.start if self._proof else self._resume_point()
         if start:
             crew.lineage, problem = saving.load(crew, state, start)
+            if problem and self._proof and start.name.endswith(trail.VERIFIED):
+                problem += ". If it is damaged, remove it, and the proof will begin earlier"
             preflight.refuse(crew, problem)
         if self._proof:
             preflight.refuse(crew, self._proof.gap(crew.lineage.state))
@@ -204,7 +207,11 @@ class Audit:
         crew.lineage.CopyFrom(proof.lineage)
         crew.lineage.grade = Grade.clean
         path = proof.target.with_name(proof.target.name + trail.VERIFIED)
-        saving.save(crew, self._state, self._stepper.held, rest, path, rescue=False)
+        if not saving.save(crew, self._state, self._stepper.held, rest, path, rescue=False):
+            reason = f"{path} was written wrongly; verify a later checkpoint, on other machines"
+            raise StoppedError(Finding(unresolved=reason))
+        if crew.rank == 0:
+            write_file(path / trail.PROVED, b"")
 
     def _resume_point(self) -> Path | None:
         crew, settings, path, problem = self._crew, self._settings, "", ""

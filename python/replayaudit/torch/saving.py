@@ -41,8 +41,11 @@ def save(
     rest: dict[str, Any],
     path: Path,
     rescue: bool,
-) -> None:
-    """`held` has the prints of `state.tensors()` that the tally vouched for."""
+) -> bool:
+    """`held` has the prints of `state.tensors()` that the tally vouched for.
+
+    Returns whether the files hold them.
+    """
     blob, group = io.BytesIO(), cast(GlooGroup, crew.group)
     torch.save([rest, state.layout()], blob)
     own = {f"rank.{crew.rank}": torch.frombuffer(bytearray(blob.getvalue()), dtype=torch.uint8)}
@@ -66,6 +69,7 @@ def save(
     if crew.rank == 0 and (bad := [file.name for file in files if not file.matches]):
         log.warning("%s will be tainted: %s does not hold the job's state", path, bad[0])
     reporting.vouch(crew, Checkpoint(path=str(path), files=files, rescue=rescue))
+    return all(file.matches for file in files)
 
 
 def load(crew: Crew, state: State, path: Path) -> tuple[Lineage, str]:

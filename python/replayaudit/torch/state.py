@@ -45,6 +45,11 @@ class State:
                     tensors[f"optimizer.state.{name}.{key}"] = entries[key]
         return tensors
 
+    def holders(self) -> list[object]:
+        """The job's objects whose state this is."""
+        modules = (module for model in self.models for module in model.modules())
+        return [*modules, *self.optimizers, *self._extra.values()]
+
     def whole_parameters(self) -> dict[str, Tensor]:
         return {name: p for name, p in self.parameters.items() if not isinstance(p, DTensor)}
 
@@ -138,7 +143,7 @@ class State:
 
 
 def prints_of(value: Any) -> list[Print]:
-    """Covers the tensors and plain values in nested lists and mappings, such as a batch."""
+    """Covers the tensors and plain values in nested lists and mappings."""
     if isinstance(value, Tensor):
         return [fingerprint(value)]
     if isinstance(value, np.ndarray):

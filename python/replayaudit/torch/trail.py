@@ -19,6 +19,8 @@ from replayaudit.torch.watch import Record
 
 #: Ends the name of the copy that `verify` writes of a checkpoint that it has proved.
 VERIFIED = "-verified"
+#: A file in that copy, written once the copy has been read back and reported.
+PROVED = "proved"
 MAX_LINKS = 100_000
 
 log = logging.getLogger("replayaudit")
@@ -80,7 +82,7 @@ class Trail:
 
 
 def has_proof(path: Path) -> bool:
-    return (path.with_name(path.name + VERIFIED) / checkpoint.MANIFEST).exists()
+    return (path.with_name(path.name + VERIFIED) / PROVED).exists()
 
 
 def unproved(folder: Path, name: str, rank: int) -> Iterator[tuple[str, Trail]]:

@@ -1,8 +1,10 @@
 """`replayaudit verify`: other chips run a job's steps again, and must get its trail bit for bit."""
 
+import json
 from pathlib import Path
 
 from replayaudit.crew import Crew
+from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Grade, Work
 from replayaudit.inquest import Finding
 from replayaudit.steward import StoppedError
@@ -17,6 +19,9 @@ from replayaudit.torch.stepping import Doubts, Stepper
 from replayaudit.torch.tape import Tape
 from replayaudit.torch.trail import VERIFIED, Entry, Trail, has_proof, unproved
 from replayaudit.torch.watch import Record, Watch
+
+MAX_MATCHED = 100_000
+_UNPROVED = "nothing proves the original wrong; try again on other machines"
 
 
 class Proof:
@@ -78,9 +83,14 @@ class Verifier(Stepper):
     ) -> None:
         super().__init__(player, state, settings, beneath, trail)
         self._proof, self._screen, self._update_screen = proof, None, None
+        #: The kernels and collectives with which this rank has matched the trail.
+        self._matched: set[str] = set()
 
     def _strays(self, step: int, half: str, watch: Watch) -> bool:
-        return bool(getattr(self._proof.at(step)[1], half) != watch.record())
+        strays = bool(getattr(self._proof.at(step)[1], half) != watch.record())
+        if not strays and len(self._matched) < MAX_MATCHED:
+            self._matched |= watch.kernels | watch.collectives
+        return strays
 
     def _examine_gradient(
         self,
@@ -100,35 +110,51 @@ class Verifier(Stepper):
             return again
 
         said = self._statement("gradient")
-        # If the very first step differs, the job may not have resumed as it was. Ranks that do
-        # the same work would then all differ, but a pipeline's stage would stand alone.
-        mine = b"[%d]" % watch.operators
-        lone = self.crew.board.meet(mine).count(mine) == 1 and self.crew.step == self._first_step
-        if self.crew.step > 1 and not inquest.anyone(lone):  # in step 1, DDP's buckets change
-            inquest.into_gradients(said, rerun, vouch=True)
-        self._conclude(inquest, said.record, watch.record(), steady)
+        self._demand_same_job(inquest, said.record, watch)
+        inquest.into_gradients(said, rerun, vouch=True)
+        if inquest.explained:
+            return
+        # What is left is a sum. Ours stands only if it came twice, and has been right before.
+        made_right, turns = _turns(said.record, watch.record())
+        if inquest.anyone(
+            not (steady and made_right == turns and watch.collectives <= self._matched)
+        ):
+            raise self._undecided(_UNPROVED)
+        inquest.blame_exchange()
 
     def _examine_update(self, watch: Watch, doubts: Doubts, reasons: list[str]) -> Finding:
         said = self._statement("update")
         inquest = TapeInquest(self._player, "strays")
+        self._demand_same_job(inquest, said.record, watch)
         inquest.into_tape(TAPED_UPDATE, said if doubts.strays else None, watch, vouch=True)
-        self._conclude(inquest, said.record, watch.record(), steady=reasons == ["strays"])
-        raise StoppedError(inquest.close())
+        # An update is not run again, so a sum that differs in it may be our own mistake.
+        raise StoppedError(inquest.close()) if inquest.explained else self._undecided(_UNPROVED)
 
-    def _conclude(self, inquest: TapeInquest, original: Record, own: Record, steady: bool) -> None:
-        """Stops without a word to the service unless the original run is the one at fault."""
-        if inquest.explained:
-            return
-        turns = original.turns_alike(own)
-        reason = ""
-        if inquest.anyone(not steady or original.made[:turns] != own.made[:turns]):
-            reason = "nothing proves the original wrong; try again on other machines"
+    def _demand_same_job(self, inquest: TapeInquest, original: Record, watch: Watch) -> None:
+        """A collective. The original's code and kernels are gone, so ours may be others.
+
+        They count against a chip only where they have matched the trail: in an earlier step, or
+        on a rank that does the same work and got further in this one.
+        """
+        own = watch.record()
+        made_right, turns = _turns(original, own)
         if inquest.anyone(turns == 0 or original.course != own.course):
-            reason = "the job's data, random state or code is not what it was"
-        if reason:
-            unresolved = f"step {self.crew.step} differs from the original run: {reason}"
-            raise StoppedError(Finding(unresolved=unresolved))
-        inquest.blame_exchange()
+            raise self._undecided("the job's data, random state or code is not what it was")
+        work = digest(own.course, *sorted(watch.kernels)).hex()
+        furthest = json.loads(self.crew.board.meet(json.dumps({work: made_right}).encode(), _most))
+        known = watch.kernels <= self._matched or furthest[work] > made_right
+        if self.crew.step == 1:  # it cannot be run again, because DDP's buckets change
+            raise self._undecided(_UNPROVED)
+        if inquest.anyone(made_right < turns and not known):
+            raise self._undecided(
+                "its operators have not matched before in this proof, so a library or a kernel "
+                "may have changed; try again with the original's, on other machines"
+            )
+
+    def _undecided(self, reason: str) -> StoppedError:
+        """Stops without a word to the service."""
+        unresolved = f"step {self.crew.step} differs from the original run: {reason}"
+        return StoppedError(Finding(unresolved=unresolved))
 
     def _statement(self, half: str) -> Statement:
         trail, entry = self._proof.at(self.crew.step)
@@ -149,3 +175,16 @@ class Verifier(Stepper):
 
     def _update_tape(self, sampled: bool) -> Tape:
         return Tape(True, float("inf"))
+
+
+def _turns(original: Record, own: Record) -> tuple[int, int]:
+    """For how many turns both were given and made the same, and for how many given the same."""
+    turns = original.turns_alike(own)
+    pairs = list(zip(original.made, own.made, strict=False))[:turns]
+    return next((turn for turn, (a, b) in enumerate(pairs) if a != b), turns), turns
+
+
+def _most(items: list[bytes]) -> bytes:
+    """The highest number for each key."""
+    pairs = (pair for item in items for pair in json.loads(item).items())
+    return json.dumps(dict(sorted(pairs))).encode()

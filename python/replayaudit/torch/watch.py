@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from itertools import accumulate, groupby, pairwise
+from types import NoneType
 from typing import Any
 
 import torch
@@ -28,6 +29,9 @@ MISPLACED_WRITE = (
     "the weights or the optimizer's state changed where the audit cannot check it; "
     "change them only between the audited gradient and the end of optimizer.step"
 )
+
+#: Not devices, generators or groups, which are other objects in another process.
+_CONSTANTS = {NoneType, bool, int, float, complex, str, torch.dtype, torch.memory_format}
 
 _FAKE = torch._C._TorchDispatchModeKey.FAKE
 
@@ -61,6 +65,9 @@ class Watch(TorchDispatchMode):
         #: What it gave to be summed, before and after the collective read it.
         self.unchanged = Balance([], [])
         self.operators = 0
+        #: What it ran. The set-up vouches for PyTorch's own operators whatever their shapes.
+        self.kernels: set[str] = set()
+        self.collectives: set[str] = set()
         self._course = xxhash.xxh3_64()
         self._was_made: list[bool] = []
         self._probes: list[int] = []
@@ -131,14 +138,16 @@ class Watch(TorchDispatchMode):
         self.operators += 1
         if collective:
             return self._communicate(func, args, kwargs)
-        constants = [each for each in (*args, *kwargs.values()) if type(each) in (int, float)]
-        self._course.update(f"{func._opname}{constants}".encode())
+        name = func.__name__
+        self._course.update(f"{name}{_constants((*args, *kwargs.items()))}".encode())
+        self.kernels.add(name if func.namespace == "aten" else _with_shapes(func, args, kwargs))
         if self.tape and self.tape.wants(self.operators):
             return self.tape.call(func, args, kwargs)
         return func(*args, **kwargs)
 
     def _communicate(self, func: OpOverload, args: Any, kwargs: dict[str, Any]) -> Any:
         call = Collective(func, args, kwargs)
+        self.collectives.add(_with_shapes(func, args, kwargs))
         prints = [fingerprint(tensor) for tensor in call.sent]
         self.probe(call.sent)
         self.made(prints)
@@ -228,6 +237,19 @@ class Guard(TorchDispatchMode):
             if any(each.untyped_storage()._cdata in self._storages for each in written):
                 raise RuntimeError(MISPLACED_WRITE)
         return func(*args, **kwargs)
+
+
+def _constants(values: Sequence[Any]) -> list[Any]:
+    return [
+        each if kind in _CONSTANTS else _constants(each)
+        for each in values
+        if (kind := type(each)) in _CONSTANTS or kind is list or kind is tuple
+    ]
+
+
+def _with_shapes(func: OpOverload, args: Any, kwargs: dict[str, Any]) -> str:
+    tensors = tensors_in([args, list(kwargs.values())])
+    return f"{func}{[(each.dtype, each.shape) for each in tensors]}"
 
 
 def _overlaps(buffers: Sequence[Tensor], tensor: Tensor) -> bool:

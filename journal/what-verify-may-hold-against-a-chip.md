@@ -1,0 +1,40 @@
+# What `verify` may hold against a chip
+
+[The second review](independent-review-of-pytorch.md) got healthy chips named with no fault anywhere. Each time
+something that a step depends on differed between two runs, and the audit had not seen it: the batch, an
+operator's argument, or a kernel. We had listed what to compare, and let the rest pass. Now the rest is refused.
+
+## The batch
+
+Unknown objects got no fingerprint and no copy. `batch.py` walks a closed list of containers, and raises a
+`TypeError` for anything else. Walking every object's `__dict__` was the other option. It was not built: it
+would reach loaders and tokenizers, and still miss what an extension keeps in C.
+
+Reading that code showed a second hole. Each tensor was cloned by itself, so inputs and labels that are views of one
+tensor no longer overlapped in a second run, and masking one in place gave another gradient. A second run now
+gets the same memory, with the old values put back. A sound step still pays for one copy.
+
+## Code and kernels
+
+The course now covers every constant argument, also strings, types and lists. That alone would not do: it leaves out
+views, and cannot see inside a kernel. In training two chips can compare kernels, but under `verify` the original is gone.
+So the rule is that the verifier's operators must have matched the trail before they count against it.
+
+The review proposed to name nobody in a proof's first step. That would lose every fault just after a proved
+checkpoint, even under DDP. So a rank with the same course that matches further in the same step counts too.
+It replaces the guard for lone stages, which went by the number of operators and failed for a stage on two ranks.
+
+## Sums
+
+`verify` blamed the original's sum unless a second run of its own differed. Where there was no second run (step 1,
+a lone stage, an update), that held vacuously, and one slip of the verifiers tainted a sound run for good. Now it
+takes a second run, and collectives that have matched before. The price is that a really wrong sum in those places
+is not recorded. No later checkpoint can become `clean`, but they are still offered as `screened`.
+
+## A proof that was written wrongly
+
+A proof counted once its manifest existed, which is before it is read back. Removing the manifest after a
+failure would leave a window for a crash, so a proof now counts by a file that is written last. We tried proving the
+same checkpoint again: the service keeps that path tainted, so the error says to verify a later one.
+
+`test_torch_batch.py` and `test_torch_verify.py` hold these cases.

@@ -1,0 +1,133 @@
+"""The arguments of the job's gradient function: fingerprinted in full, and kept for another run.
+
+Whatever escaped either would make a healthy chip differ from its replay, so it is refused.
+"""
+
+import copy
+import dataclasses
+from collections import UserDict
+from collections.abc import Callable, Sequence
+from enum import Enum
+from pathlib import PurePath
+from types import EllipsisType, NoneType, SimpleNamespace
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+
+from replayaudit.digest import draw
+from replayaudit.torch.prints import Print, fingerprint, local, unwatched
+
+_PLAIN = (
+    *(NoneType, EllipsisType, int, float, complex, str, bytes, range, slice, Enum, PurePath),
+    *(np.number, np.bool_, torch.dtype),
+)
+_CONTAINERS = (list, dict, UserDict, SimpleNamespace)
+
+
+class Batch:
+    """`audited` are the models and the like, which may be passed too, and are kept elsewhere."""
+
+    def __init__(self, call: Any, audited: Callable[[], Sequence[object]]) -> None:
+        self._audited = audited
+        self._outline: list[object] = []
+        self._kept: list[tuple[Any, Any]] = []  # each array where it lies, and a copy of it
+        self._call = _rebuild(call, self._keep, self._outline, {})
+
+    def prints(self) -> list[Print]:
+        """Of the arrays as they are now, and of all around them."""
+        arrays = (array for array, _ in self._kept)
+        prints = [fingerprint(a) if isinstance(a, Tensor) else draw(a.tobytes()) for a in arrays]
+        return [draw(repr(self._outline)), *prints]
+
+    def now(self) -> "Batch":
+        """With the values that the last run left in its arrays."""
+        return Batch(self._call, self._audited)
+
+    def again(self) -> Any:
+        """The call as it was. Arrays are put back in place, so that they overlap as they did."""
+        for array, was in self._kept:
+            if isinstance(array, Tensor):
+                with unwatched():
+                    if not torch.equal(_bytes(array), _bytes(was)):  # it may be read-only
+                        local(array).detach().copy_(was)
+            elif array.tobytes() != was.tobytes():
+                array[...] = was
+        return _rebuild(self._call, _alias, [], {})
+
+    def _keep(self, leaf: Any) -> Any:
+        alias = _alias(leaf)
+        if isinstance(leaf, Tensor):
+            with unwatched():
+                values = local(leaf).detach().clone()
+            self._kept.append((alias, values))
+            self._outline += values.dtype, values.shape
+        elif isinstance(leaf, np.ndarray) and not leaf.dtype.hasobject:
+            self._kept.append((alias, leaf.copy()))
+            self._outline += leaf.dtype, leaf.shape
+        elif isinstance(leaf, torch.device):
+            self._outline.append(leaf.type)
+        elif not any(leaf is each for each in self._audited()):
+            raise TypeError(
+                f"the audit cannot fingerprint or copy an argument of type {type(leaf).__name__}. "
+                "Pass tensors, arrays and plain values, in lists, tuples, dicts or dataclasses"
+            )
+        return alias
+
+
+def _rebuild(
+    value: Any, leaf: Callable[[Any], Any], outline: list[object], seen: dict[int, tuple[int, Any]]
+) -> Any:
+    """Copies the containers, and notes their keys. What occurs twice stays one object."""
+    if isinstance(value, _PLAIN):
+        outline.append(value)
+        return value
+    if id(value) in seen:
+        place, twin = seen[id(value)]
+        outline.append(("same as", place))
+        return twin
+
+    def inner(each: Any) -> Any:
+        return _rebuild(each, leaf, outline, seen)
+
+    if isinstance(value, tuple):
+        outline.append(len(value))
+        return getattr(value, "_make", type(value))(map(inner, value))
+    if not (isinstance(value, _CONTAINERS) or dataclasses.is_dataclass(type(value))):
+        return seen.setdefault(id(value), (len(seen), leaf(value)))[1]
+    twin = copy.copy(value)
+    seen[id(value)] = len(seen), twin
+    if isinstance(value, dict | list):
+        keys = list(value) if isinstance(value, dict) else range(len(value))
+        outline.append(keys)
+        for key in keys:
+            twin[key] = inner(value[key])
+    for name in _attributes(value):
+        outline.append(name)
+        object.__setattr__(twin, name, inner(getattr(value, name, None)))
+    return twin
+
+
+def _attributes(value: Any) -> list[str]:
+    if isinstance(value, UserDict):  # the others may be a tokenizer's own objects
+        return ["data"]
+    fields = dataclasses.fields(value) if dataclasses.is_dataclass(type(value)) else ()
+    return list(dict.fromkeys([*getattr(value, "__dict__", ()), *(each.name for each in fields)]))
+
+
+def _alias(leaf: Any) -> Any:
+    """Another handle on the same memory, since a run may reshape its own, or give it a gradient."""
+    if isinstance(leaf, np.ndarray):
+        return leaf.view()
+    if type(leaf) is Tensor:
+        with unwatched():
+            return leaf.detach().requires_grad_(leaf.requires_grad)
+    if isinstance(leaf, Tensor) and not isinstance(leaf, nn.Parameter):
+        return leaf.detach().requires_grad_(leaf.requires_grad)
+    return leaf
+
+
+def _bytes(tensor: Tensor) -> Tensor:
+    dense = local(tensor).detach().to_dense()
+    return dense.flatten().clone(memory_format=torch.contiguous_format).view(torch.uint8)

@@ -1,0 +1,72 @@
+"""All of a batch is fingerprinted and kept for another run, or else it is refused."""
+
+from collections import UserDict, namedtuple
+from dataclasses import dataclass
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+import torch
+
+from replayaudit.torch.batch import Batch
+
+
+@dataclass(frozen=True, slots=True)
+class Frozen:
+    rows: object
+
+
+Named = namedtuple("Named", "rows")
+HOLDERS = {
+    "dataclass": (Frozen, lambda held: held.rows),
+    "namespace": (lambda rows: SimpleNamespace(rows=rows), lambda held: held.rows),
+    "namedtuple": (Named, lambda held: held.rows),
+    "encoding": (lambda rows: UserDict(rows=[rows]), lambda held: held["rows"][0]),
+}
+
+
+def keep(call, *audited):
+    return Batch(call, lambda: audited)
+
+
+@pytest.mark.parametrize("array", [torch.tensor, np.array, list])
+@pytest.mark.parametrize("holder", HOLDERS)
+def test_an_edit_shows_and_another_run_does_not_see_it(holder, array):
+    wrap, rows_of = HOLDERS[holder]
+    call = wrap(array([1, 2]))
+    batch = keep(call)
+    before = batch.prints()
+    assert keep(wrap(array([1, 2]))).prints() == before != keep(wrap(array([1, 3]))).prints()
+    for _ in range(2):
+        rows_of(call)[0] = 9
+        call = batch.again()
+        assert (list(rows_of(call)), batch.prints()) == ([1, 2], before)
+
+
+def test_shapes_types_and_keys_count():
+    rows = torch.zeros(4)
+    calls = [{"a": rows}, {"b": rows}, {"a": rows.view(2, 2)}, {"a": rows.int()}, {"a": None}]
+    assert len({tuple(keep(call).prints()) for call in calls}) == len(calls)
+
+
+def test_views_of_one_tensor_still_overlap_and_the_first_runs_edits_can_be_kept():
+    tokens = torch.arange(4)
+    batch = keep((tokens[:-1], tokens[1:]))
+    tokens[1] = 7
+    left = batch.now()
+    inputs, labels = batch.again()
+    labels[1] = -100
+    assert inputs.tolist() == [0, 1, -100]
+    left.again()
+    assert tokens.tolist() == [0, 7, 2, 3]
+
+
+@pytest.mark.parametrize("odd", [object(), iter([1]), {1}, np.array([{}]), torch.nn.Linear(1, 1)])
+def test_anything_else_is_refused(odd):
+    with pytest.raises(TypeError, match=type(odd).__name__):
+        keep([Frozen(odd)])
+
+
+def test_the_audited_model_may_be_an_argument():
+    model = torch.nn.Linear(1, 1)
+    assert keep([model], model).again()[0] is model
