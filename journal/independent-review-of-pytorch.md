@@ -66,6 +66,8 @@ cannot show what a *healthy* host does when the job or the fleet is odd. Most of
 
 ## What broke
 
+[What `verify` may hold against a chip](what-verify-may-hold-against-a-chip.md) tells how the cases of the batch and of `verify` were fixed.
+
 | case | finding | at 4778dfb |
 |---|---|---|
 | `DataChangedInDataclass` | A batch that is a dataclass was not fingerprinted. One edited row made `verify` **name a healthy chip** | the same |

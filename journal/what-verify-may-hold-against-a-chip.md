@@ -18,7 +18,8 @@ gets the same memory, with the old values put back. A sound step still pays for 
 
 The course now covers every constant argument, also strings, types and lists. That alone would not do: it leaves out
 views, and cannot see inside a kernel. In training two chips can compare kernels, but under `verify` the original is gone.
-So the rule is that the verifier's operators must have matched the trail before they count against it.
+So the rule is that the verifier's operators must have matched the trail before they count against it. Noting them, and the
+wider course, took a watched operator of a tiny transformer from 23.7 to 24.8 µs (best of 60 steps, on a busy machine).
 
 The review proposed to name nobody in a proof's first step. That would lose every fault just after a proved
 checkpoint, even under DDP. So a rank with the same course that matches further in the same step counts too.
