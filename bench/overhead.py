@@ -30,6 +30,7 @@ BINARY = Path(sys.executable).with_name("replayaudit")
 CORES = 8
 #: Checks on the method: unaudited jobs with this many seconds of work planted in every step.
 CONTROLS = {"off-again": 0, "planted-50ms": 0.05}
+TABLES = {"CPU s": "cpu_s", "peak MiB": "peak_mib", "a worker's CPU ms a step": "phases_ms"}
 #: Student's t for a 95% interval, from 2 rounds on.
 STUDENT = (12.71, 4.3, 3.18, 2.78, 2.57, 2.45, 2.36, 2.31, 2.26)
 
@@ -117,6 +118,11 @@ class Run:
         exchanges = [self._lengths_s(line["exchange"]) for line in lines["spans"]]
         result["exchange_s"] = shortest(exchanges)
         result["tallies_s"] = [round(sum(self._lengths_s(s["tally"])), 3) for s in lines["spans"]]
+        phases = [line["phases_s"] for line in lines["spans"]]
+        result["phases_ms"] = {
+            name: round(1000 * mean(each[name] for each in phases) / job["steps"], 1)
+            for name in phases[0]
+        }
         return result | {"cpu_s": team.cpu_s, "peak_mib": team.peak_mib, "problems": problems}
 
     def _lengths_s(self, spans) -> list[float]:
@@ -216,9 +222,10 @@ def report(results: list[dict]) -> bool:
         step_s = mean(r["wall_s"] for r in runs) / steps
         tally_ms = 1000 * mean(mean(r["tallies_s"]) for r in runs) / steps
         print(f"{variant}: {step_s:.3f} s a step; a worker is in tallies for {tally_ms:.0f} ms")
-        for title, key in ("CPU s", "cpu_s"), ("peak MiB", "peak_mib"):
-            parts = [f"{role} {median(r[key][role] for r in runs):.1f}" for role in runs[0][key]]
-            print(f"  {title}:", ", ".join(parts))
+        for title, key in TABLES.items():
+            if rows := [r[key] for r in runs if r.get(key)]:  # Older results lack some.
+                parts = [f"{name} {median(row[name] for row in rows):.1f}" for name in rows[0]]
+                print(f"  {title}:", ", ".join(parts))
     print(f"the exchange is {exchange_share(results):.1%} of the unaudited step")
     for variant, percents in overheads(results).items():
         added_ms = [1000 * (a["wall_s"] - b["wall_s"]) / steps for a, b in pairs(results)[variant]]

@@ -1,4 +1,4 @@
-"""`python -m standin`, which also says when it was in a collective. For bench/overhead.py.
+"""`python -m standin`, which also says where its time went. For bench/overhead.py.
 
 The first argument is a cost to plant in every step, in seconds of processor time.
 """
@@ -8,12 +8,14 @@ import runpy
 import sys
 import time
 
+from standin.chip import Chip
 from standin.exchange import Butterfly
 from standin.model import Model
 
 PLANTED_S = float(sys.argv.pop(1))
 spans = {"exchange": [], "tally": []}
 plain_commit = Model.commit
+phases_s, nested_s = {}, [0.0]
 
 
 def meter(method: str) -> None:
@@ -28,6 +30,22 @@ def meter(method: str) -> None:
     setattr(Butterfly, method, timed)
 
 
+def account(owner: type, method: str) -> None:
+    """Adds up a method's processor time, less that of the accounted methods that it calls."""
+    plain, phases_s[method] = getattr(owner, method), 0.0
+
+    def timed(*arguments):
+        start = time.thread_time()
+        nested_s.append(0.0)
+        result = plain(*arguments)
+        spent_s = time.thread_time() - start
+        phases_s[method] += spent_s - nested_s.pop()
+        nested_s[-1] += spent_s
+        return result
+
+    setattr(owner, method, timed)
+
+
 def commit(model: Model) -> None:
     until_s = time.thread_time() + PLANTED_S
     while time.thread_time() < until_s:
@@ -37,8 +55,12 @@ def commit(model: Model) -> None:
 
 for each in spans:
     meter(each)
+account(Chip, "product")
+account(Butterfly, "exchange")
+for each in "gradient", "replay_part", "update", "checksum":
+    account(Model, each)
 Model.commit = commit
 try:
     runpy.run_module("standin", run_name="__main__")
 finally:
-    print(json.dumps({"kind": "spans", **spans}))
+    print(json.dumps({"kind": "spans", "phases_s": phases_s, **spans}))
