@@ -123,3 +123,51 @@ the chip unnamed. In two, sound checkpoints stay uncertified.
 | Afterwards | A further review found that putting bit 30 back (71c3191) left out the resume, and tp. As it asked, all five now face the first assertions. **tp fails them**, and is marked as a known failure until the screen is fixed |
 | 2994e7b, 85a65d7 | Yes, by reading. One sorts hosts before the same comparison; the other stages the same network faults |
 | 310ea7a | Yes. It brings that fault back, under the step that it spoils. The six drills with such faults were run on it; they end as above, and keep promise 1 |
+
+## The third review: what changed after 4778dfb
+
+A third reviewer, who wrote none of the system, read the changes to the stand-in and the service looking for
+faults, and wrote new scenarios for them: [promises 33 to 42](../docs/promises.md#added-since). No tainted checkpoint
+was called clean and no verdict was lost or contradicted. **One healthy chip was named.**
+
+| | finding | shown by | outcome |
+|---|---|---|---|
+| 11 | **A healthy chip is named.** With one healthy host, a wrong sum and a wrong copy of it, the panel has no majority. The healthy chip differs from the faulty one that stands for it, and marks its own copy as failed. If the job dies before that case closes, spare machines later convict it | `framed.py` | Fixed in b8e63f8; passes |
+| 12 | A wrong update went unnamed if the panel's first chip had another checksum of the sum but the same next state. Then nobody had its inputs, and there was no vote. It came with the single tally | *own-copy-and-bad-update*, *bad-checksum-heads-the-panel* | Fixed in b8e63f8; both pass |
+| 13 | In a tainted job, a repaired chip that errs within 200 steps of its conviction gets no second verdict, though the documents promised one | `repairs.py` | Now a documented limit, which the script allows |
+| 14 | A rescue accepted a damaged copy of the old state, so that chip's replays passed their checks. The vote still caught it | reading, then the spooled claims | Changed in b8e63f8; not run again |
+
+Reading found 11. No drawn scenario did, nor 360 seeds of `fuzz.py` with exactly those faults: the case must be heard
+again by two hosts that are neither named nor accused. Draws found 12 too, in 1 of 60 piled drills and 1 of 600 crowds.
+
+**On one machine,** before the fixes (4ee3ca6 to 2299487):
+
+| what | passed |
+|---|---|
+| `sweep.py`: faults in every buffer, at nine shapes and three instruction sets. With Freivalds' check taken out, it fails | 11,521 of 11,521 |
+| The 31 kept scenarios without PyTorch, draws 701 to 725 of both kinds, and piled 1 to 90 | 170 of 171; finding 12 |
+| Ten new scenarios | 8; finding 12 |
+| `restarts.py` | 599 of 600. The other was the script's mistake: it expected a job to finish whose chip erred in every new replay |
+| `crowds.py` | 599 of 600; finding 12 |
+
+After them (b8e63f8 to 6a1b6b6), `framed.py`, 3,840 faults of `sweep.py`, 180 restarts, 240 crowds, 30 repairs and 54 of 58 drills
+passed. The other four reached their time limits while the load on 32 cores was 300 to 465: *old-disk-and-dead-leader* and the three
+about elections. They trained steadily at a sixth of their pace, broke no other check, and were not run again.
+*ledger-grows-under-faults* was first written with steps of 20 ms, which the generator could not keep at that load; its run was void.
+
+**On 9 virtual machines** at 7db9b89, laid out and loaded as above, without TLS: 20 faults on each cluster in 6 minutes, 56,515
+questions and 480 verdicts. `report.py` found no broken promise, and `ledger verify` judged all 480 again, on nodes that had
+been emptied or taken back. The median verdict took 0.15 and 0.20 s. The leaders' deaths led to early elections.
+
+| fault | heal to a new clean checkpoint (limit 20) | heal to every node serving (30) | slowest verdict meanwhile |
+|---|---|---|---|
+| Power loss of each minority in turn; one emptied | 1.1 | 0.8 | 1.3 |
+| The leader killed or paused, also with clocks two hours apart | 1.1 | 1.0 | 0.9 |
+| The same with 3% loss and 20 to 40 ms of delay | 1.4 | 3.6 | 2.4 |
+| A minority cut off, one way or both, or from only one other | 0.9 | 1.2 | 1.1 |
+| Power loss of all; again during the restart | 2.1 | 1.8 | until the heal |
+| One part behind, one down, one back with an old disk | 2.0 | 2.0 | until the heal |
+| Three-way split; trainers cut off for 15 s | 2.6 | 1.6 | until the heal |
+
+Not reached there: resetting a live leader's connections, which those kernels refused, and releasing pages, as the ledger
+stayed under 4 MiB. On one machine *ledger-grows-under-faults* takes it to 22 MiB.

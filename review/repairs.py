@@ -80,9 +80,11 @@ def findings(seed, folder, cluster):
     try:
         faults = [fault | {"steps": BEFORE + again}]
         train(job | {"folder": str(folder / "run")}, folder, faults, seed, watch=watch)
-        named(1 + bool(again))
+        # docs/operations.md: a tainted job does not hear a convicted chip again for 200 steps.
+        heard = [step for step in again if policy == "repair" or step >= BEFORE[0] + 200]
+        named(1 + bool(heard))
         time.sleep(3)
-        if (steps := named(1)) != BEFORE[:1] + again[:1]:
+        if (steps := named(1)) != BEFORE[:1] + heard[:1]:
             yield f"{policy}, repaired {repair_step}, kill {kill}, errs {again}: named for {steps}"
     finally:
         for agent in agents:
