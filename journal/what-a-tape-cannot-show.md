@@ -22,6 +22,27 @@ Writing this showed a hole on the other side: a kernel that differs only for a s
 would have got a healthy chip named at a later sample. So the comparison now runs for any dispute about
 operators and shapes that no other host has yet matched.
 
+### That was not safe
+
+[The second review](independent-review-of-pytorch.md) got healthy hosts named in five ways. Moving the numbers
+all along the tape broke a router's `==`, so both kernels saw only NaN, and agreed. One auditor's match vouched for
+every other host. The replicas' vote compared no kernels at all. Reading the code for those showed two more: a
+*witness* with another kernel, or one that could not play the tape, was convicted in the hearing of a chip that really had erred.
+
+The mistake was to guard one way into a hearing. Now the guard is at the way out, which all tapes share: whoever is
+outvoted and repeats its result is compared with a chip that outvoted it, then and there. Nothing is remembered as vetted.
+Only the first operator on which they part gets other numbers, all its inputs by one factor, so that equal values stay
+equal. Its results must vary, or agreeing on them shows nothing. A replay that could be held against its witness is no
+longer spooled before that.
+
+| for the replicas' update, which had no tape | |
+|---|---|
+| Tape it and have it replayed, as a shard's is | On paper. It would put a second copy of the state on the device, and refuse fused optimizers that the vote checks well |
+| Tape only the first | On paper. It may be skipped, or have a learning rate of 0 |
+| **Count agreed updates for each operator; tape on the host until there are two** | Each agreed update is a comparison of those very hosts on other numbers. The tape is read only on dissent |
+
+Flushing denormals is now among the switches that hosts must share, and is read again in each step, since loading a library can turn it on.
+
 ## Wrong fingerprints
 
 A wrong print of what a chip received looked like a bad exchange, and stopped or tainted a sound job. Taking
@@ -70,7 +91,10 @@ of 16, the sign. Keeping each bit's role would have made this test easier to pas
 
 - Under FSDP2, a shard of the gradient that changed before a *sampled* update named nobody, though any other
   update would have. The sampled tape saw "a value changed between two operators", and took it for a kernel that
-  bypasses the dispatcher. Now that excuse holds only in step 1, and only if no other rank's tape of as many operators is faithful.
+  bypasses the dispatcher. Now that excuse holds only in step 1. We first waived it there too if another rank's tape was
+  faithful, and so named a healthy chip whose job zeroed row 0 through NumPy, which only rank 0 holds. That write and
+  a fault leave the same evidence, so step 1 is refused either way. Naming the chip if the change is gone after a restart
+  would be worse (on paper): it is also gone once the user has followed our advice.
 - A crash during a hearing lost every case whose screen had passed. Those claims are now kept open too.
 - `repair` runs the step again on the same chip, so a fault that came back ended 8 of the first 50 runs, with the chip
   named. Patching in a witness's values would take a run for each collective in a chain of them. We did not

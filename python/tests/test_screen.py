@@ -215,6 +215,7 @@ def test_a_gradient_that_is_scaled_into_a_bucket_is_checked():
     assert not screened(scale).findings
     assert screened(scale, Fault(0)).findings
     assert not screened(lambda: torch.mul(gradient, 3, out=gradient)).findings
+    assert not screened(lambda: torch.mul(gradient.bfloat16(), 1 / 3, out=gradient)).findings
 
 
 def test_sees_the_local_tensors_of_a_dtensor(tmp_path):

@@ -128,13 +128,21 @@ def test_the_lowest_bit_of_an_update_names_its_chip(tmp_path, service, parallel)
     assert list(job.grades) == ["attempt-1-step-0"]
 
 
-@pytest.mark.parametrize("step", [1, 3])
+@pytest.mark.parametrize("step", [2, 3])
 def test_a_shard_of_the_gradient_that_changes_in_a_sampled_step_names_its_chip(
     tmp_path, service, step
 ):
     job = Job(tmp_path, service, "fsdp", replay_share=1)
     assert job.train(fault("h1w0", step, output="reduced_grad", bits=[22])).codes == {STOPPED}
     assert job.named == [("h1w0", step)]
+
+
+def test_in_step_1_that_looks_like_a_write_through_numpy_and_is_refused(tmp_path, service):
+    job = Job(tmp_path, service, "fsdp")
+    with pytest.raises(AssertionError, match=r"SetupError: h1w0: .* suspect this chip"):
+        job.train(fault("h1w0", 1, output="reduced_grad", bits=[22]))
+    service.catch_up(tmp_path / "spools")
+    assert job.named == []
 
 
 def test_a_fault_that_repeats_is_not_blamed_on_those_downstream(tmp_path, service):

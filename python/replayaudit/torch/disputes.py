@@ -3,7 +3,7 @@
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from replayaudit.court import announce_replay
+from replayaudit.court import WITNESSES, announce_replay, cases_of
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
 from replayaudit.inquest import (
@@ -14,15 +14,24 @@ from replayaudit.inquest import (
     majority_of,
     raise_alarm,
 )
-from replayaudit.ruling import Ruling
+from replayaudit.ruling import Ruling, rule
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.prints import Slip, careful, combine
-from replayaudit.torch.replaying import Player, Sample, TapeCourt, outcome
+from replayaudit.torch.replaying import CRASH, Player, Sample, TapeCourt, outcome
+from replayaudit.torch.replicas import Replicas
 from replayaudit.torch.tape import Tape
 from replayaudit.torch.watch import Record, Watch
 
 #: Not `update`: that kind says that every claim is a replica's, so the original would be a witness.
 TAPED_UPDATE = Work.micro_batch
+_BYPASS = (
+    "a tensor changed between two operators; register custom kernels with torch.library, and do "
+    "not write to tensors through NumPy or pointers. If the job does neither, suspect this chip"
+)
+_OTHER_KERNELS = (
+    "it and {} each get their own result from the same operators, every time. "
+    "Their kernels differ, or either one is broken for good"
+)
 _SAMPLED = 1  # the `part` of work that was sampled
 
 
@@ -58,34 +67,20 @@ class TapeInquest(Inquest):
     def anyone(self, mine: bool) -> bool:
         return bool(self._crew.board.meet(b"y" * mine, lambda items: max(items)))
 
-    def into_samples(self, sample: Sample, first: bool, update: bool) -> None:
+    def into_samples(self, sample: Sample, first: bool) -> None:
         """A difference that may be the set-up's names nobody. In a `first` step it is refused."""
         crew, own, tape = self._crew, sample.own, sample.tape
         if sample.dispute:
             announce_replay(crew, sample.dispute[1].work, [sample.dispute[0].chip])
         replays = self._court.collect(sample.dispute[1:])
         against = [claim for claim in replays if claim.work.rank == crew.rank]
-        faithful, unclear, problem = True, False, ""
-        if against and own and tape:
-            faithful, repeats = self._player.play_own(tape, own.work.step)
-            passed = Claim.failed not in (own.checks, against[0].checks)  # as any right kernel does
-            unclear = repeats and passed and not self._player.has_vetted(tape)
-        if self._kernels_differ(sample, against if unclear else []):
-            problem = (
-                f"it and {against[0].chip.name} each get their own result from the same "
-                "operators, every time. Their kernels differ, or either one is broken for good"
-            )
-        excused = first and update and self._others_are_faithful(sample, faithful)
-        if not faithful and crew.step == 1 and not excused:
-            problem = (
-                "a tensor changed between two operators; register custom kernels with "
-                "torch.library, and do not write to tensors through NumPy or pointers"
-            )
+        faithful = not (against and own and tape) or self._player.is_faithful(tape, own.work.step)
+        if first:  # of a restart, a value that changed is taken for a fault: step 1 had none
+            refuse(crew, _BYPASS if not faithful and crew.step == 1 else "")
+        self.doubt("a value changed between two operators", None if faithful else crew.chip)
+        problem = self._hear([own, *against] if own and against and faithful else [])
         if first:
             refuse(crew, problem)
-        self.doubt(f"{crew.chip.name}: {problem}", crew.chip if problem else None)
-        self.doubt("a value changed between two operators", None if faithful else crew.chip)
-        self._hear([own, *against] if own and against and faithful and not problem else [])
 
     def into_gradients(
         self, said: Statement, rerun: Callable[[bool], Watch], vouch: bool = False
@@ -118,7 +113,7 @@ class TapeInquest(Inquest):
             pass
         elif said.record.course != work.record().course:
             problem = "the step took another course when it was run again"
-        elif rerun and tape.thorough and not self._player.play_own(tape, crew.step)[0]:
+        elif rerun and tape.thorough and not self._player.is_faithful(tape, crew.step):
             problem = "a value changed between two operators"
         if vouch:
             mine = tape if said and not problem else None
@@ -180,15 +175,21 @@ class TapeInquest(Inquest):
         self.into_reopened(claims, again)
         self._vote_again(self._replica_claim(again.record(), replicas), replicas, claims)
 
-    def into_replicas(self, record: Record, replicas: Sequence[int]) -> set[int]:
+    def into_replicas(self, update: Watch, replicas: Replicas, first: bool) -> set[int]:
         """Compares updates that several ranks did alike. Returns the ranks that dissent."""
-        crew, mine = self._crew, self._replica_claim(record, replicas)
+        crew, mine = self._crew, self._replica_claim(update.record(), replicas.ranks)
         crew.board.post(f"replica/{crew.step}", mine.SerializeToString())
-        sitting = self._panel_of(replicas)
+        sitting = self._panel_of(replicas.ranks)
         panel = [Claim.FromString(crew.board.fetch(r, f"replica/{crew.step}")) for r in sitting]
+        majority = majority_of(panel)
+        differs = mine.fingerprint != majority.fingerprint
         if not self.explained:  # by a tape, where the replicas are too few to be witnesses
-            self._vote(mine, panel)
-        differs = mine.fingerprint != majority_of(panel).fingerprint
+            untried = differs and mine.work == majority.work and replicas.untried(update.kernels)
+            problem = self._try_kernels(update if untried else None, mine, majority)
+            if first:
+                refuse(crew, problem)
+            if not self.doubt(f"{crew.chip.name}: {problem}", crew.chip if problem else None):
+                self._vote(mine, panel)
         dissenters = self.doubt("the replicas' states differ", crew.chip if differs else None)
         return {crew.roster.rank_of[chip.serial] for chip in dissenters}
 
@@ -223,33 +224,82 @@ class TapeInquest(Inquest):
         work = self._crew.work(Work.update, digest(*record.given), replicas[0])
         return self._crew.claim(work, outcome(record.made, Claim.unchecked))
 
-    def _others_are_faithful(self, sample: Sample, faithful: bool) -> bool:
-        """A collective. If another rank's tape of the same operators is, the job's code is too."""
-        mine = b"%d" % sample.tape.operators if sample.tape else b""
+    def _try_kernels(self, update: Watch | None, mine: Claim, majority: Claim) -> str:
+        """A collective. Says why this replica's dissent on its `update` may be no fault, or ""."""
+        crew, problem, pair = self._crew, "", list[Claim]()
+        if update:
+            problem = "it dissents on an update with operators that the replicas had not compared"
+        if update and update.tape:
+            inputs = self._player.offer(update.tape, update.probes_by_turn())
+            work = crew.work(TAPED_UPDATE, inputs, crew.rank)
+            again = self._player.play_again(work)
+            if again in (mine.fingerprint, majority.fingerprint):
+                problem = ""
+            if again == mine.fingerprint:
+                pair = [Claim(work=work, chip=each.chip) for each in (mine, majority)]
+        return self._compare(pair)[1] or problem
 
-        def distinct(items: list[bytes]) -> bytes:
-            return b" ".join(sorted(set(b" ".join(items).split())))
+    def _hear(self, mine: Sequence[Claim]) -> str:
+        """Every hearing of a tape comes through here. Returns what `_compare` says of this chip.
 
-        return mine in self._crew.board.meet(mine * faithful, distinct).split()
-
-    def _kernels_differ(self, sample: Sample, against: Sequence[Claim]) -> bool:
-        """A collective. Compares this chip's kernels with those of an auditor `against` it."""
-        crew, player, unsteady = self._crew, self._player, b"unsteady"
-        for claim in self._court.collect(against):
-            if claim in sample.dispute:
-                steady = crew.claim(claim.work, player.replay(claim.work), replay=True) == claim
-                signature = player.signature(claim.work) if steady else unsteady
-                crew.board.post(f"kernels/{claim.work.inputs}", signature)
-        if not against:
-            return False
-        work, auditor = against[0].work, crew.roster.rank_of[against[0].chip.serial]
-        mine, theirs = player.signature(work), crew.board.fetch(auditor, f"kernels/{work.inputs}")
-        return theirs != unsteady and not (mine and mine == theirs)
-
-    def _hear(self, mine: Sequence[Claim]) -> None:
-        cases = self._cases(mine)
+        A chip that is outvoted, passed its screen, and gets the same again may have other kernels.
+        Unless it is shown not to, the case is closed with no replays in it, and so names nobody.
+        """
+        crew, cases = self._crew, self._cases(mine)
+        if not cases:
+            return ""
         on_record = any(_urgent(case.claims[0]) for case in cases)
-        self._heard += zip(cases, self._court.hear(cases, on_record), strict=True)
+        self._court.hear(cases, on_record)
+        crash = crew.claim(Work(), CRASH).fingerprint  # which is never a wrong number
+        cases = cases_of(c for case in cases for c in case.claims if c.fingerprint != crash)
+        heard = [(case, rule(case.claims, crew.named)) for case in cases]
+        pairs = [claim for case, ruling in heard for claim in self._if_repeated(case, ruling)]
+        unlike, problem = self._compare(pairs, [c.work for c, ruling in heard if not ruling.right])
+        self.doubt(f"{crew.chip.name}: {problem}", crew.chip if problem else None)
+        for case, ruling in heard:
+            accused = case.claims[0]
+            if case.work not in unlike:
+                self._heard.append((case, ruling))
+            elif _urgent(accused):  # the judge has this claim already
+                empty = Hearing(work=case.work, claims=[accused], suspects=[accused.chip])
+                empty.note = self._doubt
+                self._court.close(empty)
+            else:
+                crew.folder.close_claim(accused)
+        return problem
+
+    def _if_repeated(self, case: Hearing, ruling: Ruling) -> list[Claim]:
+        """This chip's claim and one against it, if it was not borne out and yet gets the same."""
+        crew = self._crew
+        for claim in ruling.convicted + ruling.unproven:
+            if claim.chip != crew.chip or (claim.checks == Claim.failed and not claim.replay):
+                continue
+            rivals = (c for c in ruling.right or case.claims if c.fingerprint != claim.fingerprint)
+            here = crew.roster.rank_of.keys() - {crew.chip.serial}
+            rival = next((c for c in rivals if c.chip.serial in here), None)
+            if rival and self._player.play_again(case.work) == claim.fingerprint:
+                return [claim, rival]
+        return []
+
+    def _compare(
+        self, pairs: Sequence[Claim], undecided: Sequence[Work] = ()
+    ) -> tuple[list[Work], str]:
+        """A collective. Compares kernels for each claim of this chip and the rival's that follows.
+
+        Returns all work on which two chips may have other kernels, and why, if this is one of them.
+        """
+        crew, unlike, problem = self._crew, [], ""
+        everyones = self._court.collect(pairs, room=2 * WITNESSES)
+        for claim, rival in zip(everyones[::2], everyones[1::2], strict=True):
+            ranks = crew.roster.rank_of[claim.chip.serial], crew.roster.rank_of[rival.chip.serial]
+            alike = self._player.compare_kernels(claim.work, ranks)
+            # If they no longer part, it was the rival that erred. That must not count against this.
+            if claim.chip == crew.chip and not (
+                claim.work in undecided if alike is None else alike
+            ):
+                unlike.append(claim)
+                problem = _OTHER_KERNELS.format(rival.chip.name)
+        return [claim.work for claim in self._court.collect(unlike, room=WITNESSES)], problem
 
 
 def _urgent(claim: Claim) -> bool:

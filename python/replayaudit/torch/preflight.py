@@ -137,7 +137,7 @@ def environment(device: torch.device) -> dict[str, str]:
         facts["the version of cuDNN"] = torch.backends.cudnn.version()
     else:
         facts["the processor"] = _processor()
-    facts["the switches of torch.backends, or OMP_NUM_THREADS"] = kernel_switches()
+    facts["torch.backends, OMP_NUM_THREADS or the flushing of denormals"] = kernel_switches()
     facts["the results of their kernels"] = _exercise(device)
     return {name: str(value) for name, value in facts.items()}
 

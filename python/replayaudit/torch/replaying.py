@@ -11,19 +11,20 @@ import torch
 from replayaudit.court import Court
 from replayaudit.crew import Crew
 from replayaudit.digest import digest
-from replayaudit.evidence_pb2 import Claim, Work
+from replayaudit.evidence_pb2 import Claim, Hearing, Work
 from replayaudit.job import Outcome, PeerLostError
+from replayaudit.torch import kernels
 from replayaudit.torch.prints import Print, careful, combine, resolve
 from replayaudit.torch.state import resolved
-from replayaudit.torch.tape import Tape, kernels_of, play
+from replayaudit.torch.tape import Instruction, Tape, play
 
 #: Gives the context that a step's "train", "update", "replay" or "preflight" work runs in,
 #: beneath the audit's own modes. A drill's injector lives there.
 Beneath = Callable[[int, str], AbstractContextManager[object]]
 
-#: Plays of a tape on other numbers, all of which two chips must get alike to have the same kernels.
-STIRS = 8
-MAX_VETTED = 100_000
+#: What a tape can raise on a chip that lacks one of its operators, or the memory for it.
+_CRASHES = RuntimeError, IndexError, AttributeError
+CRASH = Outcome(b"crash", 0, Claim.failed)
 
 log = logging.getLogger("replayaudit")
 
@@ -40,8 +41,7 @@ class Sample:
 class Player:
     def __init__(self, crew: Crew, beneath: Beneath) -> None:
         self.crew, self._beneath = crew, beneath
-        self._rounds = 0
-        self._vetted: set[bytes] = set()
+        self._rounds = self._comparisons = 0
 
     def offer(self, tape: Tape, turns: Sequence[Sequence[int]]) -> bytes:
         """Posts a tape, and which probes its claim is about. Returns a digest of all of it."""
@@ -50,58 +50,66 @@ class Player:
         header = json.dumps([tape.program, digests, turns]).encode()
         name = digest(header)
         self.crew.board.post(f"tape/{name.hex()}", header)
+        resolve(tape.prints)
+        taped = self.crew.claim(Work(), _outcome_of(tape.prints, turns))
+        self.crew.board.post(f"taped/{name.hex()}", taped.fingerprint.encode())
         for key, leaf in zip(digests, leaves, strict=True):
             self.crew.board.post(f"tape/{key}", leaf)
         return name
 
-    def replay(self, work: Work, stir: int = 0) -> Outcome:
-        def fetch(key: str) -> bytes:
-            raw = self.crew.board.fetch(work.rank, f"tape/{key}")
-            if digest(raw).hex() != key:  # playing this would put the witness in the wrong
-                raise PeerLostError(f"rank {work.rank} gave another tape than it claimed")
-            return raw
-
-        def leaf(number: int) -> torch.Tensor:
-            return torch.frombuffer(bytearray(fetch(digests[number])), dtype=torch.uint8)
-
-        program, digests, turns = json.loads(fetch(work.inputs))
+    def replay(self, work: Work, during: str = "replay") -> Outcome:
+        program, leaf, turns = self._fetch(work)
         try:
-            with self._beneath(work.step, "preflight" if stir else "replay"):
-                prints = resolved(play(program, leaf, stir))
-        except (RuntimeError, IndexError, AttributeError) as error:
+            with self._beneath(work.step, during):
+                return _outcome_of(resolved(play(program, leaf)), turns)
+        except _CRASHES as error:
             log.warning("cannot play the tape of rank %d: %s", work.rank, error)
-            return outcome([], Claim.failed)  # a crash is never a wrong number
-        return outcome([combine([prints[i] for i in turn]) for turn in turns], Claim.unchecked)
+            return CRASH
 
-    def vet(self, tape: Tape) -> None:
-        """Notes that another host has got the same bits from these operators on these shapes."""
-        if len(self._vetted) < MAX_VETTED:
-            self._vetted |= kernels_of(tape.program)
-
-    def has_vetted(self, tape: Tape) -> bool:
-        return kernels_of(tape.program) <= self._vetted
-
-    def signature(self, work: Work) -> bytes:
-        """Of the very kernels that this work uses. Empty if it cannot be taken.
-
-        Another kernel gives other bits on other numbers too. A defect seldom does.
-        """
+    def play_again(self, work: Work) -> str:
+        """The fingerprint that this chip gets now. It is no claim."""
         with careful():
-            plays = [self.replay(work, stir) for stir in range(1, STIRS + 1)]
-        crashed = any(each.checks == Claim.failed for each in plays)
-        return b"" if crashed else digest(*(each.fingerprint for each in plays))
+            return self.crew.claim(work, self.replay(work, "preflight")).fingerprint
 
-    def play_own(self, tape: Tape, step: int) -> tuple[bool, bool]:
-        """Says whether the tape is faithful, and whether this chip repeats all that is on it.
+    def compare_kernels(self, work: Work, ranks: tuple[int, int]) -> bool | None:
+        """Whether two ranks agree, on other numbers, on the first operator where they part.
 
-        A tape is not faithful if a value changed between operators. A kernel that bypasses the
-        dispatcher does that on a healthy chip, so nobody may be named on such a tape.
+        None if they part nowhere. Every rank calls it, but only those two wait and learn anything.
         """
+        crew = self.crew
+        self._comparisons += 1
+        if crew.rank not in ranks:
+            return None
+        program, leaf, _ = self._fetch(work)
+
+        def swap(take: Callable[..., list[int]], *args: int) -> list[list[int]]:
+            key = f"kernels/{self._comparisons}/{take.__name__}"
+            try:
+                with careful(), self._beneath(work.step, "preflight"):
+                    mine = take(program, leaf, *args)
+            except _CRASHES as error:
+                log.warning("cannot compare the kernels of rank %d: %s", work.rank, error)
+                mine = []
+            crew.board.post(key, json.dumps(mine).encode())
+            return [json.loads(crew.board.fetch(rank, key)) for rank in ranks]
+
+        first, second = swap(kernels.results)
+        if first == second:
+            return None
+        if not (first and second):
+            return False
+        parting = next(i for i, each in enumerate(first) if each != second[i])
+        first, second = swap(kernels.results_nearby, parting)
+        return bool(first) and first == second
+
+    def is_faithful(self, tape: Tape, step: int) -> bool:
+        """A tape is not if a value changed between operators. A kernel that bypasses the
+        dispatcher does that on a healthy chip, so nobody may be named on such a tape."""
         with careful(), self._beneath(step, "preflight"):
             prints = play(tape.program, tape.leaves.__getitem__)
         resolve(prints, tape.prints)
         first = next((i for i, seen in enumerate(tape.prints) if seen != prints[i]), None)
-        return first is None or first in tape.results, first is None
+        return first is None or first in tape.results
 
     def restate(self, sample: Sample, prints: list[Print]) -> Sample:
         """The sample with other prints in this rank's claim."""
@@ -129,14 +137,43 @@ class Player:
                 return Sample(tape, own, [theirs, mine])
         return Sample(tape, own, [])
 
+    def _fetch(
+        self, work: Work
+    ) -> tuple[list[Instruction], Callable[[int], torch.Tensor], list[list[int]]]:
+        def fetch(key: str) -> bytes:
+            raw = self.crew.board.fetch(work.rank, f"tape/{key}")
+            if digest(raw).hex() != key:  # playing this would put the witness in the wrong
+                raise PeerLostError(f"rank {work.rank} gave another tape than it claimed")
+            return raw
+
+        def leaf(number: int) -> torch.Tensor:
+            return torch.frombuffer(bytearray(fetch(digests[number])), dtype=torch.uint8)
+
+        program, digests, turns = json.loads(fetch(work.inputs))
+        return program, leaf, turns
+
 
 class TapeCourt(Court):
     def __init__(self, player: Player) -> None:
         super().__init__(player.crew)
         self._player = player
 
+    def _replay(self, case: Hearing, on_record: bool) -> Claim:
+        """Only a replay that gets what the tape itself got goes on record at once. Any other may
+        come from another kernel, and the judge would hold it against the witness."""
+        crew, work = self._crew, case.work
+        claim = super()._replay(case, on_record=False)
+        taped = crew.board.fetch(work.rank, f"taped/{work.inputs}") if on_record else b""
+        if claim.fingerprint == taped.decode():
+            crew.spool.claim(claim)
+        return claim
+
     def _redo(self, work: Work) -> Outcome:
         return self._player.replay(work)
+
+
+def _outcome_of(prints: list[Print], turns: Sequence[Sequence[int]]) -> Outcome:
+    return outcome([combine([prints[i] for i in turn]) for turn in turns], Claim.unchecked)
 
 
 def outcome(made: Sequence[int], checks: Claim.Checks) -> Outcome:

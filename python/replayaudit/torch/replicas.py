@@ -1,6 +1,7 @@
 """Who else holds what this rank holds. Their prints must be alike, which checks every bit."""
 
 import json
+from collections import Counter
 from collections.abc import Collection, Sequence
 
 import torch.distributed as dist
@@ -14,12 +15,20 @@ from replayaudit.evidence_pb2 import Grade
 from replayaudit.torch.prints import Print, combine
 from replayaudit.torch.state import State
 
+#: Updates with an operator that the replicas must agree on, before a vote on it can name a chip.
+#: One would not do, since a warm-up may start from a learning rate of 0.
+TRIALS = 2
+MAX_KERNELS = 100_000
+
 
 class Replicas:
     """Making it is a collective. Each vote sums to 0 over all ranks if the copies are alike."""
 
     def __init__(self, crew: Crew, state: State) -> None:
         self._crew, self._state = crew, state
+        self._agreed: Counter[str] = Counter()
+        #: The next update is likely to have operators that are `untried`.
+        self.on_trial = True
         ranks = set(_ranks(state))
         self._become([rank for rank in crew.roster.spread if rank in ranks])
         unsplit = list(state.whole_parameters()) if len(self.ranks) == 1 else []
@@ -36,6 +45,16 @@ class Replicas:
             for name, each in zip(names, prints, strict=True):
                 total += self._shared.get(name, 0) * draw(name, int(each))
         return total
+
+    def agreed_on(self, kernels: Collection[str]) -> None:
+        """Notes that all replicas got the same from an update with these operators."""
+        if len(self._agreed) < MAX_KERNELS:
+            self._agreed.update(kernels)
+        self.on_trial = self.untried(kernels)
+
+    def untried(self, kernels: Collection[str]) -> bool:
+        """Whether a healthy replica might have another kernel for one of these."""
+        return any(self._agreed[each] < TRIALS for each in kernels)
 
     def split_off(self, dissenters: Collection[int]) -> None:
         """If the job goes on, those that differ are nobody's replica any more."""

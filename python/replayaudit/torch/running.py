@@ -137,8 +137,10 @@ class Update:
         tape: Tape | None,
         screen: Screen | None,
         wary: bool,
+        redone: bool,
     ) -> None:
-        self._state, self._screen = state, screen
+        """Unless it is to be `redone`, its tape is only kept in case the replicas differ."""
+        self._state, self._screen, self.redone = state, screen, redone
         self._care: Callable[[], Any] = careful if wary else contextlib.nullcontext
         self.watch = UpdateWatch(tape, None)
         self.watch.given([inputs])
@@ -182,7 +184,7 @@ class Update:
     def again(self) -> list[Print]:
         """Does the update once more, on copies, and returns what its probes see."""
         tape = self.watch.tape
-        return play(tape.program, tape.leaves.__getitem__) if tape else []
+        return play(tape.program, tape.leaves.__getitem__) if tape and self.redone else []
 
 
 def _clone(tensor: Tensor) -> Tensor:

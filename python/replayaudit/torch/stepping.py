@@ -20,7 +20,7 @@ from replayaudit.steward import Steward, StoppedError
 from replayaudit.torch import fusing, saving
 from replayaudit.torch.disputes import TAPED_UPDATE, Statement, TapeInquest, sampled_work
 from replayaudit.torch.preflight import refuse, rehearse
-from replayaudit.torch.prints import Print, Slip, careful, combine, fingerprint, resolve
+from replayaudit.torch.prints import Print, Slip, careful, combine, fingerprint, local, resolve
 from replayaudit.torch.replaying import Beneath, Player, Sample
 from replayaudit.torch.replicas import Replicas
 from replayaudit.torch.running import Gradient, Run, Update
@@ -111,7 +111,8 @@ class Stepper:
         inputs = combine([*self.held, *run.gradients])
         context, screen = self._beneath(step, "update"), self._update_screen if tape else None
         self.guard.protect([])
-        self.update = Update(self._state, context, inputs, tape, screen, wary=step == 1)
+        redone, tape = bool(tape), tape or self._trial_tape()
+        self.update = Update(self._state, context, inputs, tape, screen, step == 1, redone)
         return run.result
 
     def close_update(self) -> None:
@@ -138,7 +139,6 @@ class Stepper:
         self._reopen(gradient)
         if not reasons or self.steward.quiet:
             if tape and not reasons:
-                self._player.vet(tape)
                 self.steward.replays_agreed()
             return run, Finding(spoiled=bool(reasons))
 
@@ -147,7 +147,7 @@ class Stepper:
             refuse(self.crew, advice)
         inquest = TapeInquest(self._player, reasons[0])
         if doubts.sample:
-            inquest.into_samples(doubts.sample, first, update=False)
+            inquest.into_samples(doubts.sample, first)
         if set(reasons) - {"disputes", "misprints"} and not (step == 1 and inquest.explained):
             self._examine_gradient(inquest, gradient, run.watch, bool(doubts.alarms), reasons)
         inquest.into_exhibit(gradient.exhibit)
@@ -246,7 +246,8 @@ class Stepper:
             update.reached(self.held)
         earlier = self._doubt_update(waiting)
         if update and (crew.step == self._first_step or self._sampling.at(crew.step)):
-            self._cross_check(earlier, update.watch.tape, TAPED_UPDATE, crew.step)
+            tape = update.watch.tape if update.redone else None
+            self._cross_check(earlier, tape, TAPED_UPDATE, crew.step)
         doubts = doubt()
         sums, state = self._count(earlier, doubts)
         changed = not update and crew.lineage.state not in ("", state)
@@ -263,8 +264,8 @@ class Stepper:
                 inquest = TapeInquest(self._player, "reopened")
                 inquest.into_reopened_update(reopened, update.watch, self.replicas.ranks)
                 self._respond(inquest.close(), repairable=True)
-            if earlier.sample and earlier.sample.tape and not reasons:
-                self._player.vet(earlier.sample.tape)
+            if "replicas" not in reasons:
+                self.replicas.agreed_on(update.watch.kernels)
             if reasons and not self.steward.quiet:
                 self._spoiled |= self._examine_update(update.watch, earlier, reasons).spoiled
             self._spoiled |= bool(reasons) and self.steward.quiet
@@ -293,7 +294,7 @@ class Stepper:
         resolve(self.held, watch.prints, watch.balance.prints, again, flags, *waiting)
         doubts = Doubts(exchange=watch.balance.total(), replicas=self.replicas.vote(self.held))
         doubts.strays = self._strays(self.crew.step, "update", watch)
-        if watch.tape:
+        if update.redone:
             if self._update_screen:
                 self._update_screen.finish()
             made = [combine([again[i] for i in turn]) for turn in watch.probes_by_turn()]
@@ -308,12 +309,13 @@ class Stepper:
 
     def _examine_update(self, watch: Watch, doubts: Doubts, reasons: list[str]) -> Finding:
         crew, inquest = self.crew, TapeInquest(self._player, reasons[0])
+        first = crew.step == self._first_step
         if doubts.sample:
-            inquest.into_samples(doubts.sample, crew.step == self._first_step, update=True)
+            inquest.into_samples(doubts.sample, first)
         said = Statement(crew.chip, watch.record(), failed=bool(doubts.alarms))
         inquest.into_tape(TAPED_UPDATE, said if said.failed else None, watch, vouch=False)
         if "replicas" in reasons:
-            self.replicas.split_off(inquest.into_replicas(said.record, self.replicas.ranks))
+            self.replicas.split_off(inquest.into_replicas(watch, self.replicas, first))
         if "exchange" in reasons:
             inquest.blame_exchange()
         finding = inquest.close()
@@ -375,6 +377,14 @@ class Stepper:
         length = max(1, round(count * self._stretch))
         start = draw(self._key, "stretch", step) % (count + length) - length + 1
         return self._tape(range(start + 1, start + 1 + length))
+
+    def _trial_tape(self) -> Tape | None:
+        """Lets a replica that dissents on untried operators show whether its kernels differ."""
+        if not self.replicas.on_trial:
+            return None
+        tensors = [*self._state.gradients(), *self._state.tensors().values()]
+        fits = sum(local(each).nbytes for each in tensors) <= self._settings.max_sample_bytes
+        return Tape(True, float("inf")) if fits else None
 
     def _update_tape(self, sampled: bool) -> Tape | None:
         return Tape(sampled, float("inf")) if self.replicas.too_few else None

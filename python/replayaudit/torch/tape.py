@@ -5,6 +5,7 @@ redoes the work of one shard or one stage, which no other rank holds. Tensors ar
 views of numbered storages, so that aliases, writes in place and alignment come out the same.
 """
 
+import sys
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any
@@ -14,13 +15,15 @@ from torch import Tensor
 from torch._ops import OpOverload
 from torch.multiprocessing.reductions import StorageWeakRef
 
-from replayaudit.digest import digest, draw
+from replayaudit.digest import digest
 from replayaudit.torch.prints import Print, fingerprint, tensors_in, unwatched
 
 #: An instruction is ["load", view, leaf], ["probe", view], or
 #: ["call", operator, args, kwargs, outputs' views, the generator's device and leaf]. All is JSON.
 Instruction = list[Any]
 Span = tuple[int, int]
+#: A generator's device and its state, for an operator that draws.
+Chance = tuple[torch.device, Tensor] | None
 
 #: These write their first argument without reading it.
 _OVERWRITING = {"copy_", "_foreach_copy_", "fill_", "zero_", "_foreach_zero_"}
@@ -51,13 +54,15 @@ def kernel_switches() -> list[object]:
         *(matmul.allow_fp16_reduced_precision_reduction, cudnn.benchmark),
         *(cudnn.enabled, mkldnn.enabled, torch.are_deterministic_algorithms_enabled()),
         torch.get_num_threads(),
+        sys.float_info.min / 2 == 0,  # denormals are flushed, as after loading -ffast-math code
     ]
 
 
 def demand_switches(expected: list[object]) -> None:
     if kernel_switches() != expected:
         raise RuntimeError(
-            "a replay would use other kernels: set torch.backends and the number of threads "
+            "a replay would use other kernels: set torch.backends, the number of threads and "
+            "the flushing of denormals (which code built with -ffast-math turns on as it loads) "
             "before the audit starts, and leave them"
         )
 
@@ -190,13 +195,26 @@ class Tape:
         raise _OpaqueError
 
 
-def play(
-    program: Sequence[Instruction], leaf: Callable[[int], Tensor], stir: int = 0
-) -> list[Print]:
-    """Runs a tape on this chip, and returns what its probes see.
+def run_operator(func: OpOverload, args: Any, kwargs: Any, chance: Chance) -> Any:
+    if not chance:
+        return func(*args, **kwargs)
+    generator = default_generator(chance[0])
+    with unwatched():
+        own = generator.get_state()
+        generator.set_state(chance[1])
+    try:
+        return func(*args, **kwargs)
+    finally:
+        with unwatched():
+            generator.set_state(own)
 
-    With a `stir` other than 0, the same kernels get slightly other numbers.
-    """
+
+def play(
+    program: Sequence[Instruction],
+    leaf: Callable[[int], Tensor],
+    run: Callable[[OpOverload, Any, Any, Chance], Any] = run_operator,
+) -> list[Print]:
+    """Runs a tape on this chip, and returns what its probes see."""
     storages: dict[int, torch.UntypedStorage] = {}
     last_use = {number: i for i, each in enumerate(program) for number in _storages_in(each)}
 
@@ -224,14 +242,12 @@ def play(
             match instruction:
                 case ["probe", view]:
                     prints.append(fingerprint(decode(view)))
-                    if stir:
-                        _stir(decode(view), draw(stir, index))
                 case ["load", view, number]:
                     with unwatched():
                         decode(view).copy_(leaf(number), non_blocking=True)
                 case ["call", name, args, kwargs, outputs, chance]:
                     state = chance and (torch.device(chance[0]), leaf(chance[1]))
-                    result = _call(name, decode(args), dict(decode(kwargs)), state)
+                    result = run(_operator(name), decode(args), dict(decode(kwargs)), state)
                     for view, tensor in zip(outputs, tensors_in(result), strict=True):
                         if view:
                             storages[view["view"][0]] = tensor.untyped_storage()
@@ -241,12 +257,6 @@ def play(
     return prints
 
 
-def kernels_of(program: Sequence[Instruction]) -> set[bytes]:
-    """Each operator with the types and layouts of its tensors, by which a kernel is chosen."""
-    calls = (each for each in program if each[0] == "call")
-    return {digest(call[1], repr([view[3:] for view in _views_in(call)])) for call in calls}
-
-
 def default_generator(device: torch.device) -> torch.Generator:
     if device.type == "cpu":
         return torch.default_generator
@@ -254,28 +264,9 @@ def default_generator(device: torch.device) -> torch.Generator:
     return generators[torch.cuda.current_device()]
 
 
-def _stir(tensor: Tensor, chance: int) -> None:
-    """Moves each value by a few ulps, as often up as down, so that its size stays as it was."""
-    if tensor.is_floating_point() and tensor.element_size() > 1:
-        start, stop = span_of(tensor)
-        factor = 1 + (-2, -1, 1, 2)[chance % 4] * torch.finfo(tensor.dtype).eps
-        tensor.as_strided([(stop - start) // tensor.element_size()], [1]).mul_(factor)
-
-
-def _call(name: str, args: Any, kwargs: Any, chance: tuple[torch.device, Tensor] | None) -> Any:
+def _operator(name: str) -> Any:
     namespace, operator, overload = name.split(".")
-    func = getattr(getattr(getattr(torch.ops, namespace), operator), overload)
-    if not chance:
-        return func(*args, **kwargs)
-    generator = default_generator(chance[0])
-    with unwatched():
-        own = generator.get_state()
-        generator.set_state(chance[1])
-    try:
-        return func(*args, **kwargs)
-    finally:
-        with unwatched():
-            generator.set_state(own)
+    return getattr(getattr(getattr(torch.ops, namespace), operator), overload)
 
 
 def roles(
@@ -328,12 +319,8 @@ def _union(known: list[Span], new: Span) -> list[Span]:
 
 
 def _storages_in(value: Any) -> Iterator[int]:
-    return (view[0] for view in _views_in(value))
-
-
-def _views_in(value: Any) -> Iterator[list[Any]]:
     if isinstance(value, list):
         for item in value:
-            yield from _views_in(item)
+            yield from _storages_in(item)
     elif isinstance(value, dict) and "view" in value:
-        yield value["view"]
+        yield value["view"][0]

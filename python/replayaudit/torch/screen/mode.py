@@ -87,7 +87,9 @@ class Screen(TorchDispatchMode):
             kind = "unknown"
         if func in _INTO:
             options, out = {}, kwargs["out"]
-            if any(isinstance(x, Tensor) and torch._C._is_alias_of(x, out) for x in args):  # type: ignore[attr-defined]
+            # Operands of another type are worked in theirs, and only then converted.
+            operands = (x for x in args if isinstance(x, Tensor))
+            if any(x.dtype != out.dtype or torch._C._is_alias_of(x, out) for x in operands):  # type: ignore[attr-defined]
                 kind = "unknown"
         elif kind != "unknown" and pure is not func and pure.overloadpacket not in _COPIES:
             with torch._C._DisableTorchDispatch():
