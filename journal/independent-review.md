@@ -135,7 +135,7 @@ was called clean and no verdict was lost or contradicted. **One healthy chip was
 | 11 | **A healthy chip is named.** With one healthy host, a wrong sum and a wrong copy of it, the panel has no majority. The healthy chip differs from the faulty one that stands for it, and marks its own copy as failed. If the job dies before that case closes, spare machines later convict it | `framed.py` | Fixed in b8e63f8; passes |
 | 12 | A wrong update went unnamed if the panel's first chip had another checksum of the sum but the same next state. Then nobody had its inputs, and there was no vote. It came with the single tally | *own-copy-and-bad-update*, *bad-checksum-heads-the-panel* | Fixed in b8e63f8; both pass |
 | 13 | In a tainted job, a repaired chip that errs within 200 steps of its conviction gets no second verdict, though the documents promised one | `repairs.py` | Now a documented limit, which the script allows |
-| 14 | A rescue accepted a damaged copy of the old state, so that chip's replays passed their checks. The vote still caught it | reading, then the spooled claims | Changed in b8e63f8; not run again |
+| 14 | A rescue accepted a damaged copy of the old state, so that chip's replays passed their checks. The vote still caught it | reading, then the spooled claims | Fixed in b8e63f8; those replays now fail |
 
 Reading found 11. No drawn scenario did, nor 360 seeds of `fuzz.py` with exactly those faults: the case must be heard
 again by two hosts that are neither named nor accused. Draws found 12 too, in 1 of 60 piled drills and 1 of 600 crowds.
@@ -150,8 +150,9 @@ again by two hosts that are neither named nor accused. Draws found 12 too, in 1 
 | `restarts.py` | 599 of 600. The other was the script's mistake: it expected a job to finish whose chip erred in every new replay |
 | `crowds.py` | 599 of 600; finding 12 |
 
-After them (b8e63f8 to 6a1b6b6), `framed.py`, 3,840 faults of `sweep.py`, 180 restarts, 240 crowds, 30 repairs and 54 of 58 drills
-passed. The other four reached their time limits while the load on 32 cores was 300 to 465: *old-disk-and-dead-leader* and the three
+After them (b8e63f8 to 3dadd0b), `framed.py`, 3,840 faults of `sweep.py`, 180 restarts, 240 crowds, 30 repairs and 67 of 72 drills
+passed. Piled 25 met a documented limit, a rollback to other data with `rescue` off, which `pile.py` now excuses.
+The other four reached their time limits while the load on 32 cores was 300 to 465: *old-disk-and-dead-leader* and the three
 about elections. They trained steadily at a sixth of their pace, broke no other check, and were not run again.
 *ledger-grows-under-faults* was first written with steps of 20 ms, which the generator could not keep at that load; its run was void.
 

@@ -46,3 +46,9 @@ def scenario(seed):
         "corruption": faults,
         "event": events,
     }
+
+
+def excuses(drawn):
+    """docs/promises.md: with other data and no checkpoint of the step before, a case stays open."""
+    if not drawn["run"][0]["rescue"] and any("data_seed" in event for event in drawn["event"]):
+        yield "^r: P3"

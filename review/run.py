@@ -116,7 +116,7 @@ def scenarios(arguments):
             first, _, last = argument.lstrip("cp").partition("-")
             for seed in range(int(first), int(last or first) + 1):
                 scenario = source.scenario(seed)
-                excuses = combine.excuses(scenario) if source is combine else []
+                excuses = source.excuses(scenario) if source is not draw else []
                 allowed = "".join(f"# allow: {excuse}\n" for excuse in excuses)
                 yield scenario["name"], allowed + draw.toml(scenario)
 
