@@ -33,12 +33,16 @@ We took it all for starvation. **A wrong guess**: one was a bug in the node, and
   itself, and an ordinary build took memory until it hit the limit we had set, which no `recover` survives. Checking the tree
   first would have kept a backup from saving what precedes the damage. So `database.go` reads the pages itself, as slices. A running
   etcd still trusts its file and may die of rot, but the next start finds the damage and fetches a good copy.
-- **The two tests of early elections raced raft's timer.** Now it is an hour away in them, so a stall can neither cause an election nor
-  hide one. Two planted bugs show that they still notice.
+- **The two tests of early elections raced raft's timer.** Now it is an hour away in them, so a stall cannot cause
+  an election. Planted bugs show that they still notice. We also dropped the limit of 0.6 s on one try in ten; an independent check
+  showed that an election of 1.5 s then passed, so it is back (2e3ad4b).
 - **The test of released pages had only one chance.** etcd serves its last write from a cache until the next, so later rounds
   mapped nothing to release. Spoiling the first round made it wait its full 30 s. It now empties that cache first.
-- **The failing disk was starvation**, as far as we can tell. It needs 17 appends of 1 MiB, and each one that we timed went through. The harness
-  sent them as JSON, and no longer does. The test of rot compared 16 MiB a byte at a time. No limit was raised.
+- **The failing disk was starvation.** It needs 17 appends of 1 MiB in 30 s. With six copies on one core they went through evenly, 1 to 1.8 s
+  apart. The harness sent them as JSON, and no longer does. The test of rot compared 16 MiB a byte at a time. No limit was raised.
+
+The suite then passed on 2 cores, and so did six copies on 8. Six more, at a load of 400, **all still timed out on the failing disk**. One also
+lost its new leader after 250 ms, we think to a slower heir. Raft's timer mends that, but the new test had taken it away. It now counts that as a failed try.
 
 ## New combinations
 

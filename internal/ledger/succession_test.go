@@ -22,18 +22,16 @@ func (n *node) leads() bool { return n.status().Leader == n.Peer }
 // elect does the timer's job, until all nodes serve.
 func (c *cluster) elect() {
 	turn := 0
-	eventually(c.t, "a leader", func() bool {
-		led := slices.ContainsFunc(c.nodes, (*node).leads)
-		if !led {
+	eventually(c.t, "all nodes to serve", func() bool {
+		if !slices.ContainsFunc(c.nodes, (*node).leads) {
 			c.nodes[turn%len(c.nodes)].do(request{Op: "stand"})
 			turn++
 		}
-		return led
+		return !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.do(request{Op: "head", Stream: "s"}).Err != "" })
 	})
-	c.awaitReady(c.nodes...)
 }
 
-// One success is proof. The other tries are for a split vote, or a busy machine.
+// One success is proof. The other tries are for a busy machine, where heirs may split the vote or unseat the winner.
 func TestADeadLeaderIsReplacedWithoutRaftsTimer(t *testing.T) {
 	t.Parallel()
 	const tries = 10
@@ -45,12 +43,13 @@ func TestADeadLeaderIsReplacedWithoutRaftsTimer(t *testing.T) {
 		roles[0].write("before")
 		began := time.Now()
 		c.kill(roles[0])
-		for !slices.ContainsFunc(roles[1:], (*node).leads) && time.Since(began) < patience/tries {
-			time.Sleep(leaderPoll)
-		}
-		if time.Since(began) < beforeTimer {
-			roles[1].write("after")
-			return
+		served := false
+		for ; !served && time.Since(began) < patience/tries; time.Sleep(leaderPoll) {
+			resp := roles[1].do(request{Op: "append", Stream: "after"})
+			served = resp.Err == "" || resp.Conflict // a conflict, too, has been through a majority's logs
+			if served && time.Since(began) < beforeTimer {
+				return
+			}
 		}
 		c.start(roles[0])
 		c.elect()
