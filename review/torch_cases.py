@@ -241,6 +241,21 @@ class LibraryChangedBetweenProofs(DataChangedInTensor):
         yield from innocents(run)
 
 
+class TableChangedBeforeProof(DataChangedInTensor):
+    """The step reads a table that is no argument, weight or buffer. One rare row is edited."""
+
+    def build(self):
+        self.table = torch.ones(2, 16)
+        self.table[1] += self.host[0] == "v"
+        return super().build()
+
+    def batch(self):
+        return Job.batch(self), torch.tensor([int((self.rank, self.step) == (2, 5))])
+
+    def gradient(self, batch):
+        super().gradient(batch[0] * self.table[batch[1]])
+
+
 class DataclassEditedInPlace(Job):
     """The step masks a rare value in its batch, as it may a tensor's. Then another chip errs."""
 
@@ -260,6 +275,8 @@ class DataclassEditedInPlace(Job):
     def check(self, run):
         run.train()
         yield from innocents(run, "h2")
+        if "h2" not in run.named():
+            yield "the faulty chip was not named"
 
 
 class ProofIsWrittenWrongly(Job):
@@ -457,6 +474,23 @@ class ShardsInMixedPrecisionWithValidation(BatchNormWithValidation):
         for last, half in enumerate(batch.chunk(2)):
             self.model.set_requires_gradient_sync(bool(last))
             super().gradient(half)
+
+
+class BatchEditedInPlace(Same):
+    """Each run of the step changes its batch again, and the update reads what is left."""
+
+    def batch(self):
+        self.last = Batch(super().batch())
+        return self.last
+
+    def gradient(self, batch):
+        super().gradient(batch.rows.mul_(0.5))
+
+    def update(self):
+        scale = self.last.rows.abs().mean()
+        dist.all_reduce(scale)
+        self.model.module[0].bias.grad.mul_(scale)
+        super().update()
 
 
 class ScalesIntoWiderBuffer(Same):

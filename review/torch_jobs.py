@@ -138,7 +138,7 @@ class Run:
             agent.wait()
         said = subprocess.run([BINARY, what, self.name, "--json", *to], capture_output=True).stdout
         (self.root / f"{what}.json").write_bytes(said)
-        return json.loads(said or "{}").get(what, [])
+        return json.loads(said).get(what, [])
 
     def note(self, line):
         with open(self.root / "record.txt", "a") as record:
@@ -151,11 +151,12 @@ def wait(done):
         time.sleep(0.1)
 
 
-def review(name, service):
+def review(name):
     job = getattr(torch_cases, name)()
-    run = Run(name, job, service)
-    broken = list(job.check(run))
-    run.note(f"named {run.named()}; {run.grades()}")
+    with serving() as service:  # its own, since a chip named in one run is no witness in another
+        run = Run(name, job, service)
+        broken = list(job.check(run))
+        run.note(f"named {run.named()}; {run.grades()}")
     record = (run.root / "record.txt").read_text()
     print(f"{'FAIL' if broken else 'ok'} {name} {'; '.join(broken)}\n{record}", end="", flush=True)
     sys.exit(bool(broken))
@@ -181,12 +182,11 @@ def serving():
 if __name__ == "__main__":
     torch.optim.SGD([torch.zeros(1)])  # its imports are slow, so do them before the forks
     names, at_once = sys.argv[1:] or torch_cases.names(), int(os.environ.get("AT_ONCE", 3))
-    with serving() as address:
-        cases = [FORK.Process(target=review, args=(name, address)) for name in names]
-        for case in cases:
-            wait(lambda: sum(each.is_alive() for each in cases) < at_once)
-            case.start()
-        for case in cases:
-            case.join()
+    cases = [FORK.Process(target=review, args=(name,)) for name in names]
+    for case in cases:
+        wait(lambda: sum(each.is_alive() for each in cases) < at_once)
+        case.start()
+    for case in cases:
+        case.join()
     print(f"{sum(not case.exitcode for case in cases)} of {len(cases)} passed; see {OUT}")
     sys.exit(any(case.exitcode for case in cases))
