@@ -83,7 +83,23 @@ cannot show what a *healthy* host does when the job or the fleet is odd. Most of
 | `ProofIsWrittenWrongly` | A proof whose files were spoilt was rightly tainted, but every later proof started from it and failed | not run |
 | `screen_edges.py` | A false alarm for a bfloat16 `mul` with a float32 `out=`. A job that has one still ran | not run |
 
+## After the fixes
+
+0a7ff36 and 796e3c4 mended every case above, and none was weakened. New cases aimed at those fixes found two that
+still **name a healthy chip**, and that fail at 796e3c4:
+
+| case | finding |
+|---|---|
+| `OtherKernelIdleAtFirst` | The replicas' vote trusts an operator after two updates that agreed. If it got only zeros in those, another build is named in the third |
+| `TableChangedBeforeProof` | A tensor that is no argument, weight or buffer is not fingerprinted. If a rare row of it is edited, `verify` names the chip that read it |
+
+`llamas.py 201-230` passed at 2984776. In two of those drills a flipped sign or top bit of an exponent, in attention's output, was followed by
+a `screened` checkpoint. The default level checks one attention call in four, so that is allowed.
+
 ## The review's own mistakes
+
+At first all cases shared one service and the same names of hosts. Two cases then once failed to name their culprit,
+probably because their witnesses had been named in other cases. That could have hidden a finding too. Each case now has its own service.
 
 `HiddenFlipAfterRestart` first flipped a bit that later rounding hid. The run ended on the fault-free state,
 and `verify` called it clean: it compares what a chip hands on, and not each operator. The case now

@@ -112,6 +112,41 @@ class OtherKernelInReplicasUpdate(Mixed):
         super().update()
 
 
+class OtherKernelIdleAtFirst(Mixed):
+    """The update's kernel gets only zeros in two steps, as in a warm-up or a frozen start."""
+
+    def update(self):
+        for each in self.model.parameters():
+            each.grad.copy_(third(each.grad * (self.step > 2)))
+        super().update()
+
+
+class OtherKernelAsWitness(Mixed):
+    """Stage 0 first uses the kernel in the very step in which its chip errs."""
+
+    ranks = 3
+
+    def wrap(self, layers):
+        return nn.ModuleDict({f"stage{self.rank}": layers})
+
+    def gradient(self, batch):
+        batch = third(batch) if (self.rank, self.step) == (0, 5) else batch
+        self.model[f"stage{self.rank}"](batch).square().mean().backward()
+
+    def fault(self, step, during):
+        if (self.host, step, during) == ("h0", 5, "train"):
+            return Flip("mm", 28)
+
+    def check(self, run):
+        if run.train()[0].startswith("finished"):
+            yield "the error was not seen"
+        yield from innocents(run, "h0")
+
+
+class OtherKernelAsOneOfThreeWitnesses(OtherKernelAsWitness):
+    ranks = 4
+
+
 class OtherKernelInShardsUpdate(OtherKernelInReplicasUpdate):
     def wrap(self, layers):
         return fully_shard(layers)
@@ -187,6 +222,26 @@ class OneShardIsEditedThroughNumpy(Job):
         if self.rank == 0:
             self.model[0].weight.grad.to_local().numpy()[0] = 0
         super().update()
+
+
+class ReplicaErrsInFirstUpdate(Job):
+    """A one-off, while the vote does not yet trust the update's operators."""
+
+    at = 1
+
+    def fault(self, step, during):
+        if (self.host, step, during) == ("h2", self.at, "update"):
+            self.at = 0
+            return Flip("sqrt", 12)
+
+    def check(self, run):
+        run.train()
+        if run.named() != ["h2"]:
+            yield "the faulty chip alone was not named"
+
+
+class ReplicaErrsInSecondUpdate(ReplicaErrsInFirstUpdate):
+    at = 2
 
 
 # Verify.

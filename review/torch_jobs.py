@@ -127,6 +127,8 @@ class Run:
         return said
 
     def _ask(self, what):
+        if not any(self.root.glob("run/attempt-*")):  # refused before the service heard of it
+            return []
         spools, to = self.root / "spools", ["--service", self.service]
         agents = [
             subprocess.Popen([BINARY, "agent", "--spool", each, *to], stderr=subprocess.DEVNULL)
