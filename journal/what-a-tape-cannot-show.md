@@ -41,6 +41,10 @@ longer spooled before that.
 | Tape only the first | On paper. It may be skipped, or have a learning rate of 0 |
 | **Count agreed updates for each operator; tape on the host until there are two** | Each agreed update is a comparison of those very hosts on other numbers. The tape is read only on dissent |
 
+The review then gave a custom kernel only zeros for two updates, and got its host named in the third. Counting further would only
+move that. Taping every such update would slow sound steps (on paper), so agreement no longer vouches for a custom operator: without a
+tape its dissent is unresolved. PyTorch's own operators also have the comparison of set-ups behind them.
+
 Flushing denormals is now among the switches that hosts must share, and is read again in each step, since loading a library can turn it on.
 
 ## Wrong fingerprints

@@ -68,6 +68,8 @@ def job(rank, coordinator, root, where):
             audited(torch.randn(8, 16), done + 1)
             if where == f"update {done + 1}":
                 inner.weight.grad.copy_(third(inner.weight.grad))
+            if where == "idle at first":
+                inner.weight.grad.copy_(third(inner.weight.grad * (done >= 4)))
             if where == "shard" and rank == 0:
                 inner.weight.grad.to_local().numpy()[0] = 0
             optimizer.step()
@@ -95,7 +97,8 @@ def run(root, where, *faults):
         ("stage", "Their kernels differ"),
         ("update 1", "Their kernels differ"),
         ("update 2", "Their kernels differ"),
-        ("update 5", "had not compared"),
+        ("update 5", "new or custom operators"),
+        ("idle at first", "new or custom operators"),
         ("denormals", "flushing of denormals"),
         ("shard", "NumPy"),
     ],

@@ -184,8 +184,10 @@ class TapeInquest(Inquest):
         majority = majority_of(panel)
         differs = mine.fingerprint != majority.fingerprint
         if not self.explained:  # by a tape, where the replicas are too few to be witnesses
-            untried = differs and mine.work == majority.work and replicas.untried(update.kernels)
-            problem = self._try_kernels(update if untried else None, mine, majority)
+            # A custom kernel may have had only zeros so far, and no set-up shows its build.
+            unsure = update.custom or replicas.untried(update.kernels)
+            dissents = differs and mine.work == majority.work
+            problem = self._try_kernels(update if unsure and dissents else None, mine, majority)
             if first:
                 refuse(crew, problem)
             if not self.doubt(f"{crew.chip.name}: {problem}", crew.chip if problem else None):
@@ -228,7 +230,7 @@ class TapeInquest(Inquest):
         """A collective. Says why this replica's dissent on its `update` may be no fault, or ""."""
         crew, problem, pair = self._crew, "", list[Claim]()
         if update:
-            problem = "it dissents on an update with operators that the replicas had not compared"
+            problem = "it differs from its replicas in an update with new or custom operators"
         if update and update.tape:
             inputs = self._player.offer(update.tape, update.probes_by_turn())
             work = crew.work(TAPED_UPDATE, inputs, crew.rank)

@@ -68,6 +68,7 @@ class Watch(TorchDispatchMode):
         #: What it ran. The set-up vouches for PyTorch's own operators whatever their shapes.
         self.kernels: set[str] = set()
         self.collectives: set[str] = set()
+        self.custom = False  #: some operator was not PyTorch's own
         self._course = xxhash.xxh3_64()
         self._was_made: list[bool] = []
         self._probes: list[int] = []
@@ -140,6 +141,7 @@ class Watch(TorchDispatchMode):
             return self._communicate(func, args, kwargs)
         name = func.__name__
         self._course.update(f"{name}{_constants((*args, *kwargs.items()))}".encode())
+        self.custom |= func.namespace != "aten"
         self.kernels.add(name if func.namespace == "aten" else _with_shapes(func, args, kwargs))
         if self.tape and self.tape.wants(self.operators):
             return self.tape.call(func, args, kwargs)
