@@ -91,7 +91,7 @@ still **name a healthy chip**, and that fail at 796e3c4:
 | case | finding |
 |---|---|
 | `OtherKernelIdleAtFirst` | The replicas' vote trusts an operator after two updates that agreed. If it got only zeros in those, another build is named in the third. [Since fixed](what-a-tape-cannot-show.md) |
-| `TableChangedBeforeProof` | A tensor that is no argument, weight or buffer is not fingerprinted. If a rare row of it is edited, `verify` names the chip that read it |
+| `TableChangedBeforeProof` | A tensor that is no argument, weight or buffer is not fingerprinted. If a rare row of it is edited, `verify` names the chip that read it. [Since fixed](what-verify-may-hold-against-a-chip.md) |
 
 `llamas.py 201-230` passed at 2984776. In two of those drills a flipped sign or top bit of an exponent, in attention's output, was followed by
 a `screened` checkpoint. The default level checks one attention call in four, so that is allowed.

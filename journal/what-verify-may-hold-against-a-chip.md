@@ -14,6 +14,10 @@ Reading that code showed a second hole. Each tensor was cloned by itself, so inp
 tensor no longer overlapped in a second run, and masking one in place gave another gradient. A second run now
 gets the same memory, with the old values put back. A sound step still pays for one copy.
 
+We took that for the whole class, wrongly: the review then edited one row of a table that the step reads without
+being given it. Fingerprinting such tensors would cost every sound step a pass over, say, a frozen teacher. Instead the
+disputed step's tape shows whether it read one, and then nobody is named. Such a job can still be proved `clean`.
+
 ## Code and kernels
 
 The course now covers every constant argument, also strings, types and lists. That alone would not do: it leaves out

@@ -45,6 +45,7 @@ def job(rank, coordinator, root, flaw, verify=0):
     torch.manual_seed(0)
     gloo.connect(coordinator, rank, 3)
     model = nn.Linear(8, 8)
+    model.register_buffer("ones", torch.ones(5, dtype=torch.int64))
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
     torch.manual_seed(rank)
     if flaw == "file" and rank == 1:
@@ -53,12 +54,15 @@ def job(rank, coordinator, root, flaw, verify=0):
     flip = FlipOnce("mm" if flaw == "product" else "allreduce_")
     when = (3, "train") if flaw == "product" and rank == 1 else flaw
 
+    table = torch.tensor([1, 1, 1, 1, 2 if flaw == "table" else 1])
+
     def forward_backward(batch, step):
         if rank < 2:
             batch = nn.functional.gelu(batch, approximate="tanh" if flaw == "option" else "none")
             batch = batch.T if flaw == "view" else batch[:]
         if (rank, step) == (2, 4):
             batch = third(batch)
+        batch = batch * (table if rank == 0 else model.ones)[step]
         model(batch).square().sum().backward()
         for each in model.parameters():
             dist.all_reduce(each.grad)
@@ -104,6 +108,7 @@ def test_nothing_on_the_verifiers_side_is_held_against_a_sound_run(tmp_path):
         "option": "code is not what it was",
         "view": "have not matched before",
         "kernel": "have not matched before",
+        "table": "no argument, weight or buffer",
         (4, "train"): "nothing proves the original wrong",
         (4, "update"): "nothing proves the original wrong",
     }.items():

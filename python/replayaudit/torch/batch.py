@@ -41,6 +41,9 @@ class Batch:
         prints = [fingerprint(a) if isinstance(a, Tensor) else draw(a.tobytes()) for a in arrays]
         return [draw(repr(self._outline)), *prints]
 
+    def tensors(self) -> list[Tensor]:
+        return [array for array, _ in self._kept if isinstance(array, Tensor)]
+
     def now(self) -> "Batch":
         """With the values that the last run left in its arrays."""
         return Batch(self._call, self._audited)

@@ -43,7 +43,7 @@ class Gradient:
         self, state: State, beneath: Beneath, step: int, function: Callable[..., Any], call: Any
     ) -> None:
         self._state, self._beneath, self._step, self._function = state, beneath, step, function
-        self._batch, self._first_call = Batch(call, state.holders), call
+        self.batch, self._first_call = Batch(call, state.holders), call
         self._chance = state.chance()
         self._buffers = {name: _clone(local(each)) for name, each in state.buffers().items()}
         # Usually all None. If not, the job may be adding to them.
@@ -60,10 +60,10 @@ class Gradient:
         if self._runs:
             self.rewind()
         self._runs += 1
-        args, kwargs = self._first_call or self._batch.again()
+        args, kwargs = self._first_call or self.batch.again()
         self._first_call = None
         watch = Watch(tape, Sums(state.device) if screen else None)
-        watch.given(self._batch.prints() + prints_of([self._chance["torch"], state.buffers()]))
+        watch.given(self.batch.prints() + prints_of([self._chance["torch"], state.buffers()]))
         if screen:
             screen.on_wrong = self._keep_operator
         with self._beneath(self._step, during), screen or contextlib.nullcontext(), watch:
@@ -111,7 +111,7 @@ class Gradient:
         state, parameters = self._state, self._state.parameters.values()
         gradients = [None if p.grad is None else _clone(p.grad) for p in parameters]
         buffers = {name: _clone(local(each)) for name, each in state.buffers().items()}
-        chance, batch = state.chance(), self._batch.now()
+        chance, batch = state.chance(), self.batch.now()
         yield
         batch.again()
         for parameter, gradient in zip(parameters, gradients, strict=True):

@@ -13,7 +13,7 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
 
 from replayaudit.digest import draw
-from replayaudit.torch.prints import Print, fingerprint, local, resolve
+from replayaudit.torch.prints import Print, fingerprint, local, resolve, tensors_in
 from replayaudit.torch.tape import default_generator
 
 
@@ -49,6 +49,15 @@ class State:
         """The job's objects whose state this is."""
         modules = (module for model in self.models for module in model.modules())
         return [*modules, *self.optimizers, *self._extra.values()]
+
+    def all_tensors(self) -> list[Tensor]:
+        """Those that a checkpoint restores or a step's record covers."""
+        small = [list(group.values()) for groups in self.settings() for group in groups]
+        small += [list(getattr(each, "__dict__", {}).values()) for each in self._extra.values()]
+        modules = (each for each in self._extra.values() if isinstance(each, nn.Module))
+        small += [list(each.state_dict().values()) for each in modules]
+        large = *self.tensors().values(), *self.buffers().values(), *self.gradients()
+        return [*large, *tensors_in(small)]
 
     def whole_parameters(self) -> dict[str, Tensor]:
         return {name: p for name, p in self.parameters.items() if not isinstance(p, DTensor)}

@@ -6,7 +6,7 @@ views of numbered storages, so that aliases, writes in place and alignment come 
 """
 
 import sys
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -16,7 +16,7 @@ from torch._ops import OpOverload
 from torch.multiprocessing.reductions import StorageWeakRef
 
 from replayaudit.digest import digest
-from replayaudit.torch.prints import Print, fingerprint, tensors_in, unwatched
+from replayaudit.torch.prints import Print, fingerprint, local, tensors_in, unwatched
 
 #: An instruction is ["load", view, leaf], ["probe", view], or
 #: ["call", operator, args, kwargs, outputs' views, the generator's device and leaf]. All is JSON.
@@ -38,6 +38,8 @@ class _Storage:
     number: int
     alive: StorageWeakRef  #: keeps its address from being used for another storage
     known: list[Span] = field(default_factory=list)  #: bytes that a player has too
+    loaded: bool = False
+    written: bool = False  #: by an operator or a collective, while the tape was recorded
 
 
 def reads_values(func: OpOverload) -> bool:
@@ -111,12 +113,22 @@ class Tape:
                 raw.set_(tensor.untyped_storage(), start, [stop - start], [1])
             self.program.append(["load", self._view(raw), self._keep(raw)])
             storage.known[:] = _union(storage.known, (start, stop))
+            storage.loaded = True
         return self._view(tensor)
 
     def forget(self, tensor: Tensor) -> None:
         """Something that is not on the tape wrote this tensor, so its next reader loads it."""
         if tensor.layout == torch.strided:
             self._storage(tensor).known.clear()
+            self._storage(tensor).written = True
+
+    def reads_beyond(self, tensors: Iterable[Tensor]) -> bool:
+        """Whether it read something that the job keeps, did not make, and is none of these."""
+        known = {each.untyped_storage()._cdata for each in map(local, tensors) if _plain(each)}
+        return any(
+            each.loaded and not (each.written or key in known or each.alive.expired())
+            for key, each in self._storages.items()
+        )
 
     def call(self, func: OpOverload, args: Sequence[Any], kwargs: dict[str, Any]) -> Any:
         """Runs an operator, and writes it down."""
@@ -148,6 +160,7 @@ class Tape:
         )
         for tensor in filter(_plain, {id(t): t for t in (*outputs, *written)}.values()):
             self._storage(tensor).known[:] = _union(self._storage(tensor).known, span_of(tensor))
+            self._storage(tensor).written = True
             if self.thorough:
                 self.results.add(self.probe(tensor))
         return result

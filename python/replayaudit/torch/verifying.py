@@ -3,6 +3,8 @@
 import json
 from pathlib import Path
 
+from torch import Tensor
+
 from replayaudit.crew import Crew
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Grade, Work
@@ -106,6 +108,7 @@ class Verifier(Stepper):
             nonlocal steady
             again = gradient.run("train", self._evidence_tape() if taped else None).watch
             resolve(again.prints)
+            self._demand_known_inputs(inquest, again.tape, gradient.batch.tensors())
             steady &= again.record() == watch.record()
             return again
 
@@ -126,6 +129,7 @@ class Verifier(Stepper):
         said = self._statement("update")
         inquest = TapeInquest(self._player, "strays")
         self._demand_same_job(inquest, said.record, watch)
+        self._demand_known_inputs(inquest, watch.tape if doubts.strays else None, [])
         inquest.into_tape(TAPED_UPDATE, said if doubts.strays else None, watch, vouch=True)
         # An update is not run again, so a sum that differs in it may be our own mistake.
         raise StoppedError(inquest.close()) if inquest.explained else self._undecided(_UNPROVED)
@@ -149,6 +153,15 @@ class Verifier(Stepper):
             raise self._undecided(
                 "its operators have not matched before in this proof, so a library or a kernel "
                 "may have changed; try again with the original's, on other machines"
+            )
+
+    def _demand_known_inputs(
+        self, inquest: TapeInquest, tape: Tape | None, batch: list[Tensor]
+    ) -> None:
+        """A collective. The trail cannot tell whether any other tensor is what it was."""
+        if inquest.anyone(bool(tape and tape.reads_beyond(batch + self._state.all_tensors()))):
+            raise self._undecided(
+                "it reads a tensor that is no argument, weight or buffer, which may have changed"
             )
 
     def _undecided(self, reason: str) -> StoppedError:
