@@ -232,6 +232,16 @@ def test_a_damaged_copy_of_the_old_state_is_never_trusted(
     assert (run if policy == "repair" else Run(tmp_path, resume=rescue)).sha256 == fault_free
 
 
+def test_a_rescue_does_not_accept_a_damaged_copy_of_the_old_state(tmp_path, monkeypatch):
+    adopted, adopt = [], Model.adopt
+    monkeypatch.setattr(Model, "adopt", lambda m: adopted.append(adopt(m)) or adopted[-1])
+    damage = fault("any", ["h1w0"], buffer="old_state")
+    run = Run(tmp_path, damage, fault("weight_grad"), on_named="replace_and_resume")
+    assert len(run.record.of("injected")) == 2
+    assert run.grades[5] == "clean"
+    assert {state.hex() for state in adopted} <= {e.report.lineage.state for e in run.evidence}
+
+
 def test_a_bad_copy_at_the_head_of_the_panel_hides_no_wrong_update(tmp_path):
     """The copy's lowest bit is rounded away, so that chip's next state is the majority's."""
     faults = fault("reduced_grad", ["h0w0"]), fault("any", ["h0w0"], buffer="checksum", steps=[7])
