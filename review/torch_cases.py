@@ -569,6 +569,144 @@ class WideAutocast(Same):
         loss.backward()
 
 
+# Aimed at the last fixes. Those that docs/promises.md lists as broken still fail.
+
+
+class OtherKernelOnTwoHosts(OtherKernelIdleAtFirst):
+    ranks = 5
+
+    def build(self):
+        global OTHER_BUILD
+        OTHER_BUILD = self.host in ("h0", "h1")
+        return Job.build(self)
+
+
+class OtherLibraryClipsInUpdate(Job):
+    """Host 1 has another release of a Python library, whose clipping adds another epsilon.
+
+    All operators are PyTorch's own, and nothing is clipped before step 5.
+    """
+
+    def batch(self):
+        return super().batch() * (9 if self.step == 5 else 0.01)
+
+    def update(self):
+        gradients = [each.grad for each in self.model.parameters()]
+        norm = torch.stack([each.norm() for each in gradients]).norm()
+        factor = (0.5 / (norm + (1e-8 if self.host == "h1" else 1e-6))).clamp(max=1)
+        for each in gradients:
+            each.mul_(factor)
+        super().update()
+
+
+class TruncationChangedBeforeProof(DataChangedInTensor):
+    """The script now keeps the end of a long sample, not its start. One sample is long."""
+
+    def batch(self):
+        rows = Job.batch(self)
+        return torch.cat([rows, -rows / 2]) if (self.rank, self.step) == (2, 5) else rows
+
+    def gradient(self, batch):
+        super().gradient(batch[-8:] if self.host[0] == "v" else batch[:8])
+
+
+class Loader:
+    """Like most loaders, it saves its place and not its data."""
+
+    def __init__(self, table):
+        self.table = table
+
+    def state_dict(self):
+        return {}
+
+    def load_state_dict(self, state):
+        pass
+
+
+class TableInExtraChangedBeforeProof(TableChangedBeforeProof):
+    """The table belongs to an object in `extra`, whose `state_dict` leaves it out."""
+
+    def build(self):
+        built = super().build()
+        self.options = {"extra": {"loader": Loader(self.table)}}
+        return built
+
+
+class TableInModuleChangedBeforeProof(TableChangedBeforeProof):
+    """The table is registered as the documents say, so the checkpoint restores it."""
+
+    def build(self):
+        built = super().build()
+        teacher = nn.Module()
+        teacher.register_buffer("table", self.table)
+        self.options = {"extra": {"teacher": teacher}}
+        return built
+
+    def check(self, run):
+        run.train()
+        if run.verify("attempt-1-step-6")[0] != "proved":
+            yield "a sound checkpoint was not proved"
+        yield from innocents(run)
+
+
+class TableClampedAndChangedBeforeProof(TableChangedBeforeProof):
+    """The step also writes the table, as an embedding with `max_norm` does. No value changes."""
+
+    def gradient(self, batch):
+        self.table.clamp_(max=9)
+        super().gradient(batch)
+
+
+class ExtraEditedInStep(DataclassEditedInPlace):
+    """The step scales by a running peak that is kept in `extra`. It first moves in step 5."""
+
+    def build(self):
+        self.scale = nn.Module()
+        self.scale.register_buffer("peak", torch.tensor(6.0))
+        self.options = {"extra": {"scale": self.scale}}
+        return super().build()
+
+    def batch(self):
+        return super().batch(), self.scale
+
+    def gradient(self, batch):
+        rows, peak = batch[0].rows, batch[1].peak
+        Job.gradient(self, rows / peak)
+        peak.copy_(peak.maximum(rows.amax()))
+
+
+class HiddenFlipInShardsGradient(HiddenFlipAfterRestart):
+    def wrap(self, layers):
+        fully_shard(layers[0])
+        return fully_shard(layers)
+
+
+class HiddenFlipInNumpyBatch(HiddenFlipAfterRestart):
+    def batch(self):
+        return {"rows": super().batch().numpy()}
+
+    def gradient(self, batch):
+        super().gradient(torch.from_numpy(batch["rows"]))
+
+
+class HiddenFlipWithScalerAndBatchNorm(HiddenFlipAfterRestart):
+    def layers(self):
+        return nn.Sequential(nn.Linear(16, 16), nn.BatchNorm1d(16), nn.Dropout(), nn.Linear(16, 4))
+
+    def build(self):
+        self.scaler = torch.amp.GradScaler("cpu")
+        self.options = {"screen": None, "extra": {"scaler": self.scaler}}
+        return super().build()
+
+    def gradient(self, batch):
+        self.scaler.scale(self.model(batch).square().mean()).backward()
+
+    def update(self):
+        self.scaler.step(self.optimizer)
+        self.scaler.update()
+        self.optimizer.zero_grad()
+
+
 def names():
     cases = (name for name, each in globals().items() if Job in getattr(each, "__mro__", ())[1:])
     return [name for name in cases if name not in ("Mixed", "Same")]
