@@ -43,3 +43,15 @@ failure would leave a window for a crash, so a proof now counts by a file that i
 same checkpoint again: the service keeps that path tainted, so the error says to verify a later one.
 
 `test_torch_batch.py` and `test_torch_verify.py` hold these cases.
+
+## Five more ways to name a healthy chip
+
+A last review found these; each is a case in `review/torch_cases.py`.
+
+| case | fix | price |
+|---|---|---|
+| `OtherLibraryClipsInUpdate` | The course is among the inputs of a replica's claim | A faulty replica that also takes another course is not named |
+| `TruncationChangedBeforeProof` | Views and their constants are in the course | One more hash for each view; not timed |
+| `TableInExtraChangedBeforeProof` | Only tensors in a `state_dict` of `extra`, and a scaler's, count as known | |
+| `TableClampedAndChangedBeforeProof` | An operator's write no longer excuses a read of older bytes | A step that reads a scratch tensor's old bytes names nobody in `verify` |
+| `ExtraEditedInStep` | The tensors that `extra` saves are among what a chip is given | A `state_dict()` and a pass over them in each step; not timed. Restoring them would take a copy too |

@@ -223,7 +223,8 @@ class TapeInquest(Inquest):
         return self.finding
 
     def _replica_claim(self, record: Record, replicas: Sequence[int]) -> Claim:
-        work = self._crew.work(Work.update, digest(*record.given), replicas[0])
+        """A replica that took another course ran other code, so it has no vote."""
+        work = self._crew.work(Work.update, digest(record.course, *record.given), replicas[0])
         return self._crew.claim(work, outcome(record.made, Claim.unchecked))
 
     def _try_kernels(self, update: Watch | None, mine: Claim, majority: Claim) -> str:

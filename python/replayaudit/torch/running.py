@@ -64,6 +64,8 @@ class Gradient:
         self._first_call = None
         watch = Watch(tape, Sums(state.device) if screen else None)
         watch.given(self.batch.prints() + prints_of([self._chance["torch"], state.buffers()]))
+        # `rewind` leaves these, so a run that finds them changed must not count against another.
+        watch.given([fingerprint(each) for each in state.extra_tensors()])
         if screen:
             screen.on_wrong = self._keep_operator
         with self._beneath(self._step, during), screen or contextlib.nullcontext(), watch:

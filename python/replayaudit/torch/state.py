@@ -8,9 +8,11 @@ from typing import Any
 import numpy as np
 import torch
 from torch import Tensor, nn
+from torch.amp.grad_scaler import GradScaler
 from torch.distributed.tensor import DTensor
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
+from torch.utils._pytree import tree_leaves
 
 from replayaudit.digest import draw
 from replayaudit.torch.prints import Print, fingerprint, local, resolve, tensors_in
@@ -53,11 +55,15 @@ class State:
     def all_tensors(self) -> list[Tensor]:
         """Those that a checkpoint restores or a step's record covers."""
         small = [list(group.values()) for groups in self.settings() for group in groups]
-        small += [list(getattr(each, "__dict__", {}).values()) for each in self._extra.values()]
-        modules = (each for each in self._extra.values() if isinstance(each, nn.Module))
-        small += [list(each.state_dict().values()) for each in modules]
+        scalers = (each for each in self._extra.values() if isinstance(each, GradScaler))
+        small += [list(vars(each).values()) for each in scalers]  # they save theirs as numbers
         large = *self.tensors().values(), *self.buffers().values(), *self.gradients()
-        return [*large, *tensors_in(small)]
+        return [*large, *self.extra_tensors(), *tensors_in(small)]
+
+    def extra_tensors(self) -> list[Tensor]:
+        """Those that `extra` saves. A scaler saves none, and would wait for the device."""
+        saved = [e.state_dict() for e in self._extra.values() if not isinstance(e, GradScaler)]
+        return list(tensors_in(tree_leaves(saved)))
 
     def whole_parameters(self) -> dict[str, Tensor]:
         return {name: p for name, p in self.parameters.items() if not isinstance(p, DTensor)}

@@ -38,8 +38,8 @@ class _Storage:
     number: int
     alive: StorageWeakRef  #: keeps its address from being used for another storage
     known: list[Span] = field(default_factory=list)  #: bytes that a player has too
-    loaded: bool = False
-    written: bool = False  #: by an operator or a collective, while the tape was recorded
+    inherited: bool = False  #: bytes were read that it held before the tape began
+    received: bool = False  #: a collective, or something else that is not on the tape, wrote it
 
 
 def reads_values(func: OpOverload) -> bool:
@@ -113,20 +113,20 @@ class Tape:
                 raw.set_(tensor.untyped_storage(), start, [stop - start], [1])
             self.program.append(["load", self._view(raw), self._keep(raw)])
             storage.known[:] = _union(storage.known, (start, stop))
-            storage.loaded = True
+            storage.inherited |= not storage.received
         return self._view(tensor)
 
     def forget(self, tensor: Tensor) -> None:
         """Something that is not on the tape wrote this tensor, so its next reader loads it."""
         if tensor.layout == torch.strided:
             self._storage(tensor).known.clear()
-            self._storage(tensor).written = True
+            self._storage(tensor).received = True
 
     def reads_beyond(self, tensors: Iterable[Tensor]) -> bool:
         """Whether it read something that the job keeps, did not make, and is none of these."""
         known = {each.untyped_storage()._cdata for each in map(local, tensors) if _plain(each)}
         return any(
-            each.loaded and not (each.written or key in known or each.alive.expired())
+            each.inherited and not (key in known or each.alive.expired())
             for key, each in self._storages.items()
         )
 
@@ -160,7 +160,6 @@ class Tape:
         )
         for tensor in filter(_plain, {id(t): t for t in (*outputs, *written)}.values()):
             self._storage(tensor).known[:] = _union(self._storage(tensor).known, span_of(tensor))
-            self._storage(tensor).written = True
             if self.thorough:
                 self.results.add(self.probe(tensor))
         return result

@@ -33,6 +33,9 @@ MISPLACED_WRITE = (
 #: Not devices, generators or groups, which are other objects in another process.
 _CONSTANTS = {NoneType, bool, int, float, complex, str, torch.dtype, torch.memory_format}
 
+#: These choose no elements, and autograd adds them as it sees fit.
+_SAME_VIEW = {"detach", "detach_", "alias"}
+
 _FAKE = torch._C._TorchDispatchModeKey.FAKE
 
 
@@ -121,7 +124,11 @@ class Watch(TorchDispatchMode):
             return NotImplemented
         if func is torch.ops.aten.lift_fresh.default and args[0].is_cpu:  # as in torch.tensor(...)
             self._course.update(b"%d" % fingerprint(args[0]))
-        if func.is_view or torch.Tag.inplace_view in func.tags or func.namespace == "profiler":
+        if func.is_view or torch.Tag.inplace_view in func.tags:
+            if func._opname not in _SAME_VIEW:
+                self._follow(func, args, kwargs)
+            return func(*args, **kwargs)
+        if func.namespace == "profiler":
             return func(*args, **kwargs)
         collective = func.namespace in exchange.NAMESPACES
         if collective and func._opname in exchange.IDLE:
@@ -140,12 +147,15 @@ class Watch(TorchDispatchMode):
         if collective:
             return self._communicate(func, args, kwargs)
         name = func.__name__
-        self._course.update(f"{name}{_constants((*args, *kwargs.items()))}".encode())
+        self._follow(func, args, kwargs)
         self.custom |= func.namespace != "aten"
         self.kernels.add(name if func.namespace == "aten" else _with_shapes(func, args, kwargs))
         if self.tape and self.tape.wants(self.operators):
             return self.tape.call(func, args, kwargs)
         return func(*args, **kwargs)
+
+    def _follow(self, func: OpOverload, args: Any, kwargs: dict[str, Any]) -> None:
+        self._course.update(f"{func.__name__}{_constants((*args, *kwargs.items()))}".encode())
 
     def _communicate(self, func: OpOverload, args: Any, kwargs: dict[str, Any]) -> Any:
         call = Collective(func, args, kwargs)
