@@ -60,6 +60,8 @@ def job(rank, coordinator, root, flaw, verify=0):
         if rank < 2:
             batch = nn.functional.gelu(batch, approximate="tanh" if flaw == "option" else "none")
             batch = batch.T if flaw == "view" else batch[:]
+            halved = batch / 2
+            batch = halved if flaw == "operand" else batch  # which the course does not show
         if (rank, step) == (2, 4):
             batch = third(batch)
         batch = batch * (table if rank == 0 else model.ones)[step]
@@ -106,7 +108,8 @@ def test_nothing_on_the_verifiers_side_is_held_against_a_sound_run(tmp_path):
     assert run(tmp_path, verify=2) == ""
     for flaw, reason in {
         "option": "code is not what it was",
-        "view": "have not matched before",
+        "view": "code is not what it was",
+        "operand": "have not matched before",
         "kernel": "have not matched before",
         "table": "no argument, weight or buffer",
         (4, "train"): "nothing proves the original wrong",
