@@ -31,6 +31,8 @@ const (
 	// A job that died may leave records that never settle. The agent stays longer for those, in
 	// case the other hosts' come late, and then leaves them in the spool.
 	heldIdleFactor = 10
+	// A disk that is full or failing when the agent starts gets this long to recover.
+	spoolPatience = time.Minute
 )
 
 // ErrRunning means that another agent holds the spool's lock.
@@ -58,7 +60,7 @@ type agent struct {
 
 // Run ships until ctx ends, the agent has been idle for long enough, or the spool is deleted.
 func Run(ctx context.Context, config Config) error {
-	spool, err := openSpool(config.Spool, config.Log)
+	spool, err := awaitSpool(ctx, config)
 	if err != nil {
 		return fmt.Errorf("cannot open the spool: %w", err)
 	}
@@ -101,6 +103,26 @@ func Run(ctx context.Context, config Config) error {
 		case <-ticker.C:
 		case <-ctx.Done():
 			return nil
+		}
+	}
+}
+
+// awaitSpool opens the spool. A wrong path or wrong rights will not mend themselves, and fail at once.
+func awaitSpool(ctx context.Context, config Config) (*spool, error) {
+	ctx, cancel := context.WithTimeout(ctx, spoolPatience)
+	defer cancel()
+	for first := true; ; first = false {
+		s, err := openSpool(config.Spool, config.Log)
+		if folder, _ := os.Stat(config.Spool); err == nil || errors.Is(err, fs.ErrPermission) || folder == nil || !folder.IsDir() {
+			return s, err
+		}
+		if first {
+			config.Log.Warn("waiting for the spool's disk", "error", err)
+		}
+		select {
+		case <-time.After(pollEvery):
+		case <-ctx.Done():
+			return nil, err
 		}
 	}
 }

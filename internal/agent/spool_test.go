@@ -4,9 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
@@ -38,4 +41,21 @@ func FuzzDecode(f *testing.F) {
 			t.Fatalf("a flip of bit %d went unseen", bit)
 		}
 	})
+}
+
+func TestAnAgentThatStartsOnAFailingDiskWaitsForIt(t *testing.T) {
+	dir := t.TempDir()
+	obstacle := filepath.Join(dir, "outbox")
+	if err := os.WriteFile(obstacle, nil, 0o666); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := awaitSpool(t.Context(), Config{Spool: obstacle, Log: slog.Default()}); err == nil {
+		t.Error("took a file for a spool")
+	}
+	time.AfterFunc(3*pollEvery, func() { os.Remove(obstacle) })
+	s, err := awaitSpool(t.Context(), Config{Spool: dir, Log: slog.Default()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.lock.Close()
 }
