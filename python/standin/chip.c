@@ -63,8 +63,7 @@ INLINE void descend_by(int64_t count, const int32_t *restrict gradient, int32_t 
 
 #define KERNEL(name) name##_avx2
 #define TARGET __attribute__((target("avx2")))
-#define STREAM_LINE(to, from) \
-    for (int half = 0; half < 2; half++) _mm256_stream_si256((__m256i *)(to) + half, _mm256_loadu_si256((__m256i *)(from) + half))
+// No STREAM_LINE: on Zen 3, streaming half a line at a time cost three times as much as copying.
 #include "chip_loops.h"
 
 #define KERNEL(name) name##_avx512
