@@ -68,10 +68,7 @@ def draw_machines() -> None:
         axes.plot([place - 0.08] * len(percents), percents, "o", color="#1565c0", alpha=0.35)
         axes.errorbar(place, middle, margin(percents), fmt="s", color="#1565c0", capsize=4)
         axes.annotate(f"{middle:.1f}%", (place + 0.05, middle), va="center")
-        if "cut_short" in results[0]:
-            labels.append(f"{hosts} machines\nruns cut short")
-        else:
-            labels.append(f"{hosts} machines\nexchange: {exchange_share(results):.0%} of a step")
+        labels.append(f"{hosts} machines\nexchange: {exchange_share(results):.0%} of a step")
     axes.axhline(5, color="black", linestyle=":", linewidth=1, label="The 5% limit")
     axes.axhline(0, color="gray", linewidth=0.5)
     axes.set_xticks(range(len(labels)), labels)

@@ -104,6 +104,9 @@ the old state on a sound step. For the update's loop alone, in ms:
 The copy is not checked when it is made. Whoever uses it holds it to the state's fingerprint first, the injector can hit it,
 and `test_a_damaged_copy_of_the_old_state_is_never_trusted` does.
 
+**And it lost on Zen 3.** We had timed it on one processor. Against the baseline on Zen 3, which has only AVX2, the audited update added
+200 ms a step where it had added 65, and the whole audit was no cheaper than before. AVX2 now copies instead (063ae3b).
+
 **Prefetching works only under enough arithmetic.** In the fused pass it hides 8 ms. In the plain sketch it still loses:
 the update with its checks went from 66 to 77 ms. Fetching the result's next tile as well as the source's gave nothing more.
 
@@ -115,6 +118,8 @@ every 250 ms while all is well, and raft's heartbeat at 100 ms with the same ele
 **One step back.** Two chips of a host flipped the same bit of their gradients after claiming them, in opposite directions.
 The total was exactly right, and neither was named. So each worker now reads its gradient again after the exchange. That
 costs 12 ms, and we kept it.
+
+Together, on four Zen 5 machines: 4.5% at the baseline, and **3.6%** at 9d6b864.
 
 ## What is left
 

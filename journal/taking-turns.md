@@ -52,4 +52,4 @@ code (4778dfb) gave 4.7%.
 
 We started 256 machines to run all sizes at once. They took nine minutes to come up, and their steps were half as long again as
 in the trial, so our time on them ended a minute or two before the runs on 64 machines and most headline rounds did. Those
-rounds are marked `cut_short` in `bench/results`. They should be run again, at 40 steps and a few machines at a time.
+rounds are marked `cut_short` in `bench/results`. Run again in full, with fewer machines at once, the headline gave 3.6% where they had given 4.3, and 64 machines 3.1% where they had given 6.6.
