@@ -66,7 +66,8 @@ def draw_machines() -> None:
         percents = overheads(results)["shipped"]
         middle = mean(percents)
         axes.plot([place - 0.08] * len(percents), percents, "o", color="#1565c0", alpha=0.35)
-        axes.errorbar(place, middle, margin(percents), fmt="s", color="#1565c0", capsize=4)
+        reach = margin(percents) if len(percents) > 1 else None
+        axes.errorbar(place, middle, reach, fmt="s", color="#1565c0", capsize=4)
         axes.annotate(f"{middle:.1f}%", (place + 0.05, middle), va="center")
         labels.append(f"{hosts} machines\nexchange: {exchange_share(results):.0%} of a step")
     axes.axhline(5, color="black", linestyle=":", linewidth=1, label="The 5% limit")
