@@ -707,6 +707,71 @@ class HiddenFlipWithScalerAndBatchNorm(HiddenFlipAfterRestart):
         self.optimizer.zero_grad()
 
 
+class AverageAndGeneratorInExtra(Same):
+    """What `extra` saves changes between steps, as it usually does."""
+
+    def build(self):
+        built = super().build()
+        self.average, self.draws = self.layers(), torch.Generator().manual_seed(self.rank)
+        loader = Loader(None)
+        loader.state_dict = lambda: {"draws": self.draws.get_state()}
+        loader.load_state_dict = lambda state: self.draws.set_state(state["draws"])
+        self.options = {"extra": {"average": self.average, "loader": loader}}
+        return built
+
+    def batch(self):
+        return torch.randn(8, 16, generator=self.draws)
+
+    def gradient(self, batch):
+        with torch.no_grad():
+            target = self.average(batch)
+        (self.model(batch) - target).square().mean().backward()
+
+    def update(self):
+        super().update()
+        for mean, each in zip(self.average.parameters(), self.model.parameters(), strict=True):
+            mean.data.lerp_(each.data, 0.1)
+
+
+class OperandChangedBeforeProof(DataChangedInTensor):
+    """A rare branch of the script now subtracts the other way round."""
+
+    batch = Job.batch
+
+    def gradient(self, batch):
+        first, second = batch, batch.tanh()
+        if (self.host, self.step) == ("v2", 5):
+            first, second = second, first
+        super().gradient(first - second)
+
+
+class OtherLibraryAddsInOtherOrder(Job):
+    """Host 1's library adds the same terms in another order. Two are zero at first."""
+
+    def update(self):
+        for each in self.model.parameters():
+            decay = each.detach() * 0.1 * (self.step > 3)
+            terms = [each.grad, decay, decay.square()]
+            first, second, last = terms[::-1] if self.host == "h1" else terms
+            each.grad.copy_(first + second + last)
+        super().update()
+
+
+class OutsideTensorEditedInStep(ExtraEditedInStep):
+    """The job breaks a rule: its running peak is not in `extra`."""
+
+    def build(self):
+        built = super().build()
+        self.options = {}
+        return built
+
+    def batch(self):
+        return super().batch()[0]
+
+    def gradient(self, batch):
+        super().gradient((batch, self.scale))
+
+
 def names():
     cases = (name for name, each in globals().items() if Job in getattr(each, "__mro__", ())[1:])
     return [name for name in cases if name not in ("Mixed", "Same")]
