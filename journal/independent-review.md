@@ -172,3 +172,40 @@ been emptied or taken back. The median verdict took 0.15 and 0.20 s. The leaders
 
 Not reached there: resetting a live leader's connections, which those kernels refused, and releasing pages, as the ledger
 stayed under 4 MiB. On one machine *ledger-grows-under-faults* takes it to 22 MiB.
+
+## The last review, 4 January 2027
+
+A fourth reviewer, who wrote none of the system, ran it all again at 973a6a3 and attacked the last fixes. No tainted checkpoint was
+called clean, no verdict was lost or contradicted, and no exact job named a healthy chip. **PyTorch jobs did, in eight new cases.**
+d1e095d fixed five. [Three remain](../docs/promises.md#where-a-promise-is-broken), and `make review-pytorch` fails on them.
+
+| passed, on one machine | at 973a6a3 | at 7704d9f, after the fixes |
+|---|---|---|
+| Kept scenarios, and four new ones | 51 of 51 | 18 of 18 |
+| The 110 draws of `make review`, and 9101 to 9110 of each kind; in 21 an event never fired | 140 of 140 | 16 of 16, from 9201 |
+| `framed.py`; faults of `sweep.py` | 4 of 4; 3,840 of 3,840 | the same |
+| `restarts.py`; `crowds.py`; `repairs.py` | 150, 120 and 8, all | 30 restarts, all |
+| `fuzz.py`, from 91001 and from 92001 | 150 of 150 | 40 of 40 |
+| Llama scenarios; `llamas.py 9101-9112`; `screen_edges.py` | 8, 12 and 654, all | 8 scenarios, all |
+| Kept cases of `torch_jobs.py` | 34 of 34 | 44 of 44 |
+| New cases | **5 of 10** | **1 of 4** |
+
+The four scenarios that had reached their time limits passed unchanged, in 52 to 70 s at a load of about 230, and in 50 to 62 s at about 20.
+
+| | a healthy chip was named, because | case | outcome |
+|---|---|---|---|
+| 15 | The replicas' vote ignored the constants in each host's code | `OtherLibraryClipsInUpdate` | Fixed |
+| 16 | A slice's bounds were no part of a step's course | `TruncationChangedBeforeProof` | Fixed |
+| 17 | `verify` trusted tensors that no checkpoint restores, if `extra` held them or the step wrote them | `TableInExtra…`, `TableClamped…` | Fixed |
+| 18 | A second run began from an `extra` that the first had changed | `ExtraEditedInStep` | Fixed |
+| 19 | The course does not say which tensor goes to which operator | `OtherLibraryAddsInOtherOrder`, `OperandChangedBeforeProof` | **Open** |
+| 20 | Only `verify` asks whether a tape read a tensor from outside the audit | `OutsideTensorEditedInStep` | **Open**; the job breaks a rule |
+
+Each of the last three fixes to this path closed the cases that it was shown, and reading it gave new ones. Expect more wherever code or data
+differs between hosts or runs. The review erred once: `TableInModuleChangedBeforeProof` first took a right proof for a changed grade.
+The change to a fault test in 4590395 is as strict: its flaw must still record nothing, and a new flaw reaches the guard that the old one did.
+
+**On 9 virtual machines** at 973a6a3, with the third review's layout and 20 faults: 56,375 questions and 480 verdicts. `report.py` found
+no broken promise, and `ledger verify` judged all 480 again. After a heal, "clean" moved within 2.4 s and every node served within 2.7 s.
+The median verdict took 0.17 and 0.21 s. While a majority was reachable the slowest took 1.5 s, or 2.0 s with packet loss.
+This was not repeated after d1e095d, 063ae3b (the stand-in's AVX2 kernel) or 2746a10 (an agent that starts on a full disk).
