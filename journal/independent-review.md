@@ -203,6 +203,7 @@ The four scenarios that had reached their time limits passed unchanged, in 52 to
 
 Each of the last three fixes to this path closed the cases that it was shown, and reading it gave new ones. Expect more wherever code or data
 differs between hosts or runs. The review erred once: `TableInModuleChangedBeforeProof` first took a right proof for a changed grade.
+*each-disk-rots-in-turn* was aimed at the new reader of databases (3d27d97), but a rotten node copies from a live peer, so it says little about that.
 The change to a fault test in 4590395 is as strict: its flaw must still record nothing, and a new flaw reaches the guard that the old one did.
 
 **On 9 virtual machines** at 973a6a3, with the third review's layout and 20 faults: 56,375 questions and 480 verdicts. `report.py` found
