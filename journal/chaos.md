@@ -35,3 +35,9 @@ the one before, which is all as it should be. The test now allows a refusal only
 event damaged after it was last chosen. The same drill showed two faults in the drill's scheduler: it waited
 4 s for a checkpoint that the service had already listed as lost, and after losing a worker it restarted
 a host that was already named.
+
+## A second campaign
+
+At 973a6a3, on 8 busy cores, 2,120 faults broke no promise. After a heal, clean moved within 11.1 s and a node served within 8.2 s.
+A leader's death added at most 1.1 s. One drill failed all the same (seed 13, on 5 nodes): an agent that started while its disk was full exited.
+It now waits for the disk (2746a10). We ran that seed again, and not the whole campaign.

@@ -105,7 +105,7 @@ The copy is not checked when it is made. Whoever uses it holds it to the state's
 and `test_a_damaged_copy_of_the_old_state_is_never_trusted` does.
 
 **And it lost on Zen 3.** We had timed it on one processor. Against the baseline on Zen 3, which has only AVX2, the audited update added
-200 ms a step where it had added 65, and the whole audit was no cheaper than before. AVX2 now copies instead (063ae3b).
+200 ms a step where it had added 65, and the whole audit was no cheaper than before. AVX2 now copies instead (063ae3b), which adds 90.
 
 **Prefetching works only under enough arithmetic.** In the fused pass it hides 8 ms. In the plain sketch it still loses:
 the update with its checks went from 66 to 77 ms. Fetching the result's next tile as well as the source's gave nothing more.
