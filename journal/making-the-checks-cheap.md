@@ -69,7 +69,7 @@ gave up is an error that every chip of the job makes alike, in the same step, an
 
 Updating in place may save 15 ms more, which one process could not show at all (53 to 60 ms added, against 45 to 65). But the
 last voted state would then exist only as something to be computed back, on the chips under suspicion.
-We kept the spare copy.
+We kept the spare copy, and [later made it cheap](#the-second-round).
 
 ## The second round
 

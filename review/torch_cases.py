@@ -414,7 +414,7 @@ class HiddenFlipAfterRestart(Job):
         if run.train() == run.train("r", "attempt-1-step-3"):
             yield "the flip changed nothing, so this case is wrong"
         if run.named():
-            run.note("a sample saw it first")
+            run.missed_its_aim = True  # a sample saw it first, so nothing is left for verify
         elif run.verify("attempt-2-step-6")[0] == "proved":
             yield "a corruption was proved"
         if run.named() != ["r2"]:
@@ -646,6 +646,11 @@ class TableInModuleChangedBeforeProof(TableChangedBeforeProof):
         run.train()
         if run.verify("attempt-1-step-6")[0] != "proved":
             yield "a sound checkpoint was not proved"
+        grades = run.grades()
+        if grades.get("attempt-1-step-6-verified") != "clean":
+            yield "the proof is not clean"
+        if {grades.get(f"attempt-1-step-{step}") for step in (0, 3, 6)} != {"screened"}:
+            yield "a checkpoint's grade changed"
         yield from innocents(run)
 
 

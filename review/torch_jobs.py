@@ -25,6 +25,7 @@ from replayaudit.torch import Audit
 OUT = Path("out/review/torch").absolute()
 BINARY = Path(sys.executable).with_name("replayaudit")
 PATIENCE_S = 400
+MAX_DRAWS = 12
 FORK = multiprocessing.get_context("fork")
 
 
@@ -76,6 +77,8 @@ class Run:
     def __init__(self, name, job, service):
         self.name, self.job, self.service, self.root = name, job, service, OUT / name
         self.starts = 0
+        #: Set by a case whose draws kept it from what it tests. It is then played with others.
+        self.missed_its_aim = False
         shutil.rmtree(self.root, ignore_errors=True)
         self.root.mkdir(parents=True)
 
@@ -154,11 +157,16 @@ def wait(done):
 
 
 def review(name):
-    job = getattr(torch_cases, name)()
-    with serving() as service:  # its own, since a chip named in one run is no witness in another
-        run = Run(name, job, service)
-        broken = list(job.check(run))
-        run.note(f"named {run.named()}; {run.grades()}")
+    for _ in range(MAX_DRAWS):
+        job = getattr(torch_cases, name)()
+        with serving() as service:  # its own: a chip named in one run is no witness in another
+            run = Run(name, job, service)
+            broken = list(job.check(run))
+            run.note(f"named {run.named()}; {run.grades()}")
+        if broken or not run.missed_its_aim:
+            break
+    else:
+        broken = ["no draw reached what the case tests"]
     record = (run.root / "record.txt").read_text()
     print(f"{'FAIL' if broken else 'ok'} {name} {'; '.join(broken)}\n{record}", end="", flush=True)
     sys.exit(bool(broken))
