@@ -51,7 +51,7 @@ Not tried: a GPU, long runs, wide models under faults, partitions, and the opera
 Another reviewer, who wrote none of the system, read what had changed since 4778dfb and ran what is now
 `make review-pytorch`, at 62bcefd, on one busy machine. A drill trains one Llama on like hosts, so it
 cannot show what a *healthy* host does when the job or the fleet is odd. Most of the new cases
-([`torch_cases.py`](../review/torch_cases.py)) are therefore small jobs of their own, judged by a real service.
+([`review/torch_cases`](../review/torch_cases)) are therefore small jobs of their own, judged by a real service.
 
 ## What held
 

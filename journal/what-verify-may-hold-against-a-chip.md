@@ -46,7 +46,7 @@ same checkpoint again: the service keeps that path tainted, so the error says to
 
 ## Five more ways to name a healthy chip
 
-A last review found these; each is a case in `review/torch_cases.py`.
+A last review found these; each is a case in `review/torch_cases`.
 
 | case | fix | price |
 |---|---|---|

@@ -1,6 +1,6 @@
 """PyTorch jobs that no drill can describe, judged by a real service: torch_jobs.py [CASE]...
 
-The cases are in torch_cases.py. This file uses only public names and the command line.
+The cases are in torch_cases/. This file uses only public names and the command line.
 """
 
 import contextlib
@@ -18,7 +18,7 @@ from pathlib import Path
 
 import torch
 import torch.distributed as dist
-import torch_cases
+from torch_cases import CASES
 
 from replayaudit.torch import Audit
 
@@ -93,6 +93,7 @@ class Run:
 
     def forget(self):
         """Starts over with another key, and so with other draws."""
+        self.note("drawn again")
         for each in "run", "spools":
             shutil.rmtree(self.root / each)
 
@@ -157,16 +158,20 @@ def wait(done):
 
 
 def review(name):
-    for _ in range(MAX_DRAWS):
-        job = getattr(torch_cases, name)()
+    missed = 0
+    while missed < MAX_DRAWS:
+        job = CASES[name]()
         with serving() as service:  # its own: a chip named in one run is no witness in another
             run = Run(name, job, service)
             broken = list(job.check(run))
             run.note(f"named {run.named()}; {run.grades()}")
         if broken or not run.missed_its_aim:
             break
+        missed += 1
     else:
         broken = ["no draw reached what the case tests"]
+    if missed:
+        run.note(f"draws that missed what the case tests: {missed}, of {MAX_DRAWS} allowed")
     record = (run.root / "record.txt").read_text()
     print(f"{'FAIL' if broken else 'ok'} {name} {'; '.join(broken)}\n{record}", end="", flush=True)
     sys.exit(bool(broken))
@@ -191,7 +196,7 @@ def serving():
 
 if __name__ == "__main__":
     torch.optim.SGD([torch.zeros(1)])  # its imports are slow, so do them before the forks
-    names, at_once = sys.argv[1:] or torch_cases.names(), int(os.environ.get("AT_ONCE", 3))
+    names, at_once = sys.argv[1:] or list(CASES), int(os.environ.get("AT_ONCE", 3))
     cases = [FORK.Process(target=review, args=(name,)) for name in names]
     for case in cases:
         wait(lambda: sum(each.is_alive() for each in cases) < at_once)

@@ -1,0 +1,84 @@
+"""The original is sound, and the machines of the proof are not."""
+
+import torch
+import torch.distributed as dist
+from torch import nn
+
+from .changed_jobs import DataChangedInTensor
+from .job import Flip, Job, third, use_other_build
+
+
+class ProofIsWrittenWrongly(Job):
+    """A verifier spoils its file. A second proof, on other machines, should still be possible."""
+
+    def build(self):
+        if self.host == "v1":
+            save = torch.save
+            torch.save = lambda x, to: save(x + 1 if isinstance(x, torch.Tensor) else x, to)
+        return super().build()
+
+    def check(self, run):
+        run.train()
+        run.verify("attempt-1-step-3")
+        if "clean" in run.grades().values():
+            yield "spoilt files are clean"
+        if run.verify("attempt-1-step-6", "w")[0] != "proved":
+            yield "a sound checkpoint cannot be proved any more"
+
+
+class VerifierSumsWronglyOnce(DataChangedInTensor):
+    """The original is sound. The proof's all-reduce is off by one bit, once, in step 1."""
+
+    at, half = 1, "train"
+    batch = Job.batch
+
+    def fault(self, step, during):
+        if self.host[0] == "v" and (step, during) == (self.at, self.half) and self.at:
+            self.at = 0
+            return Flip("allreduce_")
+
+    def wrap(self, layers):
+        return nn.ModuleDict({"inner": layers})
+
+    def gradient(self, batch):
+        self.model["inner"](batch).square().mean().backward()
+        for each in self.model.parameters():
+            dist.all_reduce(each.grad)
+
+
+class VerifierSumsWronglyOnceLater(VerifierSumsWronglyOnce):
+    at = 5
+
+
+class VerifierSumsWronglyOnceInUpdate(VerifierSumsWronglyOnce):
+    """In the all-reduce of the gradient's norm, as clipping shards needs."""
+
+    at, half = 5, "update"
+
+    def update(self):
+        norms = torch.stack([each.grad.norm() for each in self.model.parameters()])
+        dist.all_reduce(norms)
+        super().update()
+
+
+class VerifierHasOtherKernel(DataChangedInTensor):
+    """All machines of the proof have a newer build of a kernel that one rank needs in step 5."""
+
+    batch = Job.batch
+
+    def build(self):
+        use_other_build(self.host[0] == "v")
+        return super().build()
+
+    def gradient(self, batch):
+        super().gradient(third(batch) if (self.rank, self.step) == (2, 5) else batch)
+
+
+class VerifierIsFaulty(DataChangedInTensor):
+    """One chip of the proof errs alike whenever it does step 5, as a witness too."""
+
+    batch = Job.batch
+
+    def fault(self, step, during):
+        if self.host == "v1" and step in (0, 5) and during != "update":
+            return Flip("mm", 8)

@@ -1,0 +1,110 @@
+"""The plain job that every case varies, and the parts that several share."""
+
+import contextlib
+from dataclasses import dataclass
+from typing import ClassVar
+
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.nn.parallel import DistributedDataParallel
+from torch.utils._python_dispatch import TorchDispatchMode
+
+OTHER_BUILD = False
+
+
+def use_other_build(other):
+    global OTHER_BUILD
+    OTHER_BUILD = other
+
+
+@torch.library.custom_op("review::third", mutates_args=())
+def third(x: torch.Tensor) -> torch.Tensor:
+    """Two right builds of one kernel. They round differently on a third of all numbers."""
+    return x * (1 / 3) if OTHER_BUILD else x / 3
+
+
+third.register_autograd(lambda _, gradient: third(gradient))
+
+
+class Flip(TorchDispatchMode):
+    """Flips a low bit of what the first such operator gives. A sum is wrong on all ranks."""
+
+    def __init__(self, operator, bit=0):
+        super().__init__()
+        self.operator, self.bit = operator, 1 << bit
+
+    def __torch_dispatch__(self, func, types, args=(), kwargs=None):
+        if any(kind is not torch.Tensor for kind in types):
+            return NotImplemented
+        out = result = func(*args, **(kwargs or {}))
+        if func._opname == self.operator:
+            self.operator = None
+            with torch._C._DisableTorchDispatch():
+                if func.namespace == "c10d":
+                    dist.Work.unbox(result[1]).wait()
+                    out = args[0][0]
+                out.view(torch.int32).view(-1)[1] ^= self.bit
+        return result
+
+
+class Job:
+    """Healthy chips under DDP. Unless a case says more, the promise is that nobody is named."""
+
+    ranks, steps, rank, host, step = 4, 6, 0, "", 0
+    options: ClassVar = {}
+
+    def layers(self):
+        return nn.Sequential(nn.Linear(16, 16), nn.Tanh(), nn.Linear(16, 4))
+
+    def wrap(self, layers):
+        return DistributedDataParallel(layers)
+
+    def build(self):
+        self.model = self.wrap(self.layers())
+        self.optimizer = torch.optim.AdamW(self.model.parameters(), 0.01)
+        torch.manual_seed(self.rank)
+        return self.model, self.optimizer
+
+    def batch(self):
+        draws = torch.Generator().manual_seed(100 * self.step + self.rank)
+        return torch.randn(8, 16, generator=draws)
+
+    def gradient(self, batch):
+        self.model(batch).square().mean().backward()
+
+    def update(self):
+        self.optimizer.step()
+        self.optimizer.zero_grad()
+
+    def fault(self, step, during):
+        return None
+
+    def beneath(self, step, during):
+        return self.fault(step, during) or contextlib.nullcontext()
+
+    def check(self, run):
+        run.train()
+        yield from innocents(run)
+
+
+def innocents(run, *guilty):
+    yield from (f"{host} is healthy, and was named" for host in run.named() if host not in guilty)
+
+
+@dataclass
+class Batch:
+    rows: torch.Tensor
+
+
+class Loader:
+    """Like most loaders, it saves its place and not its data."""
+
+    def __init__(self, table):
+        self.table = table
+
+    def state_dict(self):
+        return {}
+
+    def load_state_dict(self, state):
+        pass
