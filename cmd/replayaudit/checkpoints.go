@@ -65,7 +65,7 @@ func printCheckpoints(out io.Writer, all *api.CheckpointsResponse) {
 		if c.Available {
 			usable = "yes"
 			if c.Grade != pb.Grade_clean {
-				note = explainGrade(c.Grade, c.MissChance)
+				note = explainGrade(c)
 			} else if c.Rescue {
 				note = "saved on an alarm"
 			}

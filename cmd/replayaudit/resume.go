@@ -45,7 +45,7 @@ Exit codes:
 			fmt.Fprintf(q.err, "Nothing to resume from: %s. 'replayaudit checkpoints %s' lists them all.\n", answer.Problem, args[0])
 			return q.print(answer, func() {}, findingIf(true))
 		}
-		fmt.Fprintf(q.err, "Resume from %s: %s.\n", at(answer), explainGrade(answer.Grade, answer.MissChance))
+		fmt.Fprintf(q.err, "Resume from %s: %s.\n", at(answer), explainGrade(answer))
 		if !verified {
 			fmt.Fprintln(q.err, "This machine cannot see the run's folder, so the files were not checked here.")
 		}
@@ -64,12 +64,20 @@ func acceptFlag(cmd *cobra.Command) func() (pb.Grade, error) {
 	}
 }
 
-func explainGrade(grade pb.Grade, missChance float64) string {
-	switch grade {
-	case pb.Grade_sampled:
-		return fmt.Sprintf("sampled, with a %.3g%% chance that a corrupted micro-batch went unseen", 100*missChance)
-	case pb.Grade_screened:
+type graded interface {
+	GetGrade() pb.Grade
+	GetMissChance() float64
+	GetScreening() *pb.Screening
+}
+
+func explainGrade(c graded) string {
+	switch s := c.GetScreening(); {
+	case c.GetGrade() == pb.Grade_sampled:
+		return fmt.Sprintf("sampled, with a %.3g%% chance that a corrupted micro-batch went unseen", 100*c.GetMissChance())
+	case c.GetGrade() == pb.Grade_screened && s != nil:
+		return fmt.Sprintf("screened, with %.1f%% of values checked, and products to %.2g of a typical value", 100*s.Coverage, s.Tolerance)
+	case c.GetGrade() == pb.Grade_screened:
 		return "screened, so errors within the checks' tolerance would have gone unseen"
 	}
-	return grade.String()
+	return c.GetGrade().String()
 }

@@ -48,7 +48,7 @@ func printStatus(out io.Writer, status *api.StatusResponse) {
 	for _, r := range status.Runs {
 		fmt.Fprintf(out, "\n%s: %s, %s on %s\n", r.Run, at(r), count(int(r.Chips), "chip"), count(int(r.Hosts), "host"))
 		if c := r.Resume; c != nil {
-			fmt.Fprintf(out, "  resume from %s: %s\n    %s\n", at(c), explainGrade(c.Grade, c.MissChance), c.Path)
+			fmt.Fprintf(out, "  resume from %s: %s\n    %s\n", at(c), explainGrade(c), c.Path)
 		} else {
 			fmt.Fprintln(out, "  no certified checkpoint is usable")
 		}

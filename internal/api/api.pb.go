@@ -448,7 +448,9 @@ type NewestCleanResponse struct {
 	Lost  []*CheckpointStatus `protobuf:"bytes,10,rep,name=lost,proto3" json:"lost,omitempty"`
 	Files []*pb.File          `protobuf:"bytes,11,rep,name=files,proto3" json:"files,omitempty"`
 	// When it was graded.
-	Time          *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=time,proto3" json:"time,omitempty"`
+	Time *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=time,proto3" json:"time,omitempty"`
+	// For `screened`: the measured coverage and tolerance.
+	Screening     *pb.Screening `protobuf:"bytes,13,opt,name=screening,proto3" json:"screening,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -567,6 +569,13 @@ func (x *NewestCleanResponse) GetTime() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *NewestCleanResponse) GetScreening() *pb.Screening {
+	if x != nil {
+		return x.Screening
+	}
+	return nil
+}
+
 type CheckpointStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -583,7 +592,8 @@ type CheckpointStatus struct {
 	// When it was graded, by the clock of the node that wrote that. Not set in a Watch.
 	Time *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=time,proto3" json:"time,omitempty"`
 	// Where its attempt began. Absent if that was at step 0.
-	ResumedFrom   *pb.Point `protobuf:"bytes,11,opt,name=resumed_from,json=resumedFrom,proto3" json:"resumed_from,omitempty"`
+	ResumedFrom   *pb.Point     `protobuf:"bytes,11,opt,name=resumed_from,json=resumedFrom,proto3" json:"resumed_from,omitempty"`
+	Screening     *pb.Screening `protobuf:"bytes,12,opt,name=screening,proto3" json:"screening,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -691,6 +701,13 @@ func (x *CheckpointStatus) GetTime() *timestamppb.Timestamp {
 func (x *CheckpointStatus) GetResumedFrom() *pb.Point {
 	if x != nil {
 		return x.ResumedFrom
+	}
+	return nil
+}
+
+func (x *CheckpointStatus) GetScreening() *pb.Screening {
+	if x != nil {
+		return x.Screening
 	}
 	return nil
 }
@@ -2353,7 +2370,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x06accept\x18\x02 \x01(\x0e2\x12.replayaudit.GradeR\x06accept\x12\x1d\n" +
 	"\n" +
 	"with_files\x18\x03 \x01(\bR\twithFiles\x126\n" +
-	"\bunusable\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\bunusable\"\x96\x03\n" +
+	"\bunusable\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\bunusable\"\xcc\x03\n" +
 	"\x13NewestCleanResponse\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -2368,7 +2385,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x04lost\x18\n" +
 	" \x03(\v2!.replayaudit.api.CheckpointStatusR\x04lost\x12'\n" +
 	"\x05files\x18\v \x03(\v2\x11.replayaudit.FileR\x05files\x12.\n" +
-	"\x04time\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xec\x02\n" +
+	"\x04time\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x124\n" +
+	"\tscreening\x18\r \x01(\v2\x16.replayaudit.ScreeningR\tscreening\"\xa2\x03\n" +
 	"\x10CheckpointStatus\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -2382,7 +2400,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"missChance\x12.\n" +
 	"\x04time\x18\n" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x125\n" +
-	"\fresumed_from\x18\v \x01(\v2\x12.replayaudit.PointR\vresumedFrom\"_\n" +
+	"\fresumed_from\x18\v \x01(\v2\x12.replayaudit.PointR\vresumedFrom\x124\n" +
+	"\tscreening\x18\f \x01(\v2\x16.replayaudit.ScreeningR\tscreening\"_\n" +
 	"\x0fVerdictsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
@@ -2574,10 +2593,11 @@ var file_replayaudit_api_proto_goTypes = []any{
 	(pb.Grade)(0),                 // 31: replayaudit.Grade
 	(*pb.File)(nil),               // 32: replayaudit.File
 	(*timestamppb.Timestamp)(nil), // 33: google.protobuf.Timestamp
-	(*pb.Point)(nil),              // 34: replayaudit.Point
-	(*pb.Work)(nil),               // 35: replayaudit.Work
-	(pb.Claim_Checks)(0),          // 36: replayaudit.Claim.Checks
-	(*pb.Chip)(nil),               // 37: replayaudit.Chip
+	(*pb.Screening)(nil),          // 34: replayaudit.Screening
+	(*pb.Point)(nil),              // 35: replayaudit.Point
+	(*pb.Work)(nil),               // 36: replayaudit.Work
+	(pb.Claim_Checks)(0),          // 37: replayaudit.Claim.Checks
+	(*pb.Chip)(nil),               // 38: replayaudit.Chip
 }
 var file_replayaudit_api_proto_depIdxs = []int32{
 	4,  // 0: replayaudit.api.SubmitRequest.checked:type_name -> replayaudit.api.FileCheck
@@ -2591,56 +2611,58 @@ var file_replayaudit_api_proto_depIdxs = []int32{
 	7,  // 8: replayaudit.api.NewestCleanResponse.lost:type_name -> replayaudit.api.CheckpointStatus
 	32, // 9: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
 	33, // 10: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
-	31, // 11: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
-	33, // 12: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
-	34, // 13: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
-	10, // 14: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
-	11, // 15: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
-	35, // 16: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
-	36, // 17: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
-	33, // 18: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
-	7,  // 19: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
-	10, // 20: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
-	17, // 21: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
-	33, // 22: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
-	33, // 23: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
-	21, // 24: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
-	24, // 25: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
-	25, // 26: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
-	7,  // 27: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
-	26, // 28: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
-	26, // 29: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
-	34, // 30: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
-	7,  // 31: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
-	31, // 32: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
-	35, // 33: replayaudit.api.Case.work:type_name -> replayaudit.Work
-	37, // 34: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
-	10, // 35: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
-	7,  // 36: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	26, // 37: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
-	1,  // 38: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
-	5,  // 39: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
-	8,  // 40: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
-	12, // 41: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
-	14, // 42: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
-	16, // 43: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
-	19, // 44: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
-	22, // 45: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
-	27, // 46: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
-	2,  // 47: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
-	6,  // 48: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
-	9,  // 49: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
-	13, // 50: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
-	15, // 51: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
-	15, // 52: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
-	20, // 53: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
-	23, // 54: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
-	28, // 55: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
-	47, // [47:56] is the sub-list for method output_type
-	38, // [38:47] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	34, // 11: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
+	31, // 12: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
+	33, // 13: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
+	35, // 14: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
+	34, // 15: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
+	10, // 16: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
+	11, // 17: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
+	36, // 18: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
+	37, // 19: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
+	33, // 20: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
+	7,  // 21: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
+	10, // 22: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
+	17, // 23: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
+	33, // 24: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
+	33, // 25: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
+	21, // 26: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
+	24, // 27: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
+	25, // 28: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
+	7,  // 29: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
+	26, // 30: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
+	26, // 31: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
+	35, // 32: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
+	7,  // 33: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
+	31, // 34: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
+	36, // 35: replayaudit.api.Case.work:type_name -> replayaudit.Work
+	38, // 36: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
+	10, // 37: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
+	7,  // 38: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	26, // 39: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
+	1,  // 40: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
+	5,  // 41: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
+	8,  // 42: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
+	12, // 43: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
+	14, // 44: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
+	16, // 45: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
+	19, // 46: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
+	22, // 47: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
+	27, // 48: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
+	2,  // 49: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
+	6,  // 50: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
+	9,  // 51: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
+	13, // 52: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
+	15, // 53: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
+	15, // 54: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
+	20, // 55: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
+	23, // 56: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
+	28, // 57: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
+	49, // [49:58] is the sub-list for method output_type
+	40, // [40:49] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_api_proto_init() }

@@ -110,8 +110,11 @@ func (j *Judge) draft(r *pb.Report, d digest, senders []string) *pb.Certificate 
 		ReportDigest: hex.EncodeToString(d[:]), ReportedBy: slices.Clone(senders),
 		Hosts: r.Hosts, Chips: r.Chips,
 	}
-	if l.Grade == pb.Grade_sampled {
+	switch l.Grade {
+	case pb.Grade_sampled:
 		c.MissChance = 1 - l.ReplayShare
+	case pb.Grade_screened:
+		c.Screening = l.Screening
 	}
 	if c.Reason = flaw(r); c.Reason != "" {
 		c.Grade = pb.Grade_tainted

@@ -31,6 +31,7 @@ func TestMalformedRecordsAreRefused(t *testing.T) {
 		{"at most 512 claims", hearing, func(ev *pb.Evidence) { ev.GetHearing().Claims = slices.Repeat(ev.GetHearing().Claims, 200) }},
 		{"needs a lineage", report, func(ev *pb.Evidence) { ev.GetReport().Lineage = nil }},
 		{"unknown grade", report, func(ev *pb.Evidence) { ev.GetReport().Lineage.Grade = 5 }},
+		{"tolerance of NaN", report, func(ev *pb.Evidence) { ev.GetReport().Lineage.Screening = &pb.Screening{Tolerance: math.NaN()} }},
 		{"replay share", report, func(ev *pb.Evidence) { ev.GetReport().Lineage.ReplayShare = math.NaN() }},
 		{"8 chips in 0 hosts", report, func(ev *pb.Evidence) { ev.GetReport().Hosts = 0 }},
 		{"must be absolute", report, func(ev *pb.Evidence) { ev.GetReport().Checkpoint.Path = "here" }},

@@ -3,6 +3,7 @@ package judge
 import (
 	"errors"
 	"fmt"
+	"math"
 	"path"
 	"regexp"
 	"strings"
@@ -125,6 +126,7 @@ func validateHearing(h *pb.Hearing) error {
 
 func validateReport(r *pb.Report) error {
 	l := r.Lineage
+	coverage, tolerance := l.GetScreening().GetCoverage(), l.GetScreening().GetTolerance()
 	switch {
 	case l.GetAttempt() == 0 || l.State == "":
 		return errors.New("a report needs a lineage with a state and an attempt, counted from 1")
@@ -134,6 +136,8 @@ func validateReport(r *pb.Report) error {
 		return fmt.Errorf("a lineage has the unknown grade %d", l.Grade)
 	case !(l.ReplayShare >= 0 && l.ReplayShare <= 1):
 		return fmt.Errorf("the replay share is %v, and must be from 0 to 1", l.ReplayShare)
+	case !(coverage >= 0 && coverage <= 1 && tolerance >= 0 && tolerance <= math.MaxFloat32):
+		return fmt.Errorf("a screen cannot have a coverage of %v and a tolerance of %v", coverage, tolerance)
 	case len(l.Ancestors) > maxAncestors:
 		return fmt.Errorf("a lineage may list at most %d ancestors", maxAncestors)
 	}

@@ -749,8 +749,10 @@ type Lineage struct {
 	Convicted []string `protobuf:"bytes,9,rep,name=convicted,proto3" json:"convicted,omitempty"`
 	// Inquests keep failing because no two replays agree.
 	NotDeterministic bool `protobuf:"varint,10,opt,name=not_deterministic,json=notDeterministic,proto3" json:"not_deterministic,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set once a checkpoint holds a step that was screened.
+	Screening     *Screening `protobuf:"bytes,11,opt,name=screening,proto3" json:"screening,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lineage) Reset() {
@@ -853,6 +855,69 @@ func (x *Lineage) GetNotDeterministic() bool {
 	return false
 }
 
+func (x *Lineage) GetScreening() *Screening {
+	if x != nil {
+		return x.Screening
+	}
+	return nil
+}
+
+// Screening is what the floating-point checks of the gradients measured: the worst of any chip,
+// between any two checkpoints of a lineage.
+type Screening struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The share of the computed values that were checked.
+	Coverage float64 `protobuf:"fixed64,1,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	// The error that can hide in the median product, as a share of a typical value in it.
+	Tolerance     float64 `protobuf:"fixed64,2,opt,name=tolerance,proto3" json:"tolerance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Screening) Reset() {
+	*x = Screening{}
+	mi := &file_replayaudit_evidence_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Screening) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Screening) ProtoMessage() {}
+
+func (x *Screening) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_evidence_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Screening.ProtoReflect.Descriptor instead.
+func (*Screening) Descriptor() ([]byte, []int) {
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Screening) GetCoverage() float64 {
+	if x != nil {
+		return x.Coverage
+	}
+	return 0
+}
+
+func (x *Screening) GetTolerance() float64 {
+	if x != nil {
+		return x.Tolerance
+	}
+	return 0
+}
+
 type Point struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attempt       uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -863,7 +928,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[7]
+	mi := &file_replayaudit_evidence_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +940,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[7]
+	mi := &file_replayaudit_evidence_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +953,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{7}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Point) GetAttempt() uint32 {
@@ -918,7 +983,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[8]
+	mi := &file_replayaudit_evidence_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +995,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[8]
+	mi := &file_replayaudit_evidence_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1008,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{8}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Checkpoint) GetPath() string {
@@ -985,7 +1050,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[9]
+	mi := &file_replayaudit_evidence_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1062,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[9]
+	mi := &file_replayaudit_evidence_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1075,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{9}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *File) GetName() string {
@@ -1070,7 +1135,7 @@ type Feedback struct {
 
 func (x *Feedback) Reset() {
 	*x = Feedback{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[10]
+	mi := &file_replayaudit_evidence_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1082,7 +1147,7 @@ func (x *Feedback) String() string {
 func (*Feedback) ProtoMessage() {}
 
 func (x *Feedback) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[10]
+	mi := &file_replayaudit_evidence_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1095,7 +1160,7 @@ func (x *Feedback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feedback.ProtoReflect.Descriptor instead.
 func (*Feedback) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{10}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Feedback) GetPinned() []string {
@@ -1180,7 +1245,7 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\rchips_counted\x18\x04 \x01(\rR\fchipsCounted\x127\n" +
 	"\n" +
 	"checkpoint\x18\x05 \x01(\v2\x17.replayaudit.CheckpointR\n" +
-	"checkpoint\"\xe0\x02\n" +
+	"checkpoint\"\x96\x03\n" +
 	"\aLineage\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +
@@ -1192,7 +1257,11 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\freplay_share\x18\b \x01(\x01R\vreplayShare\x12\x1c\n" +
 	"\tconvicted\x18\t \x03(\tR\tconvicted\x12+\n" +
 	"\x11not_deterministic\x18\n" +
-	" \x01(\bR\x10notDeterministic\"5\n" +
+	" \x01(\bR\x10notDeterministic\x124\n" +
+	"\tscreening\x18\v \x01(\v2\x16.replayaudit.ScreeningR\tscreening\"E\n" +
+	"\tScreening\x12\x1a\n" +
+	"\bcoverage\x18\x01 \x01(\x01R\bcoverage\x12\x1c\n" +
+	"\ttolerance\x18\x02 \x01(\x01R\ttolerance\"5\n" +
 	"\x05Point\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\"a\n" +
@@ -1235,7 +1304,7 @@ func file_replayaudit_evidence_proto_rawDescGZIP() []byte {
 }
 
 var file_replayaudit_evidence_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_replayaudit_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_replayaudit_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_replayaudit_evidence_proto_goTypes = []any{
 	(Grade)(0),         // 0: replayaudit.Grade
 	(Work_Kind)(0),     // 1: replayaudit.Work.Kind
@@ -1247,10 +1316,11 @@ var file_replayaudit_evidence_proto_goTypes = []any{
 	(*Hearing)(nil),    // 7: replayaudit.Hearing
 	(*Report)(nil),     // 8: replayaudit.Report
 	(*Lineage)(nil),    // 9: replayaudit.Lineage
-	(*Point)(nil),      // 10: replayaudit.Point
-	(*Checkpoint)(nil), // 11: replayaudit.Checkpoint
-	(*File)(nil),       // 12: replayaudit.File
-	(*Feedback)(nil),   // 13: replayaudit.Feedback
+	(*Screening)(nil),  // 10: replayaudit.Screening
+	(*Point)(nil),      // 11: replayaudit.Point
+	(*Checkpoint)(nil), // 12: replayaudit.Checkpoint
+	(*File)(nil),       // 13: replayaudit.File
+	(*Feedback)(nil),   // 14: replayaudit.Feedback
 }
 var file_replayaudit_evidence_proto_depIdxs = []int32{
 	4,  // 0: replayaudit.Evidence.sender:type_name -> replayaudit.Chip
@@ -1265,17 +1335,18 @@ var file_replayaudit_evidence_proto_depIdxs = []int32{
 	6,  // 9: replayaudit.Hearing.claims:type_name -> replayaudit.Claim
 	4,  // 10: replayaudit.Hearing.suspects:type_name -> replayaudit.Chip
 	9,  // 11: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
-	11, // 12: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
+	12, // 12: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
 	0,  // 13: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
-	10, // 14: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
-	10, // 15: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
-	12, // 16: replayaudit.Checkpoint.files:type_name -> replayaudit.File
-	10, // 17: replayaudit.Feedback.certified:type_name -> replayaudit.Point
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 14: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
+	11, // 15: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
+	10, // 16: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
+	13, // 17: replayaudit.Checkpoint.files:type_name -> replayaudit.File
+	11, // 18: replayaudit.Feedback.certified:type_name -> replayaudit.Point
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_evidence_proto_init() }
@@ -1294,7 +1365,7 @@ func file_replayaudit_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_evidence_proto_rawDesc), len(file_replayaudit_evidence_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -719,8 +719,10 @@ type Certificate struct {
 	// For `sampled`: the chance, from 0 to 1, that one corrupted micro-batch would have gone unseen.
 	MissChance float64 `protobuf:"fixed64,17,opt,name=miss_chance,json=missChance,proto3" json:"miss_chance,omitempty"`
 	// Why it is pending or tainted.
-	Reason        string                 `protobuf:"bytes,18,opt,name=reason,proto3" json:"reason,omitempty"`
-	Time          *timestamppb.Timestamp `protobuf:"bytes,19,opt,name=time,proto3" json:"time,omitempty"`
+	Reason string                 `protobuf:"bytes,18,opt,name=reason,proto3" json:"reason,omitempty"`
+	Time   *timestamppb.Timestamp `protobuf:"bytes,19,opt,name=time,proto3" json:"time,omitempty"`
+	// For `screened`, unless no step led to it.
+	Screening     *Screening `protobuf:"bytes,20,opt,name=screening,proto3" json:"screening,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -884,6 +886,13 @@ func (x *Certificate) GetReason() string {
 func (x *Certificate) GetTime() *timestamppb.Timestamp {
 	if x != nil {
 		return x.Time
+	}
+	return nil
+}
+
+func (x *Certificate) GetScreening() *Screening {
+	if x != nil {
+		return x.Screening
 	}
 	return nil
 }
@@ -1130,7 +1139,7 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\n" +
 	"unresolved\x10\x03\"2\n" +
 	"\aSummary\x12'\n" +
-	"\x05cases\x18\x01 \x03(\v2\x11.replayaudit.CaseR\x05cases\"\xd2\x04\n" +
+	"\x05cases\x18\x01 \x03(\v2\x11.replayaudit.CaseR\x05cases\"\x88\x05\n" +
 	"\vCertificate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x18\n" +
@@ -1153,7 +1162,8 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\vmiss_chance\x18\x11 \x01(\x01R\n" +
 	"missChance\x12\x16\n" +
 	"\x06reason\x18\x12 \x01(\tR\x06reason\x12.\n" +
-	"\x04time\x18\x13 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"Y\n" +
+	"\x04time\x18\x13 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x124\n" +
+	"\tscreening\x18\x14 \x01(\v2\x16.replayaudit.ScreeningR\tscreening\"Y\n" +
 	"\tOverwrite\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\"\n" +
 	"\x02by\x18\x02 \x01(\v2\x12.replayaudit.PointR\x02by\x12\x14\n" +
@@ -1200,6 +1210,7 @@ var file_replayaudit_ledger_proto_goTypes = []any{
 	(*Chip)(nil),                  // 15: replayaudit.Chip
 	(Grade)(0),                    // 16: replayaudit.Grade
 	(*File)(nil),                  // 17: replayaudit.File
+	(*Screening)(nil),             // 18: replayaudit.Screening
 }
 var file_replayaudit_ledger_proto_depIdxs = []int32{
 	11, // 0: replayaudit.Entry.time:type_name -> google.protobuf.Timestamp
@@ -1227,14 +1238,15 @@ var file_replayaudit_ledger_proto_depIdxs = []int32{
 	13, // 22: replayaudit.Certificate.ancestors:type_name -> replayaudit.Point
 	16, // 23: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
 	11, // 24: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
-	13, // 25: replayaudit.Overwrite.by:type_name -> replayaudit.Point
-	12, // 26: replayaudit.Halt.claims:type_name -> replayaudit.Claim
-	11, // 27: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	18, // 25: replayaudit.Certificate.screening:type_name -> replayaudit.Screening
+	13, // 26: replayaudit.Overwrite.by:type_name -> replayaudit.Point
+	12, // 27: replayaudit.Halt.claims:type_name -> replayaudit.Claim
+	11, // 28: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_ledger_proto_init() }

@@ -133,7 +133,7 @@ class Report(_message.Message):
     def __init__(self, lineage: _Optional[_Union[Lineage, _Mapping]] = ..., hosts: _Optional[int] = ..., chips: _Optional[int] = ..., chips_counted: _Optional[int] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ...) -> None: ...
 
 class Lineage(_message.Message):
-    __slots__ = ("attempt", "step", "state", "digest", "grade", "ancestors", "first_bad", "replay_share", "convicted", "not_deterministic")
+    __slots__ = ("attempt", "step", "state", "digest", "grade", "ancestors", "first_bad", "replay_share", "convicted", "not_deterministic", "screening")
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     STEP_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
@@ -144,6 +144,7 @@ class Lineage(_message.Message):
     REPLAY_SHARE_FIELD_NUMBER: _ClassVar[int]
     CONVICTED_FIELD_NUMBER: _ClassVar[int]
     NOT_DETERMINISTIC_FIELD_NUMBER: _ClassVar[int]
+    SCREENING_FIELD_NUMBER: _ClassVar[int]
     attempt: int
     step: int
     state: str
@@ -154,7 +155,16 @@ class Lineage(_message.Message):
     replay_share: float
     convicted: _containers.RepeatedScalarFieldContainer[str]
     not_deterministic: bool
-    def __init__(self, attempt: _Optional[int] = ..., step: _Optional[int] = ..., state: _Optional[str] = ..., digest: _Optional[str] = ..., grade: _Optional[_Union[Grade, str]] = ..., ancestors: _Optional[_Iterable[_Union[Point, _Mapping]]] = ..., first_bad: _Optional[_Union[Point, _Mapping]] = ..., replay_share: _Optional[float] = ..., convicted: _Optional[_Iterable[str]] = ..., not_deterministic: _Optional[bool] = ...) -> None: ...
+    screening: Screening
+    def __init__(self, attempt: _Optional[int] = ..., step: _Optional[int] = ..., state: _Optional[str] = ..., digest: _Optional[str] = ..., grade: _Optional[_Union[Grade, str]] = ..., ancestors: _Optional[_Iterable[_Union[Point, _Mapping]]] = ..., first_bad: _Optional[_Union[Point, _Mapping]] = ..., replay_share: _Optional[float] = ..., convicted: _Optional[_Iterable[str]] = ..., not_deterministic: _Optional[bool] = ..., screening: _Optional[_Union[Screening, _Mapping]] = ...) -> None: ...
+
+class Screening(_message.Message):
+    __slots__ = ("coverage", "tolerance")
+    COVERAGE_FIELD_NUMBER: _ClassVar[int]
+    TOLERANCE_FIELD_NUMBER: _ClassVar[int]
+    coverage: float
+    tolerance: float
+    def __init__(self, coverage: _Optional[float] = ..., tolerance: _Optional[float] = ...) -> None: ...
 
 class Point(_message.Message):
     __slots__ = ("attempt", "step")

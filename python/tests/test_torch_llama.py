@@ -184,6 +184,23 @@ def test_a_job_that_stops_says_which_checkpoints_the_chip_touched(tmp_path, serv
     assert f"--checkpoint {tmp_path}/run/attempt-1-step-3" in advice
 
 
+def test_a_screened_checkpoint_shows_the_weakest_checks_that_led_to_it(tmp_path, service):
+    def screening(job):
+        answer = service.command("resume", job.run, "--accept", "screened", "--json").stdout
+        return json.loads(answer)["screening"]
+
+    wide, narrow = (Job(tmp_path, service, "ddp", dtype=each) for each in ("float32", "bfloat16"))
+    wide.train(steps=2, folder=str(tmp_path / "wide"))
+    narrow.train(steps=2)
+    first = screening(narrow)
+    assert screening(wide)["tolerance"] < 0.01 < first["tolerance"] < 1
+    assert 0.5 < first["coverage"] < 1
+    assert f"{first['coverage']:.1%} of values checked" in service.command("status").stdout
+    narrow.train(resume="attempt-1-step-2")
+    later = screening(narrow)
+    assert later["coverage"] <= first["coverage"] and later["tolerance"] >= first["tolerance"]
+
+
 def test_a_repaired_step_leaves_no_trace(tmp_path, service):
     job = Job(tmp_path, service, "ddp", on_named="repair")
     assert final(job.train(fault("h0w0", 3, **LARGE))) == job.unaudited()

@@ -66,7 +66,9 @@ export function resume(run) {
   return [
     h("h2", "Resume point"),
     h(`p.headline.${clean ? "good" : "warn"}`, `${clean ? "✔" : "⚠"} Step ${number(c.step)} is ${clean ? "" : "only "}${c.grade}`),
-    h("p", `Attempt ${c.attempt}. `, c.grade === "sampled" && `A corrupted micro-batch had a ${(100 * c.miss_chance).toPrecision(3)}% chance of going unseen. `, h("code", c.path)),
+    h("p", `Attempt ${c.attempt}. `, c.grade === "sampled" && `A corrupted micro-batch had a ${(100 * c.miss_chance).toPrecision(3)}% chance of going unseen. `,
+      c.screening && `${(100 * c.screening.coverage).toFixed(1)}% of values were checked, and products to ${+c.screening.tolerance.toPrecision(2)} of a typical value. `,
+      h("code", c.path)),
     command(`replayaudit resume ${quote(run.run)}${clean ? "" : ` --accept ${c.grade}`}`),
     lost,
   ];

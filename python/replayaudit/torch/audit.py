@@ -206,6 +206,7 @@ class Audit:
             raise StoppedError(Finding(unresolved=reason))
         crew.lineage.CopyFrom(proof.lineage)
         crew.lineage.grade = Grade.clean
+        crew.lineage.ClearField("screening")
         path = proof.target.with_name(proof.target.name + trail.VERIFIED)
         if not saving.save(crew, self._state, self._stepper.held, rest, path, rescue=False):
             reason = f"{path} was written wrongly; verify a later checkpoint, on other machines"

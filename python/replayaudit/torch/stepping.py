@@ -25,6 +25,7 @@ from replayaudit.torch.replaying import Beneath, Player, Sample
 from replayaudit.torch.replicas import Replicas
 from replayaudit.torch.running import Gradient, Run, Update
 from replayaudit.torch.screen import Report, Screen
+from replayaudit.torch.screening import Meter
 from replayaudit.torch.settings import TorchSettings, free_memory_bytes
 from replayaudit.torch.state import State, prints_of, resolved
 from replayaudit.torch.tape import Tape, demand_switches, kernel_switches
@@ -75,6 +76,7 @@ class Stepper:
         self.update: Update | None = None
         self.guard = Guard()
         self.report: Report | None = None
+        self._meter = Meter()
         #: A copy of `state.rest()` as of the committed step, for its checkpoint.
         self.rest: dict[str, Any] = {}
         unheard = [] if settings.verify else joining.open_claims(self.crew)
@@ -103,6 +105,8 @@ class Stepper:
                 raise StoppedError(finding)
             finding = again
         self._spoiled = finding.spoiled
+        if self.report:
+            self._meter.add(self.report)
         self._gradient_record = record = run.watch.record()
         made = digest(*record.made).hex()
         self.crew.spool.note(f"{self.crew.lineage.attempt} {step} {self.crew.rank} {made}\n")
@@ -341,6 +345,7 @@ class Stepper:
         if self.update:  # it worked in place, so the committed state is gone
             return False
         path = crew.folder.checkpoint_path(crew.lineage.attempt, crew.lineage.step)
+        self._meter.enter_in_lineage(crew)
         with careful():
             trail.write(crew, path.name, saving.rest_print(self.rest))
             saving.save(crew, self._state, self.held, self.rest, path, rescue)
