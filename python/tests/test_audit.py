@@ -195,6 +195,23 @@ def test_an_open_update_is_heard_though_one_replica_has_another_total(tmp_path, 
     assert run.sha256 == fault_free
 
 
+@pytest.mark.parametrize("cut_off", [True, False])
+def test_a_wrong_update_is_heard_though_its_chip_misread_the_total(tmp_path, fault_free, cut_off):
+    broken = []
+
+    def break_once(line):
+        if line["kind"] == "alarm" and cut_off and not broken:
+            broken.append(line)
+            raise PeerLostError("as if this worker had been cut off")
+
+    faults = fault("weights"), fault("any", buffer="checksum")
+    run = Run(tmp_path, *faults, on_named="repair", watch=break_once)
+    assert len(run.record.of("injected")) == 2
+    assert run.convicted == {"h2w1"}
+    assert run.sha256 == fault_free
+    assert not list(tmp_path.glob("r/open-claims/*"))
+
+
 def test_several_chips_wrong_in_one_step(tmp_path, fault_free):
     faults = [
         fault("weight_grad", ["h0w0", "h0w1"]),

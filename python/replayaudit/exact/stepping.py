@@ -1,7 +1,7 @@
 """One audited step of an exact job. See docs/protocol.md."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -122,6 +122,9 @@ class Stepper:
         update = crew.job.update(crew.step, total)
         vote, failed = draw(update.outcome.fingerprint), update.outcome.checks == Claim.failed
         if failed and not self.steward.quiet:
+            # The checksum names the case's inputs. If it is wrong too, no replica can ever answer.
+            if crew.job.checksum(total) != update.total_checksum:
+                update = replace(update, total_checksum=crew.job.checksum(total))
             state = crew.job.proposed()
             raise_alarm(crew, self._update_claim(state, update.total_checksum, Claim.failed))
         sums = self.steward.count(
