@@ -168,11 +168,16 @@ def run_rounds(args: argparse.Namespace) -> list[dict]:
     return results
 
 
+def shape(result: dict) -> tuple[int, int, int, str]:
+    """Only runs of one shape, and of one commit, are ever joined or compared."""
+    return result["hosts"], result["width"], result["steps"], result.get("commit", "")
+
+
 def merged(results: list[dict]) -> list[dict]:
     """Joins what separate machines saved about one run."""
     runs = defaultdict(list)
     for r in sorted(results, key=lambda r: "wall_s" not in r):
-        runs[r["hosts"], r["width"], r["steps"], r["round"], r["variant"]].append(r)
+        runs[*shape(r), r["round"], r["variant"]].append(r)
     return [
         parts[0]
         | {"exchange_s": shortest([part["exchange_s"] for part in parts])}
@@ -214,8 +219,8 @@ def exchange_share(results: list[dict]) -> float:
 
 def report(results: list[dict]) -> bool:
     """Prints the figures of one shape, and tells whether every answer was right."""
-    hosts, width, steps = (results[0][key] for key in ("hosts", "width", "steps"))
-    print(f"\n{hosts} hosts, width {width}, {steps} steps, on", end=" ")
+    hosts, width, steps, commit = shape(results[0])
+    print(f"\n{commit and commit + ': '}{hosts} hosts, width {width}, {steps} steps, on", end=" ")
     print("; ".join(sorted({r["machine"] for r in results})))
     for variant in dict.fromkeys(r["variant"] for r in results):
         runs = [r for r in results if r["variant"] == variant]
@@ -272,8 +277,7 @@ def main() -> int:
         return 0
     shapes = defaultdict(list)
     for result in results:
-        shape = result["hosts"], result["width"], result["steps"], result.get("commit", "")
-        shapes[shape].append(result)
+        shapes[shape(result)].append(result)
         if args.load:
             append_line(args.save, result)
     right = [report(results) for _, results in sorted(shapes.items())]
