@@ -143,6 +143,8 @@ class Inquest:
         self.finding.spoiled, self.finding.unresolved = True, note
         work = crew.work(Work.exchange, digest(crew.lineage.state))
         suspects = (suspects or crew.roster.chips)[:MAX_SUSPECTS]
+        if len(suspects) == MAX_SUSPECTS < len(crew.roster.chips):
+            note += "; there may be more suspects than are listed"
         self._court.close(Hearing(work=work, suspects=suspects, note=note))
 
 

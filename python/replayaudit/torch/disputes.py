@@ -19,6 +19,7 @@ from replayaudit.torch.preflight import refuse
 from replayaudit.torch.prints import Slip, careful, combine
 from replayaudit.torch.replaying import CRASH, Player, Sample, TapeCourt, outcome
 from replayaudit.torch.replicas import Replicas
+from replayaudit.torch.suspects import in_wrong_group
 from replayaudit.torch.tape import Tape
 from replayaudit.torch.watch import Record, Watch
 
@@ -204,8 +205,11 @@ class TapeInquest(Inquest):
         self._suspects += doubts.suspects
         return list(doubts.suspects)
 
-    def blame_exchange(self) -> None:
-        self._doubt = self._doubt or "a collective gave a wrong result, and hides whose it is"
+    def blame_exchange(self, watch: Watch) -> None:
+        """A collective. If no group's own books show it, all chips are suspects."""
+        reason = "a collective gave a wrong result, and hides whose it is"
+        self.doubt(reason, self._crew.chip if in_wrong_group(self._crew, watch) else None)
+        self._doubt = self._doubt or reason
 
     def close(self) -> Finding:
         crew = self._crew

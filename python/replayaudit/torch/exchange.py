@@ -1,7 +1,8 @@
 """What a collective takes and gives, and the checks that all ranks together can make of it."""
 
+from collections import Counter
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import torch
@@ -58,7 +59,8 @@ class Collective:
         if isinstance(group, torch.ScriptObject):
             group = dist.ProcessGroup.unbox(group)
         elif isinstance(group, str):
-            group = _resolve_process_group(group)  # type: ignore[arg-type]
+            group = _group(group)
+        self.group: str = group.group_name
         self.size, self.index = group.size(), group.rank()
         self.functional = func.namespace != "c10d"
         if self.pattern == "broadcast" and self.index != named.get("root_rank", named.get("src")):
@@ -85,35 +87,37 @@ class Balance:
 
     prints: list[Print]
     weights: list[int]
+    groups: list[str] = field(default_factory=list)  #: the terms cancel within each, too
 
-    def add(self, prints: Sequence[Print], weight: int) -> None:
+    def add(self, prints: Sequence[Print], weight: int, group: str = "") -> None:
         self.prints += prints
         self.weights += [weight] * len(prints)
-
-    def alike(self, prints: Sequence[Print], index: int, size: int) -> None:
-        """These should be the same on `size` ranks, of which this one is number `index`."""
-        self.add(prints, 1 if index else 1 - size)
+        self.groups += [group] * len(prints)
 
     def sent(self, call: Collective, prints: Sequence[Print]) -> None:
         if call.pattern in ("broadcast", "pass", "gather"):
-            self.add(prints, -call.size if call.pattern == "broadcast" else -1)
+            self.add(prints, -call.size if call.pattern == "broadcast" else -1, call.group)
 
     def received(self, call: Collective, prints: Sequence[Print]) -> None:
         if call.pattern in ("broadcast", "pass"):
-            self.add(prints, 1)
-        elif call.pattern in ("reduce", "gather"):
-            self.alike(prints, call.index, call.size)
+            self.add(prints, 1, call.group)
+        elif call.pattern in ("reduce", "gather"):  # all should have the same
+            self.add(prints, 1 if call.index else 1 - call.size, call.group)
         if call.pattern == "gather" and len(call.received) > len(call.sent):
-            self.add(prints[call.index :: call.size], 1)
+            self.add(prints[call.index :: call.size], 1, call.group)
         elif call.pattern == "gather":
             with unwatched():
                 own = [each.reshape(call.size, -1)[call.index] for each in call.received]
-            self.add([fingerprint(piece) for piece in own], 1)
+            self.add([fingerprint(piece) for piece in own], 1, call.group)
 
     def total(self) -> int:
-        return sum(
-            draw(int(p)) * weight for p, weight in zip(self.prints, self.weights, strict=True)
-        )
+        return sum(self.by_group().values())
+
+    def by_group(self) -> Counter[str]:
+        totals = Counter[str]()
+        for each, weight, group in zip(self.prints, self.weights, self.groups, strict=True):
+            totals[group] += draw(int(each)) * weight
+        return totals
 
 
 class Sums:
@@ -125,13 +129,17 @@ class Sums:
 
     def __init__(self, device: torch.device) -> None:
         with unwatched():
-            self._books = torch.zeros(2, _BUCKETS, dtype=torch.float64, device=device)
+            self._blank = torch.zeros(2, _BUCKETS, dtype=torch.float64, device=device)
+        self._books: dict[str, Tensor] = {}  # by group
 
     def sent(self, call: Collective) -> None:
         if not self._covers(call):
             return
         split = call.size if call.pattern == "scatter" else 1
         with unwatched():
+            if call.group not in self._books:
+                self._books[call.group] = torch.zeros_like(self._blank)
+            books = self._books[call.group]
             for tensor in call.sent:
                 total, size = _fold(tensor.detach().reshape(split, -1))
                 # The collective rounds once for each rank, and the two folds once for each row.
@@ -139,28 +147,42 @@ class Sums:
                 rows = min(terms, _CHUNK_ROWS[tensor.device.type])
                 rounding = (call.size + 1) * limits.eps + 2 * rows * torch.finfo(torch.float32).eps
                 bound = size * rounding + terms * call.size * limits.tiny
-                self._books[0] += total
-                self._books[1] += bound.where(size * call.size < limits.max / 2, torch.inf)
+                books[0] += total
+                books[1] += bound.where(size * call.size < limits.max / 2, torch.inf)
 
     def received(self, call: Collective) -> None:
         if self._covers(call) and call.scale:
             share = call.scale / (call.size if call.pattern == "reduce" else 1)
             with unwatched():
                 for tensor in call.received:
-                    self._books[0] -= _fold(tensor.detach().reshape(1, -1))[0] * share
+                    self._books[call.group][0] -= _fold(tensor.detach().reshape(1, -1))[0] * share
 
     def wrong(self) -> Print:
         """A collective. On a GPU it does not wait."""
         with unwatched():
-            dist.all_reduce(self._books)
-            excess, bound = self._books
-            return torch.sum(bound.isfinite() & ~(excess.abs() <= bound))
+            return _unbalanced(sum(self._books.values(), self._blank.clone()), None)
+
+    def wrong_in_own_groups(self) -> bool:
+        """A collective, for an inquest."""
+        with unwatched():
+            books = sorted(self._books.items())  # so that no two groups wait for each other
+            return bool(sum(_unbalanced(each.clone(), _group(name)) for name, each in books))
 
     def _covers(self, call: Collective) -> bool:
         # Lists of as many tensors as ranks could be pieces of one sum, or several sums.
         unclear = call.pattern == "scatter" and len(call.sent) >= call.size
-        here = all(each.device == self._books.device for each in call.sent)
+        here = all(each.device == self._blank.device for each in call.sent)
         return bool(call.scale) and here and not unclear
+
+
+def _group(name: str) -> dist.ProcessGroup:
+    return _resolve_process_group(name)  # type: ignore[arg-type]
+
+
+def _unbalanced(books: Tensor, group: dist.ProcessGroup | None) -> Tensor:
+    dist.all_reduce(books, group=group)
+    excess, bound = books
+    return torch.sum(bound.isfinite() & ~(excess.abs() <= bound))
 
 
 def _fold(pieces: Tensor) -> Tensor:

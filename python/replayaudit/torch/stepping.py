@@ -219,12 +219,13 @@ class Stepper:
         reasons: list[str],
     ) -> None:
         said = Statement(self.crew.chip, watch.record(), failed)
+        repeated = True
         if self.crew.step == 1:  # DDP would sum in other buckets now, but the step is on a tape
             inquest.into_tape(Work.gradient, said if failed else None, watch, vouch=False)
-        elif not inquest.into_gradients(said, partial(self._rerun, gradient)):
-            inquest.blame_exchange()
-        if {"exchange", "replicas"} & set(reasons):
-            inquest.blame_exchange()
+        else:
+            repeated = inquest.into_gradients(said, partial(self._rerun, gradient))
+        if not repeated or {"exchange", "replicas"} & set(reasons):
+            inquest.blame_exchange(watch)
 
     def _rerun(self, gradient: Gradient, taped: bool) -> Watch:
         return gradient.again(self._evidence_tape() if taped else None)
@@ -321,7 +322,7 @@ class Stepper:
         if "replicas" in reasons:
             self.replicas.split_off(inquest.into_replicas(watch, self.replicas, first))
         if "exchange" in reasons:
-            inquest.blame_exchange()
+            inquest.blame_exchange(watch)
         finding = inquest.close()
         self._respond(finding, repairable=False)
         return finding

@@ -123,7 +123,7 @@ class Verifier(Stepper):
             not (steady and made_right == turns and watch.collectives <= self._matched)
         ):
             raise self._undecided(_UNPROVED)
-        inquest.blame_exchange()
+        inquest.blame_exchange(watch)
 
     def _examine_update(self, watch: Watch, doubts: Doubts, reasons: list[str]) -> Finding:
         said = self._statement("update")
