@@ -24,6 +24,7 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [What a tape cannot show](what-a-tape-cannot-show.md), and one protocol for both kinds of job |
 | | [Screening floating point](screening-floating-point.md) |
 | | [What `verify` may hold against a chip](what-verify-may-hold-against-a-chip.md) |
+| | [Following every value to an output](following-every-value.md) |
 | | [What the whole PyTorch audit costs](the-whole-pytorch-audit.md) |
 | **Proof** | [Simulating the judge](simulating-the-judge.md) |
 | | [Staging faults without root](staging-faults-without-root.md) |

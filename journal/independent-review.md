@@ -177,7 +177,7 @@ stayed under 4 MiB. On one machine *ledger-grows-under-faults* takes it to 22 Mi
 
 A fourth reviewer, who wrote none of the system, ran it all again at 973a6a3 and attacked the last fixes. No tainted checkpoint was
 called clean, no verdict was lost or contradicted, and no exact job named a healthy chip. **PyTorch jobs did, in eight new cases.**
-d1e095d fixed five. [Three remain](../docs/promises.md#where-a-promise-is-broken), and `make review-pytorch` fails on them.
+d1e095d fixed five. Three remained, and [took another design](following-every-value.md).
 
 | passed, on one machine | at 973a6a3 | at 7704d9f, after the fixes |
 |---|---|---|

@@ -184,6 +184,6 @@ class TorchInjector(TorchDispatchMode):
 
 
 def _array(tensor: Tensor) -> Array:
-    tensor = tensor.detach().cpu()
-    wide = tensor.float() if tensor.dtype == torch.bfloat16 else tensor
-    return np.ascontiguousarray(wide.numpy())
+    """Of a copy: lending memory to NumPy leaves a mark on it, which a faulty chip would not."""
+    wide = torch.float32 if tensor.dtype == torch.bfloat16 else tensor.dtype
+    return np.ascontiguousarray(tensor.detach().to("cpu", wide, copy=True).numpy())

@@ -46,7 +46,7 @@ def job(rank, coordinator, root, where):
     torch.manual_seed(0)
     gloo.connect(coordinator, rank, RANKS)
     inner = nn.Linear(16, 16)
-    model = fully_shard(inner) if where == "shard" else DistributedDataParallel(inner)
+    model = fully_shard(inner) if "shard" in where else DistributedDataParallel(inner)
     optimizer = torch.optim.SGD(model.parameters(), 0.5)
     torch.manual_seed(rank)
     torch.set_flush_denormal(where == "denormals" and rank == 1)
@@ -72,7 +72,18 @@ def job(rank, coordinator, root, where):
                 inner.weight.grad.copy_(third(inner.weight.grad * (done >= 4)))
             if where == "shard" and rank == 0:
                 inner.weight.grad.to_local().numpy()[0] = 0
+            if (where, rank, done) == ("shard, later", 1, 4):
+                inner.weight.grad.to_local().numpy()[0] = 0
+            if where == "other order":
+                terms = [inner.weight.grad, *(inner.weight.data * n * (done > 3) for n in (3, 7))]
+                inner.weight.grad.copy_(sum(terms[::-1] if rank == 1 else terms))
             optimizer.step()
+            if (where, rank, done) == ("replica through numpy", 1, 4):
+                inner.weight.detach().numpy()[0] = 0
+            if (where, done) == ("replica through data", 4):
+                inner.weight.data[0] = 0
+            if (where, rank, done) == ("replaced kernel", 1, 4):
+                torch.library.impl("aten::addmm", "cpu", lambda bias, a, b: a @ b * 1.1 + bias)
             optimizer.zero_grad()
     except (ValueError, RuntimeError) as error:
         return str(error)
@@ -101,11 +112,17 @@ def run(root, where, *faults):
         ("idle at first", "new or custom operators"),
         ("denormals", "flushing of denormals"),
         ("shard", "NumPy"),
+        ("shard, later", ""),
+        ("other order", "states differ"),
+        ("replica through numpy", "states differ"),
+        ("replica through data", "optimizer.step"),
+        ("replaced kernel", "custom operators"),
     ],
 )
 def test_nobody_is_named(tmp_path, where, advice):
     ending, convicted = run(tmp_path, where)
     assert (advice in ending, convicted) == (True, set()), ending
+    assert ending != "finished"
 
 
 @pytest.mark.parametrize(("where", "named"), [("witness", set()), ("crashing witness", {"h0"})])

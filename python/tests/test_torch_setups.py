@@ -12,6 +12,7 @@ from ranks import on_ranks
 from torch import nn
 from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
+from torch.utils._python_dispatch import TorchDispatchMode
 
 from replayaudit import checkpoint
 from replayaudit.evidence_pb2 import Evidence, Grade
@@ -28,8 +29,16 @@ def double(x: torch.Tensor) -> torch.Tensor:
     doubled = x * (2 + 2**-20 * int(os.environ.get("ODD_KERNEL", 0)))
     if len(x) == 5 and os.environ.get("ODD_FOR_FIVE") == "1":
         doubled += 2**-20
-    defect = (x == UNLUCKY) * int(os.environ.get("DEFECT", 0))
-    return doubled + 2**-20 * defect
+    return doubled + 2**-20 * (x == UNLUCKY) * int(os.environ.get("ODD_IF_UNLUCKY", 0))
+
+
+class Defect(TorchDispatchMode):
+    """In all of a chip's work, also when it plays its own tape or compares kernels."""
+
+    def __torch_dispatch__(self, func, types, args=(), kwargs=None):
+        result = func(*args, **(kwargs or {}))
+        doubling = func is torch.ops.aten.add.Tensor and result.shape[1:] == (8,)
+        return result + 2**-20 * (args[0] == UNLUCKY) if doubling else result
 
 
 def job(rank, coordinator, root, flaw, resume=None):
@@ -37,7 +46,7 @@ def job(rank, coordinator, root, flaw, resume=None):
     os.environ |= {"REPLAYAUDIT_HOST": "h{rank}", "REPLAYAUDIT_SPOOL": str(root / "spools")}
     os.environ["ODD_KERNEL"] = str(int(flaw == "kernel" and rank == 1))
     os.environ["ODD_FOR_FIVE"] = str(int(flaw == "shape" and rank == 1))
-    os.environ["DEFECT"] = str(int(flaw == "defect" and rank == 1))
+    os.environ["ODD_IF_UNLUCKY"] = str(int(flaw == "rare kernel" and rank == 1))
     torch.use_deterministic_algorithms(flaw != "nondeterministic")
     torch.set_num_threads(1 + (flaw == "threads" and rank == 1))
     torch.manual_seed(0)
@@ -57,7 +66,8 @@ def job(rank, coordinator, root, flaw, resume=None):
         stepping.fingerprint = lambda each: right(each) ^ (each is weight and next(calls) % 2 == 0)
 
     def forward_backward(batch):
-        batch = double(batch) * (next(calls) if flaw == "counts" else 1)
+        batch = batch + batch if flaw == "defect" else double(batch)
+        batch = batch * (next(calls) if flaw == "counts" else 1)
         if flaw == "bypasses":
             batch.numpy()[0] += 1
         torch.backends.mkldnn.enabled = flaw != "switches"
@@ -68,6 +78,8 @@ def job(rank, coordinator, root, flaw, resume=None):
     try:
         options = {"checkpoint_every": 4, "extra": {"scaler": scaler}, "resume": resume}
         options["replay_share"] = int(flaw == "shape")
+        if flaw == "defect" and rank == 1:
+            options |= {"beneath": lambda *_: Defect()}
         audit = Audit(model, optimizer, run="r", folder=root / "run", **options)
         audited = audit.gradient(forward_backward)
         for done in audit.steps(8):
@@ -110,6 +122,14 @@ def test_it_is_refused(tmp_path, flaw, advice):
 
 def test_a_defect_that_always_repeats_is_not_taken_for_another_kernel(tmp_path):
     assert on_ranks(3, job, tmp_path, "defect") == ["replays went against h1/cpu1"] * 3
+
+
+def test_a_custom_kernel_that_differs_only_on_rare_numbers_names_nobody(tmp_path):
+    for error in on_ranks(3, job, tmp_path, "rare kernel"):
+        assert "custom operators" in error
+    for path in tmp_path.glob("spools/*/outbox/*"):
+        record = Evidence.FromString(path.read_bytes()[8:])
+        assert not any(claim.replay for claim in [record.claim, *record.hearing.claims])
 
 
 def test_a_kernel_that_differs_only_for_a_later_shape_names_nobody(tmp_path):

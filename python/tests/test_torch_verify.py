@@ -53,6 +53,8 @@ def job(rank, coordinator, root, flaw, verify=0):
         torch.save = lambda x, to: save(x + 1 if isinstance(x, torch.Tensor) else x, to)
     flip = FlipOnce("mm" if flaw == "product" else "allreduce_")
     when = (3, "train") if flaw == "product" and rank == 1 else flaw
+    if flaw == "sine":
+        flip, when = FlipOnce("sin"), (4, "train")
 
     table = torch.tensor([1, 1, 1, 1, 2 if flaw == "table" else 1])
 
@@ -61,9 +63,11 @@ def job(rank, coordinator, root, flaw, verify=0):
             batch = nn.functional.gelu(batch, approximate="tanh" if flaw == "option" else "none")
             batch = batch.T if flaw == "view" else batch[:]
             halved = batch / 2
-            batch = halved if flaw == "operand" else batch  # which the course does not show
+            batch = halved if flaw == "operand" else batch
         if (rank, step) == (2, 4):
             batch = third(batch)
+        if (rank, step) == (1, 4):
+            batch = batch.sin()
         batch = batch * (table if rank == 0 else model.ones)[step]
         model(batch).square().sum().backward()
         for each in model.parameters():
@@ -109,9 +113,10 @@ def test_nothing_on_the_verifiers_side_is_held_against_a_sound_run(tmp_path):
     for flaw, reason in {
         "option": "code is not what it was",
         "view": "code is not what it was",
-        "operand": "have not matched before",
-        "kernel": "have not matched before",
-        "table": "no argument, weight or buffer",
+        "operand": "code is not what it was",
+        "table": "code is not what it was",
+        "kernel": "custom operators",
+        "sine": "have not matched before",
         (4, "train"): "nothing proves the original wrong",
         (4, "update"): "nothing proves the original wrong",
     }.items():

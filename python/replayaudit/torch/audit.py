@@ -115,7 +115,7 @@ class Audit:
             self._checkpoint_if_due(crew.lineage.step)
         for done in range(crew.lineage.step, proof.lineage.step if proof else count):
             stepper.rest, self._due = self._state.rest(), True
-            with stepper.guard if stepper.replicas.too_few else contextlib.nullcontext():
+            with stepper.guard:
                 try:
                     yield done
                 finally:

@@ -33,6 +33,7 @@ _OTHER_KERNELS = (
     "it and {} each get their own result from the same operators, every time. "
     "Their kernels differ, or either one is broken for good"
 )
+CUSTOM = "the work has custom operators, whose code may differ between hosts or between runs"
 _SAMPLED = 1  # the `part` of work that was sampled
 
 
@@ -114,6 +115,8 @@ class TapeInquest(Inquest):
             pass
         elif said.record.course != work.record().course:
             problem = "the step took another course when it was run again"
+        elif not rerun and work.flow.exposed:
+            problem = "its tensors may have been changed through NumPy"
         elif rerun and tape.thorough and not self._player.is_faithful(tape, crew.step):
             problem = "a value changed between two operators"
         if vouch:
@@ -185,10 +188,10 @@ class TapeInquest(Inquest):
         majority = majority_of(panel)
         differs = mine.fingerprint != majority.fingerprint
         if not self.explained:  # by a tape, where the replicas are too few to be witnesses
-            # A custom kernel may have had only zeros so far, and no set-up shows its build.
             unsure = update.custom or replicas.untried(update.kernels)
             dissents = differs and mine.work == majority.work
             problem = self._try_kernels(update if unsure and dissents else None, mine, majority)
+            problem = problem or (CUSTOM if dissents and update.custom else "")
             if first:
                 refuse(crew, problem)
             if not self.doubt(f"{crew.chip.name}: {problem}", crew.chip if problem else None):
@@ -228,7 +231,8 @@ class TapeInquest(Inquest):
 
     def _replica_claim(self, record: Record, replicas: Sequence[int]) -> Claim:
         """A replica that took another course ran other code, so it has no vote."""
-        work = self._crew.work(Work.update, digest(record.course, *record.given), replicas[0])
+        inputs = digest(record.course, record.custom, *record.given)
+        work = self._crew.work(Work.update, inputs, replicas[0])
         return self._crew.claim(work, outcome(record.made, Claim.unchecked))
 
     def _try_kernels(self, update: Watch | None, mine: Claim, majority: Claim) -> str:
@@ -251,6 +255,7 @@ class TapeInquest(Inquest):
 
         A chip that is outvoted, passed its screen, and gets the same again may have other kernels.
         Unless it is shown not to, the case is closed with no replays in it, and so names nobody.
+        So is one about custom code, unless the screen too speaks against whoever is outvoted.
         """
         crew, cases = self._crew, self._cases(mine)
         if not cases:
@@ -263,6 +268,11 @@ class TapeInquest(Inquest):
         pairs = [claim for case, ruling in heard for claim in self._if_repeated(case, ruling)]
         unlike, problem = self._compare(pairs, [c.work for c, ruling in heard if not ruling.right])
         self.doubt(f"{crew.chip.name}: {problem}", crew.chip if problem else None)
+        custom = [claim for case, ruling in heard for claim in self._if_custom(case, ruling)]
+        for claim in self._court.collect(custom, room=2 * WITNESSES):
+            unlike.append(claim.work)
+            self._doubt = self._doubt or CUSTOM
+            self._suspects.append(claim.chip)
         for case, ruling in heard:
             accused = case.claims[0]
             if case.work not in unlike:
@@ -274,6 +284,13 @@ class TapeInquest(Inquest):
             else:
                 crew.folder.close_claim(accused)
         return problem
+
+    def _if_custom(self, case: Hearing, ruling: Ruling) -> list[Claim]:
+        """A claim that only replays speak against, if this chip took part and ran custom code."""
+        outvoted = [each for each in ruling.convicted + ruling.unproven if not _urgent(each)]
+        took_part = any(claim.chip == self._crew.chip for claim in case.claims)
+        custom = outvoted and took_part and self._player.runs_custom_code(case.work)
+        return outvoted[:1] if custom else []
 
     def _if_repeated(self, case: Hearing, ruling: Ruling) -> list[Claim]:
         """This chip's claim and one against it, if it was not borne out and yet gets the same."""

@@ -12,7 +12,8 @@ from torch import Tensor
 from torch._ops import OpOverload
 
 from replayaudit.torch.prints import Print, combine, fingerprint, resolve, tensors_in
-from replayaudit.torch.tape import Chance, Instruction, play, roles, run_operator, span_of
+from replayaudit.torch.spans import span_of
+from replayaudit.torch.tape import Chance, Instruction, play, roles, run_operator
 
 #: An operator is tried until it has made this many values, within these bounds on the tries.
 VALUES, MIN_TRIES, MAX_TRIES = 1 << 16, 8, 1024

@@ -14,6 +14,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.crew import Crew
 from replayaudit.digest import digest
+from replayaudit.torch import origins
 from replayaudit.torch.prints import combine, fingerprint, resolve
 from replayaudit.torch.running import Gradient
 from replayaudit.torch.state import State, resolved
@@ -139,6 +140,7 @@ def environment(device: torch.device) -> dict[str, str]:
         facts["the processor"] = _processor()
     facts["torch.backends, OMP_NUM_THREADS or the flushing of denormals"] = kernel_switches()
     facts["the results of their kernels"] = _exercise(device)
+    facts["the builds of PyTorch, libm, BLAS or Triton"] = origins.builds()
     return {name: str(value) for name, value in facts.items()}
 
 

@@ -13,7 +13,7 @@ from replayaudit.crew import Crew
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Claim, Hearing, Work
 from replayaudit.job import Outcome, PeerLostError
-from replayaudit.torch import kernels
+from replayaudit.torch import kernels, origins
 from replayaudit.torch.prints import Print, careful, combine, resolve
 from replayaudit.torch.state import resolved
 from replayaudit.torch.tape import Instruction, Tape, play
@@ -70,6 +70,11 @@ class Player:
         """The fingerprint that this chip gets now. It is no claim."""
         with careful():
             return self.crew.claim(work, self.replay(work, "preflight")).fingerprint
+
+    def runs_custom_code(self, work: Work) -> bool:
+        """Whether this chip runs code other than PyTorch's own, when it plays that tape."""
+        calls = (each[1] for each in self._fetch(work)[0] if each[0] == "call")
+        return any(map(origins.is_custom, calls)) or origins.overridden()
 
     def compare_kernels(self, work: Work, ranks: tuple[int, int]) -> bool | None:
         """Whether two ranks agree, on other numbers, on the first operator where they part.

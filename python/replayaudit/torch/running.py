@@ -65,7 +65,10 @@ class Gradient:
         watch = Watch(tape, Sums(state.device) if screen else None)
         watch.given(self.batch.prints() + prints_of([self._chance["torch"], state.buffers()]))
         # `rewind` leaves these, so a run that finds them changed must not count against another.
-        watch.given([fingerprint(each) for each in state.extra_tensors()])
+        extra = state.extra_tensors()
+        watch.given([fingerprint(each) for each in extra])
+        weights = *state.parameters.values(), *state.buffers().values()
+        watch.flow.given([*weights, *extra, *self.batch.tensors()])
         if screen:
             screen.on_wrong = self._keep_operator
         with self._beneath(self._step, during), screen or contextlib.nullcontext(), watch:
@@ -94,7 +97,7 @@ class Gradient:
             tape = Tape(True, float("inf"))
             self.exhibit = watch = Watch(tape, None)
             watch.given([0])  # all that it was given is on the tape
-            watch.probe(tensors_in(tape.call(func, args, kwargs)))
+            watch.probe(list(tensors_in(tape.call(func, args, kwargs))))
             watch.made([fingerprint(tensor) for tensor in tensors_in(result)])
 
     def rewind(self) -> None:
@@ -146,8 +149,10 @@ class Update:
         self._care: Callable[[], Any] = careful if wary else contextlib.nullcontext
         self.watch = UpdateWatch(tape, None)
         self.watch.given([inputs])
+        tensors = *state.gradients(), *state.tensors().values()
+        self.watch.flow.given(tensors)
         if tape:  # its copies are taken now, so that later damage to the originals shows
-            for tensor in (*state.gradients(), *state.tensors().values()):
+            for tensor in tensors:
                 tape.load(local(tensor))
         self.flag: Print = 0
         self._to_step = set(map(id, state.optimizers))
@@ -179,8 +184,10 @@ class Update:
 
     def reached(self, held: list[Print]) -> None:
         """Takes the prints of the state as it is now, after its use, for the update's result."""
-        if versions(list(self._state.tensors().values())) != self._versions:
+        tensors = list(self._state.tensors().values())
+        if versions(tensors) != self._versions:
             raise RuntimeError(MISPLACED_WRITE)
+        self.watch.flow.output(tensors)  # NumPy may have had them since
         self.watch.made(held)
 
     def again(self) -> list[Print]:

@@ -52,14 +52,6 @@ class State:
         modules = (module for model in self.models for module in model.modules())
         return [*modules, *self.optimizers, *self._extra.values()]
 
-    def all_tensors(self) -> list[Tensor]:
-        """Those that a checkpoint restores or a step's record covers."""
-        small = [list(group.values()) for groups in self.settings() for group in groups]
-        scalers = (each for each in self._extra.values() if isinstance(each, GradScaler))
-        small += [list(vars(each).values()) for each in scalers]  # they save theirs as numbers
-        large = *self.tensors().values(), *self.buffers().values(), *self.gradients()
-        return [*large, *self.extra_tensors(), *tensors_in(small)]
-
     def extra_tensors(self) -> list[Tensor]:
         """Those that `extra` saves. A scaler saves none, and would wait for the device."""
         saved = [e.state_dict() for e in self._extra.values() if not isinstance(e, GradScaler)]

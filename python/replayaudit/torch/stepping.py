@@ -17,7 +17,7 @@ from replayaudit.evidence_pb2 import Chip, Claim, Grade, Work
 from replayaudit.inquest import Finding, reasons_in
 from replayaudit.sampling import MAX_WINDOW_STEPS, Sampling
 from replayaudit.steward import Steward, StoppedError
-from replayaudit.torch import fusing, saving
+from replayaudit.torch import fusing, origins, saving
 from replayaudit.torch.disputes import TAPED_UPDATE, Statement, TapeInquest, sampled_work
 from replayaudit.torch.preflight import refuse, rehearse
 from replayaudit.torch.prints import Print, Slip, careful, combine, fingerprint, local, resolve
@@ -75,6 +75,7 @@ class Stepper:
         self.held: list[Print] = []
         self.update: Update | None = None
         self.guard = Guard()
+        self.guard.protect(state.tensors().values())
         self.report: Report | None = None
         self._meter = Meter()
         #: A copy of `state.rest()` as of the committed step, for its checkpoint.
@@ -82,7 +83,7 @@ class Stepper:
         unheard = [] if settings.verify else joining.open_claims(self.crew)
         self.steward = Steward(self.crew, settings, self._write, unheard, bool(trail.previous))
         self.steward.spared = "attempt-*-step-0"  # a proof starts there, or from an earlier proof
-        self._gradient_record = Record([], [], 0, 0)
+        self._gradient_record = Record([], [], 0, 0, False)
         self._reopened: list[Claim] = []
         self._wary_until_step = 0
         self._spoiled = False
@@ -153,7 +154,8 @@ class Stepper:
         if doubts.sample:
             inquest.into_samples(doubts.sample, first)
         if set(reasons) - {"disputes", "misprints"} and not (step == 1 and inquest.explained):
-            self._examine_gradient(inquest, gradient, run.watch, bool(doubts.alarms), reasons)
+            failed = bool(doubts.alarms) and not self._may_be_the_codes_fault(run.watch)
+            self._examine_gradient(inquest, gradient, run.watch, failed, reasons)
         inquest.into_exhibit(gradient.exhibit)
         inquest.into_slips(gradient.slips)
         finding = inquest.close()
@@ -195,8 +197,12 @@ class Stepper:
                 self._cross_check(doubts, tape, Work.micro_batch, step)
             return doubts
 
-        waiting = [watch.prints, watch.balance.prints, watch.unchanged.prints, run.gradients, flags]
-        return run, *self._tally(waiting, doubt)
+        return run, *self._tally([*watch.waiting(), run.gradients, flags], doubt)
+
+    def _may_be_the_codes_fault(self, watch: Watch) -> bool:
+        """Only the failed check of one of PyTorch's own kernels speaks against the chip."""
+        checks = {finding.check for finding in self.report.findings} if self.report else set()
+        return watch.custom and (checks <= {"recomputed"} or origins.overridden())
 
     def _confirm(self, gradient: Gradient, finding: Finding) -> Run | None:
         """A print may be all that was wrong. Then another run, which another host replays in full,
@@ -296,7 +302,7 @@ class Stepper:
             return Doubts()
         with self._beneath(self.crew.step, "update"):
             watch, again, flags = update.watch, update.again(), [update.flag]
-        resolve(self.held, watch.prints, watch.balance.prints, again, flags, *waiting)
+        resolve(self.held, *watch.waiting(), again, flags, *waiting)
         doubts = Doubts(exchange=watch.balance.total(), replicas=self.replicas.vote(self.held))
         doubts.strays = self._strays(self.crew.step, "update", watch)
         if update.redone:

@@ -6,7 +6,7 @@ views of numbered storages, so that aliases, writes in place and alignment come 
 """
 
 import sys
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -16,15 +16,16 @@ from torch._ops import OpOverload
 from torch.multiprocessing.reductions import StorageWeakRef
 
 from replayaudit.digest import digest
-from replayaudit.torch.prints import Print, fingerprint, local, tensors_in, unwatched
+from replayaudit.torch.prints import Print, fingerprint, tensors_in, unwatched
+from replayaudit.torch.spans import Span, bytes_of, gaps, is_dense, span_of, union
 
 #: An instruction is ["load", view, leaf], ["probe", view], or
 #: ["call", operator, args, kwargs, outputs' views, the generator's device and leaf]. All is JSON.
 Instruction = list[Any]
-Span = tuple[int, int]
 #: A generator's device and its state, for an operator that draws.
 Chance = tuple[torch.device, Tensor] | None
 
+_ALIGNMENT_BYTES = 64
 #: These write their first argument without reading it.
 _OVERWRITING = {"copy_", "_foreach_copy_", "fill_", "zero_", "_foreach_zero_"}
 
@@ -38,8 +39,6 @@ class _Storage:
     number: int
     alive: StorageWeakRef  #: keeps its address from being used for another storage
     known: list[Span] = field(default_factory=list)  #: bytes that a player has too
-    inherited: bool = False  #: bytes were read that it held before the tape began
-    received: bool = False  #: a collective, or something else that is not on the tape, wrote it
 
 
 def reads_values(func: OpOverload) -> bool:
@@ -55,7 +54,7 @@ def kernel_switches() -> list[object]:
         *(each.fp32_precision for each in precisions),
         *(matmul.allow_fp16_reduced_precision_reduction, cudnn.benchmark),
         *(cudnn.enabled, mkldnn.enabled, torch.are_deterministic_algorithms_enabled()),
-        torch.get_num_threads(),
+        *(torch.get_num_threads(), torch.get_default_dtype()),
         sys.float_info.min / 2 == 0,  # denormals are flushed, as after loading -ffast-math code
     ]
 
@@ -67,13 +66,6 @@ def demand_switches(expected: list[object]) -> None:
             "the flushing of denormals (which code built with -ffast-math turns on as it loads) "
             "before the audit starts, and leave them"
         )
-
-
-def span_of(tensor: Tensor) -> Span:
-    """The bytes of its storage between a tensor's first element and its last."""
-    reach = sum((size - 1) * step for size, step in zip(tensor.shape, tensor.stride(), strict=True))
-    start = int(tensor.storage_offset()) * tensor.element_size()
-    return start, start + (reach + 1) * tensor.element_size() * bool(tensor.numel())
 
 
 class Tape:
@@ -107,28 +99,16 @@ class Tape:
     def load(self, tensor: Tensor) -> dict[str, Any]:
         """Makes a leaf of each stretch of the tensor that a player would not have."""
         storage = self._storage(tensor)
-        for start, stop in _gaps(storage.known, span_of(tensor)):
-            with unwatched():
-                raw = torch.empty(0, dtype=torch.uint8, device=tensor.device)
-                raw.set_(tensor.untyped_storage(), start, [stop - start], [1])
+        for span in gaps(storage.known, span_of(tensor)):
+            raw = bytes_of(tensor, span)
             self.program.append(["load", self._view(raw), self._keep(raw)])
-            storage.known[:] = _union(storage.known, (start, stop))
-            storage.inherited |= not storage.received
+            storage.known[:] = union(storage.known, span)
         return self._view(tensor)
 
     def forget(self, tensor: Tensor) -> None:
         """Something that is not on the tape wrote this tensor, so its next reader loads it."""
         if tensor.layout == torch.strided:
             self._storage(tensor).known.clear()
-            self._storage(tensor).received = True
-
-    def reads_beyond(self, tensors: Iterable[Tensor]) -> bool:
-        """Whether it read something that the job keeps, did not make, and is none of these."""
-        known = {each.untyped_storage()._cdata for each in map(local, tensors) if _plain(each)}
-        return any(
-            each.inherited and not (key in known or each.alive.expired())
-            for key, each in self._storages.items()
-        )
 
     def call(self, func: OpOverload, args: Sequence[Any], kwargs: dict[str, Any]) -> Any:
         """Runs an operator, and writes it down."""
@@ -144,14 +124,8 @@ class Tape:
             return func(*args, **kwargs)
         for tensor in read:
             self.probe(tensor) if self.thorough else self.load(tensor)
-        chance = None
-        if torch.Tag.nondeterministic_seeded in func.tags:
-            devices = (tensor.device for tensor in (*read, *written))
-            device = torch.device(kwargs.get("device") or next(devices, "cpu"))
-            given = (a for a in (*args, *kwargs.values()) if isinstance(a, torch.Generator))
-            with unwatched():
-                state = (next(given, None) or default_generator(device)).get_state()
-            chance = [device.type, self._keep(state)]
+        drawn = chance_of(func, args, kwargs)
+        chance = drawn and [drawn[0].type, self._keep(drawn[1])]
 
         result = func(*args, **kwargs)
         outputs = list(tensors_in(result))
@@ -159,7 +133,7 @@ class Tape:
             [*call, [self._view(t) if _plain(t) else None for t in outputs], chance]
         )
         for tensor in filter(_plain, {id(t): t for t in (*outputs, *written)}.values()):
-            self._storage(tensor).known[:] = _union(self._storage(tensor).known, span_of(tensor))
+            self._storage(tensor).known[:] = union(self._storage(tensor).known, span_of(tensor))
             if self.thorough:
                 self.results.add(self.probe(tensor))
         return result
@@ -175,7 +149,8 @@ class Tape:
             raise _OpaqueError
         size_bytes = max(tensor.untyped_storage().nbytes(), span_of(tensor)[1])
         place = [tensor.storage_offset(), list(tensor.shape), list(tensor.stride())]
-        kind = [tensor.device.type, size_bytes, _name(tensor.dtype)]
+        skew_bytes = tensor.untyped_storage().data_ptr() % _ALIGNMENT_BYTES  # as NumPy's can be
+        kind = [tensor.device.type, size_bytes, skew_bytes, _name(tensor.dtype)]
         return {"view": [self._storage(tensor).number, *kind, *place]}
 
     def _keep(self, raw: Tensor) -> int:
@@ -205,6 +180,17 @@ class Tape:
         if isinstance(value, torch.Generator):
             return None  # a player gives its state to the default generator
         raise _OpaqueError
+
+
+def chance_of(func: OpOverload, args: Sequence[Any], kwargs: dict[str, Any]) -> Chance:
+    if torch.Tag.nondeterministic_seeded not in func.tags:
+        return None
+    values = [*args, *kwargs.values()]
+    devices = (tensor.device for tensor in tensors_in(values))
+    device = torch.device(kwargs.get("device") or next(devices, "cpu"))
+    given = (each for each in values if isinstance(each, torch.Generator))
+    with unwatched():
+        return device, (next(given, None) or default_generator(device)).get_state()
 
 
 def run_operator(func: OpOverload, args: Any, kwargs: Any, chance: Chance) -> Any:
@@ -238,10 +224,11 @@ def play(
                 return getattr(torch, name)
             case {"device": kind}:
                 return torch.device(kind)
-            case {"view": [number, device, size_bytes, dtype, *place]}:
+            case {"view": [number, device, size_bytes, skew_bytes, dtype, *place]}:
                 with unwatched():
                     if number not in storages:
-                        storages[number] = torch.UntypedStorage(size_bytes, device=device)
+                        room = torch.UntypedStorage(skew_bytes + size_bytes, device=device)
+                        storages[number] = room[skew_bytes:] if skew_bytes else room
                     elif storages[number].nbytes() < size_bytes:
                         storages[number].resize_(size_bytes)
                     empty = torch.empty(0, dtype=getattr(torch, dtype), device=device)
@@ -292,7 +279,7 @@ def roles(
         writes = bool(formal.alias_info and formal.alias_info.is_write)
         written += tensors if writes else []
         if writes and (formal.kwarg_only or func._opname in _OVERWRITING):
-            read += [tensor for tensor in tensors if not _dense(tensor)]  # its gaps must be kept
+            read += [t for t in tensors if not (_plain(t) and is_dense(t))]  # its gaps must be kept
         elif reads_values(func):
             read += tensors
     return read, written
@@ -303,31 +290,8 @@ def _plain(tensor: Tensor) -> bool:
     return tensor.layout == torch.strided and not unusual
 
 
-def _dense(tensor: Tensor) -> bool:
-    return _plain(tensor) and span_of(tensor)[1] - span_of(tensor)[0] <= tensor.nbytes
-
-
 def _name(value: object) -> str:
     return str(value).removeprefix("torch.")
-
-
-def _gaps(known: list[Span], wanted: Span) -> list[Span]:
-    gaps, (start, stop) = [], wanted
-    for low, high in known:
-        if start < min(low, stop):
-            gaps.append((start, min(low, stop)))
-        start = max(start, high)
-    return [*gaps, (start, stop)] if start < stop else gaps
-
-
-def _union(known: list[Span], new: Span) -> list[Span]:
-    merged: list[Span] = []
-    for low, high in sorted([*known, new]):
-        if merged and low <= merged[-1][1]:
-            merged[-1] = merged[-1][0], max(high, merged[-1][1])
-        else:
-            merged.append((low, high))
-    return merged
 
 
 def _storages_in(value: Any) -> Iterator[int]:

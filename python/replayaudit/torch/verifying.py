@@ -3,15 +3,13 @@
 import json
 from pathlib import Path
 
-from torch import Tensor
-
 from replayaudit.crew import Crew
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Grade, Work
 from replayaudit.inquest import Finding
 from replayaudit.steward import StoppedError
 from replayaudit.torch import preflight
-from replayaudit.torch.disputes import TAPED_UPDATE, Statement, TapeInquest
+from replayaudit.torch.disputes import CUSTOM, TAPED_UPDATE, Statement, TapeInquest
 from replayaudit.torch.prints import resolve
 from replayaudit.torch.replaying import Beneath, Player
 from replayaudit.torch.running import Gradient
@@ -89,7 +87,8 @@ class Verifier(Stepper):
         self._matched: set[str] = set()
 
     def _strays(self, step: int, half: str, watch: Watch) -> bool:
-        strays = bool(getattr(self._proof.at(step)[1], half) != watch.record())
+        original, own = getattr(self._proof.at(step)[1], half), watch.record()
+        strays = (original.given, original.made) != (own.given, own.made)
         if not strays and len(self._matched) < MAX_MATCHED:
             self._matched |= watch.kernels | watch.collectives
         return strays
@@ -108,7 +107,6 @@ class Verifier(Stepper):
             nonlocal steady
             again = gradient.run("train", self._evidence_tape() if taped else None).watch
             resolve(again.prints)
-            self._demand_known_inputs(inquest, again.tape, gradient.batch.tensors())
             steady &= again.record() == watch.record()
             return again
 
@@ -129,7 +127,6 @@ class Verifier(Stepper):
         said = self._statement("update")
         inquest = TapeInquest(self._player, "strays")
         self._demand_same_job(inquest, said.record, watch)
-        self._demand_known_inputs(inquest, watch.tape if doubts.strays else None, [])
         inquest.into_tape(TAPED_UPDATE, said if doubts.strays else None, watch, vouch=True)
         # An update is not run again, so a sum that differs in it may be our own mistake.
         raise StoppedError(inquest.close()) if inquest.explained else self._undecided(_UNPROVED)
@@ -144,7 +141,9 @@ class Verifier(Stepper):
         made_right, turns = _turns(original, own)
         if inquest.anyone(turns == 0 or original.course != own.course):
             raise self._undecided("the job's data, random state or code is not what it was")
-        work = digest(own.course, *sorted(watch.kernels)).hex()
+        if inquest.anyone(made_right < turns and (original.custom or own.custom)):
+            raise self._undecided(f"{CUSTOM}, so nothing proves the original wrong")
+        work = digest(own.operators, *sorted(watch.kernels)).hex()
         furthest = json.loads(self.crew.board.meet(json.dumps({work: made_right}).encode(), _most))
         known = watch.kernels <= self._matched or furthest[work] > made_right
         if self.crew.step == 1:  # it cannot be run again, because DDP's buckets change
@@ -153,15 +152,6 @@ class Verifier(Stepper):
             raise self._undecided(
                 "its operators have not matched before in this proof, so a library or a kernel "
                 "may have changed; try again with the original's, on other machines"
-            )
-
-    def _demand_known_inputs(
-        self, inquest: TapeInquest, tape: Tape | None, batch: list[Tensor]
-    ) -> None:
-        """A collective. The trail cannot tell whether any other tensor is what it was."""
-        if inquest.anyone(bool(tape and tape.reads_beyond(batch + self._state.all_tensors()))):
-            raise self._undecided(
-                "it reads a tensor that is no argument, weight or buffer, which may have changed"
             )
 
     def _undecided(self, reason: str) -> StoppedError:

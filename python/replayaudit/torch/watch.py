@@ -3,17 +3,16 @@
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from itertools import accumulate, groupby, pairwise
-from types import NoneType
 from typing import Any
 
 import torch
-import xxhash
-from torch import Tensor
+from torch import Tensor, nn
 from torch._ops import OpOverload
 from torch.utils._python_dispatch import TorchDispatchMode, is_traceable_wrapper_subclass_type
 
-from replayaudit.torch import exchange
+from replayaudit.torch import exchange, origins
 from replayaudit.torch.exchange import Balance, Collective, Sums
+from replayaudit.torch.flow import Flow
 from replayaudit.torch.prints import (
     Print,
     careful,
@@ -23,18 +22,13 @@ from replayaudit.torch.prints import (
     tensors_in,
     unwatched,
 )
-from replayaudit.torch.tape import Tape, reads_values, roles, span_of
+from replayaudit.torch.spans import span_of
+from replayaudit.torch.tape import Tape, reads_values, roles
 
 MISPLACED_WRITE = (
     "the weights or the optimizer's state changed where the audit cannot check it; "
     "change them only between the audited gradient and the end of optimizer.step"
 )
-
-#: Not devices, generators or groups, which are other objects in another process.
-_CONSTANTS = {NoneType, bool, int, float, complex, str, torch.dtype, torch.memory_format}
-
-#: These choose no elements, and autograd adds them as it sees fit.
-_SAME_VIEW = {"detach", "detach_", "alias"}
 
 _FAKE = torch._C._TorchDispatchModeKey.FAKE
 
@@ -49,8 +43,10 @@ class Record:
     given: list[int]
     made: list[int]
     operators: int
-    #: Covers the operators' names and the constants that the job's own code gave them.
+    #: All else that its outputs depend on. See flow.py.
     course: int
+    #: It ran code other than PyTorch's own. See origins.py.
+    custom: bool
 
     def turns_alike(self, other: "Record") -> int:
         """For how many turns both were given the same."""
@@ -68,15 +64,22 @@ class Watch(TorchDispatchMode):
         #: What it gave to be summed, before and after the collective read it.
         self.unchanged = Balance([], [])
         self.operators = 0
-        #: What it ran. The set-up vouches for PyTorch's own operators whatever their shapes.
+        #: What it ran.
         self.kernels: set[str] = set()
         self.collectives: set[str] = set()
-        self.custom = False  #: some operator was not PyTorch's own
-        self._course = xxhash.xxh3_64()
+        self.flow = Flow()
         self._was_made: list[bool] = []
         self._probes: list[int] = []
         self._in_flight: list[Collective] = []
         self._lent: dict[Collective, slice] = {}  # where each one's prints are
+
+    @property
+    def custom(self) -> bool:
+        return any(map(origins.is_custom, self.kernels)) or origins.overridden()
+
+    def waiting(self) -> list[list[Print]]:
+        """All its prints that may still be on the device."""
+        return [self.prints, self.balance.prints, self.unchanged.prints, self.flow.prints]
 
     def given(self, prints: Sequence[Print]) -> None:
         self.prints += prints
@@ -91,7 +94,8 @@ class Watch(TorchDispatchMode):
         """Replaces the prints of the last outputs."""
         self.prints[len(self.prints) - len(prints) :] = prints
 
-    def probe(self, tensors: Iterable[Tensor]) -> None:
+    def probe(self, tensors: Sequence[Tensor]) -> None:
+        self.flow.output(tensors)
         for tensor in tensors:
             if self.tape and self.tape.whole:
                 self._probes.append(self.tape.probe(local(tensor)))
@@ -106,7 +110,7 @@ class Watch(TorchDispatchMode):
         turns: dict[bool, list[int]] = {False: [], True: []}
         for made, marks in groupby(zip(self._was_made, self.prints, strict=True), lambda m: m[0]):
             turns[made].append(combine([each for _, each in marks]))
-        return Record(turns[False], turns[True], self.operators, self._course.intdigest())
+        return Record(turns[False], turns[True], self.operators, self.flow.course(), self.custom)
 
     def probes_by_turn(self) -> list[list[int]]:
         """Which probes make up each item of the record's `made`, as far as the tape goes."""
@@ -120,15 +124,9 @@ class Watch(TorchDispatchMode):
         kwargs = kwargs or {}
         if torch._C._get_dispatch_mode(_FAKE):  # DTensor is working out a shape
             return func(*args, **kwargs)
-        if any(kind is not Tensor for kind in types):
+        if any(kind not in (Tensor, nn.Parameter) for kind in types):
             return NotImplemented
-        if func is torch.ops.aten.lift_fresh.default and args[0].is_cpu:  # as in torch.tensor(...)
-            self._course.update(b"%d" % fingerprint(args[0]))
-        if func.is_view or torch.Tag.inplace_view in func.tags:
-            if func._opname not in _SAME_VIEW:
-                self._follow(func, args, kwargs)
-            return func(*args, **kwargs)
-        if func.namespace == "profiler":
+        if func.is_view or torch.Tag.inplace_view in func.tags or func.namespace == "profiler":
             return func(*args, **kwargs)
         collective = func.namespace in exchange.NAMESPACES
         if collective and func._opname in exchange.IDLE:
@@ -146,16 +144,14 @@ class Watch(TorchDispatchMode):
         self.operators += 1
         if collective:
             return self._communicate(func, args, kwargs)
-        name = func.__name__
-        self._follow(func, args, kwargs)
-        self.custom |= func.namespace != "aten"
-        self.kernels.add(name if func.namespace == "aten" else _with_shapes(func, args, kwargs))
+        self.kernels.add(str(func))
+        node = self.flow.before(func, args, kwargs)
         if self.tape and self.tape.wants(self.operators):
-            return self.tape.call(func, args, kwargs)
-        return func(*args, **kwargs)
-
-    def _follow(self, func: OpOverload, args: Any, kwargs: dict[str, Any]) -> None:
-        self._course.update(f"{func.__name__}{_constants((*args, *kwargs.items()))}".encode())
+            result = self.tape.call(func, args, kwargs)
+        else:
+            result = func(*args, **kwargs)
+        self.flow.after(node, result)
+        return result
 
     def _communicate(self, func: OpOverload, args: Any, kwargs: dict[str, Any]) -> Any:
         call = Collective(func, args, kwargs)
@@ -196,6 +192,7 @@ class Watch(TorchDispatchMode):
                 self.tape.forget(tensor)
         prints = [fingerprint(tensor) for tensor in call.received]
         self.given(prints)
+        self.flow.given(call.received)
         self.balance.received(call, prints)
         if self.sums:
             self.sums.received(call)
@@ -249,14 +246,6 @@ class Guard(TorchDispatchMode):
             if any(each.untyped_storage()._cdata in self._storages for each in written):
                 raise RuntimeError(MISPLACED_WRITE)
         return func(*args, **kwargs)
-
-
-def _constants(values: Sequence[Any]) -> list[Any]:
-    return [
-        each if kind in _CONSTANTS else _constants(each)
-        for each in values
-        if (kind := type(each)) in _CONSTANTS or kind is list or kind is tuple
-    ]
 
 
 def _with_shapes(func: OpOverload, args: Any, kwargs: dict[str, Any]) -> str:

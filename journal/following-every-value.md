@@ -1,0 +1,52 @@
+# Following every value to an output
+
+**The problem.** Three reviews in a row got a healthy chip named in a PyTorch job, over a dozen ways in all. Each fix
+added one thing to a list of what two runs must share ([constants, views, `extra`](what-verify-may-hold-against-a-chip.md)), and each
+next review found its neighbour. Three cases were still failing: operands swapped in `verify`, terms added in another order on one
+replica, and a step that edits a tensor of its own. A kernel that differs only on rare numbers was a known fourth.
+
+The list was the mistake. The question is what an output *can* depend on, and that has a short answer: the
+operators before it, their arguments, the random state, the switches that choose kernels, the kernels' code, and writes that go past the dispatcher.
+
+## The course
+
+| option | |
+|---|---|
+| Add the order of operands to the running hash | On paper. It fixes two of the three, and leaves outside tensors to a second mechanism |
+| Hash the tape's program in every step | On paper. Logging the loss between gradient and update would give each replica its own course, and no vote would name anyone |
+| **A graph of storages, hashed back from the outputs** (`flow.py`) | Only what reaches an output counts. Whatever is read and was neither given nor made is fingerprinted |
+
+We had refused to fingerprint outside tensors, to save a pass over a frozen teacher, and asked the disputed step's tape
+whether it read one. That guarded only `verify`, and missed a tensor that the step had replaced. The pass is now paid, and such
+jobs can have a chip named again. Views no longer need hashing, since each operator notes where its operands lie.
+
+A proof now compares only the bits, and the course decides only who may be named. Otherwise each thing added to it would be one more way to refuse a sound proof.
+
+## The kernels' code
+
+No trial on other numbers can tell a defect from a kernel that differs on rare numbers. Our own test showed it, and we had not noticed: its
+"defect" *was* a custom kernel that differed on one number, and it demanded a naming. That job must now name nobody, and the defect has moved beneath one of
+PyTorch's own operators. A custom kernel that is not quite repeatable, as with atomic sums, is the same trap for a chip that does not repeat its result.
+
+| option | |
+|---|---|
+| Hash the custom operator's source | On paper. It misses globals, the environment and kernels compiled at run time |
+| Never name a chip in such work | On paper. Most large jobs have a custom attention |
+| **Name it only if the screen failed one of PyTorch's own operators** | That is evidence against the chip whatever the custom code does |
+
+For PyTorch's own, hosts now compare the builds of the loaded libraries, and the dispatcher says whether anything has replaced a kernel.
+
+## Writes past the dispatcher
+
+`Tensor.numpy()` leaves a mark: the storage can no longer be resized. Such memory is never trusted to be unchanged. Our injector left
+that mark on what it damaged, which no faulty chip would, so it now reads a copy. A raw pointer leaves none. A `TorchFunctionMode` would see `data_ptr()`, but FSDP2
+calls that too and C++ does not need it (on paper). It stays a documented limit.
+
+Replicas had no guard against a write through `.data` after the update, since all would make it alike. One rank alone would have been named. All jobs have the guard now.
+
+## What we found on the way
+
+`weight.data` within an update raised a `TypeError` from our dispatch mode, so many hand-written optimizers could not be audited at all.
+
+We suspected that an array from NumPy, which is aligned to only 16 bytes, could change a product's bits against a witness's aligned copy. Thirty
+shapes and operators at five offsets showed no such thing on our Xeon. MKL's manual allows it, so a tape now keeps the offset.

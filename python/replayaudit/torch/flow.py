@@ -1,0 +1,132 @@
+"""The course of a piece of work: all that its outputs depend on, if the chip computes rightly.
+
+Two runs count against each other only if they took the same course. So nothing is listed as worth
+comparing. Whatever an output came from is in it: each operator, its constants and random state,
+which tensor went where, and the bits of any tensor that came from outside.
+"""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from types import NoneType
+from typing import Any
+
+import torch
+import xxhash
+from torch import Tensor, nn
+from torch._ops import OpOverload
+from torch.multiprocessing.reductions import StorageWeakRef
+
+from replayaudit.torch.prints import Print, fingerprint, local, resolve, tensors_in
+from replayaudit.torch.spans import Span, bytes_of, gaps, is_dense, span_of, union
+from replayaudit.torch.tape import chance_of, kernel_switches, roles
+
+_CONSTANTS = {NoneType, bool, int, float, complex, str, torch.dtype, torch.memory_format}
+_NOTHING = 0
+
+
+@dataclass(slots=True)
+class _Storage:
+    alive: StorageWeakRef  #: keeps its address from being used for another storage
+    node: int = _NOTHING  #: what last put bytes there
+    known: list[Span] = field(default_factory=list)  #: the bytes that its node accounts for
+
+
+class Flow:
+    """A graph of where each tensor came from. What reaches no output, as logging, is left out."""
+
+    def __init__(self) -> None:
+        #: Of what came from outside. They may still be on the device.
+        self.prints: list[Print] = []
+        #: It used memory that NumPy or another process can write, which no operator would show.
+        self.exposed = False
+        self._nodes: list[tuple[object, list[int], int | None]] = [(None, [], None)]
+        self._labels: list[int] = []
+        self._storages: dict[int, _Storage] = {}
+        self._outputs = _NOTHING
+        self._given = 0
+
+    def given(self, tensors: Iterable[Tensor]) -> None:
+        """Other prints cover these, so their place in the order of arrival says what they are."""
+        for tensor in map(local, tensors):
+            self._given += 1
+            self._write(tensor, self._node(self._given, []))
+
+    def output(self, tensors: Iterable[Tensor]) -> None:
+        tensors = [local(tensor) for tensor in tensors]
+        self._outputs = self._node(_describe(tensors), [self._outputs, *map(self._read, tensors)])
+
+    def before(self, func: OpOverload, args: Sequence[Any], kwargs: dict[str, Any]) -> int:
+        """Returns the node of an operator that is about to run."""
+        read, written = roles(func, args, kwargs)
+        chance = chance_of(func, args, kwargs)
+        sources = [self._read(tensor) for tensor in (*read, *(chance[1:] if chance else ()))]
+        call = str(func), _describe([*args, *kwargs.items()]), kernel_switches()
+        node = self._node(call, sources)
+        for place, tensor in enumerate(written):
+            self._write(tensor, self._node(place, [node]))
+        return node
+
+    def after(self, node: int, result: Any) -> None:
+        for place, tensor in enumerate(tensors_in(result)):
+            self._write(tensor, self._node(place, [node]))
+
+    def course(self) -> int:
+        resolve(self.prints)
+        for what, sources, outside in self._nodes[len(self._labels) :]:
+            bits = None if outside is None else self.prints[outside]
+            text = repr((what, [self._labels[each] for each in sources], bits))
+            self._labels.append(xxhash.xxh3_64_intdigest(text.encode()))
+        return self._labels[self._outputs]
+
+    def _node(self, what: object, sources: list[int], outside: Tensor | None = None) -> int:
+        if outside is not None:
+            self.prints.append(fingerprint(outside))
+        self._nodes.append((what, sources, None if outside is None else len(self.prints) - 1))
+        return len(self._nodes) - 1
+
+    def _read(self, tensor: Tensor) -> int:
+        if tensor.is_meta:
+            return _NOTHING
+        if not _has_storage(tensor):
+            return self._node(None, [], tensor.values() if tensor.is_nested else tensor)
+        storage, exposed = self._storage(tensor), not tensor.untyped_storage().resizable()
+        if not (exposed or gaps(storage.known, span_of(tensor))):
+            return storage.node
+        self.exposed |= exposed
+        dense = is_dense(tensor)
+        node = self._node(None, [], bytes_of(tensor, span_of(tensor)) if dense else tensor)
+        if dense and not exposed:
+            self._write(tensor, node)
+        return node
+
+    def _write(self, tensor: Tensor, node: int) -> None:
+        if _has_storage(tensor):
+            storage = self._storage(tensor)
+            storage.node = self._node(_describe(tensor), [storage.node, node])
+            if is_dense(tensor):
+                storage.known = union(storage.known, span_of(tensor))
+
+    def _storage(self, tensor: Tensor) -> _Storage:
+        storage = tensor.untyped_storage()
+        if storage._cdata not in self._storages:
+            self._storages[storage._cdata] = _Storage(StorageWeakRef(storage))
+        return self._storages[storage._cdata]
+
+
+def _has_storage(tensor: Tensor) -> bool:
+    plain = type(tensor) in (Tensor, nn.Parameter) and tensor.layout == torch.strided
+    return plain and not (tensor.is_nested or tensor.is_meta)
+
+
+def _describe(value: Any) -> object:
+    """Leaves out which device, generator or group, for those are others in another process."""
+    if type(value) in _CONSTANTS:
+        return value
+    if isinstance(value, list | tuple):
+        return [_describe(each) for each in value]
+    if isinstance(value, torch.device):
+        return value.type
+    if not (isinstance(value, Tensor) and _has_storage(value)):
+        return type(value).__name__
+    place = value.storage_offset(), value.shape, value.stride()
+    return value.is_cpu, value.dtype, place, value.is_conj(), value.is_neg()
