@@ -47,7 +47,10 @@ func newCluster(t testing.TB, n int) *cluster {
 	t.Cleanup(func() {
 		c.kill(c.nodes...)
 		if log := c.log.String(); t.Failed() || strings.Contains(log, "DATA RACE") || strings.Contains(log, "panic: ") && !c.diskFails() {
-			t.Errorf("the nodes said:\n%s", log[max(0, len(log)-20_000):])
+			// The cause may be long before the end, and a rare failure may never come again.
+			whole := filepath.Join(os.TempDir(), fmt.Sprint("ledger-test-", time.Now().UnixNano(), ".log"))
+			must(os.WriteFile(whole, []byte(t.Name()+"\n"+log), 0o600))
+			t.Errorf("the nodes said (all of it is in %s):\n%s", whole, log[max(0, len(log)-20_000):])
 		}
 	})
 	for range n {
