@@ -105,6 +105,9 @@ class Board:
             self.post(up, merged)
             merged = self.fetch(self.parent, down)
         self.post(down, merged)
+        with self._changed:  # Every rank has come to this meeting, so it has left the last.
+            for way in "up", "down":
+                self._posts.pop(f"meeting/{self._meetings - 1}/{way}", None)
         return merged
 
     def close(self) -> None:

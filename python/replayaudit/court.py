@@ -2,8 +2,10 @@
 
 from abc import ABC, abstractmethod
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
+
+import numpy as np
 
 from replayaudit.crew import Crew
 from replayaudit.digest import draw
@@ -18,7 +20,7 @@ MAX_ROUNDS = 3
 CANDIDATES = 64
 #: Hosts that spool each hearing. The judge needs two of them.
 RELAYS = 5
-#: About 5,000 alarms. Only an inquest that has so many pays for them.
+#: About 5,000 alarms. Only an inquest that has so many pays for them. More take several sittings.
 MAX_MEETING_BYTES = 1 << 20
 
 
@@ -31,14 +33,27 @@ class Court(ABC):
         self._load: Counter[int] = Counter()
         #: So many workers spoke that some went unheard.
         self.overflowed = False
+        #: If there are several sittings, the ranks that stand accused in any of them.
+        self.crowd: set[int] = set()
 
     def collect(self, mine: Iterable[Claim], room: int = 1) -> list[Claim]:
         """Everyone's claims. Only those who have one speak, and it travels along the tree."""
-        merge = partial(_merge, limit_bytes=room * MAX_MEETING_BYTES)
-        merged = self._crew.board.meet(Hearing(claims=mine).SerializeToString(), merge)
-        meeting = Hearing.FromString(merged)
+        meeting = self._meet(mine, room)
         self.overflowed |= bool(meeting.note)
         return list(meeting.claims)
+
+    def sittings(self, mine: Sequence[Claim]) -> Iterator[list[Claim]]:
+        """Everyone's claims, a meeting's worth at a time. Those about one rank come together."""
+        waiting = [range(self._crew.group.size)]
+        while waiting:
+            ranks = waiting.pop()
+            meeting = self._meet(claim for claim in mine if claim.work.rank in ranks)
+            if meeting.note and len(ranks) > 1:
+                self.crowd = self.crowd or self._roll_call(mine)
+                waiting += ranks[len(ranks) // 2 :], ranks[: len(ranks) // 2]
+            else:
+                self.overflowed |= bool(meeting.note)
+                yield list(meeting.claims)
 
     def hear(self, cases: Sequence[Hearing], on_record: bool = True) -> list[Ruling]:
         """Has the cases replayed until each is decided or no witness is left."""
@@ -64,6 +79,19 @@ class Court(ABC):
             for claim in case.claims:
                 crew.folder.close_claim(claim)
 
+    def _meet(self, mine: Iterable[Claim], room: int = 1) -> Hearing:
+        merge = partial(_merge, limit_bytes=room * MAX_MEETING_BYTES)
+        item = Hearing(claims=mine).SerializeToString()
+        return Hearing.FromString(self._crew.board.meet(item, merge))
+
+    def _roll_call(self, mine: Sequence[Claim]) -> set[int]:
+        """A bit for each rank, so that a chip whose own case comes later is no witness before."""
+        crew, serials = self._crew, {claim.chip.serial for claim in mine}
+        bits = np.zeros(crew.group.size, bool)
+        bits[[crew.roster.rank_of[each] for each in serials if each in crew.roster.rank_of]] = True
+        everyones = np.frombuffer(crew.board.meet(np.packbits(bits).tobytes(), _either), np.uint8)
+        return set(np.flatnonzero(np.unpackbits(everyones)).tolist())
+
     def _witnesses(self, case: Hearing, round_: int) -> list[int]:
         crew, chips, spread = self._crew, self._crew.roster.chips, self._crew.roster.spread
         start = draw(case.work.inputs, case.work.part, round_)
@@ -85,7 +113,7 @@ class Court(ABC):
 
         def objections(rank: int) -> tuple[int, ...]:
             chip = chips[rank]
-            accused = chip.serial in self._accused
+            accused = chip.serial in self._accused or rank in self.crowd
             return called[chip.host], accused, chip.host in troubled, self._load[rank]
 
         chosen = []
@@ -124,6 +152,10 @@ def cases_of(claims: Iterable[Claim]) -> list[Hearing]:
         if claim not in case.claims:
             case.claims.append(claim)
     return list(cases.values())
+
+
+def _either(items: list[bytes]) -> bytes:
+    return bytes(np.bitwise_or.reduce([np.frombuffer(item, np.uint8) for item in items]))
 
 
 def _merge(items: list[bytes], limit_bytes: int) -> bytes:

@@ -57,13 +57,18 @@ class Inquest:
         if reason and crew.rank == 0:
             crew.tell("alarm", reason=REASONS[reason])
 
-    def _cases(self, *meetings: Iterable[Claim]) -> list[Hearing]:
-        """Everyone's disputed work that is worth a hearing, given this worker's in each meeting."""
-        cases = cases_of(claim for mine in meetings for claim in self._court.collect(mine))
-        fresh = [case for case in cases if not is_old_news(self._crew, [case.claims[0].chip])]
+    def _cases(self, mine: Iterable[Claim]) -> list[Hearing]:
+        """Everyone's disputed work that is worth a hearing, given this worker's."""
+        return self._worth_hearing(self._court.collect(mine))
+
+    def _worth_hearing(self, everyones: Iterable[Claim]) -> list[Hearing]:
+        crew, cases = self._crew, cases_of(everyones)
+        fresh = [case for case in cases if not is_old_news(crew, [case.claims[0].chip])]
         self.finding.spoiled |= len(fresh) < len(cases)
         if fresh:
-            self._on_accused([claim.chip for case in fresh for claim in case.claims])
+            # Each worker asks only whether it is among them.
+            later = [crew.chip] * (crew.rank in self._court.crowd)
+            self._on_accused([claim.chip for case in fresh for claim in case.claims] + later)
         return fresh
 
     def _panel_of(self, replicas: Sequence[int]) -> list[int]:

@@ -8,6 +8,7 @@ import pytest
 
 from replayaudit import PeerLostError, court
 from replayaudit.evidence_pb2 import Claim, Evidence, Grade
+from replayaudit.exact import saving
 from replayaudit.ruling import rule
 from standin.chip import Chip
 from standin.exchange import Butterfly
@@ -127,10 +128,11 @@ def test_continuing_taints_what_follows_and_blames_nobody_else(tmp_path, output)
 
 
 @pytest.mark.parametrize("share", [None, 1])
-def test_every_alarm_that_fits_a_meeting_is_heard_by_witnesses_outside_its_rack(
-    tmp_path, monkeypatch, share
+@pytest.mark.parametrize("meeting_bytes", [2000, 700], ids=["alarms fit", "several sittings"])
+def test_every_alarm_of_a_storm_is_heard_by_witnesses_outside_its_rack(
+    tmp_path, monkeypatch, meeting_bytes, share
 ):
-    monkeypatch.setattr(court, "MAX_MEETING_BYTES", 2000)
+    monkeypatch.setattr(court, "MAX_MEETING_BYTES", meeting_bytes)
     monkeypatch.setattr(court, "CANDIDATES", 4)
     rack = {f"h{host}w0" for host in range(4, 16)}
     faults = fault("weight_grad", sorted(rack), steps=[2])
@@ -139,6 +141,26 @@ def test_every_alarm_that_fits_a_meeting_is_heard_by_witnesses_outside_its_rack(
     # The judge does not count a witness once it is named itself.
     serials = {c.chip.serial for h in run.hearings for c in h.claims if not c.replay}
     assert {c.chip.name for h in run.hearings for c in rule(h.claims, serials).convicted} == rack
+
+
+def test_a_chip_heard_in_a_later_sitting_is_neither_witness_nor_rescuer(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(court, "MAX_MEETING_BYTES", 400)
+    storm = {f"h{host}w0" for host in range(0, 16, 2)}
+    writers, save = set(), saving.save
+
+    def watch(crew, ranks, rescue):
+        writers.update(crew.roster.chips[rank].name for rank in ranks if rescue)
+        return save(crew, ranks, rescue)
+
+    monkeypatch.setattr(saving, "save", watch)
+    job = {"hosts": 16, "workers_per_host": 1, "steps": 3}
+    run = Run(tmp_path, fault("weight_grad", sorted(storm), steps=[3]), on_named="repair", **job)
+    witnesses = {c.chip.name for h in run.hearings for c in h.claims if c.replay}
+    assert run.convicted == storm
+    assert writers and storm.isdisjoint(witnesses | writers)
+    assert run.record.codes == {FINISHED}
 
 
 @pytest.mark.parametrize("error", [1, -1, 2**20, -(2**24)])

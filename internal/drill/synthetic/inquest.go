@@ -15,7 +15,6 @@ const (
 	panel         = 16
 	candidates    = 64
 	relays        = 5
-	maxCases      = 5000 // About what one meeting holds.
 	maxDissenters = 480
 	oldNewsSteps  = 200
 )
@@ -60,8 +59,6 @@ func (j *Job) inquest(ctx context.Context, step int, strikes []strike) (spoiled,
 	}
 	hearings := j.raiseAlarms(step, strikes)
 	j.tell(history.Record{Kind: "alarm", Step: step, Reason: "a self-check failed"})
-	unresolved := len(hearings) > maxCases
-	hearings = hearings[:min(len(hearings), maxCases)]
 
 	accused := map[chip]bool{}
 	for _, s := range strikes {
@@ -77,6 +74,7 @@ func (j *Job) inquest(ctx context.Context, step int, strikes []strike) (spoiled,
 		}
 	}
 	var convicted []string
+	unresolved := false
 	for _, h := range hearings {
 		j.hear(h)
 		unresolved = unresolved || h.Note != ""

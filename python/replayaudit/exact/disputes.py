@@ -53,19 +53,10 @@ class ExactInquest(Inquest):
         claimed_checksum: int,
     ) -> None:
         """Examines every gradient, sampled replay, hop and copy. Several may be wrong at once."""
-        mine = [*self._own_gradient(gradient), *self._own_hops()]
-        disputed = self._sample(gradient, sampled)
+        mine = [*self._own_gradient(gradient), *self._own_hops(), *self._sample(gradient, sampled)]
         mine += [claim for claim in reopened if self._can_reopen(claim)]
-        # Samples have a meeting of their own, or in a storm they would crowd alarms out.
-        cases = self._cases(mine, disputed) if sampled else self._cases(mine)
-        for case, ruling in zip(cases, self._court.hear(cases), strict=True):
-            self._record(case, ruling)
-            work, kinds = case.work, (Work.micro_batch, Work.gradient)
-            now = work.attempt == self._crew.lineage.attempt
-            if now and ruling.spoils_training and work.kind in kinds:
-                self._wrong_gradients.add(work.rank)
-                if work.kind == Work.gradient:
-                    self._whole_rulings[work.rank] = ruling
+        for claims in self._court.sittings(mine):
+            self._hear(self._worth_hearing(claims))
         self._copies(total, claimed_checksum, reopened)
 
     def preserve(self, gradient: Gradient) -> None:
@@ -98,6 +89,16 @@ class ExactInquest(Inquest):
         holder = crew.roster.rank_of[witness.chip.serial]
         raw = crew.board.fetch(holder, f"gradient/{crew.step}/{crew.rank}")
         return np.frombuffer(raw, own.values.dtype), int(witness.result, 16)
+
+    def _hear(self, cases: Sequence[Hearing]) -> None:
+        for case, ruling in zip(cases, self._court.hear(cases), strict=True):
+            self._record(case, ruling)
+            work, kinds = case.work, (Work.micro_batch, Work.gradient)
+            now = work.attempt == self._crew.lineage.attempt
+            if now and ruling.spoils_training and work.kind in kinds:
+                self._wrong_gradients.add(work.rank)
+                if work.kind == Work.gradient:
+                    self._whole_rulings[work.rank] = ruling
 
     def _own_gradient(self, gradient: Gradient) -> list[Claim]:
         crew, whole = self._crew, gradient.whole
