@@ -147,7 +147,7 @@ review-workers: all
 		OPENBLAS_NUM_THREADS=1 .venv/bin/python review/$$each || exit; \
 	done
 
-# The service under generated hosts; see docs/scale.md. About 25 minutes on 32 cores.
+# The service under synthetic hosts; see docs/scale.md. About 25 minutes on 32 cores.
 .PHONY: scale
 scale: all
 	for name in ceiling capacity storm fifty-runs million-in-one forty-days eighty-days; do \

@@ -1,7 +1,7 @@
 """Chips served by each core of the service, under scenarios/capacity.toml; see docs/scale.md.
 
-The hosts are generated, so this says nothing about detection. It needs Linux. To measure another
-commit, give its build as --binary: that supplies the nodes, and the agent in the generated hosts.
+The hosts are synthetic, so this says nothing about detection. It needs Linux. To measure another
+commit, give its build as --binary: that supplies the nodes, and the agent in the synthetic hosts.
 """
 
 import argparse

@@ -9,7 +9,7 @@ The experiment flatters (a). It counts claims in the judging node's memory and s
 real one would have agents keep each claim until its step was in the ledger, or it would lose a run's
 certificates at every change of leader. In both, alarms and hearings take the same path.
 
-The hosts are generated, so this is about capacity and says nothing about detection. Each run has five
+The hosts are synthetic, so this is about capacity and says nothing about detection. Each run has five
 nodes, 26 steps of 1 s, a checkpoint every 20, and five faults. Each figure is from one run.
 
 | chips | design | nodes' CPU | calls | sent | verdict, slowest of 5 | checkpoint to clean |

@@ -7,7 +7,7 @@ to explain a failure that it had already seen. [The promises](../docs/promises.m
 ## What was run
 
 **On one machine:** about 340 drills of about 290 scenarios, 100 written by hand and 190 drawn from seeds.
-They used 1, 3 and 5 nodes, eight had generated hosts, and only three used PyTorch. `review/check.py` judged each history, and
+They used 1, 3 and 5 nodes, eight had synthetic hosts, and only three used PyTorch. `review/check.py` judged each history, and
 every untainted job had to end on the state of a run with no fault and no auditing. The checker did
 fail on five doctored histories: a lost verdict, a changed one, an innocent chip, one witness, and a
 tainted "clean". `make review` repeats 31 of the scenarios, three from the [PyTorch review](independent-review-of-pytorch.md), and 60 draws.

@@ -1,7 +1,7 @@
 # Raising the load until something breaks
 
 **The problem.** Five nodes should carry 131,072 chips at a step a second, and 10,000 reads a second.
-Nothing had been run with more than a few hundred agents. All hosts here are generated, so the figures
+Nothing had been run with more than a few hundred agents. All hosts here are synthetic, so the figures
 show capacity and nothing about detection. "Locally" means a 32-core machine that other work kept at a
 load of 20 to 1,000: trust its CPU figures more than its times. Each figure is from one run.
 

@@ -15,7 +15,7 @@ PyTorch jobs use, and the shared ones leaned on the exact job's: `Crew` held a `
 | Packages for the drill's cluster, jobs and events | Not built. They reach into each other's state, which would all have to be exported. Its files are named after the three instead (7d96e11) |
 
 `deadcode` and vulture found nothing to remove. Two words were mended: the node that judges was the `owner`
-in the server and the leader elsewhere, and "settle" meant three things in the library. `mode = "synthetic"` still runs "generated" hosts.
+in the server and the leader elsewhere, and "settle" meant three things in the library. Hosts that do no arithmetic were "synthetic" and "generated".
 
 ## The installation
 

@@ -3,7 +3,7 @@
 **The problem.** In the ceiling, the slowest 1% of reads took 63 ms on a shared machine and 739 ms on separate ones,
 against a limit of 50. We blamed the election after the leader's death. That was one cause of three.
 
-All hosts are generated, and each figure is from one run. "The quiet machine" has 32 cores and nothing else
+All hosts are synthetic, and each figure is from one run. "The quiet machine" has 32 cores and nothing else
 to do. "Separate machines" are five nodes of 8 cores and two generators, virtual, on a tunnelled network.
 "Short" is the ceiling cut to 70 steps, with the death at step 30. It lasts 105 s and not 340, so an election weighs three times as much.
 

@@ -43,7 +43,7 @@ the ledger has got as far as its step, which costs a summary for each window.
 `Watch` streams events but not progress, the state of files or the ledger's health, so the page would have
 had to poll as well. Polling alone also makes "stale" simple: the last poll failed, or said so.
 
-Measured during a drill of 131,072 generated chips on 3 nodes, through a follower, on a heavily loaded
+Measured during a drill of 131,072 synthetic chips on 3 nodes, through a follower, on a heavily loaded
 machine (three calls each, one scrape):
 
 | call | time | size |

@@ -53,6 +53,7 @@ The exit code is 0 if the promises held, 1 if one broke, and 2 if the drill coul
 	command.Flags().StringSliceVar(&only, "only", nil, `play only these runs, and the readers if "reads" is listed`)
 	command.Flags().BoolVar(&stay, "stay", false, "keep the service and its dashboard up afterwards, until interrupted")
 	root.AddCommand(command, &cobra.Command{
+		// bench/capacity.py calls older builds by this name.
 		Use: "generated-hosts", Short: "Stand for some hosts of a synthetic drill", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return synthetic.Serve(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())

@@ -34,7 +34,7 @@ type Options struct {
 	Story  io.Writer // What happens is told here as it happens.
 	// Service, as HOST:PORT,..., is a running cluster to use. The drill cannot strike its nodes.
 	Service string
-	// Credential is what the drill's own clients show to that cluster, if it wants TLS. Generated hosts
+	// Credential is what the drill's own clients show to that cluster, if it wants TLS. Synthetic hosts
 	// take theirs from the folders beside it.
 	Credential *credential.Credential
 	// Only, unless empty, lists the runs to play and maybe "reads", so that machines can share a load.
@@ -49,7 +49,7 @@ type drill struct {
 	network  *network.Network
 	cluster  *cluster
 	jobs     []*job
-	fleet    *synthetic.Fleet // Nil unless the hosts are generated.
+	fleet    *synthetic.Fleet // Nil unless the hosts are synthetic.
 	history  *history.Writer
 	story    story
 	cues     cues

@@ -29,7 +29,7 @@ func (e *event) strikeMachines(s *staged, machines []machine) error {
 		return errors.New("the run had ended")
 	}
 	if e.drill.fleet != nil && slices.ContainsFunc(machines, func(m machine) bool { return m.host != nil }) {
-		return e.strikeGenerated(s, machines)
+		return e.strikeSynthetic(s, machines)
 	}
 	// Several machines die in the same instant: none may act on the death of another.
 	var thaws []func()
@@ -104,7 +104,7 @@ func (e *event) copyDisks(ctx context.Context) {
 		return
 	}
 	for _, m := range e.drill.allMachines() {
-		if (m.node != nil) != (e.Target.Class == scenario.Node) || m.job != nil && (!m.job.Is(e.Run) || m.job.generated != nil) {
+		if (m.node != nil) != (e.Target.Class == scenario.Node) || m.job != nil && (!m.job.Is(e.Run) || m.job.synthetic != nil) {
 			continue
 		}
 		thaws := each(m.programs, (*process.Program).Freeze)

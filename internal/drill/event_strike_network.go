@@ -51,7 +51,7 @@ func (e *event) concerns(v victims) *network.Selection {
 // redeliver sends records again that agents have sent before, in a drawn order.
 func (e *event) redeliver(ctx context.Context, v victims) error {
 	if e.drill.fleet != nil {
-		return e.redeliverGenerated(v)
+		return e.redeliverSynthetic(v)
 	}
 	service, err := client.New(e.drill.cluster.addresses())
 	if err != nil {

@@ -18,8 +18,8 @@ import (
 type job struct {
 	scenario.Run
 	drill       *drill
-	trainer     trainer    // Nil in a synthetic drill,
-	generated   *generated // and this is nil in a real one.
+	trainer     trainer       // Nil in a synthetic drill,
+	synthetic   *syntheticJob // and this is nil in a real one.
 	plan        []scenario.Corruption
 	anomalies   map[int]string
 	pauseOn     []string
@@ -110,7 +110,7 @@ func newJob(d *drill, run scenario.Run, t trainer) (*job, error) {
 	}
 	j.slots, j.spares = slices.Clone(j.hosts[:run.Hosts]), j.hosts[run.Hosts:]
 	if d.fleet != nil {
-		j.makeGenerated()
+		j.makeSynthetic()
 	}
 	for i, e := range d.scenario.Events {
 		if run.Is(e.Run) {

@@ -56,13 +56,13 @@ func (j *job) run(ctx context.Context) (err error) {
 		defer j.mu.Unlock()
 		j.ended = why
 	}()
-	if j.Audit != "off" && j.generated == nil {
+	if j.Audit != "off" && j.synthetic == nil {
 		j.startAgents()
 	}
 	from := history.Record{}
 	for fruitless, furthest := 0, 0; ctx.Err() == nil; {
 		launch := j.launch
-		if j.generated != nil {
+		if j.synthetic != nil {
 			launch = j.generate
 		} else if err := j.trainer.prepare(j); err != nil {
 			return err

@@ -40,8 +40,8 @@ type Summary struct {
 	NodeMiB float64 `json:"node_mib"`
 	// NodeMemory is the largest node's, in equal spans of the drill.
 	NodeMemory []process.Memory `json:"node_memory"`
-	// Generated is the load of a synthetic drill.
-	Generated *synthetic.Load `json:"generated,omitempty"`
+	// Synthetic is the load of a synthetic drill.
+	Synthetic *synthetic.Load `json:"synthetic,omitempty"`
 }
 
 // RunSummary is the outcome of one run.
@@ -87,7 +87,7 @@ func (d *drill) summarize(wall time.Duration, timedOut bool) (*Summary, error) {
 		s.NodeMiB = max(s.NodeMiB, span.PeakMiB)
 	}
 	if d.fleet != nil {
-		s.Generated = d.fleet.Load()
+		s.Synthetic = d.fleet.Load()
 	}
 	var waits, cleanWaits, moves []float64
 	for _, j := range d.jobs {
@@ -167,8 +167,8 @@ func (s *Summary) String() string {
 	}
 	line("took %.1f s, and %.1f s of CPU: workers %.1f, agents %.1f, nodes %.1f, the drill %.1f",
 		s.WallS, s.CPUS["all"], s.CPUS["workers"], s.CPUS["agents"], s.CPUS["nodes"], s.CPUS["drill"])
-	if g := s.Generated; g != nil {
-		line("%d generated hosts made %d calls, sent %.0f MiB, got %.0f MiB, used %.1f s of CPU, and were at most %.2f s late",
+	if g := s.Synthetic; g != nil {
+		line("%d synthetic hosts made %d calls, sent %.0f MiB, got %.0f MiB, used %.1f s of CPU, and were at most %.2f s late",
 			g.Hosts, g.Calls, g.SentMiB, g.ReceivedMiB, g.CPUS, g.LateS)
 		line("a node's memory as time went on, own+mapped: %s MiB", describeMemory(s.NodeMemory))
 		line("the largest node took %.0f MiB; these figures show capacity, and nothing about detection", s.NodeMiB)

@@ -6,7 +6,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// Rule is a fault as plain data, so that processes of generated hosts can apply it too.
+// Rule is a fault as plain data, so that processes of synthetic hosts can apply it too.
 type Rule struct {
 	// Sides, numbered from 1, makes it a partition. A machine on no side reaches all.
 	Sides  map[string]int

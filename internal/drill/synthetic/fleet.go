@@ -91,7 +91,7 @@ func (f *Fleet) Start(ctx context.Context, command process.Command, nodes []Node
 		}
 		go func() {
 			if <-started.Done; !started.Killed {
-				f.fail(fmt.Errorf("a process of generated hosts ended; see %s", command.Log))
+				f.fail(fmt.Errorf("a process of synthetic hosts ended; see %s", command.Log))
 			}
 		}()
 		s.orders, f.shards = gob.NewEncoder(started.Stdin), append(f.shards, s)

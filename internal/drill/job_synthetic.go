@@ -16,8 +16,8 @@ import (
 	"github.com/replayaudit/replayaudit/internal/drill/synthetic"
 )
 
-// generated is a job of a synthetic drill. Faults of its hosts hold it up between steps.
-type generated struct {
+// syntheticJob is a job of a synthetic drill. Faults of its hosts hold it up between steps.
+type syntheticJob struct {
 	*synthetic.Job
 	// preloaded is the lines of its history up to start_step, until it goes on from there.
 	preloaded []history.Record
@@ -25,9 +25,9 @@ type generated struct {
 	peerLost  atomic.Bool
 }
 
-func (j *job) makeGenerated() {
-	j.generated = &generated{Job: synthetic.NewJob(j.drill.scenario, j.Run, j.path("checkpoints"), j.drill.fleet)}
-	j.generated.Tell = func(r history.Record, convicted []string) {
+func (j *job) makeSynthetic() {
+	j.synthetic = &syntheticJob{Job: synthetic.NewJob(j.drill.scenario, j.Run, j.path("checkpoints"), j.drill.fleet)}
+	j.synthetic.Tell = func(r history.Record, convicted []string) {
 		j.heed(j.hosts[0].workers[0], line{Record: r, Convicted: convicted})
 	}
 }
@@ -41,11 +41,11 @@ func (d *drill) startFleet(ctx context.Context) error {
 	if d.fleet == nil {
 		return nil
 	}
-	d.story.say("The hosts are generated. This shows what the service can carry, and nothing about detection.")
+	d.story.say("The hosts are synthetic. This shows what the service can carry, and nothing about detection.")
 	service, err := client.New(d.cluster.addresses())
 	for _, j := range d.jobs {
 		if err == nil && j.StartStep > 0 {
-			j.generated.preloaded, err = j.generated.Preload(ctx, j.slotNumbers(), service)
+			j.synthetic.preloaded, err = j.synthetic.Preload(ctx, j.slotNumbers(), service)
 		}
 	}
 	if err != nil {
@@ -60,16 +60,16 @@ func (d *drill) startFleet(ctx context.Context) error {
 }
 
 func (j *job) recordPreloaded() {
-	if j.generated != nil {
-		for _, r := range j.generated.preloaded {
-			j.generated.Tell(r, nil)
+	if j.synthetic != nil {
+		for _, r := range j.synthetic.preloaded {
+			j.synthetic.Tell(r, nil)
 		}
 	}
 }
 
-// generate is launch for a generated job.
+// generate is launch for a synthetic job.
 func (j *job) generate(ctx context.Context, resume string) (result outcome, detail string) {
-	g := j.generated
+	g := j.synthetic
 	defer j.killWorkers()
 	joined := g.preloaded != nil
 	if g.preloaded = nil; joined {
@@ -108,10 +108,10 @@ func (j *job) generate(ctx context.Context, resume string) (result outcome, deta
 	return running, ""
 }
 
-// strikeGenerated stages the events of processes and disks on generated hosts.
-func (e *event) strikeGenerated(s *staged, machines []machine) error {
+// strikeSynthetic stages the events of processes and disks on synthetic hosts.
+func (e *event) strikeSynthetic(s *staged, machines []machine) error {
 	if !slices.Contains([]string{"crash", "stall", "power_loss", "disk_loss"}, e.Kind) {
-		return errors.New("a generated host has no disk and no clock")
+		return errors.New("a synthetic host has no disk and no clock")
 	}
 	forGood := e.losesHosts()
 	for _, j := range e.drill.jobs {
@@ -132,7 +132,7 @@ func (e *event) strikeGenerated(s *staged, machines []machine) error {
 		}
 		e.drill.fleet.Down(j.ID, replaced, true)
 		s.undos = append(s.undos, e.drill.fleet.Down(j.ID, returning, forGood || e.Kind == "disk_loss"))
-		if g := j.generated; struck {
+		if g := j.synthetic; struck {
 			g.waiting.Add(1)
 			g.peerLost.CompareAndSwap(false, e.Kind != "stall")
 			s.undos = append(s.undos, func() { g.waiting.Add(-1) })
@@ -141,7 +141,7 @@ func (e *event) strikeGenerated(s *staged, machines []machine) error {
 	return nil
 }
 
-func (e *event) redeliverGenerated(v victims) error {
+func (e *event) redeliverSynthetic(v victims) error {
 	struck := map[string]bool{}
 	for _, m := range v.machines {
 		struck[m.party], struck[""] = true, struck[""] || m.node != nil
@@ -150,7 +150,7 @@ func (e *event) redeliverGenerated(v victims) error {
 	return e.drill.fleet.Redeliver(e.concerns(v), from, e.draws)
 }
 
-// disturb begins a fault of the network, in the drill's proxies and in generated hosts.
+// disturb begins a fault of the network, in the drill's proxies and in synthetic hosts.
 func (d *drill) disturb(s *staged, rule network.Rule) {
 	s.undos = append(s.undos, d.network.Add(rule.Fault()))
 	if d.fleet != nil {

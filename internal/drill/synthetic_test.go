@@ -9,9 +9,9 @@ import (
 	"github.com/replayaudit/replayaudit/internal/drill/scenario"
 )
 
-func TestGeneratedHosts(t *testing.T) {
+func TestSyntheticHosts(t *testing.T) {
 	t.Parallel()
-	summary, _ := play(t, load(t, "generated"))
+	summary, _ := play(t, load(t, "synthetic"))
 	for i, want := range []struct{ named, clean int }{{3, 1100}, {8, 100}, {1, 34}} {
 		got := summary.Runs[i]
 		if len(got.Named) != want.named || got.NewestClean.Step != want.clean || !got.NewestClean.Available || got.Open+got.Unresolved > 0 {
