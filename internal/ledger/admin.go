@@ -19,6 +19,8 @@ const (
 	stallTimeout = 5 * time.Second
 	// overrideFor keeps a forgotten override from applying to some later outage.
 	overrideFor = time.Minute
+	// changePatience leaves the last try time to end before Remote gives up.
+	changePatience = 2 * requestTimeout
 )
 
 // Member is a configured node and its own account of itself.
@@ -141,35 +143,62 @@ func (l *Ledger) serveRemove(_ http.ResponseWriter, req *http.Request) error {
 	})
 }
 
-// changeRoster gives the named seat to whom choose returns, unless that would cost the quorum.
+// changeRoster gives the named seat to whom choose returns, unless that would cost the quorum. It sits
+// out an election, or the operator could not tell whether the change had been made.
 func (l *Ledger) changeRoster(ctx context.Context, name string, choose func(roster) (seat, error)) error {
-	m, err := l.current(ctx)
-	if err != nil {
-		return err
+	var proposed *seat
+	try := func() error {
+		m, err := l.current(ctx)
+		if err != nil {
+			return err
+		}
+		r, head, err := m.readRoster(ctx)
+		if err != nil {
+			return err
+		}
+		if proposed != nil && r.seat(name).Peer == proposed.Peer { // an earlier try was recorded after all
+			return m.finishChange(ctx, r)
+		}
+		rs := l.survey(ctx, r.peers())
+		in, err := choose(r)
+		if err != nil {
+			return err
+		}
+		if err := checkQuorumAfter(r, name, in, rs); err != nil {
+			return err
+		}
+		proposed = &in
+		return m.changeSeat(ctx, r, head, name, in)
 	}
-	r, head, err := m.readRoster(ctx)
-	if err != nil {
-		return err
+	for deadline := time.Now().Add(changePatience); ; sleep(ctx, runningPoll) {
+		err := try()
+		passing := errors.Is(err, ErrUnavailable) || errors.Is(err, ErrConflict)
+		if !passing || ctx.Err() != nil || time.Now().After(deadline) {
+			return err
+		}
 	}
-	rs := l.survey(ctx, r.peers())
-	in, err := choose(r)
-	if err != nil {
-		return err
-	}
+}
+
+func checkQuorumAfter(r roster, name string, in seat, rs reports) error {
 	next, err := r.with(name, in)
 	if err != nil {
 		return err
 	}
-	up := 0
+	ready, soon := 0, 0
 	for _, s := range next.Seats {
 		if s == in || rs[s.Name].Status.Ready {
-			up++
+			ready++
+		} else if rs[s.Name].Phase == running { // it may not have heard of a new leader yet
+			soon++
 		}
 	}
-	if up < majority(len(next.Seats)) {
-		return fmt.Errorf("%w: only %d of the %d nodes would be ready; bring the others back first", ErrInvalid, up, len(next.Seats))
+	needed, kind := majority(len(next.Seats)), ErrInvalid
+	if ready >= needed {
+		return nil
+	} else if ready+soon >= needed {
+		kind = ErrUnavailable
 	}
-	return m.changeSeat(ctx, r, head, name, in)
+	return fmt.Errorf("%w: only %d of the %d nodes would be ready; bring the others back first", kind, ready, len(next.Seats))
 }
 
 func (l *Ledger) serveOverride(_ http.ResponseWriter, r *http.Request) error {

@@ -166,6 +166,19 @@ func TestALoneNodeGrowsAndASeatMoves(t *testing.T) {
 	c.expect("first", first, c.nodes[1], moved)
 }
 
+func TestAChangeOfNodesSitsOutAnElection(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	roles := c.roles()
+	c.signal(syscall.SIGSTOP, roles[0]) // the others go on taking it for their leader
+	if err := roles[1].remote().Remove(t.Context(), roles[0].Peer.Name); err != nil {
+		t.Fatal(err)
+	}
+	if members, err := roles[1].remote().Members(t.Context()); err != nil || len(members) != 3 {
+		t.Errorf("members %v, %v", members, err)
+	}
+}
+
 func TestRestoreOneDiskOfThree(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
