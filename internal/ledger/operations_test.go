@@ -7,6 +7,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"go.uber.org/zap"
 )
@@ -73,21 +74,30 @@ func TestFailingDiskCostsOnlyItsNode(t *testing.T) {
 
 	c.kill(sick)
 	sick.MaxFileBytes = 20 << 20 // enough to join, and then to fail while serving
+	logged := len(c.log.String())
 	c.start(sick)
 	c.awaitReady(sick)
+	// One file cannot hold all this. The others must take every append, before it fails and after.
 	var head Head
-	eventually(t, "the node with the failed disk to stop", func() bool {
-		data := make([]byte, 1<<20)
-		if resp := well.do(request{Op: "append", Stream: "bulk", After: head, Data: data}); resp.Err == "" || resp.Conflict {
-			head = head.Next("bulk", data)
-		}
-		return c.diskFails() && sick.do(request{}).Err != ""
-	})
+	for data := make([]byte, 1<<20); head.Seq<<20 <= sick.MaxFileBytes; head = head.Next("bulk", data) {
+		eventually(t, "an append", func() bool {
+			resp := well.do(request{Op: "append", Stream: "bulk", After: head, Data: data})
+			return resp.Err == "" || resp.Conflict
+		})
+	}
+	select {
+	case <-sick.exited:
+	case <-time.After(patience):
+		t.Fatal("the node with the failed disk still runs")
+	}
+	if after := c.log.String()[logged:]; !strings.Contains(after, "file too large") {
+		t.Fatal("the node stopped, but not for its disk")
+	}
 	c.kill(sick)
 	sick.MaxFileBytes = 0
 	c.start(sick)
 	c.expect("first", c.nodes...)
-	if got := sick.readAll("bulk"); got[len(got)-1].Seq < head.Seq {
+	if got := sick.readAll("bulk"); got[len(got)-1].Head != head {
 		t.Errorf("holds %d entries of %d", len(got), head.Seq)
 	}
 }
