@@ -116,10 +116,12 @@ fuzz-judge:
 mutants:
 	mutants/run.sh
 
-# Linearizability of the ledger alone, under 500 faults on each of 3 and 5 nodes. About 25 minutes.
+# Linearizability of the ledger alone, under 500 faults on each of 3 and 5 nodes; then the time
+# that a failover takes. About 25 minutes.
 .PHONY: ledger-faults
 ledger-faults:
 	go test ./internal/ledger -v -timeout 2h -run TestHistoriesAreLinearizable -faults 500 -seed $(or $(SEED),1)
+	go test ./internal/ledger -run - -bench Failover -benchtime 10x
 
 # Hostile scenarios, checked by code that shares nothing with the drill; see docs/promises.md.
 # About 15 minutes. Other draws: make review REVIEW='61-200 c31-200'

@@ -33,7 +33,9 @@ func BenchmarkFailover(b *testing.B) {
 		c.start(roles[0])
 		c.awaitReady(c.nodes...)
 	}
-	reportTimes(b, times)
+	if reportTimes(b, times); times[len(times)/2] >= beforeTimer() {
+		b.Errorf("most elections came no sooner than raft's timer: %v", times)
+	}
 }
 
 // BenchmarkNeedlessElections counts changes of leader with no fault. Run it beside a load on the cores.

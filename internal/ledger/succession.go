@@ -45,17 +45,43 @@ func (l *Ledger) serveLifeline(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// holdLifeline lasts for one leader's reign.
-func (l *Ledger) holdLifeline(reign context.Context, m *member, leader ticket) {
+// A follower is what succession needs of a member. A test puts one on a virtual clock.
+type follower interface {
+	self() ticket
+	leader() ticket
+	voters() []seat
+	tellRaft(raftpb.MessageType)
+}
+
+func (m *member) self() ticket   { return ticket(m.etcd.MemberID()) }
+func (m *member) leader() ticket { return ticket(m.etcd.Leader()) }
+
+// follow lasts for one leader's reign.
+func (l *Ledger) follow(reign context.Context, m *member, leader ticket) {
+	dial := func() (io.ReadCloser, error) {
+		for _, s := range m.voters() {
+			if s.Ticket == leader {
+				return call(reign, l.client, http.MethodGet, fmt.Sprintf("%s/ledger/lifeline/%d", l.PeerURL(s.Peer), leader))
+			}
+		}
+		return nil, fmt.Errorf("%w: the leader has no seat here", ErrUnavailable)
+	}
+	holdLifeline(reign, dial, func(err error) {
+		l.cfg.Log.Info("ledger: the leader has hung up; calling an election", "err", err)
+		succeed(m.ctx, m, leader)
+	})
+}
+
+// holdLifeline calls hungUp when a line that it held cannot be made again.
+func holdLifeline(reign context.Context, dial func() (io.ReadCloser, error), hungUp func(error)) {
 	for held := false; reign.Err() == nil; {
 		began := time.Now()
-		line, err := l.dialLifeline(reign, m, leader)
+		line, err := dial()
 		if err == nil {
 			io.Copy(io.Discard, line)
 			line.Close()
 		} else if held && reign.Err() == nil {
-			l.cfg.Log.Info("ledger: the leader has hung up; calling an election", "err", err)
-			m.succeed(leader)
+			hungUp(err)
 		}
 		// A line that was never held proves nothing: raft may hear a leader that we cannot dial.
 		if held = err == nil; held {
@@ -66,29 +92,20 @@ func (l *Ledger) holdLifeline(reign context.Context, m *member, leader ticket) {
 	}
 }
 
-func (l *Ledger) dialLifeline(ctx context.Context, m *member, leader ticket) (io.ReadCloser, error) {
-	for _, s := range m.voters() {
-		if s.Ticket == leader {
-			return call(ctx, l.client, http.MethodGet, fmt.Sprintf("%s/ledger/lifeline/%d", l.PeerURL(s.Peer), leader))
-		}
-	}
-	return nil, fmt.Errorf("%w: the leader has no seat here", ErrUnavailable)
-}
-
-// succeed makes this member willing to vote, and has it stand when its turn comes. They take turns,
-// since two at once could split the vote; and the first may be down, or lack an entry.
-func (m *member) succeed(dead ticket) {
-	heirs := slices.DeleteFunc(m.voters(), func(s seat) bool { return s.Ticket == dead }) // etcd sorts them
-	m.tellRaft(raftpb.MsgForgetLeader)
-	sleep(m.ctx, firstTurn)
+// succeed makes f willing to vote, and has it stand when its turn comes. They take turns, since two
+// at once could split the vote; and the first may be down, or lack an entry.
+func succeed(ctx context.Context, f follower, dead ticket) {
+	heirs := slices.DeleteFunc(f.voters(), func(s seat) bool { return s.Ticket == dead }) // etcd sorts them
+	f.tellRaft(raftpb.MsgForgetLeader)
+	sleep(ctx, firstTurn)
 	for turn := 0; turn < turns && len(heirs) > 0; turn++ {
-		if now := ticket(m.etcd.Leader()); now != 0 && (now != dead || turn > 0) {
+		if now := f.leader(); now != 0 && (now != dead || turn > 0) {
 			return // Until the first turn, etcd may not have taken in that we forgot.
 		}
-		if heirs[turn%len(heirs)].Ticket == ticket(m.etcd.MemberID()) {
-			m.tellRaft(raftpb.MsgHup)
+		if heirs[turn%len(heirs)].Ticket == f.self() {
+			f.tellRaft(raftpb.MsgHup)
 		}
-		sleep(m.ctx, secondTurn<<turn)
+		sleep(ctx, secondTurn<<turn)
 	}
 }
 

@@ -1,9 +1,15 @@
 package ledger
 
 import (
+	"context"
+	"io"
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // Here raft's timer is out of reach. So every election is one that somebody called, however slow the machine.
@@ -31,23 +37,24 @@ func (c *cluster) elect() {
 	})
 }
 
+// An election that comes no sooner than the timer's would gain nothing.
+func beforeTimer() time.Duration {
+	return time.Duration(electionTicks-2) * heartbeatMs * time.Millisecond
+}
+
 // One success is proof. The other tries are for a busy machine, where heirs may split the vote or unseat the winner.
+// How soon they stand is in the next test, and how soon the cluster serves in BenchmarkFailover.
 func TestADeadLeaderIsReplacedWithoutRaftsTimer(t *testing.T) {
 	t.Parallel()
 	const tries = 10
-	// An election that comes no sooner than the timer's would gain nothing.
-	beforeTimer := time.Duration(electionTicks-2) * heartbeatMs * time.Millisecond
 	c := startWithoutTimer(t)
 	for range tries {
 		roles := c.roles()
 		roles[0].write("before")
-		began := time.Now()
 		c.kill(roles[0])
-		served := false
-		for ; !served && time.Since(began) < patience/tries; time.Sleep(leaderPoll) {
-			resp := roles[1].do(request{Op: "append", Stream: "after"})
-			served = resp.Err == "" || resp.Conflict // a conflict, too, has been through a majority's logs
-			if served && time.Since(began) < beforeTimer {
+		for end := time.Now().Add(patience / tries); time.Now().Before(end); time.Sleep(leaderPoll) {
+			// A conflict, too, has been through a majority's logs.
+			if resp := roles[1].do(request{Op: "append", Stream: "after"}); resp.Err == "" || resp.Conflict {
 				return
 			}
 		}
@@ -55,6 +62,65 @@ func TestADeadLeaderIsReplacedWithoutRaftsTimer(t *testing.T) {
 		c.elect()
 	}
 	t.Error("every election waited for the timer")
+}
+
+// unheardHeir is one of five whose leader, 1, is dead, and whom nobody answers.
+type unheardHeir struct {
+	ticket ticket
+	forgot time.Time
+	stood  []time.Time
+}
+
+func (h *unheardHeir) self() ticket   { return h.ticket }
+func (h *unheardHeir) leader() ticket { return 0 }
+func (h *unheardHeir) voters() []seat {
+	return []seat{{Ticket: 1}, {Ticket: 2}, {Ticket: 3}, {Ticket: 4}, {Ticket: 5}}
+}
+
+func (h *unheardHeir) tellRaft(what raftpb.MessageType) {
+	if what == raftpb.MsgForgetLeader {
+		h.forgot = time.Now()
+	} else {
+		h.stood = append(h.stood, time.Now())
+	}
+}
+
+// The clock is virtual, so this measures every wait that the code chooses, and nothing of the machine.
+func TestEveryHeirStandsBeforeRaftsTimer(t *testing.T) {
+	for _, lifetime := range []time.Duration{0, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			died := time.Now().Add(lifetime)
+			reign, end := context.WithDeadline(t.Context(), died.Add(time.Minute))
+			defer end()
+			heirs := []*unheardHeir{{ticket: 2}, {ticket: 3}, {ticket: 4}, {ticket: 5}}
+			var wg sync.WaitGroup
+			for _, h := range heirs {
+				dialled := false
+				dial := func() (io.ReadCloser, error) {
+					if dialled {
+						return nil, ErrUnavailable
+					}
+					line, leader := io.Pipe()
+					time.AfterFunc(time.Until(died), func() { leader.Close() })
+					dialled = true
+					return line, nil
+				}
+				wg.Go(func() { holdLifeline(reign, dial, func(error) { succeed(reign, h, 1) }) })
+			}
+			wg.Wait()
+			// The last must leave half of the time for the election itself.
+			last := heirs[len(heirs)-1].forgot
+			for _, h := range heirs {
+				if len(h.stood) == 0 || h.stood[0].Sub(died) > beforeTimer()/2 {
+					t.Fatalf("the leader died at %v, and heir %d waited for the timer: it stood at %v", died, h.ticket, h.stood)
+				}
+				if !h.stood[0].After(last) || h.forgot.Before(died) {
+					t.Errorf("heir %d stood out of turn", h.ticket)
+				}
+				last = h.stood[0]
+			}
+		})
+	}
 }
 
 func TestAFollowerThatWronglyThinksTheLeaderDeadDeposesNobody(t *testing.T) {
