@@ -53,6 +53,7 @@ type drill struct {
 	history  *history.Writer
 	story    story
 	cues     cues
+	late     time.Duration
 
 	// powered ends when the machines are to be switched off; machines then waits for them.
 	powered  context.Context
@@ -221,6 +222,7 @@ func (d *drill) play(ctx context.Context) (timedOut bool, failure error) {
 	var watchers, events, jobs sync.WaitGroup
 	watchers.Go(func() { d.showProgress(watching) })
 	watchers.Go(func() { d.cluster.watchMemory(watching) })
+	watchers.Go(func() { d.watchLateness(watching) })
 	d.cluster.watchLeader(watching, &watchers)
 	for i, e := range d.scenario.Events {
 		if slices.ContainsFunc(d.jobs, func(j *job) bool { return j.Is(e.Run) }) {

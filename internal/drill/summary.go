@@ -34,6 +34,8 @@ type Summary struct {
 	Rejoins    history.Spread `json:"rejoins"`
 
 	WallS float64 `json:"wall_s"`
+	// LateS is the longest that the drill itself waited for a processor.
+	LateS float64 `json:"late_s"`
 	// CPUS is the processor time of the workers, the agents, the nodes and the drill, and in all.
 	CPUS map[string]float64 `json:"cpu_s"`
 	// NodeMiB is the most memory that any node had at any time.
@@ -77,7 +79,7 @@ func (d *drill) summarize(wall time.Duration, timedOut bool) (*Summary, error) {
 	}
 	s := &Summary{
 		Name: d.scenario.Name, Notes: d.story.notes, TimedOut: timedOut, Staged: map[string]int{}, Reads: h.Reads,
-		Rejoins: history.SpreadOf(h.Rejoins()), WallS: wall.Seconds(), CPUS: d.cpu(),
+		Rejoins: history.SpreadOf(h.Rejoins()), WallS: wall.Seconds(), LateS: d.late.Seconds(), CPUS: d.cpu(),
 	}
 	s.Violations = h.Check(each(d.jobs, func(j *job) history.Job {
 		return history.Job{ID: j.ID, Hosts: j.Hosts, Exact: j.Exact(), Blind: j.Retention == "newest", Nodes: d.cluster.names()}
@@ -167,6 +169,9 @@ func (s *Summary) String() string {
 	}
 	line("took %.1f s, and %.1f s of CPU: workers %.1f, agents %.1f, nodes %.1f, the drill %.1f",
 		s.WallS, s.CPUS["all"], s.CPUS["workers"], s.CPUS["agents"], s.CPUS["nodes"], s.CPUS["drill"])
+	if s.LateS > tooLate.Seconds() {
+		line("the drill itself ran up to %.1f s late, which these times include; give it more cores", s.LateS)
+	}
 	if g := s.Synthetic; g != nil {
 		line("%d synthetic hosts made %d calls, sent %.0f MiB, got %.0f MiB, used %.1f s of CPU, and were at most %.2f s late",
 			g.Hosts, g.Calls, g.SentMiB, g.ReceivedMiB, g.CPUS, g.LateS)
