@@ -143,9 +143,7 @@ def test_every_alarm_of_a_storm_is_heard_by_witnesses_outside_its_rack(
     assert {c.chip.name for h in run.hearings for c in rule(h.claims, serials).convicted} == rack
 
 
-def test_a_chip_heard_in_a_later_sitting_is_neither_witness_nor_rescuer(
-    tmp_path, monkeypatch
-):
+def test_a_chip_heard_in_a_later_sitting_is_neither_witness_nor_rescuer(tmp_path, monkeypatch):
     monkeypatch.setattr(court, "MAX_MEETING_BYTES", 400)
     storm = {f"h{host}w0" for host in range(0, 16, 2)}
     writers, save = set(), saving.save
