@@ -20,6 +20,9 @@ We had refused to fingerprint outside tensors, to save a pass over a frozen teac
 whether it read one. That guarded only `verify`, and missed a tensor that the step had replaced. The pass is now paid, and such
 jobs can have a chip named again. Views no longer need hashing, since each operator notes where its operands lie.
 
+The graph is not free. On a tiny transformer an operator takes 11 µs bare, took 50 when watched, and now takes 127 (best of 60 steps, one core).
+That is nothing beside a CPU's products at width 2,048. On a GPU it is time on the host, which only large operators hide.
+
 A proof now compares only the bits, and the course decides only who may be named. Otherwise each thing added to it would be one more way to refuse a sound proof.
 
 ## The kernels' code
