@@ -207,6 +207,26 @@ def test_a_repaired_step_leaves_no_trace(tmp_path, service):
     assert (job.named, job.grades["attempt-2-step-4"]) == ([("h0w0", 3)], "screened")
 
 
+@pytest.mark.parametrize(
+    ("parallel", "how"),
+    [("ddp", LARGE), ("tp", LARGE), ("fsdp", {"output": "nonlinearity"}), ("pp", LOWEST)],
+)
+def test_a_fault_that_comes_back_is_repaired_with_the_witnesses_result(
+    tmp_path, service, parallel, how
+):
+    job = Job(tmp_path, service, parallel, on_named="repair", replay_share=1)
+    wrong = fault("h1w0", 3, during="both", on_recompute="identical", **how)
+    assert final(job.train(wrong)) == job.unaudited()
+    assert (job.named, job.grades["attempt-3-step-4"]) == ([("h1w0", 3)], "screened")
+
+
+def test_a_chip_that_errs_anew_in_every_redo_stops_the_job(tmp_path, service):
+    job = Job(tmp_path, service, "ddp", on_named="repair")
+    record = job.train(fault("h1w0", 3, on_recompute="different", **LARGE))
+    assert (record.codes, job.named) == ({STOPPED}, [("h1w0", 3)])
+    assert max(job.grades) == "attempt-1-step-2"
+
+
 def test_a_wrong_auditor_is_named_instead_of_the_chip_that_it_audits(tmp_path, service):
     job = Job(
         tmp_path, service, "ddp", hosts=4, audit="replay", replay_share=1, on_named="continue"

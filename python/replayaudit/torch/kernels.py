@@ -25,7 +25,7 @@ def results(program: Sequence[Instruction], leaf: Callable[[int], Tensor]) -> li
 
     def run(func: OpOverload, args: Any, kwargs: Any, chance: Chance) -> Any:
         result = run_operator(func, args, kwargs, chance)
-        made.append([fingerprint(each) for each in _outputs(func, args, kwargs, result)])
+        made.append([fingerprint(each) for each in outputs_of(func, args, kwargs, result)])
         return result
 
     play(program, leaf, run)
@@ -53,7 +53,7 @@ def results_nearby(
             for flat, recorded in inputs:
                 flat.copy_(recorded * factor if _movable(flat) else recorded)
             result = run_operator(func, args, kwargs, chance)
-            outputs = _outputs(func, args, kwargs, result)
+            outputs = outputs_of(func, args, kwargs, result)
             made.append([fingerprint(each) for each in outputs])
             values += sum(each.numel() for each in outputs)
         return result
@@ -64,7 +64,7 @@ def results_nearby(
     return prints if len(set(prints)) >= MIN_TRIES // 2 else []
 
 
-def _outputs(func: OpOverload, args: Any, kwargs: Any, result: Any) -> list[Tensor]:
+def outputs_of(func: OpOverload, args: Any, kwargs: Any, result: Any) -> list[Tensor]:
     return [*tensors_in(result), *roles(func, args, kwargs)[1]]
 
 

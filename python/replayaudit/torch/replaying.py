@@ -23,7 +23,7 @@ from replayaudit.torch.tape import Instruction, Tape, play
 Beneath = Callable[[int, str], AbstractContextManager[object]]
 
 #: What a tape can raise on a chip that lacks one of its operators, or the memory for it.
-_CRASHES = RuntimeError, IndexError, AttributeError
+CRASHES = RuntimeError, IndexError, AttributeError
 CRASH = Outcome(b"crash", 0, Claim.failed)
 
 log = logging.getLogger("replayaudit")
@@ -58,11 +58,11 @@ class Player:
         return name
 
     def replay(self, work: Work, during: str = "replay") -> Outcome:
-        program, leaf, turns = self._fetch(work)
+        program, leaf, turns = self.fetch(work)
         try:
             with self._beneath(work.step, during):
                 return _outcome_of(resolved(play(program, leaf)), turns)
-        except _CRASHES as error:
+        except CRASHES as error:
             log.warning("cannot play the tape of rank %d: %s", work.rank, error)
             return CRASH
 
@@ -73,7 +73,7 @@ class Player:
 
     def runs_custom_code(self, work: Work) -> bool:
         """Whether this chip runs code other than PyTorch's own, when it plays that tape."""
-        calls = (each[1] for each in self._fetch(work)[0] if each[0] == "call")
+        calls = (each[1] for each in self.fetch(work)[0] if each[0] == "call")
         return any(map(origins.is_custom, calls)) or origins.overridden()
 
     def compare_kernels(self, work: Work, ranks: tuple[int, int]) -> bool | None:
@@ -85,14 +85,14 @@ class Player:
         self._comparisons += 1
         if crew.rank not in ranks:
             return None
-        program, leaf, _ = self._fetch(work)
+        program, leaf, _ = self.fetch(work)
 
         def swap(take: Callable[..., list[int]], *args: int) -> list[list[int]]:
             key = f"kernels/{self._comparisons}/{take.__name__}"
             try:
                 with careful(), self._beneath(work.step, "preflight"):
                     mine = take(program, leaf, *args)
-            except _CRASHES as error:
+            except CRASHES as error:
                 log.warning("cannot compare the kernels of rank %d: %s", work.rank, error)
                 mine = []
             crew.board.post(key, json.dumps(mine).encode())
@@ -142,7 +142,7 @@ class Player:
                 return Sample(tape, own, [theirs, mine])
         return Sample(tape, own, [])
 
-    def _fetch(
+    def fetch(
         self, work: Work
     ) -> tuple[list[Instruction], Callable[[int], torch.Tensor], list[list[int]]]:
         def fetch(key: str) -> bytes:

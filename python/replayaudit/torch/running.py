@@ -10,6 +10,7 @@ from torch import Tensor
 
 from replayaudit.torch.batch import Batch
 from replayaudit.torch.exchange import Sums
+from replayaudit.torch.mending import Mends
 from replayaudit.torch.prints import (
     Print,
     Slip,
@@ -53,6 +54,7 @@ class Gradient:
         #: The first operator that failed the screen, as a piece of work by itself.
         self.exhibit: Watch | None = None
         self.slips: list[Slip] = []
+        self.mends = Mends()
 
     def run(self, during: str, tape: Tape | None = None, screen: Screen | None = None) -> Run:
         """A collective. The caller must `keep` what an earlier run left, if that is to stand."""
@@ -71,7 +73,8 @@ class Gradient:
         watch.flow.given([*weights, *extra, *self.batch.tensors()])
         if screen:
             screen.on_wrong = self._keep_operator
-        with self._beneath(self._step, during), screen or contextlib.nullcontext(), watch:
+        mends = self.mends if self.mends.results else contextlib.nullcontext()
+        with self._beneath(self._step, during), mends, screen or contextlib.nullcontext(), watch:
             result = self._function(*args, **kwargs)
         watch.land()
         outputs = self.outputs()

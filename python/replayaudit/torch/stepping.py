@@ -19,6 +19,7 @@ from replayaudit.sampling import MAX_WINDOW_STEPS, Sampling
 from replayaudit.steward import Steward, StoppedError
 from replayaudit.torch import fusing, origins, saving
 from replayaudit.torch.disputes import TAPED_UPDATE, Statement, TapeInquest, sampled_work
+from replayaudit.torch.mending import MAX_MENDS, mend
 from replayaudit.torch.preflight import refuse, rehearse
 from replayaudit.torch.prints import Print, Slip, careful, combine, fingerprint, local, resolve
 from replayaudit.torch.replaying import Beneath, Player, Sample
@@ -99,12 +100,7 @@ class Stepper:
             rehearse(self.crew, gradient, excused=False)  # so as to go on just like an unbroken run
         run, finding = self._try(gradient, step, self._sample_tape(step))
         if finding.spoiled and self._settings.on_error == "repair":
-            joining.begin_attempt(self.crew)
-            gradient.exhibit = None
-            run, again = self._try(gradient, step, self._tape(), repairing=True)
-            if again.spoiled:
-                raise StoppedError(finding)
-            finding = again
+            run, finding = self._repair(gradient, step)
         self._spoiled = finding.spoiled
         if self.report:
             self._meter.add(self.report)
@@ -128,6 +124,21 @@ class Stepper:
     def tally_state(self) -> None:
         """Takes a tally of the state alone, as a checkpoint and the job's end need."""
         self._tally([], Doubts)
+
+    def _repair(self, gradient: Gradient, step: int) -> tuple[Run, Finding]:
+        """Runs the step again until it is sound, mending what convicted chips get wrong again."""
+        joining.begin_attempt(self.crew)
+        for mends in range(MAX_MENDS + 1):
+            gradient.exhibit, tape = None, self._tape()
+            run, finding = self._try(gradient, step, tape, repairing=True)
+            if not finding.spoiled:
+                if mends:  # the cases on record are about the runs before this one
+                    joining.begin_attempt(self.crew)
+                return run, finding
+            if not mend(self._player, self._beneath, gradient.mends, tape, finding.convicted):
+                break
+        self.steward.rescue(last_chance=True)
+        raise StoppedError(finding)
 
     def _try(
         self, gradient: Gradient, step: int, tape: Tape | None, repairing: bool = False
@@ -167,7 +178,7 @@ class Stepper:
             joining.begin_attempt(self.crew)  # the case on record is about the first run
             return right, finding
         # DDP would sum step 1 in other buckets now, and so leave the unaudited trajectory.
-        self._respond(finding, repairable=not repairing and step > 1)
+        self._respond(finding, repairable=step > 1)
         return run, finding
 
     def _run(
