@@ -127,7 +127,7 @@ class Court(ABC):
     def _replay(self, case: Hearing, on_record: bool) -> Claim:
         crew, work = self._crew, case.work
         disputed = [claim.chip for claim in case.claims] or [crew.roster.chips[work.rank]]
-        crew.tell("replay_started", attempt=work.attempt, of=disputed[0].name)
+        crew.tell("replay_started", attempt=work.attempt, step=work.step, of=disputed[0].name)
         claim = crew.claim(work, self._redo(work), replay=True)
         announce_replay(crew, work, disputed)
         if on_record:
@@ -141,7 +141,7 @@ class Court(ABC):
 
 def announce_replay(crew: Crew, work: Work, disputed: Iterable[Chip]) -> None:
     for chip in disputed:
-        crew.tell("replayed", attempt=work.attempt, of=chip.name)
+        crew.tell("replayed", attempt=work.attempt, step=work.step, of=chip.name)
 
 
 def cases_of(claims: Iterable[Claim]) -> list[Hearing]:

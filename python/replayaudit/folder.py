@@ -57,8 +57,13 @@ class RunFolder:
             log.warning("this case cannot be reopened after a crash: %s", error)
 
     def close_claim(self, claim: Claim) -> None:
-        with contextlib.suppress(OSError):
-            self._claim_path(claim).unlink()
+        for path in self.tape_path(claim), self._claim_path(claim):
+            with contextlib.suppress(OSError):
+                path.unlink()
+
+    def tape_path(self, claim: Claim) -> Path:
+        """Where a PyTorch job may keep the work that an open claim is about."""
+        return self._claim_path(claim).with_suffix(".tape")
 
     def open_claims(self) -> list[Claim]:
         claims = []

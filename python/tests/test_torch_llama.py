@@ -4,6 +4,7 @@ import json
 import os
 import uuid
 from unittest.mock import Mock
+from zipfile import ZipFile
 
 import pytest
 from ranks import on_ranks
@@ -174,6 +175,36 @@ def test_a_case_that_a_crash_cuts_short_is_heard_after_the_restart(
     assert job.named == []
     assert job.train(resume="attempt-1-step-0").codes == {STOPPED}
     assert job.named == [("h1w0", 3)]
+
+
+@pytest.mark.parametrize(
+    ("parallel", "how"), [("fsdp", LARGE), ("ddp", LOWEST), ("tp", {"output": "weights"})]
+)
+def test_it_is_heard_from_its_tape_if_the_job_goes_on_with_other_data(
+    tmp_path, service, parallel, how
+):
+    job = Job(tmp_path, service, parallel, replay_share=1, on_named="continue")
+    assert job.train(fault("h1w0", 3, **how), mortal=True).codes == {PEER_LOST}
+    assert job.named == []
+    record = job.train(resume="attempt-1-step-0", data_seed=7)
+    assert (record.codes, job.named) == ({FINISHED}, [("h1w0", 3)])
+    assert {line["step"] for line in record.of("replayed")} == {3}
+    assert job.grades["attempt-2-step-4"] == "screened"
+    assert not list((tmp_path / "run" / "open-claims").iterdir())
+
+
+def test_a_kept_tape_names_nobody_if_witnesses_now_get_a_third_result(tmp_path, service):
+    job = Job(tmp_path, service, "ddp", hosts=4, replay_share=1, on_named="continue")
+    job.train(fault("h1w0", 3, **LOWEST), mortal=True)
+    (path,) = (tmp_path / "run" / "open-claims").glob("*.tape")
+    with ZipFile(path) as file:
+        posts = {name: file.read(name) for name in file.namelist()}
+    with ZipFile(path, "w") as file:
+        for name, value in posts.items():  # as if the first job's kernels had been others
+            file.writestr(name, value[::-1] if name.startswith("taped/") else value)
+    record = job.train(resume="attempt-1-step-0")
+    assert record.of("replayed")
+    assert (record.codes, job.named, job.grades["attempt-2-step-4"]) == ({FINISHED}, [], "screened")
 
 
 def test_a_job_that_stops_says_which_checkpoints_the_chip_touched(tmp_path, service):

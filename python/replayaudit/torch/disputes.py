@@ -15,6 +15,7 @@ from replayaudit.inquest import (
     raise_alarm,
 )
 from replayaudit.ruling import Ruling, rule
+from replayaudit.torch import kept
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.prints import Slip, careful, combine
 from replayaudit.torch.replaying import CRASH, Player, Sample, TapeCourt, outcome
@@ -61,6 +62,7 @@ class TapeInquest(Inquest):
         self._heard: list[tuple[Hearing, Ruling]] = []
         self._suspects: list[Chip] = []
         self._doubt = ""
+        self._about_this_step = reason != "reopened"
 
     @property
     def explained(self) -> bool:
@@ -144,8 +146,7 @@ class TapeInquest(Inquest):
     def into_exhibit(self, exhibit: Watch | None) -> None:
         """For a chip that erred where the tape of its step does not show it."""
         crew = self._crew
-        heard = (claim.chip for _, ruling in self._heard for claim in ruling.convicted)
-        left = crew.chip not in heard
+        left = crew.chip.serial not in self._convicted()
         said = Statement(crew.chip, exhibit.record(), failed=True) if left and exhibit else None
         self.into_tape(Work.micro_batch, said, exhibit or Watch(None, None), vouch=False)
 
@@ -172,6 +173,10 @@ class TapeInquest(Inquest):
                 else:
                     crew.folder.close_claim(claim)
         self._hear(mine)
+
+    def into_kept(self, claims: Sequence[Claim]) -> None:
+        """Hears claims that a crash left open, on the tapes that were kept with them."""
+        self._hear([claim for claim in claims if claim.work.rank == self._crew.rank], old=True)
 
     def into_reopened_update(
         self, claims: Sequence[Claim], again: Watch, replicas: Sequence[int]
@@ -218,14 +223,13 @@ class TapeInquest(Inquest):
         crew = self._crew
         # A witness's claim reaches the judge by relay, so all must have told of theirs by then.
         crew.board.meet(b"")
-        convicted = {claim.chip.serial for _, ruling in self._heard for claim in ruling.convicted}
-        if 2 * len(convicted) > len(crew.roster.chips):
+        if 2 * len(self._convicted()) > len(crew.roster.chips):
             for case, _ in self._heard:
                 crew.folder.close_claim(case.claims[0])
             self._heard, self._doubt = [], "most chips differ from replays; is the job repeatable?"
         for case, ruling in self._heard:
             self._record(case, ruling)
-        if self._doubt and not self.finding.spoiled:
+        if self._doubt and self._about_this_step and not self.finding.spoiled:
             self._record_untraced(self._doubt, [*{c.serial: c for c in self._suspects}.values()])
         return self.finding
 
@@ -250,7 +254,7 @@ class TapeInquest(Inquest):
                 pair = [Claim(work=work, chip=each.chip) for each in (mine, majority)]
         return self._compare(pair)[1] or problem
 
-    def _hear(self, mine: Sequence[Claim]) -> str:
+    def _hear(self, mine: Sequence[Claim], old: bool = False) -> str:
         """Every hearing of a tape comes through here. Returns what `_compare` says of this chip.
 
         A chip that is outvoted, passed its screen, and gets the same again may have other kernels.
@@ -260,6 +264,7 @@ class TapeInquest(Inquest):
         crew, cases = self._crew, self._cases(mine)
         if not cases:
             return ""
+        self._keep([case.claims[0] for case in cases])
         on_record = any(_urgent(case.claims[0]) for case in cases)
         self._court.hear(cases, on_record)
         crash = crew.claim(Work(), CRASH).fingerprint  # which is never a wrong number
@@ -273,6 +278,9 @@ class TapeInquest(Inquest):
             unlike.append(claim.work)
             self._doubt = self._doubt or CUSTOM
             self._suspects.append(claim.chip)
+        if old and (strange := [c.work for c in cases if not self._borne_out(c)]):
+            unlike += strange
+            self._doubt = self._doubt or "the kernels may have changed since this work was done"
         for case, ruling in heard:
             accused = case.claims[0]
             if case.work not in unlike:
@@ -284,6 +292,23 @@ class TapeInquest(Inquest):
             else:
                 crew.folder.close_claim(accused)
         return problem
+
+    def _keep(self, accused: Sequence[Claim]) -> None:
+        """A collective. Not if most chips are accused, for a crash could hide that from `close`."""
+        crew = self._crew
+        if 2 * len({c.chip.serial for c in accused} | self._convicted()) <= len(crew.roster.chips):
+            for claim in accused:
+                if claim.chip == crew.chip and claim.work.attempt == crew.lineage.attempt:
+                    kept.keep(self._player, claim)
+        crew.board.meet(b"")
+
+    def _borne_out(self, case: Hearing) -> bool:
+        """Whether every replay of a kept tape is what its own chip got when it played it."""
+        own = self._crew.board.fetch(case.work.rank, f"taped/{case.work.inputs}").decode()
+        return all(claim.fingerprint == own for claim in case.claims if claim.replay)
+
+    def _convicted(self) -> set[str]:
+        return {claim.chip.serial for _, ruling in self._heard for claim in ruling.convicted}
 
     def _if_custom(self, case: Hearing, ruling: Ruling) -> list[Claim]:
         """A claim that only replays speak against, if this chip took part and ran custom code."""

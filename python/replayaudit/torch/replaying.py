@@ -50,6 +50,7 @@ class Player:
         header = json.dumps([tape.program, digests, turns]).encode()
         name = digest(header)
         self.crew.board.post(f"tape/{name.hex()}", header)
+        self.crew.board.post(f"size/{name.hex()}", b"%d" % sum(leaf.nbytes for leaf in leaves))
         resolve(tape.prints)
         taped = self.crew.claim(Work(), _outcome_of(tape.prints, turns))
         self.crew.board.post(f"taped/{name.hex()}", taped.fingerprint.encode())

@@ -17,7 +17,7 @@ from replayaudit.evidence_pb2 import Chip, Claim, Grade, Work
 from replayaudit.inquest import Finding, reasons_in
 from replayaudit.sampling import MAX_WINDOW_STEPS, Sampling
 from replayaudit.steward import Steward, StoppedError
-from replayaudit.torch import fusing, origins, saving
+from replayaudit.torch import fusing, kept, origins, saving
 from replayaudit.torch.disputes import TAPED_UPDATE, Statement, TapeInquest, sampled_work
 from replayaudit.torch.mending import MAX_MENDS, mend
 from replayaudit.torch.preflight import refuse, rehearse
@@ -82,6 +82,8 @@ class Stepper:
         #: A copy of `state.rest()` as of the committed step, for its checkpoint.
         self.rest: dict[str, Any] = {}
         unheard = [] if settings.verify else joining.open_claims(self.crew)
+        self._kept = kept.offer_again(self.crew, unheard)
+        unheard = [claim for claim in unheard if claim not in self._kept]
         self.steward = Steward(self.crew, settings, self._write, unheard, bool(trail.previous))
         self.steward.spared = "attempt-*-step-0"  # a proof starts there, or from an earlier proof
         self._gradient_record = Record([], [], 0, 0, False)
@@ -92,6 +94,11 @@ class Stepper:
 
     def gradient(self, function: Callable[..., Any], call: Any) -> Any:
         """Runs the job's gradient function, commits the step before, and begins the update."""
+        if self._kept:
+            inquest = TapeInquest(self._player, "reopened")
+            inquest.into_kept(self._kept)
+            self._kept = []
+            self._respond(inquest.close(), repairable=True)
         self.crew.board.turn_page()
         fusing.end_step()
         step = self.crew.step + bool(self.update)
