@@ -131,6 +131,7 @@ func (w want) check(t *testing.T, s *scenario.Scenario) {
 	for _, note := range summary.Notes {
 		expect(w.restartsNode && strings.Contains(note, "is restarted"), "unexpected: %s", note)
 	}
+	expect(len(got.Unstruck) == 0, "said never to have struck: %v", got.Unstruck)
 	for _, c := range s.Corruptions {
 		fired := slices.ContainsFunc(h.Run(s.RunsOf(c.Run)[0].ID).Injected, func(r history.Record) bool { return r.ID == c.ID })
 		expect(fired, "the corruption %q never fired", c.ID)

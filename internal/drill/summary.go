@@ -59,6 +59,7 @@ type RunSummary struct {
 	// Unnamed are the chips that corrupted training and were not named.
 	Named            []string `json:"named"`
 	Unnamed          []string `json:"unnamed"`
+	Unstruck         []string `json:"unstruck"` // Corruptions whose chips never did the work that they name.
 	Unresolved       int      `json:"unresolved"`
 	Open             int      `json:"open"`
 	NotDeterministic bool     `json:"not_deterministic"`
@@ -118,6 +119,12 @@ func (j *job) summarize(r *history.Run) RunSummary {
 		Resumed:    each(r.Resumed, func(r history.Record) int { return r.Step }),
 		Unresolved: len(j.status.GetUnresolved()), Open: len(j.status.GetOpen()),
 		NotDeterministic: j.status.GetNotDeterministic(), Halted: j.status.GetHalted(),
+	}
+	for _, c := range j.plan {
+		struck := slices.ContainsFunc(r.Injected, func(in history.Record) bool { return in.ID == c.Of })
+		if !struck && !slices.Contains(s.Unstruck, c.Of) {
+			s.Unstruck = append(s.Unstruck, c.Of)
+		}
 	}
 	for _, a := range r.Answers {
 		if a.Final && a.Query == "newest_clean" && (!a.Stale || s.NewestClean.Path == "") {
@@ -214,6 +221,7 @@ func (r RunSummary) String() string {
 	add(true, "named %s", cmp.Or(brief(r.Named), "nobody"))
 	add(r.Waits.Count > 1, "all within %.2f s", r.Waits.Max)
 	add(len(r.Unnamed) > 0, "NOT named: %s", brief(r.Unnamed))
+	add(len(r.Unstruck) > 0, "corruptions that never struck: %s", brief(r.Unstruck))
 	add(r.Unresolved > 0, "unresolved cases: %d", r.Unresolved)
 	add(r.Open > 0, "open cases: %d", r.Open)
 	add(r.NotDeterministic, "not deterministic")

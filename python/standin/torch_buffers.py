@@ -64,12 +64,14 @@ class FaultySums(TorchDispatchMode):
         if any(map(is_traceable_wrapper_subclass_type, types)):
             return NotImplemented
         name = func.__name__.partition(".")[0]
-        if name not in ("allreduce_", "_reduce_scatter_base_", "all_reduce"):
+        if name not in ("allreduce_", "_reduce_scatter_base_", "all_reduce", "send"):
             return func(*args, **(kwargs or {}))
         sent = next(tensors_in(args[name == "_reduce_scatter_base_"]))
         if sent.is_floating_point():
             self._injector.strike("grad_after_evidence", sent)
         result = func(*args, **(kwargs or {}))
+        if name == "send":  # a pipeline's stages sum nothing
+            return result
         with torch._C._DisableTorchDispatch():
             if name == "all_reduce":
                 total, group = torch.ops._c10d_functional.wait_tensor(result), dist.group.WORLD

@@ -352,14 +352,23 @@ def test_a_sum_that_blows_up_stops_the_job_and_names_nobody(tmp_path, service, p
     assert job.named == []
 
 
-@pytest.mark.parametrize("again", ["correct", "identical"])
-def test_only_the_group_that_summed_wrongly_is_suspected(tmp_path, service, again):
-    job = Job(tmp_path, service, "hsdp")
-    wrong = fault("h1w0", 3, output="reduction_sum", bits=[30], on_recompute=again)
+@pytest.mark.parametrize(
+    ("parallel", "output", "again", "partners"),
+    [
+        ("hsdp", "reduction_sum", "correct", {"h0w0", "h3w0"}),  # its shards', or its replicas'
+        ("hsdp", "reduction_sum", "identical", {"h0w0", "h3w0"}),
+        ("pp", "grad_after_evidence", "correct", {"h0w0", "h2w0"}),
+    ],
+)
+def test_only_those_in_a_wrong_collective_are_suspected(
+    tmp_path, service, parallel, output, again, partners
+):
+    job = Job(tmp_path, service, parallel)
+    wrong = fault("h1w0", 3, output=output, bits=[30], on_recompute=again)
     assert (job.train(wrong).codes, job.named) == ({STOPPED}, [])
     (run,) = json.loads(service.command("status", job.run, "--json").stdout)["runs"]
     suspects = {chip["name"] for chip in run["unresolved"][0]["suspects"]}
-    assert suspects in ({"h0w0", "h1w0"}, {"h1w0", "h3w0"})  # its shards, or its replicas
+    assert suspects in [{"h1w0", partner} for partner in partners]
 
 
 @pytest.mark.parametrize(

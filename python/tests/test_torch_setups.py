@@ -16,7 +16,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 
 from replayaudit import checkpoint
 from replayaudit.evidence_pb2 import Evidence, Grade
-from replayaudit.torch import Audit, StoppedError, prints, stepping
+from replayaudit.torch import Audit, StoppedError, committing, prints
 from standin import gloo
 from standin.torch_injector import TorchInjector
 
@@ -62,8 +62,10 @@ def job(rank, coordinator, root, flaw, resume=None):
     torch.manual_seed(rank)
 
     if flaw == "misprints" and rank == 1:  # every other print of one weight
-        right, weight = stepping.fingerprint, inner[0].weight
-        stepping.fingerprint = lambda each: right(each) ^ (each is weight and next(calls) % 2 == 0)
+        right, weight = committing.fingerprint, inner[0].weight
+        committing.fingerprint = lambda each: (
+            right(each) ^ (each is weight and next(calls) % 2 == 0)
+        )
 
     def forward_backward(batch):
         batch = batch + batch if flaw == "defect" else double(batch)

@@ -62,6 +62,8 @@ class Collective:
             group = _group(group)
         self.group: str = group.group_name
         self.size, self.index = group.size(), group.rank()
+        if self.pattern == "pass":  # only its two ends take part
+            self.group += f" {named.get('src', self.index)} {named.get('dst', self.index)}"
         self.functional = func.namespace != "c10d"
         if self.pattern == "broadcast" and self.index != named.get("root_rank", named.get("src")):
             source = None

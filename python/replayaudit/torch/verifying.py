@@ -9,13 +9,15 @@ from replayaudit.evidence_pb2 import Grade, Work
 from replayaudit.inquest import Finding
 from replayaudit.steward import StoppedError
 from replayaudit.torch import preflight
-from replayaudit.torch.disputes import CUSTOM, TAPED_UPDATE, Statement, TapeInquest
+from replayaudit.torch.committing import Doubts
+from replayaudit.torch.disputes import TAPED_UPDATE, Statement, TapeInquest
+from replayaudit.torch.hearings import CUSTOM
 from replayaudit.torch.prints import resolve
 from replayaudit.torch.replaying import Beneath, Player
 from replayaudit.torch.running import Gradient
 from replayaudit.torch.settings import TorchSettings
 from replayaudit.torch.state import State
-from replayaudit.torch.stepping import Doubts, Stepper
+from replayaudit.torch.stepping import Stepper
 from replayaudit.torch.tape import Tape
 from replayaudit.torch.trail import VERIFIED, Entry, Trail, has_proof, unproved
 from replayaudit.torch.watch import Record, Watch
