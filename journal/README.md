@@ -22,6 +22,7 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [Reads through an election](reads-through-an-election.md) |
 | **PyTorch** | [Witnesses play a tape](witnesses-play-a-tape.md) |
 | | [What a tape cannot show](what-a-tape-cannot-show.md), and one protocol for both kinds of job |
+| | [Faulty chips that still went unnamed](chips-that-went-unnamed.md), and repairs that stick |
 | | [Screening floating point](screening-floating-point.md) |
 | | [What `verify` may hold against a chip](what-verify-may-hold-against-a-chip.md) |
 | | [Following every value to an output](following-every-value.md) |

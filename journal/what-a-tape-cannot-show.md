@@ -102,7 +102,7 @@ of 16, the sign. Keeping each bit's role would have made this test easier to pas
 - A crash during a hearing lost every case whose screen had passed. Those claims are now kept open too.
 - `repair` runs the step again on the same chip, so a fault that came back ended 8 of the first 50 runs, with the chip
   named. Patching in a witness's values would take a run for each collective in a chain of them. We did not
-  build that; the drill now does what an operator would, and replaces the host.
+  build that; the drill now does what an operator would, and replaces the host. ([Later](chips-that-went-unnamed.md) we patched operators.)
 - A test that failed about one time in four was no bad test. A speed-up of the screen had let a value near 2e38 make
   its own tolerance infinite, in products with a bias: 91 of 300 flips of bit 30 passed. Now none do.
 

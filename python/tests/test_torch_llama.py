@@ -138,6 +138,15 @@ def test_a_shard_of_the_gradient_that_changes_in_a_sampled_step_names_its_chip(
     assert job.named == [("h1w0", step)]
 
 
+@pytest.mark.parametrize("step", [2, 4])
+def test_a_replica_whose_wrong_shard_reached_its_neighbour_through_clipping_is_named(
+    tmp_path, service, step
+):
+    job = Job(tmp_path, service, "hsdp", hosts=3, workers_per_host=2)
+    wrong = fault("h1w0", step, output="reduced_grad", bits=[30], elements=8)
+    assert (job.train(wrong).codes, job.named) == ({STOPPED}, [("h1w0", step)])
+
+
 def test_in_step_1_that_looks_like_a_write_through_numpy_and_is_refused(tmp_path, service):
     job = Job(tmp_path, service, "fsdp")
     with pytest.raises(AssertionError, match=r"SetupError: h1w0: .* suspect this chip"):

@@ -1,7 +1,8 @@
 """The inquest of a PyTorch job: whose outputs were wrong although its inputs were right?"""
 
+import json
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import astuple, dataclass
 
 from replayaudit.court import announce_replay
 from replayaudit.digest import digest
@@ -156,25 +157,39 @@ class TapeInquest(TapeHearings):
         self, claims: Sequence[Claim], again: Watch, replicas: Sequence[int]
     ) -> None:
         self.into_reopened(claims, again)
-        self._vote_again(self._replica_claim(again.record(), replicas), replicas, claims)
+        mine = self._replica_claim(again.record(), replicas, self._crew.rank)
+        self._vote_again(mine, replicas, claims)
 
     def into_replicas(self, update: Watch, replicas: Replicas, first: bool) -> set[int]:
         """Compares updates that several ranks did alike. Returns the ranks that dissent."""
-        crew, mine = self._crew, self._replica_claim(update.record(), replicas.ranks)
-        crew.board.post(f"replica/{crew.step}", mine.SerializeToString())
-        sitting = self._panel_of(replicas.ranks)
-        panel = [Claim.FromString(crew.board.fetch(r, f"replica/{crew.step}")) for r in sitting]
+        crew, record = self._crew, update.record()
+        crew.board.post(f"replica/{crew.step}", json.dumps(astuple(record)).encode())
+        posts = {
+            r: crew.board.fetch(r, f"replica/{crew.step}") for r in self._panel_of(replicas.ranks)
+        }
+        theirs = {rank: Record(*json.loads(post)) for rank, post in posts.items()}
+
+        def claims(turns: int) -> tuple[Claim, list[Claim]]:
+            """This chip's and the panel's, about the first turns, or all if that is 0."""
+            mine, *panel = (
+                self._replica_claim(each.first(turns) if turns else each, replicas.ranks, rank)
+                for rank, each in [(crew.rank, record), *theirs.items()]
+            )
+            return mine, panel
+
+        mine, panel = claims(0)
         majority = majority_of(panel)
         differs = mine.fingerprint != majority.fingerprint
         if not self.explained:  # by a tape, where the replicas are too few to be witnesses
-            unsure = update.custom or replicas.untried(update.kernels)
-            dissents = differs and mine.work == majority.work
-            problem = self._try_kernels(update if unsure and dissents else None, mine, majority)
-            problem = problem or (CUSTOM if dissents and update.custom else "")
-            if first:
-                refuse(crew, problem)
-            if not self.doubt(f"{crew.chip.name}: {problem}", crew.chip if problem else None):
-                self._vote(mine, panel)
+            self._try_replica(update, replicas, first, mine, panel, len(record.made))
+        # One that sent a wrong value, as into clipping's norm, was then given other sums too.
+        alike = record.turns_alike(theirs[crew.roster.rank_of[majority.chip.serial]])
+        parted = b"%d" % alike if 0 < alike < len(record.given) else b""
+        least = crew.board.meet(
+            parted, lambda items: min(filter(None, items), key=int, default=b"")
+        )
+        if least and not self.explained:
+            self._try_replica(update, replicas, first, *claims(int(least)), int(least))
         dissenters = self.doubt("the replicas' states differ", crew.chip if differs else None)
         return {crew.roster.rank_of[chip.serial] for chip in dissenters}
 
@@ -184,19 +199,41 @@ class TapeInquest(TapeHearings):
         self.doubt(reason, self._crew.chip if in_wrong_group(self._crew, watch) else None)
         self._doubt = self._doubt or reason
 
-    def _replica_claim(self, record: Record, replicas: Sequence[int]) -> Claim:
+    def _try_replica(
+        self,
+        update: Watch,
+        replicas: Replicas,
+        first: bool,
+        mine: Claim,
+        panel: list[Claim],
+        turns: int,
+    ) -> None:
+        """A collective. Holds the vote on an update's first turns, unless code may be at fault."""
+        crew, majority = self._crew, majority_of(panel)
+        unsure = update.custom or replicas.untried(update.kernels)
+        dissents = mine.fingerprint != majority.fingerprint and mine.work == majority.work
+        problem = self._try_kernels(update if unsure and dissents else None, turns, mine, majority)
+        problem = problem or (CUSTOM if dissents and update.custom else "")
+        if first:
+            refuse(crew, problem)
+        if not self.doubt(f"{crew.chip.name}: {problem}", crew.chip if problem else None):
+            self._vote(mine, panel)
+
+    def _replica_claim(self, record: Record, replicas: Sequence[int], rank: int) -> Claim:
         """A replica that took another course ran other code, so it has no vote."""
         inputs = digest(record.course, record.custom, *record.given)
         work = self._crew.work(Work.update, inputs, replicas[0])
-        return self._crew.claim(work, outcome(record.made, Claim.unchecked))
+        claim = self._crew.claim(work, outcome(record.made, Claim.unchecked))
+        claim.chip.CopyFrom(self._crew.roster.chips[rank])
+        return claim
 
-    def _try_kernels(self, update: Watch | None, mine: Claim, majority: Claim) -> str:
+    def _try_kernels(self, update: Watch | None, turns: int, mine: Claim, majority: Claim) -> str:
         """A collective. Says why this replica's dissent on its `update` may be no fault, or ""."""
         crew, problem, pair = self._crew, "", list[Claim]()
         if update:
             problem = "it differs from its replicas in an update with new or custom operators"
         if update and update.tape:
-            inputs = self._player.offer(update.tape, update.probes_by_turn())
+            inputs = self._player.offer(update.tape, update.probes_by_turn()[:turns])
             work = crew.work(TAPED_UPDATE, inputs, crew.rank)
             again = self._player.play_again(work)
             if again in (mine.fingerprint, majority.fingerprint):

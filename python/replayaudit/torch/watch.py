@@ -1,7 +1,7 @@
 """Watches one chip work, and fingerprints all that comes to it and all that it gives to others."""
 
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import accumulate, groupby, pairwise
 from typing import Any
 
@@ -52,6 +52,9 @@ class Record:
         """For how many turns both were given the same."""
         pairs = list(zip(self.given, other.given, strict=False))
         return next((turn for turn, (a, b) in enumerate(pairs) if a != b), len(pairs))
+
+    def first(self, turns: int) -> "Record":
+        return replace(self, given=self.given[:turns], made=self.made[:turns])
 
 
 class Watch(TorchDispatchMode):
