@@ -1,14 +1,19 @@
 """Draws hostile Llama drills and has run.py check them: llamas.py [SEED | FROM-TO]..."""
 
+import os
 import random
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
+import check
 import draw
 import run
 
 PARALLEL = ["ddp", "fsdp", "hsdp", "tp", "pp"]
 STEPS = 10
+OPERATORS = {"input", "activation", "nonlinearity", "weight_grad", "bias_grad"}
+UPDATE = {"reduced_grad", "optimizer_state", "weights"}
 BLOWS = ["crash", "crash", "stall", "power_loss", "disk_full"]
 
 
@@ -67,33 +72,73 @@ def scenario(seed):
     }
 
 
-def excuses(drawn):
-    """What docs/pytorch.md does not promise for this scenario."""
-    (job,) = drawn["run"]
-    in_place = job["parallel"] in ("ddp", "hsdp")
-    for fault in drawn["corruption"]:
-        output = fault["output"]
-        untraced = output == "reduction_sum" or (output == "grad_after_evidence" and in_place)
-        if untraced or output == "any":
-            yield from (f"{fault['worker']} .* was never named", "finished tainted")
-        if untraced and fault["on_recompute"] != "correct":
-            yield "the job did not finish"
-    if job.get("replay_share") != 1:  # The screen has a tolerance, so a small error may go unseen.
-        yield from ("was never named", "finished tainted")
-    if any(e["kind"] in (*run.FATAL, "rollback") for e in drawn["event"]):
-        yield "was never named"  # A case that only a replay showed is lost with the job.
+def noticed(record, fault):
+    after = (alarm for alarm in record.lines["alarm"] if alarm["t"] >= fault["t"])
+    return any(check.point(alarm) == check.point(fault) for alarm in after)
+
+
+def untraced(job, fault):
+    """Gloo does not say who summed or sent what, and DDP's sums overwrite their inputs."""
+    in_transit = fault["output"] == "grad_after_evidence" and job["parallel"] not in ("fsdp", "tp")
+    return in_transit or fault["output"] == "reduction_sum"
+
+
+def within_tolerance(job, record, fault):
+    """Only operators and sums have a tolerance, and once an alarm is raised it excuses nothing."""
+    screened = fault["output"] in OPERATORS and job.get("replay_share") != 1
+    summed = untraced(job, fault) and job["parallel"] != "pp"
+    return (screened or summed) and not noticed(record, fault)
+
+
+def killed_first(record, fault):
+    """The job was killed before the tally that would have seen it."""
+    later = (a["t"] for a in record.lines["attempt"] if a["attempt"] > fault["attempt"])
+    end = min(later, default=0)
+    blows = (e for e in record.lines["event"] if e["event"] in (*run.FATAL, "rollback"))
+    killed = any(not e.get("skipped") and e["t"] < end and fault["t"] < e["t"] + 1 for e in blows)
+    steps = (line for kind in ("injected", "checkpoint") for line in record.lines[kind])
+    got_past = any(
+        line["attempt"] == fault["attempt"] and line["step"] > fault["step"] + 1 for line in steps
+    )
+    return killed and not (got_past or noticed(record, fault))
+
+
+def refused(job, fault):
+    """In step 1, a change to a shard looks like a write that bypasses the dispatcher."""
+    return fault["step"] == 1 and fault["output"] in UPDATE and job["parallel"] != "ddp"
+
+
+def excuses(drawn, history):
+    """The limits in docs/pytorch.md. A chip is excused only if each of its injections is."""
+    (job,), record = drawn["run"], check.Run(history, "r")
+    for chip in {fault["chip"] for fault in record.tainting}:
+        if all(
+            untraced(job, fault)
+            or within_tolerance(job, record, fault)
+            or killed_first(record, fault)
+            or refused(job, fault)
+            for fault in record.tainting
+            if fault["chip"] == chip
+        ):
+            yield f"{chip} .* was never named"
+    for end in record.lines["finished"]:
+        applied = (f for f in record.tainting if check.point(f) in record.taint(*check.point(end)))
+        if all(within_tolerance(job, record, fault) for fault in applied):
+            yield "finished tainted"
+    last = [fault for fault in record.tainting if fault["attempt"] == max(record.attempts)]
+    if any(untraced(job, fault) and noticed(record, fault) for fault in last):
+        yield "the job did not finish"  # It comes back in every attempt.
 
 
 def review(seed):
     drawn = scenario(seed)
-    allowed = "".join(f"# allow: {excuse}\n" for excuse in excuses(drawn))
-    return run.review(drawn["name"], allowed + draw.toml(drawn))
+    return run.review(drawn["name"], draw.toml(drawn), partial(excuses, drawn))
 
 
 if __name__ == "__main__":
     spans = (argument.split("-") for argument in sys.argv[1:])
     seeds = [seed for span in spans for seed in range(int(span[0]), int(span[-1]) + 1)]
-    with ThreadPoolExecutor(3) as pool:
+    with ThreadPoolExecutor(int(os.environ.get("AT_ONCE", 3))) as pool:
         passed = list(pool.map(review, seeds))
     print(f"{sum(passed)} of {len(passed)} passed; the records are in {run.OUT}")
     sys.exit(not all(passed))

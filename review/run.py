@@ -90,14 +90,15 @@ def run_findings(name, scenario, spec, events, run):
             yield "P2: an untainted job did not end on the fault-free state"
 
 
-def review(name, text):
+def review(name, text, excuses=lambda history: ()):
+    """`excuses` gives more patterns to allow, where they depend on what happened."""
     began = time.monotonic()
     code, history = drill(name, text)
     found = list(findings(name, tomllib.loads(text), history)) if history else []
     if code:
         last = (OUT / name / "output.txt").read_text().strip().splitlines()[-1]
         found.append(f"exit {code}: {last[:300]}")
-    allowed = re.findall(r"^# allow: (.+)$", text, re.MULTILINE)
+    allowed = [*re.findall(r"^# allow: (.+)$", text, re.MULTILINE), *excuses(history)]
     found = [f for f in dict.fromkeys(found) if not any(re.search(a, f) for a in allowed)]
     skipped = {f"(skipped {h['event']}: {h['skipped']})" for h in history if h.get("skipped")}
     head = f"{'FAIL' if found else 'ok'} {name} {time.monotonic() - began:.0f} s"

@@ -162,12 +162,10 @@ class TapeInquest(TapeHearings):
 
     def into_replicas(self, update: Watch, replicas: Replicas, first: bool) -> set[int]:
         """Compares updates that several ranks did alike. Returns the ranks that dissent."""
-        crew, record = self._crew, update.record()
-        crew.board.post(f"replica/{crew.step}", json.dumps(astuple(record)).encode())
-        posts = {
-            r: crew.board.fetch(r, f"replica/{crew.step}") for r in self._panel_of(replicas.ranks)
-        }
-        theirs = {rank: Record(*json.loads(post)) for rank, post in posts.items()}
+        crew, record, key = self._crew, update.record(), f"replica/{self._crew.step}"
+        crew.board.post(key, json.dumps(astuple(record)).encode())
+        sitting = self._panel_of(replicas.ranks)
+        theirs = {rank: Record(*json.loads(crew.board.fetch(rank, key))) for rank in sitting}
 
         def claims(turns: int) -> tuple[Claim, list[Claim]]:
             """This chip's and the panel's, about the first turns, or all if that is 0."""
@@ -185,9 +183,7 @@ class TapeInquest(TapeHearings):
         # One that sent a wrong value, as into clipping's norm, was then given other sums too.
         alike = record.turns_alike(theirs[crew.roster.rank_of[majority.chip.serial]])
         parted = b"%d" % alike if 0 < alike < len(record.given) else b""
-        least = crew.board.meet(
-            parted, lambda items: min(filter(None, items), key=int, default=b"")
-        )
+        least = crew.board.meet(parted, _least)
         if least and not self.explained:
             self._try_replica(update, replicas, first, *claims(int(least)), int(least))
         dissenters = self.doubt("the replicas' states differ", crew.chip if differs else None)
@@ -241,3 +237,7 @@ class TapeInquest(TapeHearings):
             if again == mine.fingerprint:
                 pair = [Claim(work=work, chip=each.chip) for each in (mine, majority)]
         return self._compare(pair)[1] or problem
+
+
+def _least(numbers: list[bytes]) -> bytes:
+    return min(filter(None, numbers), key=int, default=b"")
