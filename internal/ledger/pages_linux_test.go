@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"log/slog"
 	"os"
 	"strings"
 	"testing"
@@ -11,7 +10,7 @@ import (
 func TestReleasedPagesLeaveMemoryAndCanBeReadAgain(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	l, err := Open(t.Context(), Config{Dir: dir, Log: slog.New(slog.DiscardHandler)})
+	l, err := Open(t.Context(), Config{Dir: dir, Log: onlyErrors})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,17 +1,17 @@
 package ledger
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/url"
 	"os"
 	"strings"
+	"sync"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.uber.org/zap"
 )
 
@@ -23,9 +23,9 @@ func TestStockEtcdLosesAnAcknowledgedWrite(t *testing.T) {
 		t.Run(disk, func(t *testing.T) {
 			t.Parallel()
 			dirs, addrs := []string{t.TempDir(), t.TempDir(), t.TempDir()}, []string{freeAddr(), freeAddr(), freeAddr()}
-			start := func(i int) *embed.Etcd { return startStock(i, dirs[i], addrs) }
+			start := func(i int) stock { return startStock(t, i, dirs[i], addrs) }
 			a, b, c := start(0), start(1), start(2)
-			for _, e := range []*embed.Etcd{a, b, c} {
+			for _, e := range []stock{a, b, c} {
 				stockDecide(t, e, "warm-up", "done")
 			}
 			c.Close()
@@ -43,8 +43,6 @@ func TestStockEtcdLosesAnAcknowledgedWrite(t *testing.T) {
 
 			must(errors.Join(os.RemoveAll(dirs[1]), os.CopyFS(dirs[1], os.DirFS(saved))))
 			b, c = start(1), start(2)
-			defer b.Close()
-			defer c.Close()
 			if got := stockDecide(t, c, "verdict", "innocent"); got != "innocent" {
 				t.Errorf("stock etcd kept %q; admission may no longer be needed", got)
 			}
@@ -52,7 +50,13 @@ func TestStockEtcdLosesAnAcknowledgedWrite(t *testing.T) {
 	}
 }
 
-func startStock(i int, dir string, addrs []string) *embed.Etcd {
+type stock struct {
+	Server *etcdserver.EtcdServer
+	Close  func()
+}
+
+// An etcd that outlived its folder would end the whole process, and with it the report of what failed.
+func startStock(t *testing.T, i int, dir string, addrs []string) stock {
 	cfg := embed.NewConfig()
 	var members []string
 	for i, addr := range addrs {
@@ -61,19 +65,20 @@ func startStock(i int, dir string, addrs []string) *embed.Etcd {
 	cfg.Name, cfg.Dir, cfg.InitialCluster = fmt.Sprint("n", i), dir, strings.Join(members, ",")
 	cfg.ListenPeerUrls = []url.URL{{Scheme: "http", Host: addrs[i]}}
 	cfg.AdvertisePeerUrls, cfg.ListenClientUrls = cfg.ListenPeerUrls, nil
-	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
+	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger(onlyErrors).WithOptions(zap.IncreaseLevel(zap.FatalLevel)))
 	e, err := embed.StartEtcd(cfg)
 	must(err)
-	return e
+	s := stock{e.Server, sync.OnceFunc(e.Close)}
+	t.Cleanup(s.Close)
+	return s
 }
 
 // stockDecide sets key unless it is set, and returns the value that stands.
-func stockDecide(t *testing.T, e *embed.Etcd, key, value string) (stands string) {
+func stockDecide(t *testing.T, e stock, key, value string) (stands string) {
+	t.Helper()
 	get := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte(key)}}}
 	eventually(t, "stock etcd to decide", func() bool {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		resp, err := e.Server.Txn(ctx, &pb.TxnRequest{
+		resp, err := e.Server.Txn(t.Context(), &pb.TxnRequest{
 			Compare: []*pb.Compare{{Key: []byte(key), Target: pb.Compare_VERSION, TargetUnion: &pb.Compare_Version{}}},
 			Success: []*pb.RequestOp{put([]byte(key), []byte(value))}, Failure: []*pb.RequestOp{get},
 		})

@@ -3,15 +3,19 @@ package ledger
 import (
 	"errors"
 	"log/slog"
+	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 )
 
+// onlyErrors is for etcd in the test's own process: it logs why it exits, and then does.
+var onlyErrors = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}))
+
 func openReady(t testing.TB, cfg Config) *Ledger {
 	t.Helper()
-	cfg.Log = slog.New(slog.DiscardHandler)
+	cfg.Log = onlyErrors
 	l, err := Open(t.Context(), cfg)
 	if err != nil {
 		t.Fatal(err)
