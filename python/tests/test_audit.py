@@ -291,6 +291,22 @@ def test_a_bad_copy_at_the_head_of_the_panel_hides_no_wrong_update(tmp_path):
     assert run.convicted == {"h0w0", "h3w0", "h1w0", "h2w1"}
 
 
+def test_a_source_whose_own_copy_is_wrong_convicts_nobody(tmp_path, monkeypatch):
+    """Its memory spoils one value on the way to one peer, and others where they lie."""
+    swap = Butterfly._swap
+
+    def faulty(group, phase, outgoing, incoming):
+        shares_the_sum = len(outgoing) > 1 and len({id(each) for each in outgoing.values()}) == 1
+        if (group.rank, group._step) == (5, 6) and shares_the_sum and incoming:
+            outgoing = outgoing | {0: outgoing[0].copy()}
+            outgoing[0][3] ^= 1 << 9
+        swap(group, phase, outgoing, incoming)
+
+    monkeypatch.setattr(Butterfly, "_swap", faulty)
+    run = Run(tmp_path, fault("reduced_grad", elements=200), on_named="continue")
+    assert run.convicted == {"h2w1"}
+
+
 def test_a_lone_healthy_host_does_not_doubt_its_own_copy(tmp_path):
     faults = [fault(output, ["h0w0"], elements=32) for output in ("reduction_sum", "reduced_grad")]
     run = Run(tmp_path, *faults, hosts=2, workers_per_host=1, on_named="continue")

@@ -178,9 +178,8 @@ class ExactInquest(Inquest):
         for copy in copies:
             stretch = (f"total/{crew.step}", copy.start * size, copy.stop * size)
             right = crew.board.fetch(self.reference, *stretch)
-            theirs = crew.board.fetch(copy.source, *stretch)
-            right_values, sources = (np.frombuffer(each, total.dtype) for each in (right, theirs))
-            if ((total[copy.start : copy.stop] != right_values) & (sources == right_values)).any():
+            mine = total[copy.start : copy.stop].tobytes()
+            if mine != right and crew.board.fetch(copy.source, *stretch) == right:
                 return True
         return False
 
