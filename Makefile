@@ -145,14 +145,14 @@ fuzz-workers: all
 # What a drill cannot stage: the kernels' paths, restarts, crowded steps and repairs. About 5 minutes.
 .PHONY: review-workers
 review-workers: all
-	for each in framed.py 'sweep.py 1 100' 'restarts.py 1 150' 'crowds.py 1 120' 'repairs.py 1 8'; do \
+	for each in framed.py 'sweep.py 1 100' 'restarts.py 1 150' 'crowds.py 1 120' 'copies.py 1 80' 'repairs.py 1 8'; do \
 		OPENBLAS_NUM_THREADS=1 .venv/bin/python review/$$each || exit; \
 	done
 
 # The service under synthetic hosts; see docs/scale.md. About 25 minutes on 32 cores.
 .PHONY: scale
 scale: all
-	for name in ceiling capacity storm fifty-runs million-in-one forty-days eighty-days; do \
+	for name in ceiling capacity storm flood fifty-runs million-in-one forty-days eighty-days; do \
 		.venv/bin/replayaudit drill scenarios/$$name.toml --out out/$$name || exit; \
 	done
 

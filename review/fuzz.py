@@ -106,16 +106,16 @@ class Copies:
 
         return mock.patch.object(Butterfly, "_hit", hit)
 
-    def like_its_source(self, line):
-        """Whether the chip could have been fed every stretch that it damaged, bit for bit."""
+    def has_faulty_sources(self, line):
+        """Whether each stretch that the chip damaged came from one that damaged the same."""
         ranks = self.damaged[check.point(line)]
         _, fed, after, stretches = next(c for c in ranks.values() if c[0] == line["chip"])
-        fed = fed.copy()
+        unexplained = fed != after
         for each in stretches:
             span = slice(each.start, each.stop)
-            if each.source in ranks and (ranks[each.source][2][span] == after[span]).all():
-                fed[span] = after[span]
-        return (fed == after).all()
+            if each.source in ranks and (ranks[each.source][2][span] != fed[span]).any():
+                unexplained[span] = False
+        return not unexplained.any()
 
 
 @functools.cache
@@ -131,7 +131,7 @@ def may_go_unnamed(line, run, how, cuts, copies):
     redone = line["step"] > run.ancestry(max(run.attempts), STEPS).get(line["attempt"], 0)
     copy = line["output"] == "reduced_grad"
     cut_short = cuts and redone and (copy or others or "audit" in how)
-    return cut_short or (copy and copies.like_its_source(line))
+    return cut_short or (copy and copies.has_faulty_sources(line))
 
 
 def findings(seed, folder, outbox, service):
