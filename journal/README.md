@@ -31,5 +31,6 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [Staging faults without root](staging-faults-without-root.md) |
 | | [How `make chaos` gets to a thousand faults](chaos.md) |
 | | [Hunting hangs](hunting-hangs.md), and combinations nobody wrote |
+| | [What starved cores showed](starved-cores.md) |
 | | [An independent review](independent-review.md), and [one of the PyTorch path](independent-review-of-pytorch.md) |
 | | [Reading it as a newcomer](reading-it-as-a-newcomer.md) |

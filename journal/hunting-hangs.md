@@ -43,6 +43,7 @@ We took it all for starvation. **A wrong guess**: one was a bug in the node, and
 
 The suite then passed on 2 cores, and so did six copies on 8. Six more, at a load of 400, **all still timed out on the failing disk**. One also
 lost its new leader after 250 ms, we think to a slower heir. Raft's timer mends that, but the new test had taken it away. It now counts that as a failed try.
+[A later round](starved-cores.md) went through these again.
 
 ## New combinations
 

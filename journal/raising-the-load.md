@@ -148,6 +148,23 @@ calls, 1.4 GiB and 517 MiB, and all 4,096 were named in 8.9 s. Two of those are 
 **We have no like-for-like run on a starved machine**: in three tries, old code and new, the generator fell behind. In the one that reached
 the alarms, at a load over 100, no node passed 451 MiB and the other run's verdicts took up to 1.3 s. The 40 days, at such a load, now took 126 MiB.
 
+## 7. More alarms than a meeting holds
+
+Past about 5,000 alarms in one step the rest went unheard, since a meeting is capped at 1 MiB on every worker.
+
+| option | outcome |
+|---|---|
+| A larger cap | Not built. Every worker would hold every claim, and there would still be a cap |
+| Meet again for whatever was left out | Not built. A chip's alarm and a sample of the same work could land in different hearings, and a full subtree may never fit beside its parent's own claim |
+| If a meeting overflows, halve the range of ranks, and hear each half | **Kept** (503a500). All claims about one piece of work stay together, and an inquest that fits pays nothing |
+
+Sittings need two more things. A chip whose case comes later must not be a witness or write the rescue checkpoint
+before, so the first overflow is followed by a roll call of one bit a rank. And the side channel kept every meeting of a step, so
+it now drops each one when the next has ended. What still grows with the storm is a line for each convicted chip, and the ruling on each whole gradient, which a repair needs.
+Samples no longer have a meeting of their own, as they cannot crowd an alarm out.
+
+The service needed no change to [name 12,288](../docs/scale.md#many-runs-one-huge-run-and-a-storm). We did not make it faster.
+
 ## What would break at ten million, on paper
 
 That is 1,250,000 hosts.
@@ -159,7 +176,7 @@ That is 1,250,000 hosts.
 - **Connections.** Past 41,000 hosts most calls open a new one, with a handshake under TLS.
 - **Feedback** lists up to 4,096 named chips, and every host fetches the whole list whenever one more is named.
   It should get only what is new.
-- **A storm** of more than 5,000 chips is not heard in full, and every worker rules on every case. Cases should be
+- **A storm.** Every worker rules on every case. Cases should be
   heard by their witnesses and relays alone.
 - **The judge** remembers the progress of 131,072 hosts a run, and a hearing has room for 512 claims.
 - **Joining.** A step and an inquest use a tree, but when a job starts every worker gets every other's

@@ -15,12 +15,15 @@ PyTorch jobs use, and the shared ones leaned on the exact job's: `Crew` held a `
 | Packages for the drill's cluster, jobs and events | Not built. They reach into each other's state, which would all have to be exported. Its files are named after the three instead (7d96e11) |
 
 `deadcode` and vulture found nothing to remove. Two words were mended: the node that judges was the `owner`
-in the server and the leader elsewhere, and "settle" meant three things in the library. Hosts that do no arithmetic were "synthetic" and "generated".
+in the server and the leader elsewhere, and "settle" meant three things in the library. Hosts that do no arithmetic were
+"synthetic" or "generated"; they are now synthetic, as in a scenario.
 
 ## The installation
 
 `make demo` took 76 s from the clone, and `make test` 11 minutes on 8 busy cores. Both passed without root, as did the
 three nodes by hand, with and without TLS, and the kernels' tests when Zig had built them. The documents tripped where the code did not:
 one told the reader to install a package that is in no registry, and the examples did not say where to run.
+
+A test now holds the documents' links, make targets, paths and flags against the tree. It found none broken.
 
 One test failed by chance, and it was the system's fault: see [the storm](raising-the-load.md#5-a-storm).

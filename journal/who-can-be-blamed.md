@@ -32,6 +32,20 @@ so there could be no rescue checkpoint. We pay a second short collective, and co
 after it. Every committed state has therefore been voted on by all, which is also why one surviving
 copy is enough after a crash.
 
+## A source that is wrong too
+
+The fuzzer excused any wrong copy in a step with a second fault in the sum. The documents excused only one that is wrong *just as* its source's.
+Held to the documents, 4 of the first 80 jobs of `review/copies.py` left a chip unnamed: it and its source had damaged the same stretch differently.
+
+| rule | of those 4, named | a faulty source that also spoils a value as it sends it |
+|---|---|---|
+| A chip answers for any *value* that is right in its source's copy (b1cd91b) | 3 | **The healthy receiver is convicted** |
+| It answers only if the whole *stretch* is right there (kept) | 0 | Only the source is |
+
+A source that has just been seen to damage its memory is the last chip whose word should convict another. A fingerprint of each stretch on arrival would
+settle some of these, for one more pass over the gradient in every step; we did not build it. So this stays a limit, and a wider one than we had written.
+The fuzzer now watches the copies themselves and excuses exactly that, and 160 such jobs pass.
+
 ## The limit
 
 We trust the network's own checksums between a sender's buffer and a receiver's. A value that is damaged
