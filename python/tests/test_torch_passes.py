@@ -4,7 +4,7 @@ import pytest
 import torch
 
 from replayaudit.exact.kernels import INSTRUCTION_SETS
-from replayaudit.torch import folds, memory, prints
+from replayaudit.torch import folds, memory, prints, wide
 
 
 @pytest.fixture(autouse=True)
@@ -27,6 +27,21 @@ def test_every_kernel_folds_as_the_tensor_code_does(monkeypatch, instructions, d
     for matrix in (rows, columns.mT, rows[1], rows[:, 1:], rows[..., :128]):
         both = folds.fold(matrix, signs, size), folds.plain_fold(matrix, signs, size)
         assert all(map(torch.equal, *both))
+
+
+@pytest.mark.parametrize("instructions", INSTRUCTION_SETS)
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float32])
+@pytest.mark.parametrize("shape", [(2315, 259, 33), (3, 22001, 1), (512, 512, 64), (70001, 1, 5)])
+def test_every_kernel_multiplies_exactly(monkeypatch, instructions, dtype, shape):
+    monkeypatch.setattr(wide, "_kernel", wide._library[f"multiply_{instructions}"])
+    rows, inner, columns = shape
+    b = torch.randint(-9, 9, (inner, columns)).float()
+    for order in (lambda x: x, lambda x: x.T.contiguous().T):
+        # A value read from beyond the matrix would show.
+        a = order(torch.full((rows + 2, inner + 2), torch.nan, dtype=dtype))[1:-1, 1:-1]
+        a.copy_(torch.randint(-9, 9, a.shape))
+        expected = a.float() @ b, *wide.row_squares(a)
+        assert all(map(torch.equal, wide._native(a, order(b)), expected))
 
 
 @pytest.mark.parametrize("take", [prints.fingerprint, prints._on_device])

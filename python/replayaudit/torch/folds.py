@@ -16,7 +16,7 @@ from replayaudit.torch.memory import side_by_side
 TILE = 64
 
 _SMALLEST_NATIVE = 1 << 14
-_PIECE_VALUES = 1 << 21
+_PIECE_VALUES = 1 << 22
 _library = ctypes.CDLL(str(Path(__file__).with_name("libfolds.so")))
 _kernel = _library[f"fold_{INSTRUCTION_SETS[-1]}"]
 

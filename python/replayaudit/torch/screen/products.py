@@ -4,20 +4,17 @@ docs/screen.md derives the tolerance.
 """
 
 import math
-from itertools import product
 
 import torch
 from torch import Tensor
 
+from replayaudit.torch import wide
 from replayaudit.torch.folds import TILE, Size, fold, tiles_of
 from replayaudit.torch.fusing import fused
 from replayaudit.torch.screen.rounding import TINY, half_ulp, least_half_ulp, unit
 
 #: Standard deviations allowed to the accumulators' error: 2·exp(-8²/2) is 3e-14.
 _DEVIATIONS = 8
-
-#: Each core widens a block at a time, which stays in its cache. These are its sides in memory.
-_BLOCK = 256, 1024
 
 
 def check(
@@ -31,10 +28,10 @@ def check(
         # Tensor cores take only bfloat16, so the checksums go through them in two halves.
         multiply = torch.mm if a.dim() == 2 else torch.bmm
         expected = multiply(a, fused(_halves, checksums)[0], out_dtype=torch.float32)
-        (a_squares,) = fused(_row_squares, a)
+        (a_squares,) = fused(wide.row_squares, a)
         drift += unit(torch.bfloat16) ** 2
     else:
-        expected, a_squares = _wide_product(a, checksums)
+        expected, a_squares = wide.multiply(a, checksums)
         drift += _DEVIATIONS * _operand_unit(a.device)
     squares = a_squares, b_squares.sum(-2, keepdim=True), a.shape[-1]
     if bias is None:
@@ -43,22 +40,6 @@ def check(
         sums = fused(_fold_without_bias, c, bias, signs)
     wrong, tolerance = fused(_compare, *sums, expected, *squares, drift, c.dtype)
     return wrong, tolerance
-
-
-def _wide_product(a: Tensor, checksums: Tensor) -> tuple[Tensor, Tensor]:
-    """A times the checksums in float32, and the sum of the squares of each row of A."""
-    if a.is_cuda or a.dim() > 2 or a.numel() <= math.prod(_BLOCK):
-        return a.float() @ checksums, fused(_row_squares, a)[0]
-    sides = _BLOCK[0] * torch.get_num_threads(), _BLOCK[1]
-    height, width = sides if a.stride(1) == 1 else sides[::-1]
-    wide = torch.empty_like(a[:height, :width], dtype=torch.float32)
-    expected, squares = wide.new_zeros(len(a), checksums.shape[1]), wide.new_zeros(len(a), 1)
-    for row, column in product(range(0, len(a), height), range(0, a.shape[1], width)):
-        rows, columns = slice(row, row + height), slice(column, column + width)
-        block = wide[: len(a) - row, : a.shape[1] - column].copy_(a[rows, columns])
-        expected[rows].addmm_(block, checksums[columns])
-        squares[rows] += block.square_().sum(1, keepdim=True)
-    return expected, squares
 
 
 def _refuse_narrow_sums(a: Tensor) -> None:
@@ -76,10 +57,6 @@ def _operand_unit(device: torch.device) -> float:
     """How much of its operands a float32 product may drop, by the job's own settings."""
     backend = torch.backends.cuda if device.type == "cuda" else torch.backends.mkldnn
     return {"tf32": 2.0**-10, "bf16": 2.0**-8}.get(backend.matmul.fp32_precision, 0.0)
-
-
-def _row_squares(a: Tensor) -> tuple[Tensor]:
-    return (a.float().square().sum(-1, keepdim=True),)
 
 
 def _halves(checksums: Tensor) -> tuple[Tensor]:
