@@ -70,6 +70,7 @@ _EXACT = (
     *(aten.embedding, aten.index_select, aten.gather, aten.slice_backward, aten.select_backward),
     *(aten.neg, aten.abs, aten.relu, aten.where, aten.masked_fill, aten.tril, aten.triu),
 )
+_ROUNDED_ONCE = aten.mul, aten.add, aten.sub
 RULES: dict[Any, Rule] = {
     **dict.fromkeys(_EXACT, Rule()),
     aten.mul: Rule(2, wide_inside=True, formula=lambda x, y: x * y),
@@ -108,20 +109,42 @@ def check(operator: Any, args: Any, kwargs: dict[str, Any], out: Tensor) -> Tens
     # An operand of another type, or a Python number, may be rounded before it is used.
     alike = all(tensor.dtype == out.dtype for tensor in tensors)
     plain = alike and not any(type(leaf) in (int, float) for leaf in leaves)
+    # Only a CPU is slowed by the tolerance's arithmetic, and only it can look without a wait.
+    glance = out.is_cpu and _should_be_nearest(operator, out.dtype, alike, plain, args)
     if RULES[operator.overloadpacket].formula:
         leaves = [
             out.new_full((), leaf, dtype=torch.float64) if type(leaf) is float else leaf
             for leaf in leaves
         ]
+    if glance and not (differs := fused(_differs, operator, spec, out, *leaves)[0]):
+        return differs  # type: ignore[no-any-return]
     (wrong,) = fused(_compare, operator, spec, plain, out, *leaves)
     return wrong  # type: ignore[no-any-return]
 
 
-def _compare(
-    operator: Any, spec: TreeSpec, plain: bool, out: Tensor, *leaves: Any
-) -> tuple[Tensor]:
+def _should_be_nearest(
+    operator: Any, dtype: torch.dtype, alike: bool, plain: bool, args: Any
+) -> bool:
+    """Whether a right output is nearly always the true value, rounded to float32 at most.
+
+    Only speed depends on it. Rounding to 16 bits is left out, since a compiler may drop that cast.
+    """
+    packet = operator.overloadpacket
+    if packet in _EXACT:
+        return alike or dtype == torch.float32
+    square = packet is aten.pow and args[1] == 2
+    return dtype == torch.float32 and (square or (plain and packet in _ROUNDED_ONCE))
+
+
+def _differs(operator: Any, spec: TreeSpec, out: Tensor, *leaves: Any) -> tuple[Tensor]:
+    true, *_ = _work_out(operator, spec, out.dtype, leaves)
+    return ((out.float() != true.float()).any(),)
+
+
+def _work_out(operator: Any, spec: TreeSpec, dtype: torch.dtype, leaves: Any) -> tuple[Any, ...]:
+    """The true result in the wider type, and the arguments that it came from."""
     rule = RULES[operator.overloadpacket]
-    wide = WIDER[out.dtype] if rule.roundings else torch.float32
+    wide = WIDER[dtype] if rule.roundings else torch.float32
     # Only indices and masks stay as they are.
     arithmetic = rule.roundings > 0 or operator is aten.clone.default
     widened = [
@@ -133,12 +156,19 @@ def _compare(
     args, kwargs = tree_unflatten(widened, spec)
     if operator.overloadpacket in (aten._softmax, aten._log_softmax):
         args = (*args[:2], False)
-    true = (rule.formula or operator)(*args, **kwargs)
+    return (rule.formula or operator)(*args, **kwargs), args, kwargs
+
+
+def _compare(
+    operator: Any, spec: TreeSpec, plain: bool, out: Tensor, *leaves: Any
+) -> tuple[Tensor]:
+    rule = RULES[operator.overloadpacket]
+    true, args, kwargs = _work_out(operator, spec, out.dtype, leaves)
     size = rule.size(true, *args, **kwargs)
     tolerance = half_ulp(true, out.dtype)
-    if not (plain and operator.overloadpacket in (aten.mul, aten.add, aten.sub)):
+    if not (plain and operator.overloadpacket in _ROUNDED_ONCE):
         inner = torch.float32 if rule.wide_inside and plain else out.dtype
         tolerance = tolerance + rule.roundings * (unit(inner) * size + TINY)
-    right = (out.to(wide) - true).abs() <= tolerance
+    right = (out.float() - true).abs() <= tolerance
     in_range = torch.maximum(size, true.abs()) + tolerance < torch.finfo(out.dtype).max
     return ((in_range & ~right).any(),)
