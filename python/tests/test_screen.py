@@ -6,6 +6,7 @@ from functools import partial
 import pytest
 import torch
 import torch.distributed as dist
+import torch.distributed.fsdp
 import torch.nn.functional as F
 from torch.distributed.tensor import DTensor, Replicate, Shard, init_device_mesh
 from torch.utils._python_dispatch import TorchDispatchMode
@@ -216,6 +217,33 @@ def test_a_gradient_that_is_scaled_into_a_bucket_is_checked():
     assert screened(scale, Fault(0)).findings
     assert not screened(lambda: torch.mul(gradient, 3, out=gradient)).findings
     assert not screened(lambda: torch.mul(gradient.bfloat16(), 1 / 3, out=gradient)).findings
+
+
+@pytest.mark.parametrize("copy", ["all_gather_copy_in", "split_with_sizes_copy", "chunk_cat"])
+def test_every_value_that_fsdp_copies_is_checked(copy):
+    shards, gradients = [random(6), random(2)], [random(5, 2), random(3), random(1, 2)]
+    gathered, weights = random(3, 8), [random(3, 6), random(3, 2)]
+    scattered = random(3, 7, dtype=torch.float32)
+    args, options, outs = {
+        "all_gather_copy_in": ((shards, gathered.view(-1), [6, 2], 8, 1), {}, [gathered[1]]),
+        "split_with_sizes_copy": ((gathered, [6, 2], 1), {"out": weights}, weights),
+        "chunk_cat": ((gradients, 0, 3), {"out": scattered}, [scattered]),
+    }[copy]
+    work = partial(getattr(torch.ops.fsdp, copy), *args, **options)
+
+    class Spoils(Fault):
+        def __torch_dispatch__(self, func, types, args=(), kwargs=None):
+            result = func(*args, **(kwargs or {}))
+            if func.namespace == "fsdp":
+                value = self.target
+                value.copy_(lowest_bit(value) if value else value + 1e-20)  # Padding is 0.
+            return result
+
+    report = screened(work)
+    assert (report.findings, report.unchecked) == ((), {})
+    assert report.checked == sum(out.numel() for out in outs)
+    for value in (value for out in outs for value in out.view(-1)):
+        assert screened(work, Spoils(value)).findings
 
 
 def test_sees_the_local_tensors_of_a_dtensor(tmp_path):

@@ -15,7 +15,7 @@ from torch.utils._pytree import tree_map_only
 from replayaudit.torch import fusing
 from replayaudit.torch.folds import TILE
 from replayaudit.torch.memory import scratch_copy
-from replayaudit.torch.screen import elementwise, foreach, products, recomputed, scaling
+from replayaudit.torch.screen import buffers, elementwise, foreach, products, recomputed, scaling
 from replayaudit.torch.screen.report import (
     DEFAULT_LEVEL,
     LEVELS,
@@ -98,6 +98,8 @@ class Screen(TorchDispatchMode):
         written = result
         if result is None and args and func._schema.is_mutable:
             written = kwargs.get("out", args[0])
+        elif func.name() == buffers.INTO_GATHER:
+            written = result[0]  # The second is the whole buffer, most of it still empty.
         outs: list[Any] = [out if isinstance(out, Tensor) else None for out in _listed(written)]
         values = sum(out.numel() for out in outs if _is_real(out) and out.is_floating_point())
         if values:
@@ -107,7 +109,7 @@ class Screen(TorchDispatchMode):
                 with torch._C._DisableTorchDispatch():
                     wrong = self._check(kind, pure, inputs, options, outs)
                     known = wrong is not None and wrong.is_cpu and pure is func
-                    if self.on_wrong and known and wrong:
+                    if self.on_wrong and known and wrong and func.name() not in buffers.COPIES:
                         self.on_wrong(func, args, kwargs, result)
             if wrong is None:
                 self._unchecked[str(func)] += values
@@ -177,6 +179,8 @@ class Screen(TorchDispatchMode):
             return None
         if func.overloadpacket in elementwise.RULES:
             return elementwise.check(func, args, kwargs, first)
+        if func.name() in buffers.COPIES:
+            return buffers.check(func, args, kwargs, outs)
         if func.overloadpacket in foreach.SINGLE:
             return foreach.check(func, args, kwargs, outs)
         if kind != "products":
@@ -217,6 +221,8 @@ def _classify(func: Any) -> tuple[str, Any]:
         return "products" if func._overloadname in ("default", "out") else "unknown", func
     if func in _INTO:
         return "others", _INTO[func]
+    if func.name() in buffers.COPIES:
+        return "others", func
     if any(argument.is_out for argument in func._schema.arguments):
         return "unknown", func
     if func.namespace == "aten" and packet.__name__.endswith("_"):
