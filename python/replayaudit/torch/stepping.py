@@ -217,5 +217,8 @@ class Stepper(Committer):
             return self._tape()
         count = self._gradient_record.operators
         length = max(1, round(count * self._stretch))
-        start = draw(self._key, "stretch", step) % (count + length) - length + 1
+        start = self._draw_stretch(step, count + length) - length + 1
         return self._tape(range(start + 1, start + 1 + length))
+
+    def _draw_stretch(self, step: int, choices: int) -> int:
+        return draw(self._key, "stretch", step) % choices
