@@ -42,14 +42,15 @@ COPIES: dict[str, Callable[..., Pieces]] = {
     INTO_GATHER: _into_gather,
     "fsdp::split_with_sizes_copy": _out_of_gather,
     "fsdp::chunk_cat": _into_scatter,
+    "fsdp::chunk_cat_mixed_dtype": _into_scatter,
 }
 
 
 def check(operator: Any, args: Any, kwargs: dict[str, Any], outs: list[Tensor]) -> Tensor | None:
     """Whether any piece is wrong, or None unless all can be checked."""
     pieces = COPIES[operator.name()]
-    if pieces is _into_scatter and args[1] != 0:
-        return None
+    if pieces is _into_scatter and (args[1] != 0 or kwargs.get("num_leading_dims")):
+        return None  # Those are laid out otherwise.
     wrong = []
     for source, copy in pieces(outs, *args, **kwargs):
         verdict = elementwise.check(torch.ops.aten.clone.default, (source,), {}, copy)

@@ -1,0 +1,69 @@
+"""FSDP2's own copies, in a real job, so that an operator that PyTorch renames is noticed."""
+
+import contextlib
+
+import pytest
+import torch
+from ranks import on_ranks
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
+from torch.distributed.tensor import DTensor
+from torch.utils._python_dispatch import TorchDispatchMode
+
+from replayaudit import Chip
+from replayaudit.torch import Audit, StoppedError
+from standin import gloo
+
+
+class BadCopy(TorchDispatchMode):
+    """Flips one low bit, once."""
+
+    def __init__(self, name):
+        super().__init__()
+        self.name = name
+
+    def __torch_dispatch__(self, func, types, args=(), kwargs=None):
+        if DTensor in types:
+            return NotImplemented
+        result = func(*args, **(kwargs or {}))
+        if self.name and func.name().startswith(f"fsdp::{self.name}"):
+            out, self.name = (result or kwargs["out"])[0], None
+            out.view(-1)[:1].view(torch.uint8)[0] ^= 16
+        return result
+
+
+def job(rank, coordinator, root, copy):
+    torch.use_deterministic_algorithms(True)
+    gloo.connect(coordinator, rank, 3)
+    torch.manual_seed(0)
+    model = torch.nn.Sequential(torch.nn.Linear(8, 10), torch.nn.Linear(10, 2))
+    policy = MixedPrecisionPolicy(torch.bfloat16, torch.float32)
+    fully_shard(model, mesh=init_device_mesh("cpu", (3,)), mp_policy=policy)
+    optimizer, name, fault = torch.optim.SGD(model.parameters(), 0.1), f"h{rank}", BadCopy(copy)
+    audit = Audit(
+        model,
+        optimizer,
+        run="r",
+        folder=root / "run",
+        spool=root / name,
+        chip=Chip(host=name, name=name, serial=name),
+        beneath=lambda *when: (
+            fault if (rank, *when) == (1, 3, "train") else contextlib.nullcontext()
+        ),
+    )
+    gradient = audit.gradient(lambda x: model(x).square().sum().backward())
+    try:
+        for _ in audit.steps(4):
+            gradient(torch.randn(5, 8) + rank)
+            optimizer.step()
+            optimizer.zero_grad()
+    except StoppedError as stop:
+        return stop.convicted, [finding.operator for finding in audit.report.findings]
+    return None, []
+
+
+@pytest.mark.parametrize("copy", ["all_gather_copy_in", "split_with_sizes_copy", "chunk_cat"])
+def test_a_bad_copy_to_or_from_a_buffer_names_its_chip(tmp_path, copy):
+    (named, before), (_, own), (_, after) = on_ranks(3, job, tmp_path, copy)
+    assert (named, before, after) == (["h1"], [], [])
+    assert [copy in operator for operator in own] == [True]
