@@ -41,6 +41,10 @@ The result is looked up by the operator, its constants, its random state and the
 other hosts must give the same bytes. It is put in beneath the screen and the tape, so the mended run has to pass every check and a replay, as a first repair does. It names
 nobody new, since only convicted chips are mended. It cannot help a chip that errs somewhere else in each run.
 
+A wrong *update* always stopped the job, with no rescue, since it works in place. Where replicas outvote it, the culprit now takes their state, the vote is taken
+again, and the next gradient, which had used the wrong weights, is run again. Our first plan allowed that for any update. But if a wrong value enters a sum
+over all ranks, as a global norm can be, the majority is wrong alike. So an update with any collective still stops the job. Shards do too: we did not build the play of their tape into the state.
+
 ## A case whose job died
 
 A tape needs no model and no data, so it is now saved with its claim and heard by the next job. That covers samples, single operators and

@@ -142,7 +142,7 @@ def test_a_shard_of_the_gradient_that_changes_in_a_sampled_step_names_its_chip(
 def test_a_replica_whose_wrong_shard_reached_its_neighbour_through_clipping_is_named(
     tmp_path, service, step
 ):
-    job = Job(tmp_path, service, "hsdp", hosts=3, workers_per_host=2)
+    job = Job(tmp_path, service, "hsdp", hosts=3, workers_per_host=2, on_named="repair")
     wrong = fault("h1w0", step, output="reduced_grad", bits=[30], elements=8)
     assert (job.train(wrong).codes, job.named) == ({STOPPED}, [("h1w0", step)])
 
@@ -258,6 +258,17 @@ def test_a_fault_that_comes_back_is_repaired_with_the_witnesses_result(
     wrong = fault("h1w0", 3, during="both", on_recompute="identical", **how)
     assert final(job.train(wrong)) == job.unaudited()
     assert (job.named, job.grades["attempt-3-step-4"]) == ([("h1w0", 3)], "screened")
+
+
+@pytest.mark.parametrize(("output", "step"), [("weights", 3), ("reduced_grad", 2)])
+def test_a_replica_whose_update_was_wrong_is_given_the_others_state(
+    tmp_path, service, output, step
+):
+    job = Job(tmp_path, service, "ddp", on_named="repair")
+    wrong = fault("h0w0", step, output=output, bits=[28], elements=32)
+    assert final(job.train(wrong)) == job.unaudited()
+    assert (job.named, job.grades["attempt-2-step-4"]) == ([("h0w0", step)], "screened")
+    assert job.train(verify="attempt-2-step-4").codes == {FINISHED}
 
 
 def test_a_chip_that_errs_anew_in_every_redo_stops_the_job(tmp_path, service):

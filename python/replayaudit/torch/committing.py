@@ -25,7 +25,7 @@ from replayaudit.torch.running import Run, Update
 from replayaudit.torch.screen import Report, Screen
 from replayaudit.torch.screening import Meter
 from replayaudit.torch.settings import TorchSettings
-from replayaudit.torch.state import State
+from replayaudit.torch.state import State, resolved
 from replayaudit.torch.tape import Tape, demand_switches, kernel_switches
 from replayaudit.torch.trail import Entry, Trail, advice
 from replayaudit.torch.watch import Guard, Record, Watch
@@ -135,6 +135,7 @@ class Committer:
                 self.replicas.agreed_on(update.watch.kernels)
             if reasons and not self.steward.quiet:
                 self._spoiled |= self._examine_update(update.watch, earlier, reasons).spoiled
+                state = self._count(Doubts(), Doubts())[1]  # which a repair changes
             self._spoiled |= bool(reasons) and self.steward.quiet
             self._commit(state, update.watch.record())
         elif crew.lineage.state not in ("", state):
@@ -181,13 +182,35 @@ class Committer:
             inquest.into_samples(doubts.sample, first)
         said = Statement(crew.chip, watch.record(), failed=bool(doubts.alarms))
         inquest.into_tape(TAPED_UPDATE, said if said.failed else None, watch, vouch=False)
-        if "replicas" in reasons:
-            self.replicas.split_off(inquest.into_replicas(watch, self.replicas, first))
+        voted = "replicas" in reasons
+        dissenters = inquest.into_replicas(watch, self.replicas, first) if voted else set()
         if "exchange" in reasons:
             inquest.blame_exchange(watch)
         finding = inquest.close()
+        if reasons == ["replicas"] and self._repair_update(watch, finding, dissenters):
+            finding = Finding(convicted=finding.convicted)
+        elif voted:
+            self.replicas.split_off(dissenters)
         self._respond(finding, repairable=False)
         return finding
+
+    def _repair_update(self, watch: Watch, finding: Finding, dissenters: set[int]) -> bool:
+        """Gives convicted replicas the others' state, as a new attempt, if that is safe."""
+        crew, state = self.crew, self._state
+        proved = {crew.roster.rank_of.get(serial) for serial in finding.convicted}
+        if self._settings.on_error != "repair" or not dissenters or dissenters != proved:
+            return False
+        # The error may have spread: to the majority by a collective, or to an average in `extra`.
+        if crew.tally.take(spread=bool(watch.collectives or state.extra_tensors()))["spread"]:
+            return False
+        self.replicas.restore(dissenters)
+        with careful():
+            self.held = resolved([fingerprint(tensor) for tensor in state.tensors().values()])
+        if crew.tally.take(replicas=self.replicas.vote(self.held))["replicas"]:
+            return False
+        watch.remade(self.held)
+        joining.begin_attempt(crew)
+        return True
 
     def _commit(self, state: str, update: Record) -> None:
         grade = Grade.screened if self._screen else Grade.sampled

@@ -19,7 +19,7 @@ from replayaudit.crew import Crew
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Claim, Hearing, Work
 from replayaudit.torch.kernels import outputs_of
-from replayaudit.torch.prints import careful, combine, fingerprint, host_bytes, unwatched
+from replayaudit.torch.prints import careful, combine, fingerprint, overwrite, packed
 from replayaudit.torch.replaying import CRASHES, Beneath, Player
 from replayaudit.torch.state import resolved
 from replayaudit.torch.tape import Chance, Tape, chance_of, play, roles, run_operator
@@ -47,7 +47,7 @@ class Mends(TorchDispatchMode):
             right = self.results[str(func)].get(inputs)
         result = func(*args, **kwargs)
         if right:
-            _overwrite(outputs_of(func, args, kwargs, result), right)
+            overwrite(outputs_of(func, args, kwargs, result), right)
         return result
 
 
@@ -103,9 +103,7 @@ def _first_wrong_operator(player: Player, work: Work) -> bytes:
             return run_operator(func, args, kwargs, chance)
         inputs = _inputs(func, args, kwargs, chance)
         result = run_operator(func, args, kwargs, chance)
-        with unwatched():
-            outputs = [each.cpu().contiguous() for each in outputs_of(func, args, kwargs, result)]
-        found = b"".join([f"{func} {inputs} ".encode(), *map(host_bytes, outputs)])
+        found = f"{func} {inputs} ".encode() + packed(outputs_of(func, args, kwargs, result))
         return result
 
     with contextlib.suppress(*CRASHES):
@@ -127,12 +125,3 @@ def _form(value: Any) -> object:
     if isinstance(value, Tensor):
         return value.dtype, value.shape, value.stride()
     return value.type if isinstance(value, torch.device) else value
-
-
-def _overwrite(outputs: list[Tensor], right: bytes) -> None:
-    start = 0
-    with unwatched():
-        for tensor in filter(Tensor.numel, outputs):
-            raw = bytearray(right[start : start + tensor.nbytes])
-            tensor.data.copy_(torch.frombuffer(raw, dtype=tensor.dtype).view(tensor.shape))
-            start += tensor.nbytes

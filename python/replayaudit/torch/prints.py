@@ -95,6 +95,22 @@ def host_bytes(tensor: Tensor) -> memoryview:
     return memoryview((ctypes.c_ubyte * tensor.nbytes).from_address(tensor.data_ptr()))
 
 
+def packed(tensors: list[Tensor]) -> bytes:
+    """Their values, for another chip to `overwrite` its own with."""
+    with unwatched():
+        copies = [tensor.detach().cpu().contiguous() for tensor in tensors]
+    return b"".join(map(host_bytes, copies))
+
+
+def overwrite(tensors: list[Tensor], values: bytes) -> None:
+    start = 0
+    with unwatched():
+        for tensor in filter(Tensor.numel, tensors):
+            raw = bytearray(values[start : start + tensor.nbytes])
+            tensor.data.copy_(torch.frombuffer(raw, dtype=tensor.dtype).view(tensor.shape))
+            start += tensor.nbytes
+
+
 def resolve(*lists: list[Print]) -> None:
     """Brings prints to the host, in place. This is the step's one wait for the device."""
     places = [

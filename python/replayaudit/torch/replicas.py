@@ -3,6 +3,7 @@
 import json
 from collections import Counter
 from collections.abc import Collection, Sequence
+from functools import partial
 
 import torch.distributed as dist
 from torch import Tensor
@@ -12,7 +13,7 @@ from torch.nn.parallel import DistributedDataParallel
 from replayaudit.crew import Crew
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Grade
-from replayaudit.torch.prints import Print, combine
+from replayaudit.torch.prints import Print, combine, local, overwrite, packed
 from replayaudit.torch.state import State
 
 #: Updates with an operator that the replicas must agree on, before a vote on it can name a chip.
@@ -55,6 +56,18 @@ class Replicas:
     def untried(self, kernels: Collection[str]) -> bool:
         """Whether a healthy replica might have another kernel for one of these."""
         return any(self._agreed[each] < TRIALS for each in kernels)
+
+    def restore(self, dissenters: Collection[int]) -> None:
+        """A collective. Each of these takes the state of a replica that is none of them."""
+        board, tensors = self._crew.board, [local(t).data for t in self._state.tensors().values()]
+        source = next(rank for rank in self.ranks if rank not in dissenters)
+        for index, tensor in enumerate(tensors):
+            key = f"state/{self._crew.step}/{index}"
+            if self._crew.rank == source:
+                board.post(key, partial(packed, [tensor]))
+            elif self._crew.rank in dissenters:
+                overwrite([tensor], board.fetch(source, key))
+        board.meet(b"")
 
     def split_off(self, dissenters: Collection[int]) -> None:
         """If the job goes on, those that differ are nobody's replica any more."""

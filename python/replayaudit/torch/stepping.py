@@ -85,8 +85,12 @@ class Stepper(Committer):
     ) -> tuple[Run, Finding]:
         # A repair and step 1 cannot be done again, so a wrong print must not spoil them.
         wary = repairing or step == 1 or step <= self._wary_until_step
+        attempt = self.crew.lineage.attempt
         with careful() if wary else contextlib.nullcontext(list[Slip]()) as gradient.slips:
             run, doubts, reasons = self._run(gradient, step, tape)
+        if attempt != self.crew.lineage.attempt:  # its tally repaired the weights that it used
+            gradient.exhibit = None
+            return self._try(gradient, step, self._tape(), repairing=True)
         if wary and self.crew.tally.take(misprints=len(gradient.slips))["misprints"]:
             reasons.append("misprints")
         first = step == self._first_step
