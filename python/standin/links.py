@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import select
+import selectors
 import socket
 import struct
 import sys
@@ -20,6 +21,7 @@ HANDSHAKE_S = 30.0
 
 _HEADER = struct.Struct("<QQ")  # phase, size in bytes
 _RANK = struct.Struct("<I")
+_LINKED = b"."
 
 Address = tuple[str, int]
 
@@ -111,31 +113,51 @@ def own_address(coordinator: Address) -> str:
 def connect(
     coordinator: Address, run: str, rank: int, size: int, neighbours: Callable[[int], list[int]]
 ) -> Links:
-    """Waits until all ranks are here. Every time has new ports, so no old message can turn up."""
+    """Waits until all ranks are here. Every time has new ports, so no old message can turn up.
+
+    Each rank keeps its line to the coordinator until it has its links. If one hangs up sooner, the
+    coordinator hangs up on all, so that nobody waits for a call from the dead.
+    """
     sockets: dict[int, socket.socket] = {}
     try:
-        with socket.create_server((own_address(coordinator), 0), backlog=size) as listener:
-            mine = listener.getsockname()
-            if rank == 0:
+        with contextlib.ExitStack() as stack:
+            listener = socket.create_server((own_address(coordinator), 0), backlog=size)
+            mine, line = stack.enter_context(listener).getsockname(), None
+            if rank == 0:  # its callers are all in the backlog once this returns
                 addresses = _coordinate(coordinator, run, size, mine, neighbours)
             else:
-                addresses = _register(coordinator, run, rank, mine)
+                addresses, line = _register(coordinator, run, rank, mine)
+                stack.enter_context(line)
             listener.settimeout(HANDSHAKE_S)
             for peer, (host, port) in zip(neighbours(rank), addresses, strict=True):
                 if peer < rank:
                     sockets[peer] = dial((host, port), HANDSHAKE_S)
                     sockets[peer].sendall(_RANK.pack(rank))
             while len(sockets) < len(addresses):
+                if line:
+                    _await_caller(listener, line)
                 caller, _ = listener.accept()
                 caller.settimeout(HANDSHAKE_S)
                 sockets[_RANK.unpack(caller.recv(_RANK.size))[0]] = caller
+            if line:
+                line.sendall(_LINKED)
     except (OSError, struct.error, json.JSONDecodeError) as error:
         Links(sockets).close()
         raise PeerLostError(f"the group did not form: {error}") from error
     return Links(sockets)
 
 
-def _register(coordinator: Address, run: str, rank: int, mine: Address) -> list[Address]:
+def _await_caller(listener: socket.socket, line: socket.socket) -> None:
+    poll = select.poll()
+    for each in listener, line:
+        poll.register(each, select.POLLIN)
+    if listener.fileno() not in dict(poll.poll(HANDSHAKE_S * 1000)):
+        raise ConnectionError("a neighbour never called")
+
+
+def _register(
+    coordinator: Address, run: str, rank: int, mine: Address
+) -> tuple[list[Address], socket.socket]:
     deadline = time.monotonic() + RENDEZVOUS_S
     while time.monotonic() < deadline:
         with contextlib.suppress(OSError), dial(coordinator, 5) as line:
@@ -143,7 +165,7 @@ def _register(coordinator: Address, run: str, rank: int, mine: Address) -> list[
             line.sendall(json.dumps([run, rank, mine]).encode() + b"\n")
             with line.makefile() as reply:
                 if line.getsockname() != line.getpeername():  # a port can be given to call itself
-                    return list(json.loads(reply.readline()))
+                    return list(json.loads(reply.readline())), line.dup()
         time.sleep(0.05)
     raise ValueError(f"no coordinator answers at {coordinator}; start the host in slot 0")
 
@@ -165,8 +187,23 @@ def _coordinate(
             if len(lines) == size - 1:
                 lines = {rank: line for rank, line in lines.items() if not _hung_up(line)}
         for rank, line in lines.items():
-            line.sendall(json.dumps([addresses[peer] for peer in neighbours(rank)]).encode())
+            theirs = [addresses[peer] for peer in neighbours(rank)]
+            line.sendall(json.dumps(theirs).encode() + b"\n")
+        _await_linked(lines)
     return [addresses[peer] for peer in neighbours(0)]
+
+
+def _await_linked(lines: Mapping[int, socket.socket]) -> None:
+    with selectors.DefaultSelector() as waiting:
+        for rank, line in lines.items():
+            waiting.register(line, selectors.EVENT_READ, rank)
+        while waiting.get_map():
+            if not (ready := waiting.select(HANDSHAKE_S)):
+                raise TimeoutError("some ranks never linked up")
+            for key, _ in ready:
+                if lines[key.data].recv(len(_LINKED)) != _LINKED:
+                    raise ConnectionResetError(f"rank {key.data} hung up")
+                waiting.unregister(key.fileobj)
 
 
 def _listen(coordinator: Address, backlog: int) -> socket.socket:

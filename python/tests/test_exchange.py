@@ -1,4 +1,6 @@
+import queue
 import socket
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -78,3 +80,29 @@ def test_any_damage_to_a_tally_is_put_right(damaged):
         board.close()
 
     on_all(12, work)
+
+
+@pytest.mark.parametrize("victim", [1, 3])
+def test_nobody_waits_for_a_rank_that_died_while_the_group_formed(monkeypatch, victim):
+    """It has its neighbours' addresses and never calls them. No deadline is near."""
+    monkeypatch.setattr(links, "HANDSHAKE_S", 3600)
+    coordinator, dial, outcomes = free_address(), links.dial, queue.Queue()
+
+    def dying(address, timeout_s):
+        if threading.current_thread().name == str(victim) and address != coordinator:
+            raise OSError("killed")
+        return dial(address, timeout_s)
+
+    def form(rank):
+        group = Butterfly(coordinator, "run", rank, 4, None)
+        try:
+            group.form()
+            outcomes.put(group.gather(b"here"))
+        except PeerLostError:
+            outcomes.put("lost")
+        group.close()
+
+    monkeypatch.setattr(links, "dial", dying)
+    for rank in range(4):
+        threading.Thread(target=form, args=(rank,), name=str(rank), daemon=True).start()
+    assert [outcomes.get(timeout=20) for _ in range(4)] == ["lost"] * 4
