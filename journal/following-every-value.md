@@ -47,6 +47,28 @@ calls that too and C++ does not need it (on paper). It stays a documented limit.
 
 Replicas had no guard against a write through `.data` after the update, since all would make it alike. One rank alone would have been named. All jobs have the guard now.
 
+## It was not closed
+
+We took that for the whole class, and an independent review got a healthy chip named in eight more ways within the quarter hour. None broke the graph's idea. Each
+was something that the dispatcher does not say, or a place where we had not asked it.
+
+| what was unseen | now |
+|---|---|
+| Collectives and batch norms write tensors without declaring it | Both are known by name |
+| A subclass with no dispatch of its own was taken for a wrapper | We ask whether it has one, and not for its type |
+| Under `inference_mode` attention arrives whole, and picks its kernel by a switch | Such operators are taken apart first |
+| A kernel was replaced only while the step ran. A custom operator with a sparse argument was left off the tape | The tape marks custom code as it runs |
+| Another thread drew from the generator just before the kernel | The state *after* each draw is on the tape and in the course |
+| Another thread clamped a gradient | Its version grew by more than the writes that we saw. Through `.data` it would not, so this is still a limit |
+| A collective's kind of reduction | It is in the course |
+
+It also got **a wrong `clean`**, which was older: tensors in *lists* in an optimizer's state, as Shampoo keeps, were never fingerprinted. The state is now walked
+in full, and what cannot be is refused.
+
+The graph had cost namings too. Averaging the loss before the update gave each replica its own course, so replicas now vote on the final state alone first.
+And `logits.numpy()` for an accuracy puts a faulty chip's wrong bits into its course. We kept that: only a print taken as the memory is lent
+could show that NumPy wrote nothing, and that takes patching `Tensor.numpy` (on paper).
+
 ## What we found on the way
 
 `weight.data` within an update raised a `TypeError` from our dispatch mode, so many hand-written optimizers could not be audited at all.

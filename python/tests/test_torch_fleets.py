@@ -80,7 +80,7 @@ def job(rank, coordinator, root, where):
             optimizer.step()
             if (where, rank, done) == ("replica through numpy", 1, 4):
                 inner.weight.detach().numpy()[0] = 0
-            if (where, done) == ("replica through data", 4):
+            if (where, rank, done) == ("replica through data", 1, 4):
                 inner.weight.data[0] = 0
             if (where, rank, done) == ("replaced kernel", 1, 4):
                 torch.library.impl("aten::addmm", "cpu", lambda bias, a, b: a @ b * 1.1 + bias)

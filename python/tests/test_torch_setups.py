@@ -80,6 +80,8 @@ def job(rank, coordinator, root, flaw, resume=None):
     try:
         options = {"checkpoint_every": 4, "extra": {"scaler": scaler}, "resume": resume}
         options["replay_share"] = int(flaw == "shape")
+        if flaw == "defect":  # so that only the comparison of kernels can name it
+            options["screen"] = None
         if flaw == "defect" and rank == 1:
             options |= {"beneath": lambda *_: Defect()}
         audit = Audit(model, optimizer, run="r", folder=root / "run", **options)

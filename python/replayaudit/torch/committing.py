@@ -28,7 +28,7 @@ from replayaudit.torch.settings import TorchSettings
 from replayaudit.torch.state import State, resolved
 from replayaudit.torch.tape import Tape, demand_switches, kernel_switches
 from replayaudit.torch.trail import Entry, Trail, advice
-from replayaudit.torch.watch import Guard, Record, Watch
+from replayaudit.torch.watch import MISPLACED_WRITE, Guard, Record, Watch
 
 log = logging.getLogger("replayaudit")
 
@@ -79,7 +79,7 @@ class Committer:
         unheard = [claim for claim in unheard if claim not in self._kept]
         self.steward = Steward(self.crew, settings, self._write, unheard, bool(trail.previous))
         self.steward.spared = "attempt-*-step-0"  # a proof starts there, or from an earlier proof
-        self._gradient_record = Record([], [], 0, 0, False)
+        self._gradient_record = Record([], [], 0, 0, 0, False)
         self._reopened: list[Claim] = []
         self._spoiled = False
         self._first_step = self.crew.step
@@ -88,6 +88,7 @@ class Committer:
         if self.update:
             self.update.close()
             self.guard.protect(self._state.tensors().values())
+            self.guard.lenient = not self.replicas.too_few
 
     def tally_state(self) -> None:
         """Takes a tally of the state alone, as a checkpoint and the job's end need."""
@@ -99,6 +100,7 @@ class Committer:
         inputs = combine([*self.held, *run.gradients])
         context, screen = self._beneath(step, "update"), self._update_screen if tape else None
         self.guard.protect([])
+        self.guard.touched = False
         redone, tape = bool(tape), tape or self._trial_tape()
         self.update = Update(self._state, context, inputs, tape, screen, step == 1, redone)
 
@@ -134,6 +136,7 @@ class Committer:
             if "replicas" not in reasons:
                 self.replicas.agreed_on(update.watch.kernels)
             if reasons and not self.steward.quiet:
+                refuse(crew, MISPLACED_WRITE if self.guard.touched else "")
                 self._spoiled |= self._examine_update(update.watch, earlier, reasons).spoiled
                 state = self._count(Doubts(), Doubts())[1]  # which a repair changes
             self._spoiled |= bool(reasons) and self.steward.quiet

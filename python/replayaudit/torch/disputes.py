@@ -27,6 +27,7 @@ _BYPASS = (
     "a tensor changed between two operators; register custom kernels with torch.library, and do "
     "not write to tensors through NumPy or pointers. If the job does neither, suspect this chip"
 )
+_EXPOSED = "its tensors may have been changed through NumPy, or by another thread"
 _SAMPLED = 1  # the `part` of work that was sampled
 
 
@@ -93,7 +94,7 @@ class TapeInquest(TapeHearings):
         elif said.record.course != work.record().course:
             problem = "the step took another course when it was run again"
         elif not rerun and work.flow.exposed:
-            problem = "its tensors may have been changed through NumPy"
+            problem = _EXPOSED
         elif rerun and tape.thorough and not self._player.is_faithful(tape, crew.step):
             problem = "a value changed between two operators"
         if vouch:
@@ -157,7 +158,7 @@ class TapeInquest(TapeHearings):
         self, claims: Sequence[Claim], again: Watch, replicas: Sequence[int]
     ) -> None:
         self.into_reopened(claims, again)
-        mine = self._replica_claim(again.record(), replicas, self._crew.rank)
+        mine = self._replica_claim(again.record().last(), replicas, self._crew.rank)
         self._vote_again(mine, replicas, claims)
 
     def into_replicas(self, update: Watch, replicas: Replicas, first: bool) -> set[int]:
@@ -168,9 +169,11 @@ class TapeInquest(TapeHearings):
         theirs = {rank: Record(*json.loads(crew.board.fetch(rank, key))) for rank in sitting}
 
         def claims(turns: int) -> tuple[Claim, list[Claim]]:
-            """This chip's and the panel's, about the first turns, or all if that is 0."""
+            """This chip's and the panel's, about the first turns, or the end if that is 0."""
             mine, *panel = (
-                self._replica_claim(each.first(turns) if turns else each, replicas.ranks, rank)
+                self._replica_claim(
+                    each.first(turns) if turns else each.last(), replicas.ranks, rank
+                )
                 for rank, each in [(crew.rank, record), *theirs.items()]
             )
             return mine, panel
@@ -179,13 +182,13 @@ class TapeInquest(TapeHearings):
         majority = majority_of(panel)
         differs = mine.fingerprint != majority.fingerprint
         if not self.explained:  # by a tape, where the replicas are too few to be witnesses
-            self._try_replica(update, replicas, first, mine, panel, len(record.made))
+            self._try_replica(update, replicas, first, mine, panel, slice(-1, None))
         # One that sent a wrong value, as into clipping's norm, was then given other sums too.
         alike = record.turns_alike(theirs[crew.roster.rank_of[majority.chip.serial]])
         parted = b"%d" % alike if 0 < alike < len(record.given) else b""
         least = crew.board.meet(parted, _least)
         if least and not self.explained:
-            self._try_replica(update, replicas, first, *claims(int(least)), int(least))
+            self._try_replica(update, replicas, first, *claims(int(least)), slice(int(least)))
         dissenters = self.doubt("the replicas' states differ", crew.chip if differs else None)
         return {crew.roster.rank_of[chip.serial] for chip in dissenters}
 
@@ -202,14 +205,15 @@ class TapeInquest(TapeHearings):
         first: bool,
         mine: Claim,
         panel: list[Claim],
-        turns: int,
+        turns: slice,
     ) -> None:
-        """A collective. Holds the vote on an update's first turns, unless code may be at fault."""
+        """A collective. Holds the vote on some turns of an update, unless code may be at fault."""
         crew, majority = self._crew, majority_of(panel)
         unsure = update.custom or replicas.untried(update.kernels)
         dissents = mine.fingerprint != majority.fingerprint and mine.work == majority.work
         problem = self._try_kernels(update if unsure and dissents else None, turns, mine, majority)
         problem = problem or (CUSTOM if dissents and update.custom else "")
+        problem = problem or (_EXPOSED if dissents and update.flow.exposed else "")
         if first:
             refuse(crew, problem)
         if not self.doubt(f"{crew.chip.name}: {problem}", crew.chip if problem else None):
@@ -223,13 +227,13 @@ class TapeInquest(TapeHearings):
         claim.chip.CopyFrom(self._crew.roster.chips[rank])
         return claim
 
-    def _try_kernels(self, update: Watch | None, turns: int, mine: Claim, majority: Claim) -> str:
+    def _try_kernels(self, update: Watch | None, turns: slice, mine: Claim, majority: Claim) -> str:
         """A collective. Says why this replica's dissent on its `update` may be no fault, or ""."""
         crew, problem, pair = self._crew, "", list[Claim]()
         if update:
             problem = "it differs from its replicas in an update with new or custom operators"
         if update and update.tape:
-            inputs = self._player.offer(update.tape, update.probes_by_turn()[:turns])
+            inputs = self._player.offer(update.tape, update.probes_by_turn()[turns])
             work = crew.work(TAPED_UPDATE, inputs, crew.rank)
             again = self._player.play_again(work)
             if again in (mine.fingerprint, majority.fingerprint):

@@ -47,6 +47,13 @@ _BUCKETS = 4096
 _CHUNK_ROWS = {"cpu": TILE, "cuda": 4096}
 
 
+def filled_by(func: OpOverload, args: Sequence[Any]) -> list[Tensor]:
+    """What one of c10d's operators writes. Their schemas do not say."""
+    target = _OPERATORS.get(func._opname, ("", 0, 0))[2]
+    writes = func.namespace == "c10d" and func._opname not in IDLE and target is not None
+    return list(tensors_in(args[target or 0])) if writes else []
+
+
 class Collective:
     """One call of a collective, on one rank."""
 
@@ -72,6 +79,9 @@ class Collective:
         self._args = args
         reduction: Any = named.get("reduce_op")
         reduction = reduction.op() if hasattr(reduction, "op") else reduction
+        root = named.get("root_rank", named.get("src"))
+        #: All that it does, beside its tensors.
+        self.manner = f"{func} {reduction} {root} {self.size}"
         #: What undoes an average. None unless this is a floating-point sum.
         self.scale = {_SUM: 1, "sum": 1, _AVERAGE: self.size, "avg": self.size}.get(reduction)
         if not all(tensor.is_floating_point() for tensor in self.sent):

@@ -5,20 +5,20 @@ comparing. Whatever an output came from is in it: each operator, its constants a
 which tensor went where, and the bits of any tensor that came from outside.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from types import NoneType
 from typing import Any
 
 import torch
 import xxhash
-from torch import Tensor, nn
+from torch import Tensor
 from torch._ops import OpOverload
 from torch.multiprocessing.reductions import StorageWeakRef
 
-from replayaudit.torch.prints import Print, fingerprint, local, resolve, tensors_in
+from replayaudit.torch.prints import Print, fingerprint, is_wrapper, local, resolve, tensors_in
 from replayaudit.torch.spans import Span, bytes_of, gaps, is_dense, span_of, union
-from replayaudit.torch.tape import chance_of, kernel_switches, roles
+from replayaudit.torch.tape import generator_of, kernel_switches, roles, state_of
 
 _CONSTANTS = {NoneType, bool, int, float, complex, str, torch.dtype, torch.memory_format}
 _NOTHING = 0
@@ -29,6 +29,7 @@ class _Storage:
     alive: StorageWeakRef  #: keeps its address from being used for another storage
     node: int = _NOTHING  #: what last put bytes there
     known: list[Span] = field(default_factory=list)  #: the bytes that its node accounts for
+    writes: int = 0  #: by operators in place
 
 
 class Flow:
@@ -37,12 +38,12 @@ class Flow:
     def __init__(self) -> None:
         #: Of what came from outside. They may still be on the device.
         self.prints: list[Print] = []
-        #: It used memory that NumPy or another process can write, which no operator would show.
+        #: NumPy, a thread or another process may have written memory that it used, unseen.
         self.exposed = False
         self._nodes: list[tuple[object, list[int], int | None]] = [(None, [], None)]
         self._labels: list[int] = []
         self._storages: dict[int, _Storage] = {}
-        self._outputs = _NOTHING
+        self._outputs = self._last_output = _NOTHING
         self._given = 0
 
     def given(self, tensors: Iterable[Tensor]) -> None:
@@ -51,32 +52,42 @@ class Flow:
             self._given += 1
             self._write(tensor, self._node(self._given, []))
 
-    def output(self, tensors: Iterable[Tensor]) -> None:
+    def output(self, tensors: Iterable[Tensor], how: str = "") -> None:
         tensors = [local(tensor) for tensor in tensors]
-        self._outputs = self._node(_describe(tensors), [self._outputs, *map(self._read, tensors)])
+        self._last_output = self._node((how, _describe(tensors)), [*map(self._read, tensors)])
+        self._outputs = self._node(None, [self._outputs, self._last_output])
 
-    def before(self, func: OpOverload, args: Sequence[Any], kwargs: dict[str, Any]) -> int:
-        """Returns the node of an operator that is about to run."""
+    def follow(
+        self, func: OpOverload, args: Any, kwargs: dict[str, Any], run: Callable[[], Any]
+    ) -> Any:
+        """Notes an operator, which `run` calls."""
         read, written = roles(func, args, kwargs)
-        chance = chance_of(func, args, kwargs)
-        sources = [self._read(tensor) for tensor in (*read, *(chance[1:] if chance else ()))]
-        call = str(func), _describe([*args, *kwargs.items()]), kernel_switches()
-        node = self._node(call, sources)
-        for place, tensor in enumerate(written):
+        sources = [self._read(tensor) for tensor in read]
+        generator = generator_of(func, args, kwargs)
+        drawn = [state_of(generator)] if generator else []
+        switches = kernel_switches(), torch.is_grad_enabled()
+        call = str(func), _describe([*args, *kwargs.items()]), switches
+        result = run()
+        # Its state afterwards shows if another thread drew in between.
+        drawn += [state_of(generator)] if generator else []
+        node = self._node(call, [*sources, *map(self._read, drawn)])
+        for place, tensor in enumerate((*written, *tensors_in(result))):
             self._write(tensor, self._node(place, [node]))
-        return node
+        for tensor in filter(_has_storage, written):
+            self._storage(tensor).writes += 1
+        return result
 
-    def after(self, node: int, result: Any) -> None:
-        for place, tensor in enumerate(tensors_in(result)):
-            self._write(tensor, self._node(place, [node]))
+    def writes_to(self, tensor: Tensor) -> int:
+        return self._storage(tensor).writes if _has_storage(tensor) else 0
 
-    def course(self) -> int:
+    def courses(self) -> tuple[int, int]:
+        """That of all its outputs, and that of the last alone."""
         resolve(self.prints)
         for what, sources, outside in self._nodes[len(self._labels) :]:
             bits = None if outside is None else self.prints[outside]
             text = repr((what, [self._labels[each] for each in sources], bits))
             self._labels.append(xxhash.xxh3_64_intdigest(text.encode()))
-        return self._labels[self._outputs]
+        return self._labels[self._outputs], self._labels[self._last_output]
 
     def _node(self, what: object, sources: list[int], outside: Tensor | None = None) -> int:
         if outside is not None:
@@ -114,7 +125,7 @@ class Flow:
 
 
 def _has_storage(tensor: Tensor) -> bool:
-    plain = type(tensor) in (Tensor, nn.Parameter) and tensor.layout == torch.strided
+    plain = not is_wrapper(type(tensor)) and tensor.layout == torch.strided
     return plain and not (tensor.is_nested or tensor.is_meta)
 
 

@@ -22,7 +22,7 @@ from replayaudit.torch.kernels import outputs_of
 from replayaudit.torch.prints import careful, combine, fingerprint, overwrite, packed
 from replayaudit.torch.replaying import CRASHES, Beneath, Player
 from replayaudit.torch.state import resolved
-from replayaudit.torch.tape import Chance, Tape, chance_of, play, roles, run_operator
+from replayaudit.torch.tape import Chance, Tape, generator_of, play, roles, run_operator, state_of
 
 #: Each costs an inquest. A chip that gets more operators wrong than this is not worth keeping.
 MAX_MENDS = 4
@@ -43,7 +43,8 @@ class Mends(TorchDispatchMode):
     ) -> Any:
         kwargs, right = kwargs or {}, None
         if str(func) in self.results and not torch._C._get_dispatch_mode(_FAKE):
-            inputs = _inputs(func, args, kwargs, chance_of(func, args, kwargs))
+            generator = generator_of(func, args, kwargs)
+            inputs = _inputs(func, args, kwargs, [state_of(generator)] if generator else [])
             right = self.results[str(func)].get(inputs)
         result = func(*args, **kwargs)
         if right:
@@ -101,7 +102,7 @@ def _first_wrong_operator(player: Player, work: Work) -> bytes:
         nonlocal calls, found
         if calls := calls - 1:
             return run_operator(func, args, kwargs, chance)
-        inputs = _inputs(func, args, kwargs, chance)
+        inputs = _inputs(func, args, kwargs, [chance[1]] if chance else [])
         result = run_operator(func, args, kwargs, chance)
         found = f"{func} {inputs} ".encode() + packed(outputs_of(func, args, kwargs, result))
         return result
@@ -114,9 +115,9 @@ def _first_wrong_operator(player: Player, work: Work) -> bytes:
     return found
 
 
-def _inputs(func: OpOverload, args: Any, kwargs: dict[str, Any], chance: Chance) -> str:
+def _inputs(func: OpOverload, args: Any, kwargs: dict[str, Any], drawn: list[Tensor]) -> str:
     """A digest of all that an operator's result depends on."""
-    read = [*roles(func, args, kwargs)[0], *(chance[1:] if chance else ())]
+    read = [*roles(func, args, kwargs)[0], *drawn]
     given = [_form(each) for each in tree_leaves([args, sorted(kwargs.items())])]
     return digest(repr(given), combine(resolved([fingerprint(each) for each in read]))).hex()
 

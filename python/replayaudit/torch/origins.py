@@ -11,6 +11,7 @@ import sys
 from pathlib import Path
 
 import torch
+from torch._ops import OpOverload
 
 from replayaudit.digest import digest
 
@@ -28,10 +29,18 @@ def is_custom(operator: str) -> bool:
     return operator.partition(".")[0] not in _OWN_NAMESPACES
 
 
+@functools.cache
+def is_composite(func: OpOverload) -> bool:
+    """It only calls others, and may choose them by switches that no tape holds."""
+    has = functools.partial(torch._C._dispatch_has_kernel_for_dispatch_key, func.name())
+    others = "CPU", "CUDA", "CompositeExplicitAutograd", "CompositeExplicitAutogradNonFunctional"
+    known = torch._C._dispatch_has_kernel(func.name())
+    return known and has("CompositeImplicitAutograd") and not any(map(has, others))
+
+
 def overridden() -> bool:
     """Whether something in this process has replaced one of PyTorch's own kernels."""
-    loaded = len(sys.modules), len(torch.ops.loaded_libraries)
-    return _overridden(loaded, frozenset(torch.library._impls))
+    return _overridden(len(sys.modules), len(torch.ops.loaded_libraries), len(torch.library._impls))
 
 
 def builds() -> str:
@@ -48,8 +57,8 @@ def builds() -> str:
 
 
 @functools.lru_cache(1)
-def _overridden(*_: object) -> bool:
-    """It reads every registration, so only when something new may have made one."""
+def _overridden(*_: int) -> bool:
+    """It reads every registration, so only when something may have made or removed one."""
     names = torch._C._dispatch_get_all_op_names()
     dumps = (torch._C._dispatch_dump(name) for name in names if name.startswith("aten::"))
     return not all(_OWN_SOURCE.search(source) for dump in dumps for source in _KERNEL.findall(dump))

@@ -1,5 +1,6 @@
 """Refuses a job whose right answers could differ, since that could get a healthy chip named."""
 
+import logging
 import os
 import platform
 from collections import Counter
@@ -17,7 +18,7 @@ from replayaudit.digest import digest
 from replayaudit.torch import origins
 from replayaudit.torch.prints import combine, fingerprint, resolve
 from replayaudit.torch.running import Gradient
-from replayaudit.torch.state import State, resolved
+from replayaudit.torch.state import State, prints_of, resolved
 from replayaudit.torch.tape import kernel_switches
 
 #: Lazy set-up, such as DDP's new buckets, changes the first runs. Two in a row must then be alike.
@@ -33,6 +34,8 @@ _VARIABLES = (
     "NVIDIA_TF32_OVERRIDE",
 )
 _VECTOR_UNITS = ("avx", "amx", "fma", "sve", "bf16", "asimd", "i8mm", "sme")
+
+log = logging.getLogger("replayaudit")
 
 
 class SetupError(ValueError):
@@ -82,6 +85,8 @@ def unsupported(state: State) -> str:
         return "DDP's communication hooks compute on other threads, in no fixed order; remove them"
     if any(isinstance(each, DistributedDataParallel) and each.static_graph for each in modules):
         return "with static_graph, the preflight's trial runs would change DDP's sums; turn it off"
+    if any(isinstance(each, nn.Embedding | nn.EmbeddingBag) and each.sparse for each in modules):
+        return "sparse gradients are not supported; make embeddings with sparse=False"
     if any(hasattr(each, "consolidate_state_dict") for each in state.optimizers):
         return "ZeroRedundancyOptimizer hides its state; use torch.distributed.fsdp.fully_shard"
     if any(isinstance(each, torch.optim.LBFGS) for each in state.optimizers):
@@ -123,6 +128,18 @@ def rehearse(crew: Crew, gradient: Gradient, excused: bool) -> None:
         "as an argument, and keep counters, clocks and private random generators out of it"
     )
     refuse(crew, advice if differs else "")
+
+
+def warn_of_other_bits(crew: Crew, gradient: Gradient) -> None:
+    """A collective. Under any dispatch mode, autograd takes other formulas for a few operators."""
+    watched = resolved(prints_of(gradient.outputs()))
+    gradient.run_unwatched()
+    differs = watched != resolved(prints_of(gradient.outputs()))
+    if crew.tally.take(differs=differs)["differs"] and crew.rank == 0:
+        log.warning(
+            "replayaudit: this job rounds differently than it does without the audit, "
+            "as the gradients of prod and cumprod do"
+        )
 
 
 def environment(device: torch.device) -> dict[str, str]:

@@ -38,6 +38,11 @@ def local(tensor: Tensor) -> Tensor:
     return tensor._local_tensor if isinstance(tensor, DTensor) else tensor
 
 
+def is_wrapper(kind: type[Tensor]) -> bool:
+    """Whether tensors of this class hand their operators on to others, as a DTensor does."""
+    return kind.__torch_dispatch__ is not Tensor.__torch_dispatch__
+
+
 def tensors_in(value: Any) -> Iterator[Tensor]:
     if isinstance(value, Tensor):
         yield value

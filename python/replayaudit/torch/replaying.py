@@ -73,9 +73,8 @@ class Player:
             return self.crew.claim(work, self.replay(work, "preflight")).fingerprint
 
     def runs_custom_code(self, work: Work) -> bool:
-        """Whether this chip runs code other than PyTorch's own, when it plays that tape."""
-        calls = (each[1] for each in self.fetch(work)[0] if each[0] == "call")
-        return any(map(origins.is_custom, calls)) or origins.overridden()
+        """Whether that tape ran code other than PyTorch's own, or does so on this chip."""
+        return ["custom"] in self.fetch(work)[0] or origins.overridden()
 
     def compare_kernels(self, work: Work, ranks: tuple[int, int]) -> bool | None:
         """Whether two ranks agree, on other numbers, on the first operator where they part.
@@ -111,8 +110,12 @@ class Player:
     def is_faithful(self, tape: Tape, step: int) -> bool:
         """A tape is not if a value changed between operators. A kernel that bypasses the
         dispatcher does that on a healthy chip, so nobody may be named on such a tape."""
-        with careful(), self._beneath(step, "preflight"):
-            prints = play(tape.program, tape.leaves.__getitem__)
+        try:
+            with careful(), self._beneath(step, "preflight"):
+                prints = play(tape.program, tape.leaves.__getitem__)
+        except CRASHES as error:
+            log.warning("cannot play its own tape: %s", error)
+            return False
         resolve(prints, tape.prints)
         first = next((i for i, seen in enumerate(tape.prints) if seen != prints[i]), None)
         return first is None or first in tape.results

@@ -7,6 +7,7 @@ from typing import Any
 
 import torch
 from torch import Tensor
+from torch.utils._python_dispatch import _disable_current_modes
 
 from replayaudit.torch.batch import Batch
 from replayaudit.torch.exchange import Sums
@@ -83,6 +84,13 @@ class Gradient:
         watch.made(prints)
         return Run(result, watch, prints[: len(state.gradients())])
 
+    def run_unwatched(self) -> None:
+        """A collective, like `run`."""
+        self.rewind()
+        args, kwargs = self.batch.again()
+        with _disable_current_modes():
+            self._function(*args, **kwargs)
+
     def outputs(self) -> list[Tensor]:
         """All that the last run left for training to go on with."""
         return [*self._state.gradients(), *self._state.buffers().values()]
@@ -154,6 +162,7 @@ class Update:
         self.watch.given([inputs])
         tensors = *state.gradients(), *state.tensors().values()
         self.watch.flow.given(tensors)
+        self._began = [(each, _version(each)) for each in tensors]
         if tape:  # its copies are taken now, so that later damage to the originals shows
             for tensor in tensors:
                 tape.load(local(tensor))
@@ -179,7 +188,10 @@ class Update:
         state, tensors = self._state, list(self._state.tensors().values())
         self._versions = versions(tensors)
         self.watch.land()
-        self.watch.given(prints_of([len(self._to_step), state.settings()]))
+        flow, began, self._began = self.watch.flow, self._began, []
+        # A dispatch mode sees only its own thread.
+        flow.exposed |= any(_version(t) - was > flow.writes_to(local(t)) for t, was in began)
+        self.watch.given(prints_of([len(self._to_step), state.settings(), state.counters()]))
         with self._care():
             self.watch.probe(tensors)
         if self._screen:
@@ -197,6 +209,12 @@ class Update:
         """Does the update once more, on copies, and returns what its probes see."""
         tape = self.watch.tape
         return play(tape.program, tape.leaves.__getitem__) if tape and self.redone else []
+
+
+def _version(tensor: Tensor) -> int:
+    """Grows with each write in place, also through a DTensor's local part."""
+    part = local(tensor)
+    return tensor._version + (0 if part is tensor else part._version)
 
 
 def _clone(tensor: Tensor) -> Tensor:

@@ -2,7 +2,8 @@
 
 import copy
 import random
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -12,11 +13,13 @@ from torch.amp.grad_scaler import GradScaler
 from torch.distributed.tensor import DTensor
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
-from torch.utils._pytree import tree_leaves
+from torch.utils._pytree import tree_leaves, tree_map, tree_map_only
 
 from replayaudit.digest import draw
 from replayaudit.torch.prints import Print, fingerprint, local, resolve, tensors_in
 from replayaudit.torch.tape import default_generator
+
+_DESCRIBED = "a tensor like"
 
 
 class State:
@@ -41,11 +44,14 @@ class State:
     def tensors(self) -> dict[str, Tensor]:
         """Weights and optimizer state, under the names that distributed checkpoints use."""
         tensors: dict[str, Tensor] = {f"model.{name}": p for name, p in self.parameters.items()}
-        for name, _, entries in self._optimizer_state():
-            for key in sorted(entries):
-                if isinstance(entries[key], Tensor):
-                    tensors[f"optimizer.state.{name}.{key}"] = entries[key]
+        for name, leaf in self._optimizer_leaves():
+            if isinstance(leaf, Tensor):
+                tensors[f"optimizer.state.{name}"] = leaf
         return tensors
+
+    def counters(self) -> list[Any]:
+        """The optimizers' state that is no tensor."""
+        return [leaf for _, leaf in self._optimizer_leaves() if not isinstance(leaf, Tensor)]
 
     def holders(self) -> list[object]:
         """The job's objects whose state this is."""
@@ -116,28 +122,35 @@ class State:
     def layout(self) -> dict[str, dict[str, Any]]:
         """The optimizers' state with its tensors described. They make it only as they step."""
 
-        def describe(value: Any) -> Any:
-            if not isinstance(value, Tensor):
-                return {"value": value}
-            sharded = isinstance(value, DTensor)
-            return {"tensor": (sharded, list(value.shape), value.dtype, value.is_cpu)}
+        def describe(tensor: Tensor) -> Any:
+            sharded = isinstance(tensor, DTensor)
+            return {_DESCRIBED: (sharded, list(tensor.shape), tensor.dtype, tensor.is_cpu)}
 
         return {
-            name: {key: describe(value) for key, value in entries.items()}
+            name: tree_map_only(Tensor, describe, dict(entries))
             for name, _, entries in self._optimizer_state()
         }
 
     def set_layout(self, layout: dict[str, dict[str, Any]]) -> None:
+        def described(value: Any) -> bool:
+            return isinstance(value, dict) and _DESCRIBED in value
+
+        def make(parameter: Tensor, value: Any) -> Any:
+            if not described(value):
+                return value
+            sharded, shape, dtype, on_cpu = value[_DESCRIBED]
+            if sharded:
+                return torch.zeros_like(parameter, dtype=dtype)
+            return torch.zeros(shape, dtype=dtype, device="cpu" if on_cpu else self.device)
+
         for name, parameter, entries in self._optimizer_state(create=True):
-            for key, described in layout.get(name, {}).items():
-                match described:
-                    case {"value": value}:
-                        entries[key] = value
-                    case {"tensor": (True, _, dtype, _)}:
-                        entries[key] = torch.zeros_like(parameter, dtype=dtype)
-                    case {"tensor": (_, shape, dtype, on_cpu)}:
-                        device = "cpu" if on_cpu else self.device
-                        entries[key] = torch.zeros(shape, dtype=dtype, device=device)
+            entries.update(
+                tree_map(partial(make, parameter), layout.get(name, {}), is_leaf=described)
+            )
+
+    def _optimizer_leaves(self) -> Iterator[tuple[str, Any]]:
+        for name, _, entries in self._optimizer_state():
+            yield from _leaves(name, dict(entries))
 
     def _optimizer_state(self, create: bool = False) -> list[tuple[str, Tensor, dict[str, Any]]]:
         return [
@@ -147,6 +160,19 @@ class State:
             for parameter in group["params"]
             if create or parameter in each.state
         ]
+
+
+def _leaves(name: str, value: Any) -> Iterator[tuple[str, Any]]:
+    if type(value) in (dict, list, tuple):
+        for key in sorted(value, key=str) if type(value) is dict else range(len(value)):
+            yield from _leaves(f"{name}.{key}", value[key])
+    elif value is None or isinstance(value, Tensor | int | float | str):
+        yield name, value
+    else:
+        raise TypeError(
+            f"the audit cannot fingerprint the optimizer's {name}, a {type(value).__name__}. "
+            "Keep its state as tensors and plain values, in lists, tuples and dicts"
+        )
 
 
 def prints_of(value: Any) -> list[Print]:

@@ -12,11 +12,11 @@ from replayaudit.evidence_pb2 import Grade, Work
 from replayaudit.inquest import Finding
 from replayaudit.sampling import MAX_WINDOW_STEPS
 from replayaudit.steward import StoppedError
-from replayaudit.torch import fusing, origins
+from replayaudit.torch import fusing
 from replayaudit.torch.committing import Committer, Doubts
 from replayaudit.torch.disputes import Statement, TapeInquest
 from replayaudit.torch.mending import MAX_MENDS, mend
-from replayaudit.torch.preflight import refuse, rehearse
+from replayaudit.torch.preflight import refuse, rehearse, warn_of_other_bits
 from replayaudit.torch.prints import Print, Slip, careful
 from replayaudit.torch.replaying import Beneath, Player
 from replayaudit.torch.running import Gradient, Run
@@ -48,6 +48,7 @@ class Stepper(Committer):
             self._kept = []
             self._respond(inquest.close(), repairable=True)
         self.crew.board.turn_page()
+        self.guard.lenient = False  # a second run must find the same weights
         fusing.end_step()
         step = self.crew.step + bool(self.update)
         gradient = Gradient(self._state, self._beneath, step, function, call)
@@ -144,6 +145,7 @@ class Stepper(Committer):
             if step == 1:
                 with gradient.keep():
                     rehearse(crew, gradient, excused=bool(flags[0]))
+                    warn_of_other_bits(crew, gradient)
             doubts = Doubts(exchange=watch.balance.total() + int(flags[1]))
             doubts.alarms = bool(flags[0] or watch.unchanged.total())
             doubts.replicas = self.replicas.vote_on_gradients(run.gradients)
@@ -157,7 +159,7 @@ class Stepper(Committer):
     def _may_be_the_codes_fault(self, watch: Watch) -> bool:
         """Only the failed check of one of PyTorch's own kernels speaks against the chip."""
         checks = {finding.check for finding in self.report.findings} if self.report else set()
-        return watch.custom and (checks <= {"recomputed"} or origins.overridden())
+        return watch.custom and (checks <= {"recomputed"} or watch.overridden)
 
     def _confirm(self, gradient: Gradient, finding: Finding) -> Run | None:
         """A print may be all that was wrong. Then another run, which another host replays in full,

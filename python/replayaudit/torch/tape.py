@@ -16,16 +16,19 @@ from torch._ops import OpOverload
 from torch.multiprocessing.reductions import StorageWeakRef
 
 from replayaudit.digest import digest
+from replayaudit.torch import origins
 from replayaudit.torch.prints import Print, fingerprint, tensors_in, unwatched
 from replayaudit.torch.spans import Span, bytes_of, gaps, is_dense, span_of, union
 
-#: An instruction is ["load", view, leaf], ["probe", view], or
-#: ["call", operator, args, kwargs, outputs' views, the generator's device and leaf]. All is JSON.
+#: An instruction is ["load", view, leaf], ["probe", view], ["custom"] before code that is not
+#: PyTorch's own, or ["call", operator, args, kwargs, outputs' views, chance, grad mode]. In JSON.
 Instruction = list[Any]
-#: A generator's device and its state, for an operator that draws.
-Chance = tuple[torch.device, Tensor] | None
+#: For an operator that draws: a generator's device, and its state before and after.
+Chance = tuple[torch.device, Tensor, Tensor] | None
 
 _ALIGNMENT_BYTES = 64
+#: Batch norms write these without saying so.
+_STATISTICS = {"running_mean", "running_var"}
 #: These write their first argument without reading it.
 _OVERWRITING = {"copy_", "_foreach_copy_", "fill_", "zero_", "_foreach_zero_"}
 
@@ -52,7 +55,10 @@ def kernel_switches() -> list[object]:
     precisions: list[Any] = [matmul, cudnn.conv, mkldnn.matmul, mkldnn.conv]  # type: ignore[attr-defined]
     return [
         *(each.fp32_precision for each in precisions),
-        *(matmul.allow_fp16_reduced_precision_reduction, cudnn.benchmark),
+        matmul.allow_fp16_reduced_precision_reduction,
+        *(matmul.allow_bf16_reduced_precision_reduction, matmul.allow_fp16_accumulation),
+        *(cudnn.benchmark, cudnn.deterministic, torch._C._get_blas_preferred_backend()),
+        torch._C._get_deterministic_fill_uninitialized_memory(),
         *(cudnn.enabled, mkldnn.enabled, torch.are_deterministic_algorithms_enabled()),
         *(torch.get_num_threads(), torch.get_default_dtype()),
         sys.float_info.min / 2 == 0,  # denormals are flushed, as after loading -ffast-math code
@@ -115,6 +121,8 @@ class Tape:
         self.operators += 1
         if self.thorough:
             demand_switches(self._switches)
+        if origins.is_custom(str(func)) or origins.overridden():
+            self.program.append(["custom"])
         read, written = roles(func, args, kwargs)
         try:
             call = ["call", str(func), self._encode(args), self._encode(list(kwargs.items()))]
@@ -124,14 +132,13 @@ class Tape:
             return func(*args, **kwargs)
         for tensor in read:
             self.probe(tensor) if self.thorough else self.load(tensor)
-        drawn = chance_of(func, args, kwargs)
-        chance = drawn and [drawn[0].type, self._keep(drawn[1])]
-
+        generator = generator_of(func, args, kwargs)
+        before = generator and self._keep(state_of(generator))
         result = func(*args, **kwargs)
+        chance = generator and [generator.device.type, before, self._keep(state_of(generator))]
         outputs = list(tensors_in(result))
-        self.program.append(
-            [*call, [self._view(t) if _plain(t) else None for t in outputs], chance]
-        )
+        views = [self._view(tensor) if _plain(tensor) else None for tensor in outputs]
+        self.program.append([*call, views, chance, torch.is_grad_enabled()])
         for tensor in filter(_plain, {id(t): t for t in (*outputs, *written)}.values()):
             self._storage(tensor).known[:] = union(self._storage(tensor).known, span_of(tensor))
             if self.thorough:
@@ -182,26 +189,38 @@ class Tape:
         raise _OpaqueError
 
 
-def chance_of(func: OpOverload, args: Sequence[Any], kwargs: dict[str, Any]) -> Chance:
+def generator_of(
+    func: OpOverload, args: Sequence[Any], kwargs: dict[str, Any]
+) -> torch.Generator | None:
+    """The one that an operator draws from, if it draws."""
     if torch.Tag.nondeterministic_seeded not in func.tags:
         return None
     values = [*args, *kwargs.values()]
     devices = (tensor.device for tensor in tensors_in(values))
     device = torch.device(kwargs.get("device") or next(devices, "cpu"))
     given = (each for each in values if isinstance(each, torch.Generator))
+    return next(given, None) or default_generator(device)
+
+
+def state_of(generator: torch.Generator) -> Tensor:
     with unwatched():
-        return device, (next(given, None) or default_generator(device)).get_state()
+        return generator.get_state()
 
 
 def run_operator(func: OpOverload, args: Any, kwargs: Any, chance: Chance) -> Any:
     if not chance:
         return func(*args, **kwargs)
-    generator = default_generator(chance[0])
+    device, before, after = chance
+    generator = default_generator(device)
+    own = state_of(generator)
     with unwatched():
-        own = generator.get_state()
-        generator.set_state(chance[1])
+        generator.set_state(before)
     try:
-        return func(*args, **kwargs)
+        result = func(*args, **kwargs)
+        with unwatched():
+            if not torch.equal(state_of(generator), after):
+                raise RuntimeError(f"another thread drew random numbers during {func}")
+        return result
     finally:
         with unwatched():
             generator.set_state(own)
@@ -244,9 +263,10 @@ def play(
                 case ["load", view, number]:
                     with unwatched():
                         decode(view).copy_(leaf(number), non_blocking=True)
-                case ["call", name, args, kwargs, outputs, chance]:
-                    state = chance and (torch.device(chance[0]), leaf(chance[1]))
-                    result = run(_operator(name), decode(args), dict(decode(kwargs)), state)
+                case ["call", name, args, kwargs, outputs, chance, grad_mode]:
+                    state = chance and (torch.device(chance[0]), *map(leaf, chance[1:]))
+                    with torch.set_grad_enabled(grad_mode):  # some kernels keep more if it is on
+                        result = run(_operator(name), decode(args), dict(decode(kwargs)), state)
                     for view, tensor in zip(outputs, tensors_in(result), strict=True):
                         if view:
                             storages[view["view"][0]] = tensor.untyped_storage()
@@ -277,6 +297,7 @@ def roles(
     for index, formal in enumerate(func._schema.arguments):
         tensors = list(tensors_in(args[index] if index < len(args) else kwargs.get(formal.name)))
         writes = bool(formal.alias_info and formal.alias_info.is_write)
+        writes |= formal.name in _STATISTICS and "backward" not in func._opname
         written += tensors if writes else []
         if writes and (formal.kwarg_only or func._opname in _OVERWRITING):
             read += [t for t in tensors if not (_plain(t) and is_dense(t))]  # its gaps must be kept

@@ -2,11 +2,12 @@
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from itertools import accumulate, groupby, pairwise
 from typing import Any
 
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 from torch._ops import OpOverload
 from torch.utils._python_dispatch import TorchDispatchMode, is_traceable_wrapper_subclass_type
 
@@ -18,6 +19,7 @@ from replayaudit.torch.prints import (
     careful,
     combine,
     fingerprint,
+    is_wrapper,
     local,
     tensors_in,
     unwatched,
@@ -45,6 +47,7 @@ class Record:
     operators: int
     #: All else that its outputs depend on. See flow.py.
     course: int
+    last_course: int  #: of its last output alone
     #: It ran code other than PyTorch's own. See origins.py.
     custom: bool
 
@@ -55,6 +58,10 @@ class Record:
 
     def first(self, turns: int) -> "Record":
         return replace(self, given=self.given[:turns], made=self.made[:turns])
+
+    def last(self) -> "Record":
+        """Without what it sent on the way, which may be its own loss, for the log."""
+        return replace(self, made=self.made[-1:], course=self.last_course)
 
 
 class Watch(TorchDispatchMode):
@@ -71,6 +78,7 @@ class Watch(TorchDispatchMode):
         self.kernels: set[str] = set()
         self.collectives: set[str] = set()
         self.flow = Flow()
+        self.overridden = False  #: something had replaced one of PyTorch's kernels
         self._was_made: list[bool] = []
         self._probes: list[int] = []
         self._in_flight: list[Collective] = []
@@ -78,7 +86,7 @@ class Watch(TorchDispatchMode):
 
     @property
     def custom(self) -> bool:
-        return any(map(origins.is_custom, self.kernels)) or origins.overridden()
+        return any(map(origins.is_custom, self.kernels)) or self.overridden
 
     def waiting(self) -> list[list[Print]]:
         """All its prints that may still be on the device."""
@@ -97,8 +105,8 @@ class Watch(TorchDispatchMode):
         """Replaces the prints of the last outputs."""
         self.prints[len(self.prints) - len(prints) :] = prints
 
-    def probe(self, tensors: Sequence[Tensor]) -> None:
-        self.flow.output(tensors)
+    def probe(self, tensors: Sequence[Tensor], how: str = "") -> None:
+        self.flow.output(tensors, how)
         for tensor in tensors:
             if self.tape and self.tape.whole:
                 self._probes.append(self.tape.probe(local(tensor)))
@@ -113,7 +121,7 @@ class Watch(TorchDispatchMode):
         turns: dict[bool, list[int]] = {False: [], True: []}
         for made, marks in groupby(zip(self._was_made, self.prints, strict=True), lambda m: m[0]):
             turns[made].append(combine([each for _, each in marks]))
-        return Record(turns[False], turns[True], self.operators, self.flow.course(), self.custom)
+        return Record(turns[False], turns[True], self.operators, *self.flow.courses(), self.custom)
 
     def probes_by_turn(self) -> list[list[int]]:
         """Which probes make up each item of the record's `made`, as far as the tape goes."""
@@ -127,8 +135,11 @@ class Watch(TorchDispatchMode):
         kwargs = kwargs or {}
         if torch._C._get_dispatch_mode(_FAKE):  # DTensor is working out a shape
             return func(*args, **kwargs)
-        if any(kind not in (Tensor, nn.Parameter) for kind in types):
+        if any(map(is_wrapper, types)):
             return NotImplemented
+        if origins.is_composite(func):  # as under inference_mode, where autograd leaves it whole
+            with self:
+                return func._op_dk(torch._C.DispatchKey.CompositeImplicitAutograd, *args, **kwargs)
         if func.is_view or torch.Tag.inplace_view in func.tags or func.namespace == "profiler":
             return func(*args, **kwargs)
         collective = func.namespace in exchange.NAMESPACES
@@ -148,19 +159,17 @@ class Watch(TorchDispatchMode):
         if collective:
             return self._communicate(func, args, kwargs)
         self.kernels.add(str(func))
-        node = self.flow.before(func, args, kwargs)
+        self.overridden |= origins.overridden()
+        run = partial(func, *args, **kwargs)
         if self.tape and self.tape.wants(self.operators):
-            result = self.tape.call(func, args, kwargs)
-        else:
-            result = func(*args, **kwargs)
-        self.flow.after(node, result)
-        return result
+            run = partial(self.tape.call, func, args, kwargs)
+        return self.flow.follow(func, args, kwargs, run)
 
     def _communicate(self, func: OpOverload, args: Any, kwargs: dict[str, Any]) -> Any:
         call = Collective(func, args, kwargs)
         self.collectives.add(_with_shapes(func, args, kwargs))
         prints = [fingerprint(tensor) for tensor in call.sent]
-        self.probe(call.sent)
+        self.probe(call.sent, call.manner)
         self.made(prints)
         self.balance.sent(call, prints)
         if self.sums:
@@ -227,11 +236,14 @@ class UpdateWatch(Watch):
 
 
 class Guard(TorchDispatchMode):
-    """Refuses a write to the state outside the update, which would look just like a fault."""
+    """Sees a write to the state outside the update, which would look just like a fault."""
 
     def __init__(self) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self._storages: set[int] = set()
+        self.touched = False
+        #: Replicas may swap weights in and out for a validation, since they vote on the outcome.
+        self.lenient = False
 
     def protect(self, tensors: Iterable[Tensor]) -> None:
         self._storages = {local(tensor).untyped_storage()._cdata for tensor in tensors}
@@ -242,12 +254,12 @@ class Guard(TorchDispatchMode):
         kwargs = kwargs or {}
         if any(map(is_traceable_wrapper_subclass_type, types)):
             return NotImplemented
-        if func._schema.is_mutable:
-            written = (
-                each for each in roles(func, args, kwargs)[1] if each.layout == torch.strided
-            )
-            if any(each.untyped_storage()._cdata in self._storages for each in written):
-                raise RuntimeError(MISPLACED_WRITE)
+        mutable = func._schema.is_mutable
+        for each in roles(func, args, kwargs)[1] if mutable else exchange.filled_by(func, args):
+            if each.layout == torch.strided and each.untyped_storage()._cdata in self._storages:
+                self.touched = True
+                if not self.lenient:
+                    raise RuntimeError(MISPLACED_WRITE)
         return func(*args, **kwargs)
 
 
