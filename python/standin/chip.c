@@ -63,11 +63,15 @@ INLINE void descend_by(int64_t count, const int32_t *restrict gradient, int32_t 
 
 #define KERNEL(name) name##_avx2
 #define TARGET __attribute__((target("avx2")))
-// No STREAM_LINE: on Zen 3, streaming half a line at a time cost three times as much as copying.
+#define LANES 8
+#define STREAM(to, from) _mm256_stream_si256(to, _mm256_loadu_si256(from))
+#define BURST (16 * LINE)  // Streamed to one buffer at a time. Line by line, Zen 3 takes twice as long.
 #include "chip_loops.h"
 
 #define KERNEL(name) name##_avx512
 #define TARGET __attribute__((target("avx512f,avx512dq,avx512bw,avx512vl")))
-#define STREAM_LINE(to, from) _mm512_stream_si512((void *)(to), _mm512_loadu_si512(from))
+#define LANES 16
+#define STREAM(to, from) _mm512_stream_si512(to, _mm512_loadu_si512(from))
+#define BURST LINE
 #include "chip_loops.h"
 #endif

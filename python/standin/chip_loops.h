@@ -31,22 +31,30 @@ TARGET int KERNEL(accumulate)(TILE, const float *restrict part, int32_t *restric
     return !inexact;
 }
 
+#ifdef STREAM
+TARGET INLINE void KERNEL(stream)(int32_t *to, const int32_t *from) {
+    for (int i = 0; i < BURST; i += LANES) {
+        STREAM((void *)(to + i), (const void *)(from + i));
+        __asm__ volatile("" ::: "memory");  // The compiler must keep a burst together, and in order.
+    }
+}
+#endif
+
 // If given `kept_weights` and `kept_momentum`, it leaves the old values there.
 TARGET void KERNEL(descend)(TILE, const int32_t *restrict gradient, int32_t *restrict weights,
                             int32_t *restrict momentum, int32_t cap, int up, int down, int decay, int32_t limit,
                             int32_t *kept_weights, int32_t *kept_momentum) {
     int64_t at = start * columns, end = (stop < rows ? stop : rows) * columns;
-#ifdef STREAM_LINE
+#ifdef STREAM
     // Old values are hardly ever read again. Stored past the cache, their lines need not be fetched first.
     int aligned = ((uintptr_t)kept_weights | (uintptr_t)kept_momentum | columns * sizeof(int32_t)) % 64 == 0;
     if (kept_weights && aligned && rows * columns >= CACHED_ELEMENTS) {
-        for (; at < end; at += LINE) {
-            STREAM_LINE(kept_weights + at, weights + at);
-            STREAM_LINE(kept_momentum + at, momentum + at);
-            descend_by(LINE, gradient + at, weights + at, momentum + at, cap, up, down, decay, limit);
+        for (; at + BURST <= end; at += BURST) {
+            KERNEL(stream)(kept_weights + at, weights + at);
+            KERNEL(stream)(kept_momentum + at, momentum + at);
+            descend_by(BURST, gradient + at, weights + at, momentum + at, cap, up, down, decay, limit);
         }
         _mm_sfence();
-        return;
     }
 #endif
     if (kept_weights) {
@@ -56,6 +64,8 @@ TARGET void KERNEL(descend)(TILE, const int32_t *restrict gradient, int32_t *res
     descend_by(end - at, gradient + at, weights + at, momentum + at, cap, up, down, decay, limit);
 }
 
-#undef STREAM_LINE
+#undef STREAM
+#undef LANES
+#undef BURST
 #undef KERNEL
 #undef TARGET
