@@ -113,6 +113,7 @@ TARGET int64_t KERNEL(requantised)(TILE, const Requantise *given, const int64_t 
 #undef KERNEL
 #undef TARGET
 #undef LANES
+#undef PAIRS
 #undef VECTOR
 #undef V
 #undef HALF

@@ -101,6 +101,7 @@ TARGET INLINE int64_t KERNEL(narrow_rows)(const int32_t *matrix, int64_t top, in
     int64_t whole = columns - columns % LANES;
     VECTOR bad = {0}, shifted = {0}, interleave;
     for (int lane = 0; lane < LANES / 2; lane++) interleave[lane] = lane % 2 ? 0x0f0e07060d0c0504 : 0x0b0a030209080100;
+    const Key keys = *key, source_keys = op ? *source_key : *key;  // Copies, which no store can change.
     int32_t row_limbs[4][3];
     for (int r = 0; r < 8; r++)
         for (int limb = 0; limb < 3; limb++) {
@@ -109,42 +110,50 @@ TARGET INLINE int64_t KERNEL(narrow_rows)(const int32_t *matrix, int64_t top, in
         }
 
     for (int64_t start = 0; start < whole; start += RUN) {
-        VECTOR along[4][3] = {{{0}}}, by_limb[8][2] = {{{0}}}, squares = {0};
-        for (int64_t c = start, stop = start + RUN < whole ? start + RUN : whole; c < stop; c += LANES) {
-            VECTOR down[3] = {{0}};
-            UNROLL for (int pair = 0; pair < 4; pair++) {
-                VECTOR values[2];
-                UNROLL for (int r = 2 * pair; r < 2 * pair + 2; r++) {
-                    int64_t row = (top + r) * columns;
-                    if (op) {
-                        VECTOR source = KERNEL(integers)(op->source + row + c, op->is_float, &bad);
-                        KERNEL(wide_add)(by_limb[r], source, source_key, c);
-                        __builtin_prefetch(op->source + row + c + next_tile, 0, 2);
-                        values[r % 2] = KERNEL(expected)(op, source, row, c, &bad);
-                    } else {
-                        values[r % 2] = KERNEL(integers)(matrix + row + c, 1, &bad);
+        int64_t count = (start + RUN < whole ? RUN : whole - start) / LANES;
+        VECTOR by_column[4][RUN / LANES + 8];  // The padding gives each pair other sets of the cache.
+        // Only as many pairs at a time as there are registers for their sums.
+        for (int first = 0; first < 4; first += PAIRS) {
+            VECTOR along[PAIRS][3] = {{{0}}}, by_limb[2 * PAIRS][2] = {{{0}}}, squares = {0};
+            for (int64_t i = 0, c = start; i < count; i++, c += LANES)
+                UNROLL for (int pair = 0; pair < PAIRS; pair++) {
+                    VECTOR values[2];
+                    UNROLL for (int r = 2 * pair; r < 2 * pair + 2; r++) {
+                        int64_t row = (top + 2 * first + r) * columns;
+                        if (op) {
+                            VECTOR source = KERNEL(integers)(op->source + row + c, op->is_float, &bad);
+                            KERNEL(wide_add)(by_limb[r], source, &source_keys, c);
+                            __builtin_prefetch(op->source + row + c + next_tile, 0, 2);
+                            values[r % 2] = KERNEL(expected)(op, source, row, c, &bad);
+                        } else {
+                            values[r % 2] = KERNEL(integers)(matrix + row + c, 1, &bad);
+                        }
+                    }
+                    VECTOR packed = V(packs_epi32)(values[0], values[1]);
+                    by_column[first + pair][i] = V(shuffle_epi8)(packed, interleave);
+                    if (!op) shifted |= V(add_epi16)(packed, V(set1_epi16)(128));
+                    if (op && op->is_float) squares = MULTIPLY_PAIRS(squares, packed, packed);
+                    UNROLL for (int limb = 0; limb < 3; limb++) {
+                        VECTOR column_limbs = KERNEL(load)(keys.narrow[limb] + 2 * c);
+                        along[pair][limb] = MULTIPLY_PAIRS(along[pair][limb], packed, column_limbs);
                     }
                 }
-                VECTOR packed = V(packs_epi32)(values[0], values[1]);
-                VECTOR by_column = V(shuffle_epi8)(packed, interleave);
-                if (!op) shifted |= V(add_epi16)(packed, V(set1_epi16)(128));
-                if (op && op->is_float) squares = MULTIPLY_PAIRS(squares, packed, packed);
-                UNROLL for (int limb = 0; limb < 3; limb++) {
-                    VECTOR column_limbs = KERNEL(load)(key->narrow[limb] + 2 * c);
-                    along[pair][limb] = MULTIPLY_PAIRS(along[pair][limb], packed, column_limbs);
-                    down[limb] = MULTIPLY_PAIRS(down[limb], by_column, V(set1_epi32)(row_limbs[pair][limb]));
-                }
+            UNROLL for (int pair = 0; pair < PAIRS; pair++) {
+                int64_t lanes[LANES] = {0}, *two = right + top + 2 * (first + pair);
+                KERNEL(add_limbs)(lanes, along[pair]);
+                for (int lane = 0; lane < LANES; lane++) two[lane / 2 % 2] += lanes[lane];
             }
-            KERNEL(add_limbs)(left + c, down);
+            if (op) {
+                UNROLL for (int r = 0; r < 2 * PAIRS; r++) source_sums[2 * first + r] += KERNEL(wide_sum)(by_limb[r]);
+                for (int lane = 0; lane < LANES / 2; lane++) *energy += (squares[lane] >> 32) + (uint32_t)squares[lane];
+            }
         }
-        UNROLL for (int pair = 0; pair < 4; pair++) {
-            int64_t lanes[LANES] = {0};
-            KERNEL(add_limbs)(lanes, along[pair]);
-            for (int lane = 0; lane < LANES; lane++) right[top + 2 * pair + lane / 2 % 2] += lanes[lane];
-        }
-        if (op) {
-            UNROLL for (int r = 0; r < 8; r++) source_sums[r] += KERNEL(wide_sum)(by_limb[r]);
-            for (int lane = 0; lane < LANES / 2; lane++) *energy += (squares[lane] >> 32) + (uint32_t)squares[lane];
+        for (int64_t i = 0; i < count; i++) {
+            VECTOR down[3] = {{0}};
+            UNROLL for (int pair = 0; pair < 4; pair++)
+                UNROLL for (int limb = 0; limb < 3; limb++)
+                    down[limb] = MULTIPLY_PAIRS(down[limb], by_column[pair][i], V(set1_epi32)(row_limbs[pair][limb]));
+            KERNEL(add_limbs)(left + start + i * LANES, down);
         }
     }
     *malformed |= KERNEL(any)(bad | V(srli_epi16)(shifted, 8));

@@ -83,6 +83,7 @@ INLINE __int128 rest_of_row(const int32_t *row, int64_t from, int64_t columns, i
 #define KERNEL(name) name##_avx2
 #define TARGET __attribute__((target("avx2")))
 #define LANES 8
+#define PAIRS 1
 #define VECTOR __m256i
 #define V(op) _mm256_##op
 #define HALF(vector, upper) (upper ? V(extracti128_si256)(vector, 1) : V(castsi256_si128)(vector))
@@ -93,6 +94,7 @@ INLINE __int128 rest_of_row(const int32_t *row, int64_t from, int64_t columns, i
 #define KERNEL(name) name##_avx512
 #define TARGET __attribute__((target("avx512f,avx512dq,avx512bw,avx512vl,avx512vnni")))
 #define LANES 16
+#define PAIRS 2
 #define VECTOR __m512i
 #define V(op) _mm512_##op
 #define HALF(vector, upper) (upper ? V(extracti64x4_epi64)(vector, 1) : V(castsi512_si256)(vector))

@@ -64,6 +64,14 @@ def instruction_set() -> str:
     return name
 
 
+def _on_a_line(values: Array, dtype: type) -> Array:
+    """A flat copy that starts on a cache line, so that no vector has to be loaded from two."""
+    memory: Array = np.empty(values.size + 32, dtype)
+    copy = memory[-memory.ctypes.data % 64 // memory.itemsize :][: values.size]
+    copy[:] = values.reshape(-1)
+    return copy
+
+
 class Key:
     """A vector of signed 44-bit numbers, also split into limbs that vector multipliers take."""
 
@@ -73,8 +81,8 @@ class Key:
         doubled = values[: len(values) // 4 * 4].reshape(-1, 4).repeat(2, axis=0)
         narrow = [doubled & 0x7FFF, doubled >> 15 & 0x7FFF, doubled >> 30]
         self._limbs = (
-            [_at(limb.astype(np.int32)) for limb in wide],
-            [_at(limb.astype(np.int16)) for limb in narrow],
+            [_at(_on_a_line(limb, np.int32)) for limb in wide],
+            [_at(_on_a_line(limb, np.int16)) for limb in narrow],
         )
         self.address = _at(values)
         self.native = _ffi.new("Key *", [self.address, *self._limbs])
