@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,6 +28,7 @@ type Ledger struct {
 	stop    context.CancelFunc
 	done    chan struct{}
 	backups chan struct{} // one token for each backup being sent
+	asked   atomic.Bool   // for its report, since it last surveyed as the leader
 
 	mu            sync.Mutex
 	changed       chan struct{}

@@ -55,6 +55,8 @@ func (l *Ledger) serve(ctx context.Context, r roster) error {
 	etcd, err := etcdserver.NewServer(config.ServerConfig{
 		Name: l.cfg.Name, DataDir: l.disk.path(currentDir), PeerURLs: urls, PeerTLSInfo: l.net.etcdTLS(),
 		TickMs: heartbeatMs, ElectionTicks: electionTicks, PreVote: true,
+		// How far the database may trail the log, which is what makes an append durable. Its timer wakes an idle node.
+		BackendBatchInterval: time.Second,
 		// The entries for catching up stay in memory. A node that is further behind gets a whole copy.
 		SnapshotCount: 10_000, SnapshotCatchUpEntries: 1_000, MaxSnapFiles: 2, MaxWALFiles: 2,
 		AutoCompactionMode: "periodic", AutoCompactionRetention: 5 * time.Minute, // drops only old heads
@@ -137,7 +139,7 @@ func (m *member) catchUp() {
 // Heads are checked far more often, since a rotten one makes this copy skip appends that others apply.
 func (m *member) scrub() {
 	releasedAtBytes := int64(0)
-	for last := time.Now(); m.ctx.Err() == nil; sleep(m.ctx, runningPoll) {
+	for last := time.Now(); m.ctx.Err() == nil; sleep(m.ctx, untilPoll()) {
 		m.streams(m.ctx, math.MaxInt64)
 		if time.Since(last) > scrubEvery {
 			m.walk(func(string, Entry) error { return nil })
@@ -178,7 +180,7 @@ func (l *Ledger) watch(m *member) {
 			revision = now
 			l.update(func() { l.status.SizeBytes = m.etcd.Backend().SizeInUse() })
 		}
-		poll := runningPoll // Waking is most of what an idle node costs.
+		poll := untilPoll()
 		if unready != "" {
 			poll = leaderPoll
 		}

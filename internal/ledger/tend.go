@@ -8,17 +8,25 @@ import (
 
 const (
 	runningPoll = 250 * time.Millisecond
+	// A waiting node keeps asking for everyone's report, so the leader surveys when it has been asked.
+	// It also does this often, for a node that it can reach but that cannot reach it.
+	unaskedSurvey = 2 * time.Second
 	// stuckAfter ends a generation that elects nobody although every node answers.
 	stuckAfter = 15 * time.Second
 )
 
 var errLeft = errors.New("stopping, to compare disks with the other nodes")
 
+var firstPoll = time.Now()
+
+// untilPoll has all of a node's loops poll at the same instants. Waking is most of what an idle node costs.
+func untilPoll() time.Duration { return runningPoll - time.Since(firstPoll)%runningPoll }
+
 // tend runs beside a member. On the leader it admits waiting nodes; with no leader, it decides
 // whether to give up on this generation.
 func (l *Ledger) tend(m *member) {
-	lastLed := time.Now()
-	for ; m.ctx.Err() == nil; sleep(m.ctx, runningPoll) {
+	lastLed, lastSurvey := time.Now(), time.Time{}
+	for ; m.ctx.Err() == nil; sleep(m.ctx, untilPoll()) {
 		r, head, err := m.readRoster(m.ctx)
 		if err != nil {
 			continue // damage has ended the member already
@@ -29,8 +37,13 @@ func (l *Ledger) tend(m *member) {
 		}
 		switch m.etcd.Leader() {
 		case m.etcd.MemberID():
-			if err := l.admitWaiting(m, r, head); err != nil {
+			err := m.finishChange(m.ctx, r)
+			if err == nil && (l.asked.Swap(false) || time.Since(lastSurvey) > unaskedSurvey) {
+				lastSurvey, err = time.Now(), l.admitWaiting(m, r, head)
+			}
+			if err != nil {
 				l.cfg.Log.Debug("ledger: admission put off", "err", err)
+				lastSurvey = time.Time{}
 			}
 			if full {
 				l.handOver(m, r)
@@ -58,9 +71,6 @@ func (l *Ledger) tend(m *member) {
 // admitWaiting gives each waiting node's new ticket the seat of its old one. The roster was read
 // before the survey, so a stale report loses to any newer admission.
 func (l *Ledger) admitWaiting(m *member, r roster, head Head) error {
-	if err := m.finishChange(m.ctx, r); err != nil {
-		return err
-	}
 	rs := l.survey(m.ctx, r.peers())
 	for _, s := range r.Seats {
 		if asking := rs[s.Name]; asking.Phase == waiting && asking.Ticket != s.Ticket {
