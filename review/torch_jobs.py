@@ -40,7 +40,8 @@ def train(job, options):
         steps, gradient = audit.steps(job.steps), audit.gradient(job.gradient)
     for done in steps:
         job.step = done + 1
-        gradient(job.batch())
+        with job.around():
+            gradient(job.batch())
         job.update()
     held = hashlib.sha256()
     for each in model.state_dict().values():
@@ -96,6 +97,10 @@ class Run:
         self.note("drawn again")
         for each in "run", "spools":
             shutil.rmtree(self.root / each)
+
+    def warned(self, words):
+        """Whether the last start logged these."""
+        return any(words in log.read_text() for log in self.root.glob(f"{self.starts}-*.log"))
 
     def named(self):
         return sorted(each["host"] for each in self._ask("verdicts"))

@@ -1,5 +1,7 @@
 """What training scripts commonly do. It must neither change their bits nor hide a faulty chip."""
 
+from typing import ClassVar
+
 import torch
 import torch.distributed as dist
 from torch import nn
@@ -8,8 +10,8 @@ from torch.utils.checkpoint import checkpoint
 from torch.utils.data import DataLoader
 
 from .faulty_chips import HiddenFlipAfterRestart, HiddenFlipInShardsUpdate, ReplicaErrsInFirstUpdate
-from .job import Flip, Job
-from .same_bits import Same
+from .job import Flip, Job, innocents
+from .same_bits import OTHER_BITS, Same
 
 
 class LossAveragedBeforeUpdate(ReplicaErrsInFirstUpdate):
@@ -40,15 +42,51 @@ class WeightsOfASubclass(ReplicaErrsInFirstUpdate):
         return layers
 
 
-class LogitsLentToNumpy(HiddenFlipAfterRestart):
-    """The step works out an accuracy with NumPy, and writes nothing."""
+class CloneLentToNumpy(HiddenFlipAfterRestart):
+    """The step works out an accuracy with NumPy, in the way that the documents advise."""
 
     operator = "addmm"
 
     def gradient(self, batch):
         logits = self.model(batch)
-        logits.detach().cpu().numpy().argmax(1)
+        self.lent(logits.detach()).numpy().argmax(1)
         logits.square().mean().backward()
+
+    def lent(self, logits):
+        return logits.clone()
+
+
+class LogitsLentToNumpy(CloneLentToNumpy):
+    """The chip need not be named, since NumPy may have written. But the error must be found."""
+
+    def lent(self, logits):
+        return logits
+
+    def check(self, run):
+        whole, flipped = run.train(), run.train("r", "attempt-1-step-3")
+        if whole == flipped:
+            yield "the flip changed nothing, so this case is wrong"
+        if not flipped[0].startswith("finished"):
+            run.missed_its_aim = True  # a sample saw it first
+        elif "step 5 differs" not in run.verify("attempt-2-step-6")[0]:
+            yield "the proof did not stop at the corruption"
+        if "clean" in run.grades().values():
+            yield "a corruption is clean"
+        if run.verify("attempt-1-step-6", "w")[0] != "proved":
+            yield "the same steps without the flip were not proved"
+        yield from innocents(run, "r2")
+
+
+class LoudFlipInLentLogits(LogitsLentToNumpy):
+    """An operator that fails the screen names its chip, whoever has the memory later."""
+
+    options: ClassVar = {}
+
+    def fault(self, step, during):
+        if (self.host, step, during) == ("h2", 5, "train"):
+            return Flip("addmm", 30)
+
+    check = ReplicaErrsInFirstUpdate.check
 
 
 class Preconditioned(torch.optim.Optimizer):
@@ -85,8 +123,31 @@ class ListInOptimizerState(Job):
             yield "a corrupt checkpoint is clean"
 
 
-class Products(Same):
-    """Autograd takes another formula for these under any dispatch mode."""
+class Products(Job):
+    """Autograd takes another formula for these under any dispatch mode, so the job must be told.
+
+    It must get just the bits that a mode which does nothing gives, after a restart too.
+    """
+
+    idle = False
+
+    def around(self):
+        return Flip(None) if self.idle else super().around()
+
+    def check(self, run):
+        plain, audited = run.unaudited(), run.train()
+        if run.warned(OTHER_BITS) != (audited != plain):
+            yield "the warning and the bits disagree"
+        if run.train("r", "attempt-1-step-3") != audited:
+            yield "a restart changed the job"
+        for name in "attempt-1-step-3", "attempt-2-step-6":
+            run.verify(name)
+            if run.grades().get(f"{name}-verified") != "clean":
+                yield f"{name} is sound, and was not proved"
+        self.idle = True
+        if not audited[0].startswith("finished") or run.unaudited() != audited:
+            yield "the audit changed more than any mode does"
+        yield from innocents(run)
 
     def gradient(self, batch):
         self.model(batch).sigmoid().cumprod(1).prod(1).sum().backward()

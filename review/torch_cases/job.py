@@ -70,6 +70,10 @@ class Job:
         draws = torch.Generator().manual_seed(100 * self.step + self.rank)
         return torch.randn(8, 16, generator=draws)
 
+    def around(self):
+        """What the script has entered as it calls the marked function."""
+        return contextlib.nullcontext()
+
     def gradient(self, batch):
         self.model(batch).square().mean().backward()
 
