@@ -62,3 +62,16 @@ Writing the test for other kernels showed an older flaw: a reopened case that en
 Under HSDP the norm is summed within a host, so the culprit was then given another total than its replicas, and had no vote. But it
 had sent a wrong part while all that it was given was still the same. The vote is now held again on those first turns alone. That is the rule that gradients
 always had, and it goes through the same guards: the same course, PyTorch's own operators, and other numbers for untried ones. Its neighbour sent the right part, and is acquitted.
+
+## Errors that cancel in the screen
+
+One of 16 drills written from the scenario format had `op = "cancel"` add and subtract 1 or more in a weight's gradient, and the job finished as `screened`.
+We took it for the tolerance of bfloat16. It was the weights: with signs alone, two equal errors in one tile cancel half the time, however large they are.
+That is also what a swap of two values looks like. The weights now have 64 different sizes from 7/8 to 1, which costs no time, and the bound still holds since none is above 1.
+
+| pairs of errors missed, of 400 (`test_two_large_errors_in_one_tile_seldom_cancel`) | bfloat16 | float32 |
+|---|---|---|
+| signs | 200 | 200 |
+| **signs and sizes** | 24 | 0 |
+
+A wider range would separate the weights more in bfloat16, but each single error counts only by its weight. We did not try others.

@@ -344,3 +344,23 @@ def test_a_huge_value_does_not_hide_behind_its_own_rounding(dtype):
 def test_an_unknown_level_is_refused():
     with pytest.raises(ValueError, match="must be one of light"):
         Screen("most")
+
+
+@pytest.mark.parametrize("dtype", DTYPES)
+@pytest.mark.parametrize("second", [1, -1])
+def test_two_large_errors_in_one_tile_seldom_cancel(dtype, second):
+    class Pair(TorchDispatchMode):
+        def __torch_dispatch__(self, func, types, args=(), kwargs=None):
+            result = func(*args, **(kwargs or {}))
+            result[3, 5] += 2048
+            result[3, 9] += 2048 * second
+            return result
+
+    a, b, screen = random(64, 64, dtype=dtype), random(64, 64, dtype=dtype), Screen()
+    missed = 0
+    for _ in range(200):
+        with Pair(), screen:
+            a @ b
+        missed += not screen.finish().findings
+    # In bfloat16 two weights may be closer than the rounding of such large values.
+    assert missed <= (30 if dtype == torch.bfloat16 else 0)

@@ -194,11 +194,12 @@ class Screen(TorchDispatchMode):
         return wrong
 
     def _signs_on(self, device: torch.device) -> Tensor:
-        """New in each step, so errors that cancel in one checksum do not cancel for ever."""
+        """New in each step. No two are of one size, or two equal errors would often cancel."""
         if device not in self._signs:
             generator = torch.Generator(device).manual_seed(self._random.getrandbits(63))
             coins = torch.randint(2, (TILE,), generator=generator, device=device)
-            self._signs[device] = coins.float() * 2 - 1
+            sizes = 1 - torch.randperm(TILE, generator=generator, device=device) / (8 * TILE)
+            self._signs[device] = (coins.float() * 2 - 1) * sizes.float()
         return self._signs[device]
 
     def _note(self, func: Any, kind: str, wrong: Tensor) -> None:
