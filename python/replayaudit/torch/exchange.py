@@ -164,10 +164,13 @@ class Sums:
 
     def received(self, call: Collective) -> None:
         if self._covers(call) and call.scale:
-            share = call.scale / (call.size if call.pattern == "reduce" else 1)
             with unwatched():
                 for tensor in call.received:
-                    self._books[call.group][0] -= _fold(tensor.detach().reshape(1, -1))[0] * share
+                    own = tensor.detach().reshape(1, -1)
+                    if call.pattern == "reduce":  # `Balance` shows that all got the same
+                        share = -(-tensor.numel() // (_BUCKETS * call.size)) * _BUCKETS
+                        own = own[:, call.index * share :][:, :share]
+                    self._books[call.group][0] -= _fold(own)[0] * call.scale
 
     def wrong(self) -> Print:
         """A collective. On a GPU it does not wait."""
