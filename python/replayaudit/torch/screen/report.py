@@ -19,11 +19,12 @@ class Level:
 LEVELS = {
     "light": Level(products=0.25, attention=0.25, others=0.25),
     "products": Level(products=1, attention=0, others=0),
-    "standard": Level(products=1, attention=0.25, others=1),
+    "standard": Level(products=1, attention=1 / 16, others=1),
+    "thorough": Level(products=1, attention=0.25, others=1),
     "full": Level(products=1, attention=1, others=1),
 }
 
-#: Alone it costs under 5% at width 8,192 on a CPU. The whole audit costs more; see docs/pytorch.md.
+#: The widest that keeps the whole audit under 5% at width 8,192 on a CPU; see docs/pytorch.md.
 DEFAULT_LEVEL = "standard"
 
 
