@@ -2,9 +2,14 @@
 
 import pytest
 import torch
+import torch.distributed as dist
+from ranks import on_ranks
 
 from replayaudit.exact.kernels import INSTRUCTION_SETS
 from replayaudit.torch import folds, memory, prints, wide
+from replayaudit.torch.exchange import Sums
+from replayaudit.torch.watch import Watch
+from standin import gloo
 
 
 @pytest.fixture(autouse=True)
@@ -67,3 +72,22 @@ def test_scratch_is_used_again_but_never_while_a_view_of_it_lives(monkeypatch):
     assert torch.equal(tail, original[-2:])
     assert memory.scratch_copy(original * 2).data_ptr() == address
     assert len(memory._spares) == 2
+
+
+def sum_wrongly(rank, coordinator, size, places):
+    gloo.connect(coordinator, rank, 3)
+    verdicts = []
+    for place in places:
+        values, watch = torch.randn(size), Watch(None, Sums(torch.device("cpu")))
+        with watch:
+            dist.all_reduce(values)
+        values[place] += 1
+        watch.land()
+        verdicts.append(bool(watch.sums.wrong()))
+    return verdicts
+
+
+@pytest.mark.parametrize("size", [5, 7 * 4096 + 5])
+def test_a_sum_that_all_got_wrong_is_seen_in_every_ranks_part(size):
+    places = [slice(0), 0, size // 2, -1]
+    assert on_ranks(3, sum_wrongly, size, places) == [[False, True, True, True]] * 3
