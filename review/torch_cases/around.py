@@ -141,7 +141,7 @@ class ClampOfOneShardDroppedBeforeProof(ClampDroppedBeforeProof):
 
 
 class WeightsCastForValidation(Stages):
-    """One stage is cast down and back, to its old address. An allocator often gives that at once."""
+    """One stage is cast down and back, to its old address. Allocators often give that at once."""
 
     options: ClassVar = {"deadline_s": 30}  # for which the others wait, if that one is refused
 

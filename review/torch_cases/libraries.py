@@ -67,4 +67,16 @@ class Pretrained(Same):
 
 
 class PretrainedReplicaErrsInUpdate(ReplicaErrsInFirstUpdate, Pretrained):
+    """As loaded, the weights are mapped from a file, and then an update names nobody."""
+
     at = 4
+
+    def layers(self):
+        model = super().layers()
+        for each in model.parameters():
+            each.data = each.data.clone()
+        return model
+
+
+class HiddenFlipInPretrained(HiddenFlipAfterRestart, Pretrained):
+    operator = "rsqrt"
