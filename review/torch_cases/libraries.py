@@ -9,7 +9,7 @@ from torch.distributed import pipelining
 from transformers import LlamaConfig, LlamaForCausalLM
 
 from .faulty_chips import HiddenFlipAfterRestart, ReplicaErrsInFirstUpdate
-from .job import Job
+from .job import Flip, Job
 from .same_bits import Same
 
 
@@ -79,4 +79,6 @@ class PretrainedReplicaErrsInUpdate(ReplicaErrsInFirstUpdate, Pretrained):
 
 
 class HiddenFlipInPretrained(HiddenFlipAfterRestart, Pretrained):
-    operator = "rsqrt"
+    def fault(self, step, during):
+        if (self.host, step, during) == ("r2", 5, "train"):
+            return Flip("sum", 22)
