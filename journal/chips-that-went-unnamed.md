@@ -13,6 +13,10 @@ With no excuse for an unfinished or tainted job, seeds 1 to 40 failed five times
 inside a sum that comes back, one a shard that changed in step 1, and one a job on samples alone that applied errors. None named a healthy chip.
 We had expected lost cases and stuck repairs. But few draws crash inside a hearing, and the drill hides a stuck repair by replacing the host.
 
+With the limits written in, and the changes below up to 62c560d, `python review/llamas.py 41-64` passed 23 of 24 and named no healthy chip. **Seed 48 still fails:** a shard of the
+gradient changes in step 1 of every attempt, so the job is refused each time, with the chip pointed at but not named. That is the price of
+[step 1's test for writes past the dispatcher](what-a-tape-cannot-show.md#what-drawn-drills-found-next), and we found no evidence that tells the two apart.
+
 ## A fault inside a sum
 
 | option, all on paper but the last | why not |
@@ -65,7 +69,7 @@ always had, and it goes through the same guards: the same course, PyTorch's own 
 
 ## Errors that cancel in the screen
 
-One of 16 drills written from the scenario format had `op = "cancel"` add and subtract 1 or more in a weight's gradient, and the job finished as `screened`.
+A drill written from the scenario format had `op = "cancel"` add and subtract 1 or more in a weight's gradient, and the job finished as `screened`.
 We took it for the tolerance of bfloat16. It was the weights: with signs alone, two equal errors in one tile cancel half the time, however large they are.
 That is also what a swap of two values looks like. The weights now have 64 different sizes from 7/8 to 1, which costs no time, and the bound still holds since none is above 1.
 
