@@ -41,3 +41,9 @@ a host that was already named.
 At 973a6a3, on 8 busy cores, 2,120 faults broke no promise. After a heal, clean moved within 11.1 s and a node served within 8.2 s.
 A leader's death added at most 1.1 s. One drill failed all the same (seed 13, on 5 nodes): an agent that started while its disk was full exited.
 It now waits for the disk (2746a10). We ran that seed again, and not the whole campaign.
+
+## A third campaign
+
+The next one was stopped after 18 drills, as one had [found a hang](starved-cores.md#a-real-hang). With that fixed, at 6453915, we ran all of it:
+`make chaos CHAOS='-parallel 3'` on 4 cores of a busy Xeon, in 20 minutes. All 32 drills passed, and 2,072 faults broke no promise.
+After a heal, clean moved within 12.4 s and a node served within 14.8 s. A leader's death added at most 1.4 s.

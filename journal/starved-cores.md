@@ -25,7 +25,21 @@ have stood within 0.3 s. That cannot see a wait that is added after the election
 
 ## The heal
 
-[Earlier misses](hunting-hangs.md#the-18-s-heal), of up to 28 s, were mostly jobs that restarted several times in a row. We starved it harder: four drills on 2 cores, where each needs more than one.
+We had put the [earlier misses](hunting-hangs.md#the-18-s-heal), of up to 28 s, down to jobs that restarted several times in a row. We now found two more causes.
+
+### A real hang
+
+With three drills on 4 cores, at 88fc390, one of 18 took 32.6 s (seed 11, on 5 nodes). The service was well, and the job stood still. A host had lost power
+after the stand-in's coordinator gave out the addresses and before it called its neighbours. They waited 30 s for that call. A busy machine
+widens this window. It may have been behind some of the earlier misses, whose logs are gone.
+
+Each rank now keeps its line to the coordinator until it has its links, and if one hangs up sooner the coordinator hangs up on all (6453915).
+The new test fails without that. A machine that falls silent in that window, and closes nothing, still costs 30 s.
+[The whole campaign](chaos.md#a-third-campaign) then passed. Timing is real, so it is the test that shows the fix, and not the seed.
+
+### A starved drill
+
+Before that we had starved it harder: four drills on 2 cores, where each needs more than one.
 All four that ended failed, with 135 to 205 s from a heal to a clean checkpoint. The nodes elected leader after leader and kept none.
 
 That looked like a fault of the ledger. **It was the drill.** Its one process holds the readers and the proxies between the nodes. When it falls behind, reads time out,
