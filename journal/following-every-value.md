@@ -69,6 +69,17 @@ The graph had cost namings too. Averaging the loss before the update gave each r
 And `logits.numpy()` for an accuracy puts a faulty chip's wrong bits into its course. We kept that: only a print taken as the memory is lent
 could show that NumPy wrote nothing, and that takes patching `Tensor.numpy` (on paper).
 
+## A second review looked beside the step
+
+It found no more holes in the course, but three healthy chips named by what a script does *around* it. A `FlopCounterMode` around the call popped our
+mode as it left. A weight cast down and back got its old address again, so we now compare storages. And we had just let replicas write through `.data`, for
+validations with averaged weights, without putting that in the course. The guard now fingerprints the state at the first such write, and only a changed bit counts.
+
+Its worse findings were `clean` checkpoints that did not give the job back. The arithmetic was right, but the files lacked something: the strides of a
+fused optimizer's moments, gradients that awaited an update, state that belongs to no weight, a module's extra state, or a second optimizer's moments. Others
+could not be loaded at all, over a learning rate from NumPy or shards in `extra`. Our tests had only restarted jobs that we wrote ourselves. Each is now saved or
+refused, and every checkpoint unpacks its own settings before it is written.
+
 ## What we found on the way
 
 `weight.data` within an update raised a `TypeError` from our dispatch mode, so many hand-written optimizers could not be audited at all.

@@ -94,7 +94,9 @@ class Audit:
         )
         self._stepper.tally_state()
         self._due = False  # the step has begun, and its gradient is still to come
+        self._depth = 0  # a subclass's step may call its parent's, which runs the hooks too
         for each in optimizers:
+            each.register_step_pre_hook(self._stepping)
             each.register_step_post_hook(self._stepped)
 
     @property
@@ -157,8 +159,13 @@ class Audit:
             raise preflight.SetupError("the audit would turn torch.compile off; leave it out")
         return audited
 
+    def _stepping(self, *_: Any) -> None:
+        self._depth += 1
+
     def _stepped(self, optimizer: Optimizer, *_: Any) -> None:
-        if self._stepper.update and self._stepper.update.stepped(optimizer):
+        self._depth -= 1
+        update = self._stepper.update
+        if update and not self._depth and update.stepped(optimizer):
             self._stepper.close_update()
 
     @contextlib.contextmanager

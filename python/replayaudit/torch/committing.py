@@ -85,7 +85,7 @@ class Committer:
         self._first_step = self.crew.step
 
     def close_update(self) -> None:
-        if self.update:
+        if self.update and not self.update.closed:
             self.update.close()
             self.guard.protect(self._state.tensors().values())
             self.guard.lenient = not self.replicas.too_few
@@ -100,7 +100,6 @@ class Committer:
         inputs = combine([*self.held, *run.gradients])
         context, screen = self._beneath(step, "update"), self._update_screen if tape else None
         self.guard.protect([])
-        self.guard.touched = False
         redone, tape = bool(tape), tape or self._trial_tape()
         self.update = Update(self._state, context, inputs, tape, screen, step == 1, redone)
 
@@ -111,8 +110,9 @@ class Committer:
         crew, update = self.crew, self.update
         demand_switches(self._switches)
         self.held = [fingerprint(tensor) for tensor in self._state.tensors().values()]
+        touched = self.guard.touched(self.held)
         if update:
-            update.reached(self.held)
+            update.reached(self.held, touched)
         earlier = self._doubt_update(waiting)
         if update and (crew.step == self._first_step or self._sampling.at(crew.step)):
             tape = update.watch.tape if update.redone else None
@@ -136,7 +136,7 @@ class Committer:
             if "replicas" not in reasons:
                 self.replicas.agreed_on(update.watch.kernels)
             if reasons and not self.steward.quiet:
-                refuse(crew, MISPLACED_WRITE if self.guard.touched else "")
+                refuse(crew, MISPLACED_WRITE if touched else "")
                 self._spoiled |= self._examine_update(update.watch, earlier, reasons).spoiled
                 state = self._count(Doubts(), Doubts())[1]  # which a repair changes
             self._spoiled |= bool(reasons) and self.steward.quiet
@@ -144,6 +144,7 @@ class Committer:
         elif crew.lineage.state not in ("", state):
             refuse(crew, "the weights or the optimizer's state are not those that were voted")
         crew.lineage.state = state
+        self.guard.protect(self._state.tensors().values())
         return doubts, _reasons(sums, "gradient")
 
     def _count(self, update: Doubts, gradient: Doubts) -> tuple[dict[str, int], str]:

@@ -29,6 +29,7 @@ class _Storage:
     alive: StorageWeakRef  #: keeps its address from being used for another storage
     node: int = _NOTHING  #: what last put bytes there
     known: list[Span] = field(default_factory=list)  #: the bytes that its node accounts for
+    foreign: bool = False  #: bytes were read that no node accounted for
     writes: int = 0  #: by operators in place
 
 
@@ -77,6 +78,10 @@ class Flow:
             self._storage(tensor).writes += 1
         return result
 
+    def took_in(self, tensor: Tensor) -> bool:
+        """Whether it read what this tensor held before the work began."""
+        return _has_storage(tensor) and self._storage(tensor).foreign
+
     def writes_to(self, tensor: Tensor) -> int:
         return self._storage(tensor).writes if _has_storage(tensor) else 0
 
@@ -104,6 +109,7 @@ class Flow:
         if not (exposed or gaps(storage.known, span_of(tensor))):
             return storage.node
         self.exposed |= exposed
+        storage.foreign = True
         dense = is_dense(tensor)
         node = self._node(None, [], bytes_of(tensor, span_of(tensor)) if dense else tensor)
         if dense and not exposed:

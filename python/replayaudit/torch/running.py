@@ -1,7 +1,7 @@
 """The two halves of a step on one chip: the gradient, which can be run again, and the update."""
 
 import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -26,7 +26,7 @@ from replayaudit.torch.replaying import Beneath
 from replayaudit.torch.screen import Screen
 from replayaudit.torch.state import State, prints_of, versions
 from replayaudit.torch.tape import Tape, play
-from replayaudit.torch.watch import MISPLACED_WRITE, UpdateWatch, Watch
+from replayaudit.torch.watch import MISPLACED_WRITE, UpdateWatch, Watch, demand_on_top
 
 
 @dataclass(slots=True)
@@ -90,6 +90,12 @@ class Gradient:
         args, kwargs = self.batch.again()
         with _disable_current_modes():
             self._function(*args, **kwargs)
+
+    def carried(self, watch: Watch) -> list[Print]:
+        """Not all 0 if a run added to gradients that were applied, which no checkpoint holds."""
+        kept = (each for each in self._gradients if each and watch.flow.took_in(local(each[0])))
+        with unwatched():
+            return [] if self._state.pending else [local(was).any() for _, was in kept]
 
     def outputs(self) -> list[Tensor]:
         """All that the last run left for training to go on with."""
@@ -168,25 +174,28 @@ class Update:
                 tape.load(local(tensor))
         self.flag: Print = 0
         self._to_step = set(map(id, state.optimizers))
-        self._versions: list[tuple[int, int]] | None = None
+        self._versions: Sequence[object] | None = None
         self._modes = contextlib.ExitStack()
         for mode in (context, self._care(), screen or contextlib.nullcontext(), self.watch):
             self._modes.enter_context(mode)
 
     def stepped(self, optimizer: torch.optim.Optimizer) -> bool:
         """Returns whether that was the last one."""
-        if id(optimizer) not in self._to_step or self._versions is not None:
+        if id(optimizer) not in self._to_step or self.closed:
             raise RuntimeError("step each optimizer at most once after each audited gradient")
         self._to_step.remove(id(optimizer))
         return not self._to_step
 
+    @property
+    def closed(self) -> bool:
+        return self._versions is not None
+
     def close(self) -> None:
         """Ends the update, also one that the job skipped."""
-        if self._versions is not None:
-            return
+        demand_on_top(self.watch)
         self._modes.close()
         state, tensors = self._state, list(self._state.tensors().values())
-        self._versions = versions(tensors)
+        self._versions, state.pending = versions(tensors), bool(self._to_step)
         self.watch.land()
         flow, began, self._began = self.watch.flow, self._began, []
         # A dispatch mode sees only its own thread.
@@ -197,12 +206,12 @@ class Update:
         if self._screen:
             self.flag = self._screen.flag()
 
-    def reached(self, held: list[Print]) -> None:
+    def reached(self, held: list[Print], touched: bool) -> None:
         """Takes the prints of the state as it is now, after its use, for the update's result."""
         tensors = list(self._state.tensors().values())
         if versions(tensors) != self._versions:
             raise RuntimeError(MISPLACED_WRITE)
-        self.watch.flow.output(tensors)  # NumPy may have had them since
+        self.watch.flow.output(tensors, "touched" * touched)  # also, NumPy may have had them since
         self.watch.made(held)
 
     def again(self) -> list[Print]:

@@ -7,6 +7,7 @@ import warnings
 from pathlib import Path
 from typing import Any, cast
 
+import numpy as np
 import torch
 import torch.distributed.checkpoint as dcp
 import xxhash
@@ -21,11 +22,21 @@ from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Checkpoint, File, Lineage
 from replayaudit.files import sync_folder, write_file
 from replayaudit.torch.group import GlooGroup
+from replayaudit.torch.preflight import refuse
 from replayaudit.torch.prints import Print, combine, fingerprint, local
 from replayaudit.torch.state import State, prints_of, resolved
 
 _METADATA = ".metadata"
 _DAMAGE = (OSError, RuntimeError, ValueError, KeyError, EOFError, pickle.UnpicklingError)
+_MOST_GPUS = 128
+#: What it takes to unpickle NumPy's numbers and arrays. A schedule often leaves one.
+_NUMPY: list[Any] = [
+    np.dtype,
+    np.ndarray,
+    np.float64().__reduce__()[0],
+    np.zeros(0).__reduce__()[0],
+]
+_NUMPY += [type(np.dtype(code)) for code in "?bBhHiIlLefd"]
 
 log = logging.getLogger("replayaudit")
 
@@ -48,6 +59,7 @@ def save(
     """
     blob, group = io.BytesIO(), cast(GlooGroup, crew.group)
     torch.save([rest, state.layout()], blob)
+    refuse(crew, _cannot_unpack(blob.getvalue(), state.device))
     own = {f"rank.{crew.rank}": torch.frombuffer(bytearray(blob.getvalue()), dtype=torch.uint8)}
     # Each rank's own buffers are in its blob. These are for those who load only the model.
     spare = {f"model.{name}": buffer for name, buffer in rest["buffers"].items()}
@@ -82,7 +94,7 @@ def load(crew: Crew, state: State, path: Path) -> tuple[Lineage, str]:
         stored: Any = dcp.FileSystemReader(path).read_metadata().state_dict_metadata[key]
         blob = torch.empty(stored.size, dtype=torch.uint8, device="cpu")
         _load_into({key: blob}, path)
-        rest, layout = torch.load(io.BytesIO(blob.numpy().tobytes()), _here, weights_only=True)
+        rest, layout = _unpack(blob.numpy().tobytes(), state.device)
         state.set_layout(layout)
         _load_into(state.tensors(), path)
         rests = draw(crew.rank, rest_print(rest))
@@ -94,9 +106,22 @@ def load(crew: Crew, state: State, path: Path) -> tuple[Lineage, str]:
     return checkpoint.read_lineage(path), problem
 
 
-def _here(storage: Any, location: str) -> Any:
+def _unpack(blob: bytes, device: torch.device) -> Any:
     """The rank that wrote a tensor may have had another of its host's GPUs."""
-    return storage.cuda() if location.startswith("cuda") else storage
+    here = {f"cuda:{index}": str(device) for index in range(_MOST_GPUS)}
+    with torch.serialization.safe_globals(_NUMPY):
+        return torch.load(io.BytesIO(blob), here, weights_only=True)
+
+
+def _cannot_unpack(blob: bytes, device: torch.device) -> str:
+    try:
+        _unpack(blob, device)
+    except _DAMAGE as error:
+        return (
+            "a restart could not load the optimizer's settings or `extra`; keep to tensors, arrays "
+            f"and plain values, or call torch.serialization.add_safe_globals. {error}"
+        )
+    return ""
 
 
 def _load_into(tensors: dict[str, Tensor], path: Path) -> None:

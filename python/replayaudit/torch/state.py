@@ -11,6 +11,7 @@ import torch
 from torch import Tensor, nn
 from torch.amp.grad_scaler import GradScaler
 from torch.distributed.tensor import DTensor
+from torch.multiprocessing.reductions import StorageWeakRef
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
 from torch.utils._pytree import tree_leaves, tree_map, tree_map_only
@@ -39,6 +40,10 @@ class State:
                 "the optimizer must train the model's own parameters; shard the model first, "
                 "then make the optimizer, then the audit"
             )
+        if len(set(map(id, trained))) < len(trained):
+            raise ValueError("a weight is trained twice; give each to one optimizer, once")
+        #: The last step skipped an update, so the next may add to its gradients.
+        self.pending = False
         self.device = local(named[0][1]).device
 
     def tensors(self) -> dict[str, Tensor]:
@@ -101,6 +106,13 @@ class State:
             "chance": self.chance(),
             "buffers": {name: local(each).clone() for name, each in self.buffers().items()},
             "settings": copy.deepcopy(self.settings()),
+            "gradients": {
+                name: local(p.grad).clone()
+                for name, p in self.parameters.items()
+                if self.pending and p.grad is not None
+            },
+            "counts": copy.deepcopy([_of_no_weight(each) for each in self.optimizers]),
+            "modules": [copy.deepcopy(each.get_extra_state()) for each in self._stateful()],
             "extra": {n: copy.deepcopy(each.state_dict()) for n, each in self._extra.items()},
         }
 
@@ -112,19 +124,39 @@ class State:
         for optimizer, groups in zip(self.optimizers, rest["settings"], strict=True):
             for group, settings in zip(optimizer.param_groups, groups, strict=True):
                 group.update(settings)
+        for optimizer, counts in zip(self.optimizers, rest["counts"], strict=True):
+            optimizer.state.update(counts)
+        for module, kept in zip(self._stateful(), rest["modules"], strict=True):
+            module.set_extra_state(kept)
+        for name, values in rest["gradients"].items():
+            gradient = self.parameters[name].grad = torch.zeros_like(self.parameters[name])
+            local(gradient).copy_(values)
+        self.pending = bool(rest["gradients"])
         self.set_buffers(rest["buffers"])
         self.set_chance(rest["chance"])
 
     def set_buffers(self, values: Mapping[str, Tensor]) -> None:
         for name, buffer in self.buffers().items():
-            local(buffer).detach().copy_(values[name])
+            value = values.get(name)  # None for a cache that was made since
+            if value is not None and value.shape == local(buffer).shape:
+                local(buffer).detach().copy_(value)
+            elif value is not None:
+                buffer.data = value.clone()
 
     def layout(self) -> dict[str, dict[str, Any]]:
         """The optimizers' state with its tensors described. They make it only as they step."""
 
         def describe(tensor: Tensor) -> Any:
             sharded = isinstance(tensor, DTensor)
-            return {_DESCRIBED: (sharded, list(tensor.shape), tensor.dtype, tensor.is_cpu)}
+            return {
+                _DESCRIBED: (
+                    sharded,
+                    list(tensor.shape),
+                    tensor.stride(),
+                    tensor.dtype,
+                    tensor.is_cpu,
+                )
+            }
 
         return {
             name: tree_map_only(Tensor, describe, dict(entries))
@@ -138,15 +170,20 @@ class State:
         def make(parameter: Tensor, value: Any) -> Any:
             if not described(value):
                 return value
-            sharded, shape, dtype, on_cpu = value[_DESCRIBED]
+            sharded, shape, strides, dtype, on_cpu = value[_DESCRIBED]
             if sharded:
                 return torch.zeros_like(parameter, dtype=dtype)
-            return torch.zeros(shape, dtype=dtype, device="cpu" if on_cpu else self.device)
+            device = "cpu" if on_cpu else self.device  # a fused optimizer goes by the strides
+            return torch.empty_strided(shape, strides, dtype=dtype, device=device).zero_()
 
         for name, parameter, entries in self._optimizer_state(create=True):
             entries.update(
                 tree_map(partial(make, parameter), layout.get(name, {}), is_leaf=described)
             )
+
+    def _stateful(self) -> list[nn.Module]:
+        modules = (module for model in self._inner for module in model.modules())
+        return [m for m in modules if type(m).get_extra_state is not nn.Module.get_extra_state]
 
     def _optimizer_leaves(self) -> Iterator[tuple[str, Any]]:
         for name, _, entries in self._optimizer_state():
@@ -162,11 +199,15 @@ class State:
         ]
 
 
+def _of_no_weight(optimizer: Optimizer) -> dict[Any, Any]:
+    return {key: each for key, each in optimizer.state.items() if not isinstance(key, Tensor)}
+
+
 def _leaves(name: str, value: Any) -> Iterator[tuple[str, Any]]:
     if type(value) in (dict, list, tuple):
         for key in sorted(value, key=str) if type(value) is dict else range(len(value)):
             yield from _leaves(f"{name}.{key}", value[key])
-    elif value is None or isinstance(value, Tensor | int | float | str):
+    elif value is None or isinstance(value, Tensor | int | float | str | np.number):
         yield name, value
     else:
         raise TypeError(
@@ -179,7 +220,7 @@ def prints_of(value: Any) -> list[Print]:
     """Covers the tensors and plain values in nested lists and mappings."""
     if isinstance(value, Tensor):
         return [fingerprint(value)]
-    if isinstance(value, np.ndarray):
+    if isinstance(value, np.ndarray | np.generic):
         return [draw(value.tobytes())]
     if isinstance(value, Mapping):
         return [each for key in sorted(value, key=str) for each in prints_of(value[key])]
@@ -194,9 +235,9 @@ def resolved(prints: list[Print]) -> list[Print]:
     return prints
 
 
-def versions(tensors: Sequence[Tensor]) -> list[tuple[int, int]]:
-    """Numbers that change when one of these tensors is written in place, or given other data."""
-    return [(tensor._version, local(tensor).data_ptr()) for tensor in tensors]
+def versions(tensors: Sequence[Tensor]) -> list[tuple[int, StorageWeakRef]]:
+    """These change when one of the tensors is written in place, or given other memory."""
+    return [(each._version, StorageWeakRef(local(each).untyped_storage())) for each in tensors]
 
 
 def _plain(name: str) -> str:

@@ -9,7 +9,11 @@ from typing import Any
 import torch
 from torch import Tensor
 from torch._ops import OpOverload
-from torch.utils._python_dispatch import TorchDispatchMode, is_traceable_wrapper_subclass_type
+from torch.utils._python_dispatch import (
+    TorchDispatchMode,
+    _get_current_dispatch_mode,
+    is_traceable_wrapper_subclass_type,
+)
 
 from replayaudit.torch import exchange, origins
 from replayaudit.torch.exchange import Balance, Collective, Sums
@@ -21,6 +25,7 @@ from replayaudit.torch.prints import (
     fingerprint,
     is_wrapper,
     local,
+    resolve,
     tensors_in,
     unwatched,
 )
@@ -240,13 +245,20 @@ class Guard(TorchDispatchMode):
 
     def __init__(self) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self._storages: set[int] = set()
-        self.touched = False
         #: Replicas may swap weights in and out for a validation, since they vote on the outcome.
         self.lenient = False
+        self.protect([])
 
     def protect(self, tensors: Iterable[Tensor]) -> None:
-        self._storages = {local(tensor).untyped_storage()._cdata for tensor in tensors}
+        self._tensors = list(tensors)
+        self._storages = {local(each).untyped_storage()._cdata for each in self._tensors}
+        self._untouched: list[Print] = []
+
+    def touched(self, held: list[Print]) -> bool:
+        """Whether writes that it let by have left other bits, given the prints as they are now."""
+        if self._untouched:
+            resolve(self._untouched, held)
+        return bool(self._untouched) and self._untouched != held
 
     def __torch_dispatch__(
         self, func: OpOverload, types: Any, args: Any = (), kwargs: Any = None
@@ -257,10 +269,19 @@ class Guard(TorchDispatchMode):
         mutable = func._schema.is_mutable
         for each in roles(func, args, kwargs)[1] if mutable else exchange.filled_by(func, args):
             if each.layout == torch.strided and each.untyped_storage()._cdata in self._storages:
-                self.touched = True
                 if not self.lenient:
                     raise RuntimeError(MISPLACED_WRITE)
+                self._untouched = self._untouched or [fingerprint(t) for t in self._tensors]
         return func(*args, **kwargs)
+
+
+def demand_on_top(mode: TorchDispatchMode) -> None:
+    """Modes leave in the order in which they came, so one that straddles ours would remove it."""
+    if _get_current_dispatch_mode() is not mode:
+        raise RuntimeError(
+            "a dispatch mode, such as FlopCounterMode, is around the audited function or "
+            "optimizer.step; enter it inside that function"
+        )
 
 
 def _with_shapes(func: OpOverload, args: Any, kwargs: dict[str, Any]) -> str:
