@@ -82,6 +82,7 @@ class Committer:
         self._gradient_record = Record([], [], 0, 0, 0, False)
         self._reopened: list[Claim] = []
         self._spoiled = False
+        self._misuse = ""  # what this rank's script did wrong; all ranks say so at the tally
         self._first_step = self.crew.step
 
     def close_update(self) -> None:
@@ -119,6 +120,8 @@ class Committer:
             self._cross_check(earlier, tape, TAPED_UPDATE, crew.step)
         doubts = doubt()
         sums, state = self._count(earlier, doubts)
+        if sums["misuse"]:
+            refuse(crew, self._misuse)
         changed = not update and crew.lineage.state not in ("", state)
         if changed or any(sums[f"update {name}"] for name in ("alarms", "disputes", "replicas")):
             with careful():  # the state is still there, so a wrong print of it is no dissent
@@ -151,7 +154,11 @@ class Committer:
         """Also returns the fingerprint of the whole job's state."""
         state = draw(self.crew.rank, combine(self.held))
         sums = self.steward.count(
-            b"", state=state, **update.fields("update"), **gradient.fields("gradient")
+            b"",
+            state=state,
+            misuse=bool(self._misuse),
+            **update.fields("update"),
+            **gradient.fields("gradient"),
         )
         return sums, f"{sums['state']:016x}"
 

@@ -26,7 +26,7 @@ from replayaudit.torch.replaying import Beneath
 from replayaudit.torch.screen import Screen
 from replayaudit.torch.state import State, prints_of, versions
 from replayaudit.torch.tape import Tape, play
-from replayaudit.torch.watch import MISPLACED_WRITE, UpdateWatch, Watch, demand_on_top
+from replayaudit.torch.watch import MISPLACED_MODE, MISPLACED_WRITE, UpdateWatch, Watch, is_on_top
 
 
 @dataclass(slots=True)
@@ -192,7 +192,8 @@ class Update:
 
     def close(self) -> None:
         """Ends the update, also one that the job skipped."""
-        demand_on_top(self.watch)
+        if not is_on_top(self.watch):
+            raise RuntimeError(MISPLACED_MODE)
         self._modes.close()
         state, tensors = self._state, list(self._state.tensors().values())
         self._versions, state.pending = versions(tensors), bool(self._to_step)

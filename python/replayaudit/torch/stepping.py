@@ -16,7 +16,7 @@ from replayaudit.torch import fusing
 from replayaudit.torch.committing import Committer, Doubts
 from replayaudit.torch.disputes import Statement, TapeInquest
 from replayaudit.torch.mending import MAX_MENDS, mend
-from replayaudit.torch.preflight import SetupError, refuse, rehearse, warn_of_other_bits
+from replayaudit.torch.preflight import refuse, rehearse, warn_of_other_bits
 from replayaudit.torch.prints import Print, Slip, careful
 from replayaudit.torch.replaying import Beneath, Player
 from replayaudit.torch.running import Gradient, Run
@@ -24,7 +24,7 @@ from replayaudit.torch.settings import TorchSettings, free_memory_bytes
 from replayaudit.torch.state import State, prints_of, resolved
 from replayaudit.torch.tape import Tape
 from replayaudit.torch.trail import Trail
-from replayaudit.torch.watch import Watch, demand_on_top
+from replayaudit.torch.watch import MISPLACED_MODE, Watch, is_on_top
 
 #: Unless `replay_share` asks for more, a sample is this share of one step's operators.
 SAMPLED_STRETCH = 1 / 8
@@ -48,7 +48,7 @@ class Stepper(Committer):
             self._kept = []
             self._respond(inquest.close(), repairable=True)
         self.crew.board.turn_page()
-        demand_on_top(self.guard)
+        self._misuse = "" if is_on_top(self.guard) else MISPLACED_MODE
         self.guard.lenient = False  # a second run must find the same weights
         fusing.end_step()
         step = self.crew.step + bool(self.update)
@@ -142,7 +142,7 @@ class Stepper(Committer):
 
         def doubt() -> Doubts:
             if any(carried):
-                raise SetupError("zero the gradients after each update")
+                self._misuse = "zero the gradients after each update"
             if screen:
                 self.report = screen.finish()
                 for finding in self.report.findings[:1]:

@@ -36,6 +36,10 @@ MISPLACED_WRITE = (
     "the weights or the optimizer's state changed where the audit cannot check it; "
     "change them only between the audited gradient and the end of optimizer.step"
 )
+MISPLACED_MODE = (
+    "a dispatch mode, such as FlopCounterMode, is around the audited function or optimizer.step; "
+    "enter it inside that function"
+)
 
 _FAKE = torch._C._TorchDispatchModeKey.FAKE
 
@@ -275,13 +279,9 @@ class Guard(TorchDispatchMode):
         return func(*args, **kwargs)
 
 
-def demand_on_top(mode: TorchDispatchMode) -> None:
+def is_on_top(mode: TorchDispatchMode) -> bool:
     """Modes leave in the order in which they came, so one that straddles ours would remove it."""
-    if _get_current_dispatch_mode() is not mode:
-        raise RuntimeError(
-            "a dispatch mode, such as FlopCounterMode, is around the audited function or "
-            "optimizer.step; enter it inside that function"
-        )
+    return _get_current_dispatch_mode() is mode
 
 
 def _with_shapes(func: OpOverload, args: Any, kwargs: dict[str, Any]) -> str:
