@@ -14,6 +14,10 @@ PARALLEL = ["ddp", "fsdp", "hsdp", "tp", "pp"]
 STEPS = 10
 OPERATORS = {"input", "activation", "nonlinearity", "weight_grad", "bias_grad"}
 UPDATE = {"reduced_grad", "optimizer_state", "weights"}
+PRODUCTS = {"activation", "weight_grad"}
+TOP_OF_EXPONENT = {"float32": [30], "bfloat16": [28], "float16": [28]}
+#: From this seed on the service has three nodes, which fail too.
+FAILING_NODES_FROM = 1000
 BLOWS = ["crash", "crash", "stall", "power_loss", "disk_full"]
 
 
@@ -46,6 +50,13 @@ def event(r, fault):
     return r.choice(choices) | {"run": "r"}
 
 
+def node_event(r, fault):
+    when = r.choice([{"on": r.choice(draw.TRIGGERS), "of": fault["id"]}, {"at_step": 3}])
+    kind = r.choice(["crash", "stall", "power_loss", "disk_full"])
+    target = r.choice(["ledger:leader", "ledger:follower", "ledger:all"])
+    return when | {"kind": kind, "target": target, "for_s": 2, "run": "r"}
+
+
 def scenario(seed):
     r, parallel = random.Random(seed), PARALLEL[seed % len(PARALLEL)]
     hosts, chips = r.choice([(4, 1), (4, 1), (3, 2)] + [(3, 1)] * (parallel != "hsdp"))
@@ -63,12 +74,17 @@ def scenario(seed):
     }
     culprits = r.sample(range(hosts), 1 + (hosts > 3 and r.random() < 0.3))
     faults = [corruption(r, f"c{h}", f"h{h}w{r.randrange(chips)}") for h in culprits]
+    events = [event(r, faults[0]) for _ in range(r.choice([0, 0, 1, 2]))]
+    nodes, drain_s = 1, 4
+    if seed >= FAILING_NODES_FROM:
+        nodes, drain_s = 3, 8
+        events.append(node_event(r, faults[0]))
     return {
-        **{"name": f"llama-{seed}", "seed": seed, "time_limit_s": 600, "drain_s": 4},
-        "service": {"service_nodes": 1, "ledger_nodes": 1},
+        **{"name": f"llama-{seed}", "seed": seed, "time_limit_s": 600, "drain_s": drain_s},
+        "service": {"service_nodes": nodes, "ledger_nodes": nodes},
         "run": [job],
         "corruption": faults,
-        "event": [event(r, faults[0]) for _ in range(r.choice([0, 0, 1, 2]))],
+        "event": events,
     }
 
 
@@ -83,9 +99,18 @@ def untraced(job, fault):
     return in_transit or fault["output"] == "reduction_sum"
 
 
-def within_tolerance(job, record, fault):
+def loud(drawn, fault):
+    """The screen sees every product, and this flip moves a value by 2 or more."""
+    (job,), (plan,) = drawn["run"], (c for c in drawn["corruption"] if c["id"] == fault["id"])
+    flipped = plan["op"] == "flip" and plan["bits"] == TOP_OF_EXPONENT[job["dtype"]]
+    return flipped and fault["output"] in PRODUCTS and job.get("audit") != "replay"
+
+
+def within_tolerance(drawn, record, fault):
     """Only operators and sums have a tolerance, and once an alarm is raised it excuses nothing."""
+    (job,) = drawn["run"]
     screened = fault["output"] in OPERATORS and job.get("replay_share") != 1
+    screened = screened and not loud(drawn, fault)
     summed = untraced(job, fault) and job["parallel"] != "pp"
     return (screened or summed) and not noticed(record, fault)
 
@@ -103,9 +128,18 @@ def killed_first(record, fault):
     return killed and not (got_past or noticed(record, fault))
 
 
-def refused(job, fault):
-    """In step 1, a change to a shard looks like a write that bypasses the dispatcher."""
-    return fault["step"] == 1 and fault["output"] in UPDATE and job["parallel"] != "ddp"
+def refused(drawn, record, fault):
+    """In step 1, a change to a shard looks like a write that bypasses the dispatcher.
+
+    Then the job must stop in that step, with an error that points at the chip.
+    """
+    (job,), said = drawn["run"], (run.OUT / drawn["name"] / "output.txt").read_text()
+    if fault["step"] != 1 or fault["output"] not in UPDATE or job["parallel"] == "ddp":
+        return False
+    lines = (line for kind in ("injected", "checkpoint", "finished") for line in record.lines[kind])
+    got_past = any(line["attempt"] == fault["attempt"] and line["step"] > 2 for line in lines)
+    pointed_at = f"standin: {fault['chip']}: a tensor changed between two operators" in said
+    return pointed_at and noticed(record, fault) and not got_past
 
 
 def excuses(drawn, history):
@@ -114,16 +148,16 @@ def excuses(drawn, history):
     for chip in {fault["chip"] for fault in record.tainting}:
         if all(
             untraced(job, fault)
-            or within_tolerance(job, record, fault)
+            or within_tolerance(drawn, record, fault)
             or killed_first(record, fault)
-            or refused(job, fault)
+            or refused(drawn, record, fault)
             for fault in record.tainting
             if fault["chip"] == chip
         ):
             yield f"{chip} .* was never named"
     for end in record.lines["finished"]:
         applied = (f for f in record.tainting if check.point(f) in record.taint(*check.point(end)))
-        if all(within_tolerance(job, record, fault) for fault in applied):
+        if all(within_tolerance(drawn, record, fault) for fault in applied):
             yield "finished tainted"
     last = [fault for fault in record.tainting if fault["attempt"] == max(record.attempts)]
     if any(untraced(job, fault) and noticed(record, fault) for fault in last):
