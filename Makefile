@@ -136,6 +136,7 @@ review-pytorch: torch
 	.venv/bin/python review/run.py review/llama-scenarios/*.toml
 	.venv/bin/python review/torch_jobs.py
 	.venv/bin/python review/screen_edges.py
+	.venv/bin/python review/screen_scales.py
 
 # Tiny jobs whose groups break at any call, judged by a real service. About a seed a second.
 .PHONY: fuzz-workers
