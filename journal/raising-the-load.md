@@ -163,6 +163,11 @@ before, so the first overflow is followed by a roll call of one bit a rank. And 
 it now drops each one when the next has ended. What still grows with the storm is a line for each convicted chip, and the ruling on each whole gradient, which a repair needs.
 Samples no longer have a meeting of their own, as they cannot crowd an alarm out.
 
+That was not enough when 12 of 16 hosts were wrong in a step that was also sampled. An independent review found a culprit left unnamed in about half the runs
+of one such job. Every healthy chip was in a dispute too, as an auditor, so none was preferred. Workers closed a case on witnesses that had replayed rightly but erred
+in their own work, and the judge had named those by then. Now a chip that failed its checks or was outvoted is called last, and a case that would not stand without such
+chips gets another round, of other chips only. The rules of naming are unchanged. A case can still be lost if a witness is first found out in a later sitting.
+
 The service needed no change to [name 12,288](../docs/scale.md#many-runs-one-huge-run-and-a-storm). We did not make it faster.
 
 ## What would break at ten million, on paper

@@ -30,6 +30,9 @@ class Court(ABC):
     def __init__(self, crew: Crew) -> None:
         self._crew = crew
         self._accused: set[str] = set()
+        #: Chips that failed their checks or were outvoted here. The judge may have named them by
+        #: the time that it weighs their replays, and then those count for nothing.
+        self._discredited: set[str] = set()
         self._load: Counter[int] = Counter()
         #: So many workers spoke that some went unheard.
         self.overflowed = False
@@ -49,7 +52,10 @@ class Court(ABC):
             ranks = waiting.pop()
             meeting = self._meet(claim for claim in mine if claim.work.rank in ranks)
             if meeting.note and len(ranks) > 1:
-                self.crowd = self.crowd or self._roll_call(mine)
+                if not self.crowd:
+                    self.crowd = self._roll_call(mine)
+                    failed = self._roll_call([c for c in mine if c.checks == Claim.failed])
+                    self._discredited |= {self._crew.roster.chips[rank].serial for rank in failed}
                 waiting += ranks[len(ranks) // 2 :], ranks[: len(ranks) // 2]
             else:
                 self.overflowed |= bool(meeting.note)
@@ -60,15 +66,18 @@ class Court(ABC):
         crew = self._crew
         self._accused |= {claim.chip.serial for case in cases for claim in case.claims}
         by_work = {case.work.SerializeToString(): case for case in cases}
+        rulings = self._weigh(cases)
         for round_ in range(MAX_ROUNDS):
-            undecided = [case for case in cases if not rule(case.claims, crew.named).complete]
+            barred = crew.named | self._discredited
+            undecided = [case for case in cases if not rule(case.claims, barred).complete]
             summons = [(case, self._witnesses(case, round_)) for case in undecided]
             if not undecided:
                 break
             mine = [self._replay(case, on_record) for case, ranks in summons if crew.rank in ranks]
             for claim in self.collect(mine, room=2 * WITNESSES):  # for every case that got in
                 by_work[claim.work.SerializeToString()].claims.append(claim)
-        return [rule(case.claims, crew.named) for case in cases]
+            rulings = self._weigh(cases)
+        return rulings
 
     def close(self, case: Hearing) -> None:
         crew = self._crew
@@ -78,6 +87,14 @@ class Court(ABC):
         if crew.rank == 0:
             for claim in case.claims:
                 crew.folder.close_claim(claim)
+
+    def _weigh(self, cases: Sequence[Hearing]) -> list[Ruling]:
+        """Rules on the cases as they stand, and notes whom that discredits."""
+        rulings = [rule(case.claims, self._crew.named) for case in cases]
+        for case, ruling in zip(cases, rulings, strict=True):
+            failed = [claim for claim in case.claims if claim.checks == Claim.failed]
+            self._discredited.update(claim.chip.serial for claim in failed + ruling.convicted)
+        return rulings
 
     def _meet(self, mine: Iterable[Claim], room: int = 1) -> Hearing:
         merge = partial(_merge, limit_bytes=room * MAX_MEETING_BYTES)
@@ -101,6 +118,8 @@ class Court(ABC):
         drawn = (spread[(start + i * stride) % len(spread)] for i in places)
         own_hosts = {claim.chip.host for claim in case.claims if not claim.replay}
         barred = crew.named | {claim.chip.serial for claim in case.claims if claim.replay}
+        if rule(case.claims, crew.named).complete:  # it lacks only witnesses that will stand
+            barred |= self._discredited
         # The worker's own host is called only later: its replays count against a bad auditor alone.
         candidates = [
             rank
@@ -114,7 +133,8 @@ class Court(ABC):
         def objections(rank: int) -> tuple[int, ...]:
             chip = chips[rank]
             accused = chip.serial in self._accused or rank in self.crowd
-            return called[chip.host], accused, chip.host in troubled, self._load[rank]
+            discredited = chip.serial in self._discredited
+            return called[chip.host], discredited, accused, chip.host in troubled, self._load[rank]
 
         chosen = []
         for _ in range(min(WITNESSES, len(candidates))):

@@ -143,6 +143,21 @@ def test_every_alarm_of_a_storm_is_heard_by_witnesses_outside_its_rack(
     assert {c.chip.name for h in run.hearings for c in rule(h.claims, serials).convicted} == rack
 
 
+@pytest.mark.parametrize("meeting_bytes", [1 << 20, 2500], ids=["alarms fit", "several sittings"])
+@pytest.mark.parametrize("audit", [{}, {"audit": "replay"}], ids=["checked", "unchecked"])
+def test_a_case_does_not_rest_on_witnesses_that_are_about_to_be_named(
+    tmp_path, monkeypatch, meeting_bytes, audit
+):
+    """Every healthy chip is in a dispute too, as the auditor of a faulty one."""
+    monkeypatch.setattr(court, "MAX_MEETING_BYTES", meeting_bytes)
+    storm = {f"h{host}w0" for host in range(16) if host % 4 != 3}
+    faults = fault("weight_grad", sorted(storm), steps=[2])
+    job = {"hosts": 16, "workers_per_host": 1, "steps": 2, "replay_share": 1, **audit}
+    run = Run(tmp_path, faults, on_named="continue", **job)
+    serials = {c.chip.serial for h in run.hearings for c in h.claims if c.chip.name in storm}
+    assert {c.chip.name for h in run.hearings for c in rule(h.claims, serials).convicted} == storm
+
+
 def test_a_chip_heard_in_a_later_sitting_is_neither_witness_nor_rescuer(tmp_path, monkeypatch):
     monkeypatch.setattr(court, "MAX_MEETING_BYTES", 400)
     storm = {f"h{host}w0" for host in range(0, 16, 2)}
