@@ -22,6 +22,8 @@ The failing disk's test had another gap: it looked for "file too large" in the w
 **The dead leader's test** required one failover in ten to take under 0.6 s. It failed only in the run where all did, but it did time the machine.
 Now it only requires the failover, with raft's timer out of reach. A second test runs the lifeline and the heirs' turns on a virtual clock, where all four heirs must
 have stood within 0.3 s. That cannot see a wait that is added after the election, so `BenchmarkFailover` keeps the 0.6 s, for the median, and `make ledger-faults` runs it (d876b23).
+An independent review showed that this had weakened `make test`: the second test joined the lifeline to the turns by itself, so a wait of 0.7 s between them passed.
+It now runs `follow`, as a member does, over a fake transport, and that wait is `mutants/ledger-election-called-late.patch`.
 
 ## The heal
 

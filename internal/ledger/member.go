@@ -171,7 +171,7 @@ func (l *Ledger) watch(m *member) {
 			endReign()
 			leader, endReign = now, cancel
 			if leader != 0 && leader != m.etcd.MemberID() {
-				go l.follow(reign, m, ticket(leader))
+				go l.follow(m.ctx, reign, m, ticket(leader))
 			}
 		}
 		peer, unready := m.describe(leader)

@@ -56,10 +56,10 @@ type follower interface {
 func (m *member) self() ticket   { return ticket(m.etcd.MemberID()) }
 func (m *member) leader() ticket { return ticket(m.etcd.Leader()) }
 
-// follow lasts for one leader's reign.
-func (l *Ledger) follow(reign context.Context, m *member, leader ticket) {
+// follow lasts for one leader's reign. An election that it calls outlasts that, and ends with life.
+func (l *Ledger) follow(life, reign context.Context, f follower, leader ticket) {
 	dial := func() (io.ReadCloser, error) {
-		for _, s := range m.voters() {
+		for _, s := range f.voters() {
 			if s.Ticket == leader {
 				return call(reign, l.client, http.MethodGet, fmt.Sprintf("%s/ledger/lifeline/%d", l.PeerURL(s.Peer), leader))
 			}
@@ -68,7 +68,7 @@ func (l *Ledger) follow(reign context.Context, m *member, leader ticket) {
 	}
 	holdLifeline(reign, dial, func(err error) {
 		l.cfg.Log.Info("ledger: the leader has hung up; calling an election", "err", err)
-		succeed(m.ctx, m, leader)
+		succeed(life, f, leader)
 	})
 }
 

@@ -3,6 +3,8 @@ package ledger
 import (
 	"context"
 	"io"
+	"log/slog"
+	"net/http"
 	"slices"
 	"sync"
 	"testing"
@@ -85,6 +87,22 @@ func (h *unheardHeir) tellRaft(what raftpb.MessageType) {
 	}
 }
 
+// dyingLeader grants one lifeline, which breaks when it dies.
+type dyingLeader struct {
+	dies    time.Time
+	dialled bool
+}
+
+func (d *dyingLeader) RoundTrip(*http.Request) (*http.Response, error) {
+	if d.dialled {
+		return nil, ErrUnavailable
+	}
+	d.dialled = true
+	line, end := io.Pipe()
+	time.AfterFunc(time.Until(d.dies), func() { end.Close() })
+	return &http.Response{StatusCode: http.StatusOK, Body: line}, nil
+}
+
 // The clock is virtual, so this measures every wait that the code chooses, and nothing of the machine.
 func TestEveryHeirStandsBeforeRaftsTimer(t *testing.T) {
 	for _, lifetime := range []time.Duration{0, time.Minute} {
@@ -95,17 +113,11 @@ func TestEveryHeirStandsBeforeRaftsTimer(t *testing.T) {
 			heirs := []*unheardHeir{{ticket: 2}, {ticket: 3}, {ticket: 4}, {ticket: 5}}
 			var wg sync.WaitGroup
 			for _, h := range heirs {
-				dialled := false
-				dial := func() (io.ReadCloser, error) {
-					if dialled {
-						return nil, ErrUnavailable
-					}
-					line, leader := io.Pipe()
-					time.AfterFunc(time.Until(died), func() { leader.Close() })
-					dialled = true
-					return line, nil
+				l := &Ledger{
+					cfg:    Config{Log: slog.New(slog.DiscardHandler)},
+					client: &http.Client{Transport: &dyingLeader{dies: died}},
 				}
-				wg.Go(func() { holdLifeline(reign, dial, func(error) { succeed(reign, h, 1) }) })
+				wg.Go(func() { l.follow(t.Context(), reign, h, 1) })
 			}
 			wg.Wait()
 			// The last must leave half of the time for the election itself.
