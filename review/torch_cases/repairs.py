@@ -12,7 +12,7 @@ from .faulty_chips import ReplicaErrsInFirstUpdate
 from .job import Flip, Job, innocents
 
 
-class UpdateRepairedThenProved(Job):
+class UpdateRepairedWithBatchNorm(Job):
     options: ClassVar = {"on_error": "repair", "deadline_s": 60}
     at, half, operator, bit, once = 4, "update", "sqrt", 12, True
     culprit = "h2"
@@ -38,7 +38,7 @@ class UpdateRepairedThenProved(Job):
             yield "the repaired job was not proved"
 
 
-class UpdateRepairedAtCheckpoint(UpdateRepairedThenProved):
+class UpdateRepairedAtCheckpoint(UpdateRepairedWithBatchNorm):
     at = 3
 
 
@@ -64,7 +64,7 @@ class Tracking(ByHand):
             each.data.sub_(0.01 * each.grad / mean[1])
 
 
-class RepairOfStateOfNoWeight(UpdateRepairedThenProved):
+class RepairOfStateOfNoWeight(UpdateRepairedWithBatchNorm):
     """The job may stop instead. But it must not go on with the wrong value, or offer it."""
 
     kind, at, bit = Tracking, 3, 20
@@ -87,7 +87,7 @@ class RepairOfAdaptedRate(RepairOfStateOfNoWeight):
     kind = Adapting
 
 
-class MendedShardsThenProved(UpdateRepairedThenProved):
+class MendedShardsThenProved(UpdateRepairedWithBatchNorm):
     """The chip errs in every run of the step, which adds to the gradients of the step before."""
 
     half, operator, bit, once = "train", "mm", 30, False
@@ -131,7 +131,7 @@ class RepairWithAverageInBuffers(RepairOfStateOfNoWeight):
         self.model.module.average.lerp_(self.model.module[0].weight.detach(), 0.1)
 
 
-class RepairOfReplicatedShards(UpdateRepairedThenProved):
+class RepairOfReplicatedShards(UpdateRepairedWithBatchNorm):
     """Replicas of shards, on six hosts."""
 
     ranks = 6
