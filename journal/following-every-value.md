@@ -80,6 +80,17 @@ fused optimizer's moments, gradients that awaited an update, state that belongs 
 could not be loaded at all, over a learning rate from NumPy or shards in `extra`. Our tests had only restarted jobs that we wrote ourselves. Each is now saved or
 refused, and every checkpoint unpacks its own settings before it is written.
 
+## A third found more that a restart left out
+
+No healthy chip was named. But it found six more things that a step leaves for the next, such as a gradient that is 0 and not `None`, a buffer
+that begins as `None`, and moments that are sharded otherwise than their weight. Each kind of tensor had its own guess at a layout; now `layouts.py` writes it down for all.
+The worst was FSDP2 with its reduction turned off for a whole step: our trial runs added to the gradient that it held back, which changed the job. That is refused.
+
+We had also taken the replicas' vote to see any bit of an update. It does not if they split the work, as distributed Muon does, for
+then one's error reaches all alike. The graph shows when another replica's collective reaches the state, and from then on the update is done twice, as a shard's is.
+
+Unlike the course, this is still a list. State that a script keeps where we do not look is lost in a restart, as it is without the audit, and no proof can show that.
+
 ## What we found on the way
 
 `weight.data` within an update raised a `TypeError` from our dispatch mode, so many hand-written optimizers could not be audited at all.

@@ -82,6 +82,7 @@ class Committer:
         self._gradient_record = Record([], [], 0, 0, 0, False)
         self._reopened: list[Claim] = []
         self._spoiled = False
+        self._buffers_left: list[Print] = []  # by the last gradient
         self._misuse = ""  # what this rank's script did wrong; all ranks say so at the tally
         self._first_step = self.crew.step
 
@@ -89,7 +90,7 @@ class Committer:
         if self.update and not self.update.closed:
             self.update.close()
             self.guard.protect(self._state.tensors().values())
-            self.guard.lenient = not self.replicas.too_few
+            self.guard.lenient = not (self.replicas.too_few or self.replicas.entangled)
 
     def tally_state(self) -> None:
         """Takes a tally of the state alone, as a checkpoint and the job's end need."""
@@ -101,7 +102,9 @@ class Committer:
         inputs = combine([*self.held, *run.gradients])
         context, screen = self._beneath(step, "update"), self._update_screen if tape else None
         self.guard.protect([])
-        redone, tape = bool(tape), tape or self._trial_tape()
+        self._buffers_left = run.buffers
+        # Under `verify` the trail checks it.
+        redone, tape = bool(tape) and not self._settings.verify, tape or self._trial_tape()
         self.update = Update(self._state, context, inputs, tape, screen, step == 1, redone)
 
     def _tally(
@@ -114,12 +117,16 @@ class Committer:
         touched = self.guard.touched(self.held)
         if update:
             update.reached(self.held, touched)
+            if len(update.watch.sources().intersection(self.replicas.ranks)) > 1:
+                self.replicas.entangled = True
+                update.redone |= bool(update.watch.tape) and not (touched or self._settings.verify)
         earlier = self._doubt_update(waiting)
         if update and (crew.step == self._first_step or self._sampling.at(crew.step)):
             tape = update.watch.tape if update.redone else None
             self._cross_check(earlier, tape, TAPED_UPDATE, crew.step)
         doubts = doubt()
         sums, state = self._count(earlier, doubts)
+        self.replicas.entangled = bool(sums["entangled"])
         if sums["misuse"]:
             refuse(crew, self._misuse)
         changed = not update and crew.lineage.state not in ("", state)
@@ -157,6 +164,7 @@ class Committer:
             b"",
             state=state,
             misuse=bool(self._misuse),
+            entangled=self.replicas.entangled,
             **update.fields("update"),
             **gradient.fields("gradient"),
         )
@@ -211,8 +219,11 @@ class Committer:
         proved = {crew.roster.rank_of.get(serial) for serial in finding.convicted}
         if self._settings.on_error != "repair" or not dissenters or dissenters != proved:
             return False
-        # The error may have spread: to the majority by a collective, or to an average in `extra`.
-        if crew.tally.take(spread=bool(watch.collectives or state.extra_tensors()))["spread"]:
+        # The error may have spread: to the majority by a collective, or to an average of weights.
+        buffers = [fingerprint(each) for each in self.rest["buffers"].values()]
+        resolve(buffers, self._buffers_left)
+        others = state.extra_tensors() or state.stateful_modules() or buffers != self._buffers_left
+        if crew.tally.take(spread=bool(watch.collectives or others))["spread"]:
             return False
         self.replicas.restore(dissenters)
         with careful():
@@ -266,4 +277,8 @@ class Committer:
         return Tape(True, float("inf")) if fits else None
 
     def _update_tape(self, sampled: bool) -> Tape | None:
-        return Tape(sampled, float("inf")) if self.replicas.too_few else None
+        return (
+            Tape(sampled, float("inf"))
+            if self.replicas.too_few or self.replicas.entangled
+            else None
+        )

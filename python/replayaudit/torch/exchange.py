@@ -67,6 +67,7 @@ class Collective:
             group = dist.ProcessGroup.unbox(group)
         elif isinstance(group, str):
             group = _group(group)
+        self.process_group = group
         self.group: str = group.group_name
         self.size, self.index = group.size(), group.rank()
         if self.pattern == "pass":  # only its two ends take part

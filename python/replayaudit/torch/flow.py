@@ -47,11 +47,20 @@ class Flow:
         self._outputs = self._last_output = _NOTHING
         self._given = 0
 
-    def given(self, tensors: Iterable[Tensor]) -> None:
-        """Other prints cover these, so their place in the order of arrival says what they are."""
+    def given(self, tensors: Iterable[Tensor]) -> int:
+        """Other prints cover these, so the order of arrival says what they are. Returns a node."""
+        arrival = self._node(None, [])
         for tensor in map(local, tensors):
             self._given += 1
-            self._write(tensor, self._node(self._given, []))
+            self._write(tensor, self._node(self._given, [arrival]))
+        return arrival
+
+    def behind_last_output(self) -> set[int]:
+        found = {self._last_output}
+        for node in range(self._last_output, _NOTHING, -1):
+            if node in found:
+                found.update(self._nodes[node][1])
+        return found
 
     def output(self, tensors: Iterable[Tensor], how: str = "") -> None:
         tensors = [local(tensor) for tensor in tensors]

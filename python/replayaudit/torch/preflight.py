@@ -5,13 +5,15 @@ import os
 import platform
 from collections import Counter
 from pathlib import Path
+from typing import Any
 
 import torch
 import torch.distributed as dist
 from torch import nn
-from torch.distributed.fsdp import FullyShardedDataParallel
+from torch.distributed.fsdp import FSDPModule, FullyShardedDataParallel
 from torch.nn import functional
 from torch.nn.parallel import DistributedDataParallel
+from torch.optim import Optimizer
 
 from replayaudit.crew import Crew
 from replayaudit.digest import digest
@@ -89,9 +91,28 @@ def unsupported(state: State) -> str:
         return "sparse gradients are not supported; make embeddings with sparse=False"
     if any(hasattr(each, "consolidate_state_dict") for each in state.optimizers):
         return "ZeroRedundancyOptimizer hides its state; use torch.distributed.fsdp.fully_shard"
+    for each in state.optimizers:
+        inner = (value for value in vars(each).values() if isinstance(value, Optimizer))
+        if any(optimizer.state is not each.state for optimizer in inner):
+            return "an optimizer that steps another hides its state; let both share one `state`"
     if any(isinstance(each, torch.optim.LBFGS) for each in state.optimizers):
         return "LBFGS computes gradients inside its update; use another optimizer"
     return ""
+
+
+def holds_back_gradients(state: State) -> bool:
+    """Whether FSDP2 has gradients that it has not reduced. Another run would add to them."""
+    for module in (m for model in state.models for m in model.modules()):
+        fsdp: Any = module._get_fsdp_state() if isinstance(module, FSDPModule) else None
+        groups = getattr(fsdp, "_fsdp_param_groups", None)
+        for group in filter(None, groups or [getattr(fsdp, "_fsdp_param_group", None)]):
+            held = [group._partial_reduce_output]
+            for each in group.fsdp_params:
+                whole = getattr(each, "_unsharded_param", None)
+                held += each.unsharded_accumulated_grad, getattr(whole, "grad", None)
+            if any(each is not None for each in held):
+                return True
+    return False
 
 
 def clash(crew: Crew, state: State) -> str:

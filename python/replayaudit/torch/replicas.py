@@ -30,6 +30,8 @@ class Replicas:
         self._agreed: Counter[str] = Counter()
         #: The next update is likely to have operators that are `untried`.
         self.on_trial = True
+        #: They split an update between them, so one's error would be in all their states alike.
+        self.entangled = False
         ranks = set(_ranks(state))
         self._become([rank for rank in crew.roster.spread if rank in ranks])
         unsplit = list(state.whole_parameters()) if len(self.ranks) == 1 else []

@@ -36,6 +36,7 @@ class Run:
     result: Any
     watch: Watch
     gradients: list[Print]
+    buffers: list[Print]
 
 
 class Gradient:
@@ -82,7 +83,8 @@ class Gradient:
         prints = [fingerprint(each) for each in outputs]
         watch.probe(outputs)
         watch.made(prints)
-        return Run(result, watch, prints[: len(state.gradients())])
+        count = len(state.gradients())
+        return Run(result, watch, prints[:count], prints[count:])
 
     def run_unwatched(self) -> None:
         """A collective, like `run`."""
@@ -93,7 +95,9 @@ class Gradient:
 
     def carried(self, watch: Watch) -> list[Print]:
         """Not all 0 if a run added to gradients that were applied, which no checkpoint holds."""
-        kept = (each for each in self._gradients if each and watch.flow.took_in(local(each[0])))
+        pairs = zip(self._state.parameters.values(), self._gradients, strict=True)
+        trained = (each for weight, each in pairs if each and id(weight) in self._state.trained)
+        kept = (each for each in trained if watch.flow.took_in(local(each[0])))
         with unwatched():
             return [] if self._state.pending else [local(was).any() for _, was in kept]
 

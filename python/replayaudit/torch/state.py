@@ -14,13 +14,12 @@ from torch.distributed.tensor import DTensor
 from torch.multiprocessing.reductions import StorageWeakRef
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import Optimizer
-from torch.utils._pytree import tree_leaves, tree_map, tree_map_only
+from torch.utils._pytree import tree_leaves, tree_map_only
 
 from replayaudit.digest import draw
+from replayaudit.torch import layouts
 from replayaudit.torch.prints import Print, fingerprint, local, resolve, tensors_in
 from replayaudit.torch.tape import default_generator
-
-_DESCRIBED = "a tensor like"
 
 
 class State:
@@ -40,8 +39,9 @@ class State:
                 "the optimizer must train the model's own parameters; shard the model first, "
                 "then make the optimizer, then the audit"
             )
-        if len(set(map(id, trained))) < len(trained):
+        if len(set(map(id, trained))) != len(trained):
             raise ValueError("a weight is trained twice; give each to one optimizer, once")
+        self.trained = {id(parameter) for parameter in trained}
         #: The last step skipped an update, so the next may add to its gradients.
         self.pending = False
         self.device = local(named[0][1]).device
@@ -107,12 +107,12 @@ class State:
             "buffers": {name: local(each).clone() for name, each in self.buffers().items()},
             "settings": copy.deepcopy(self.settings()),
             "gradients": {
-                name: local(p.grad).clone()
+                name: (layouts.describe(p.grad), self._carried(p))
                 for name, p in self.parameters.items()
-                if self.pending and p.grad is not None
+                if p.grad is not None
             },
-            "counts": copy.deepcopy([_of_no_weight(each) for each in self.optimizers]),
-            "modules": [copy.deepcopy(each.get_extra_state()) for each in self._stateful()],
+            "pending": self.pending,
+            "modules": [copy.deepcopy(each.get_extra_state()) for each in self.stateful_modules()],
             "extra": {n: copy.deepcopy(each.state_dict()) for n, each in self._extra.items()},
         }
 
@@ -124,14 +124,18 @@ class State:
         for optimizer, groups in zip(self.optimizers, rest["settings"], strict=True):
             for group, settings in zip(optimizer.param_groups, groups, strict=True):
                 group.update(settings)
-        for optimizer, counts in zip(self.optimizers, rest["counts"], strict=True):
-            optimizer.state.update(counts)
-        for module, kept in zip(self._stateful(), rest["modules"], strict=True):
+        for module, kept in zip(self.stateful_modules(), rest["modules"], strict=True):
             module.set_extra_state(kept)
-        for name, values in rest["gradients"].items():
-            gradient = self.parameters[name].grad = torch.zeros_like(self.parameters[name])
-            local(gradient).copy_(values)
-        self.pending = bool(rest["gradients"])
+        for name, (description, values) in rest["gradients"].items():
+            parameter = self.parameters[name]
+            gradient = parameter.grad = layouts.zeros(description, parameter)
+            if values is not None:
+                local(gradient).copy_(values)
+        self.pending = rest["pending"]
+        modules = {_plain(f"{n}."): m for model in self._inner for n, m in model.named_modules()}
+        for name in rest["buffers"].keys() - self.buffers().keys():  # made after the start
+            owner, _, key = name.rpartition(".")
+            modules[f"{owner}."]._buffers[key] = rest["buffers"][name].clone()
         self.set_buffers(rest["buffers"])
         self.set_chance(rest["chance"])
 
@@ -139,68 +143,53 @@ class State:
         for name, buffer in self.buffers().items():
             value = values.get(name)  # None for a cache that was made since
             if value is not None and value.shape == local(buffer).shape:
-                local(buffer).detach().copy_(value)
+                once = tuple(slice(None if step else 1) for step in local(buffer).stride())
+                local(buffer).detach()[once].copy_(value[once])  # it may be expanded
             elif value is not None:
                 buffer.data = value.clone()
 
     def layout(self) -> dict[str, dict[str, Any]]:
         """The optimizers' state with its tensors described. They make it only as they step."""
-
-        def describe(tensor: Tensor) -> Any:
-            sharded = isinstance(tensor, DTensor)
-            return {
-                _DESCRIBED: (
-                    sharded,
-                    list(tensor.shape),
-                    tensor.stride(),
-                    tensor.dtype,
-                    tensor.is_cpu,
-                )
-            }
-
         return {
-            name: tree_map_only(Tensor, describe, dict(entries))
+            name: tree_map_only(Tensor, layouts.describe, _own(entries))
             for name, _, entries in self._optimizer_state()
         }
 
     def set_layout(self, layout: dict[str, dict[str, Any]]) -> None:
-        def described(value: Any) -> bool:
-            return isinstance(value, dict) and _DESCRIBED in value
+        described = layouts.is_description
+        for name, weight, entries in self._optimizer_state(create=True):
+            zeros = partial(layouts.zeros, weight=weight)
+            entries.update(tree_map_only(described, zeros, layout.get(name, {}), described))
 
-        def make(parameter: Tensor, value: Any) -> Any:
-            if not described(value):
-                return value
-            sharded, shape, strides, dtype, on_cpu = value[_DESCRIBED]
-            if sharded:
-                return torch.zeros_like(parameter, dtype=dtype)
-            device = "cpu" if on_cpu else self.device  # a fused optimizer goes by the strides
-            return torch.empty_strided(shape, strides, dtype=dtype, device=device).zero_()
-
-        for name, parameter, entries in self._optimizer_state(create=True):
-            entries.update(
-                tree_map(partial(make, parameter), layout.get(name, {}), is_leaf=described)
-            )
-
-    def _stateful(self) -> list[nn.Module]:
+    def stateful_modules(self) -> list[nn.Module]:
         modules = (module for model in self._inner for module in model.modules())
         return [m for m in modules if type(m).get_extra_state is not nn.Module.get_extra_state]
 
     def _optimizer_leaves(self) -> Iterator[tuple[str, Any]]:
         for name, _, entries in self._optimizer_state():
-            yield from _leaves(name, dict(entries))
+            yield from _leaves(name, _own(entries))
 
-    def _optimizer_state(self, create: bool = False) -> list[tuple[str, Tensor, dict[str, Any]]]:
-        return [
-            (self._names[id(parameter)], parameter, each.state[parameter])
-            for each in self.optimizers
-            for group in each.param_groups
-            for parameter in group["params"]
-            if create or parameter in each.state
-        ]
+    def _carried(self, parameter: Tensor) -> Tensor | None:
+        """The values of a gradient that the next step may add to. Any other is zeroed first."""
+        kept = self.pending or id(parameter) not in self.trained
+        return local(parameter.grad).clone() if kept and parameter.grad is not None else None
+
+    def _optimizer_state(
+        self, create: bool = False
+    ) -> Iterator[tuple[str, Tensor, dict[Any, Any]]]:
+        """What belongs to no weight goes under the name of the optimizer's first."""
+        for each in self.optimizers:
+            weights = [weight for group in each.param_groups for weight in group["params"]]
+            for weight in weights:
+                if create or weight in each.state:
+                    yield self._names[id(weight)], weight, each.state[weight]
+            for weight in weights[:1]:
+                yield f"{self._names[id(weight)]}.shared", weight, each.state
 
 
-def _of_no_weight(optimizer: Optimizer) -> dict[Any, Any]:
-    return {key: each for key, each in optimizer.state.items() if not isinstance(key, Tensor)}
+def _own(entries: dict[Any, Any]) -> dict[Any, Any]:
+    """Without what is filed under weights."""
+    return {key: each for key, each in entries.items() if not isinstance(key, Tensor)}
 
 
 def _leaves(name: str, value: Any) -> Iterator[tuple[str, Any]]:

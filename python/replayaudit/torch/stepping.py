@@ -16,7 +16,7 @@ from replayaudit.torch import fusing
 from replayaudit.torch.committing import Committer, Doubts
 from replayaudit.torch.disputes import Statement, TapeInquest
 from replayaudit.torch.mending import MAX_MENDS, mend
-from replayaudit.torch.preflight import refuse, rehearse, warn_of_other_bits
+from replayaudit.torch.preflight import holds_back_gradients, refuse, rehearse, warn_of_other_bits
 from replayaudit.torch.prints import Print, Slip, careful
 from replayaudit.torch.replaying import Beneath, Player
 from replayaudit.torch.running import Gradient, Run
@@ -139,6 +139,8 @@ class Stepper(Committer):
         )
 
         carried = gradient.carried(watch)
+        if holds_back_gradients(self._state):
+            self._misuse = "FSDP2 must reduce its gradients in the function's last backward pass"
 
         def doubt() -> Doubts:
             if any(carried):

@@ -7,6 +7,7 @@ from itertools import accumulate, groupby, pairwise
 from typing import Any
 
 import torch
+import torch.distributed as dist
 from torch import Tensor
 from torch._ops import OpOverload
 from torch.utils._python_dispatch import (
@@ -90,6 +91,7 @@ class Watch(TorchDispatchMode):
         self.overridden = False  #: something had replaced one of PyTorch's kernels
         self._was_made: list[bool] = []
         self._probes: list[int] = []
+        self._arrivals: dict[int, dist.ProcessGroup] = {}  # by their nodes in the flow
         self._in_flight: list[Collective] = []
         self._lent: dict[Collective, slice] = {}  # where each one's prints are
 
@@ -131,6 +133,12 @@ class Watch(TorchDispatchMode):
         for made, marks in groupby(zip(self._was_made, self.prints, strict=True), lambda m: m[0]):
             turns[made].append(combine([each for _, each in marks]))
         return Record(turns[False], turns[True], self.operators, *self.flow.courses(), self.custom)
+
+    def sources(self) -> set[int]:
+        """The ranks whose work has reached its last output."""
+        nodes = self._arrivals and self._arrivals.keys() & self.flow.behind_last_output()
+        groups = {self._arrivals[node] for node in nodes}
+        return {rank for group in groups for rank in dist.get_process_group_ranks(group)}
 
     def probes_by_turn(self) -> list[list[int]]:
         """Which probes make up each item of the record's `made`, as far as the tape goes."""
@@ -213,7 +221,7 @@ class Watch(TorchDispatchMode):
                 self.tape.forget(tensor)
         prints = [fingerprint(tensor) for tensor in call.received]
         self.given(prints)
-        self.flow.given(call.received)
+        self._arrivals[self.flow.given(call.received)] = call.process_group
         self.balance.received(call, prints)
         if self.sums:
             self.sums.received(call)
