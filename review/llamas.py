@@ -18,6 +18,9 @@ PRODUCTS = {"activation", "weight_grad"}
 TOP_OF_EXPONENT = {"float32": [30], "bfloat16": [28], "float16": [28]}
 #: From this seed on the service has three nodes, which fail too.
 FAILING_NODES_FROM = 1000
+#: From this one on they have readers to answer, too.
+READERS_FROM = 8000
+READS = [{"query": query, "clients": 4, "per_s": 40} for query in ("newest_clean", "verdicts")]
 BLOWS = ["crash", "crash", "stall", "power_loss", "disk_full"]
 
 
@@ -85,6 +88,7 @@ def scenario(seed):
         "run": [job],
         "corruption": faults,
         "event": events,
+        "reads": READS * (seed >= READERS_FROM),
     }
 
 
@@ -142,6 +146,14 @@ def refused(drawn, record, fault):
     return pointed_at and noticed(record, fault) and not got_past
 
 
+def always_refused(drawn, record):
+    """The one chip that spoilt step 1 of every attempt, if nothing but the start was saved."""
+    faults = [fault for fault in record.tainting if refused(drawn, record, fault)]
+    chips, attempts = ({fault[key] for fault in faults} for key in ("chip", "attempt"))
+    saved = any(line["step"] for line in record.lines["checkpoint"])
+    return len(chips) == 1 and attempts == record.attempts.keys() and not saved and chips.pop()
+
+
 def excuses(drawn, history):
     """The limits in docs/pytorch.md. A chip is excused only if each of its injections is."""
     (job,), record = drawn["run"], check.Run(history, "r")
@@ -162,6 +174,9 @@ def excuses(drawn, history):
     last = [fault for fault in record.tainting if fault["attempt"] == max(record.attempts)]
     if any(untraced(job, fault) and noticed(record, fault) for fault in last):
         yield "the job did not finish"  # It comes back in every attempt.
+    if chip := always_refused(drawn, record):
+        yield "the job did not finish"
+        yield f"^exit 2: .* cannot go on: .* standin: {chip}: a tensor changed between two"
 
 
 def review(seed):

@@ -1,4 +1,7 @@
-"""The screen's folds on odd numbers: no alarm without a fault, and one for a large fault."""
+"""The screen's folds on odd numbers: no alarm without a fault, and one for a large fault.
+
+A fault may be missed only where the report says that it could be.
+"""
 
 import itertools
 import random
@@ -6,6 +9,8 @@ import sys
 
 import torch
 from screen_edges import LAYOUTS, alarms
+
+from replayaudit.torch.screen import Screen
 
 SHAPES = [(131, 128, 192), (256, 4096, 64), (64, 192, 1024)]
 NUMBERS = {
@@ -18,10 +23,25 @@ NUMBERS = {
 }
 #: Of the two operands. Squares of the extremes leave the range of float32.
 SCALES = [(1, 1), (1e-12, 1e-12), (1e-25, 1), (1e-20, 1e-20), (1e22, 1e-22), (1e10, 1e10)]
+#: Here only the outliers' squares overflow, so the other numbers must still be checked.
+NEAR_THE_LIMIT = [(1e16, 1e-16), (1e-16, 1e16)]
+
+
+def admits_blindness(a, b):
+    """The squares of a row or of a tile overflow, and the report claims no tolerance."""
+    tiles = b.double().square().sum(0).view(-1, 64)
+    squares = max(a.double().square().sum(1).max(), tiles.sum(1).max())
+    with (screen := Screen("full")):
+        torch.mm(a, b)
+    return squares > torch.finfo(torch.float32).max and screen.finish().tolerance > 1e30
 
 
 def findings():
-    kinds = itertools.product((torch.float32, torch.bfloat16), SHAPES, NUMBERS, SCALES)
+    dtypes = torch.float32, torch.bfloat16
+    kinds = itertools.chain(
+        itertools.product(dtypes, SHAPES, NUMBERS, SCALES),
+        itertools.product(dtypes, SHAPES, NUMBERS, NEAR_THE_LIMIT),
+    )
     for dtype, (rows, inner, columns), numbers, scales in kinds:
         a, b = (
             LAYOUTS[random.choice(["plain", "transposed"])](
@@ -33,7 +53,8 @@ def findings():
         yield f"false alarm: {name}" * alarms(torch.mm, a, b)
         place = random.randrange(rows), random.randrange(columns)
         large = max(100 * float((a.double().abs() @ b.double().abs()).max()), 1e-6)
-        yield f"missed {large:.2g}: {name}" * (not alarms(torch.mm, a, b, place=place, value=large))
+        seen = alarms(torch.mm, a, b, place=place, value=large)
+        yield f"missed {large:.2g}: {name}" * (not (seen or admits_blindness(a, b)))
 
 
 if __name__ == "__main__":

@@ -1,5 +1,7 @@
 """What one step leaves for the next, beside weights and moments, must come back after a restart."""
 
+import sys
+
 import torch
 from torch import nn
 from torch.distributed.device_mesh import init_device_mesh
@@ -9,8 +11,11 @@ from torch.distributed.tensor.parallel import ColwiseParallel, parallelize_modul
 from torch.nn.parallel import DistributedDataParallel
 
 from .around import ByHand
+from .job import innocents
 from .restarts import GradientsCarriedOverCheckpoint, Resumed
 from .same_bits import Same
+
+WENT_ON = "the script went on to an update"
 
 
 class Experts(nn.Module):
@@ -107,6 +112,18 @@ class PendingGradientsInsideFsdp(PendingGradientsOfShards):
     def gradient(self, batch):
         self.model.set_requires_gradient_sync(self.step % 2 == 0)
         super().gradient(batch)
+
+    def update(self):
+        print(WENT_ON, file=sys.stderr, flush=True)
+        super().update()
+
+    def check(self, run):
+        """It shows only as step 1 runs, when the untouched start has been saved."""
+        if not all(each.startswith("SetupError") and "FSDP2" in each for each in run.train()):
+            yield "it was not refused on every rank"
+        if run.warned(WENT_ON) or set(run.grades()) - {"attempt-1-step-0"}:
+            yield "it got past its first gradient"
+        yield from innocents(run)
 
 
 class OnlyTheHeadIsTrained(Same):
