@@ -1,0 +1,30 @@
+"""Lowest bits in a Llama, under each kind of parallelism, and what `verify` leaves on record.
+
+It borrows the tests' jobs: PYTHONPATH=python/tests pytest review/lowest_bits.py
+"""
+
+import pytest
+from conftest import *  # noqa: F403
+from test_torch_llama import FINISHED, PARALLEL, STOPPED, Job, fault, final, spare_from_samples
+
+FLIPS = [(each, "weight_grad", 1) for each in ("ddp", "tp", "pp")]
+FLIPS += [(each, "weight_grad", 64) for each in PARALLEL]
+FLIPS += [(each, "reduction_sum", 1) for each in PARALLEL if each != "pp"]  # which sums nothing
+
+
+@pytest.mark.parametrize(("parallel", "output", "elements"), FLIPS)
+def test_nothing_after_a_lowest_bit_is_clean(tmp_path, service, parallel, output, elements):
+    job = Job(tmp_path, service, parallel, steps=4, model_seed=7310)
+    spare_from_samples(job, 3)
+    trained = job.train(fault("h2w0", 3, output=output, bits=[0], elements=elements))
+    assert (trained.codes, trained.of("alarm")) == ({FINISHED}, [])
+    record = job.train(verify="attempt-1-step-4")
+    if (record.codes, output, elements) == ({FINISHED}, "weight_grad", 1):
+        # Adding the next micro-batch may round one flip away before the chip hands anything on.
+        print("rounded away")
+        assert final(trained) == job.unaudited()
+        return
+    assert (record.codes, record.of("stopped")[0]["step"]) == ({STOPPED}, 3)
+    assert job.named == [("h2w0", 3)] * (output == "weight_grad")
+    assert "clean" not in job.grades.values()
+    assert "attempt-1-step-2" in service.command("resume", job.run, "--accept", "screened").stdout
