@@ -87,9 +87,16 @@ that begins as `None`, and moments that are sharded otherwise than their weight.
 The worst was FSDP2 with its reduction turned off for a whole step: our trial runs added to the gradient that it held back, which changed the job. That is refused.
 
 We had also taken the replicas' vote to see any bit of an update. It does not if they split the work, as distributed Muon does, for
-then one's error reaches all alike. The graph shows when another replica's collective reaches the state, and from then on the update is done twice, as a shard's is.
+then one's error reaches all alike. We first asked the graph whether a collective's result reaches the state (8c54db2), and missed one that goes by `.item()`. Now
+it is enough that a replica *sends* the others something worked out from its gradients or state. From then on the update is done twice, as a shard's is.
 
 Unlike the course, this is still a list. State that a script keeps where we do not look is lost in a restart, as it is without the audit, and no proof can show that.
+
+## The fourth found the verifier's own memory
+
+This one needs no odd script. A bit that changed in a *verifier's* gradient, between its fingerprint and the tape's copy, put wrong inputs on a tape that claimed
+the right ones. Every witness then outvoted the healthy original. We had checked the verifier's arithmetic, and trusted its memory. An update's inputs are
+now fingerprinted after they are copied, and a gradient counts against the original only if the verifiers get the same twice.
 
 ## What we found on the way
 

@@ -90,7 +90,7 @@ class Committer:
         if self.update and not self.update.closed:
             self.update.close()
             self.guard.protect(self._state.tensors().values())
-            self.guard.lenient = not (self.replicas.too_few or self.replicas.entangled)
+            self.guard.lenient = not self.replicas.too_few
 
     def tally_state(self) -> None:
         """Takes a tally of the state alone, as a checkpoint and the job's end need."""
@@ -117,9 +117,10 @@ class Committer:
         touched = self.guard.touched(self.held)
         if update:
             update.reached(self.held, touched)
-            if len(update.watch.sources().intersection(self.replicas.ranks)) > 1:
+            if len(update.watch.audience().intersection(self.replicas.ranks)) > 1:
                 self.replicas.entangled = True
-                update.redone |= bool(update.watch.tape) and not (touched or self._settings.verify)
+                update.redone |= bool(update.watch.tape) and not self._settings.verify
+            update.redone &= not touched
         earlier = self._doubt_update(waiting)
         if update and (crew.step == self._first_step or self._sampling.at(crew.step)):
             tape = update.watch.tape if update.redone else None
@@ -147,6 +148,8 @@ class Committer:
                 self.replicas.agreed_on(update.watch.kernels)
             if reasons and not self.steward.quiet:
                 refuse(crew, MISPLACED_WRITE if touched else "")
+                if "replicas" in reasons:
+                    refuse(crew, self.replicas.unlike_states())
                 self._spoiled |= self._examine_update(update.watch, earlier, reasons).spoiled
                 state = self._count(Doubts(), Doubts())[1]  # which a repair changes
             self._spoiled |= bool(reasons) and self.steward.quiet

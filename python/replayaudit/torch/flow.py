@@ -21,7 +21,7 @@ from replayaudit.torch.spans import Span, bytes_of, gaps, is_dense, span_of, uni
 from replayaudit.torch.tape import generator_of, kernel_switches, roles, state_of
 
 _CONSTANTS = {NoneType, bool, int, float, complex, str, torch.dtype, torch.memory_format}
-_NOTHING = 0
+_NOTHING, _GIVEN = 0, 1  # the first two nodes
 
 
 @dataclass(slots=True)
@@ -41,31 +41,25 @@ class Flow:
         self.prints: list[Print] = []
         #: NumPy, a thread or another process may have written memory that it used, unseen.
         self.exposed = False
-        self._nodes: list[tuple[object, list[int], int | None]] = [(None, [], None)]
+        self._nodes: list[tuple[object, list[int], int | None]] = [(None, [], None)] * 2
+        self._derived = {_GIVEN}
         self._labels: list[int] = []
         self._storages: dict[int, _Storage] = {}
         self._outputs = self._last_output = _NOTHING
         self._given = 0
 
-    def given(self, tensors: Iterable[Tensor]) -> int:
-        """Other prints cover these, so the order of arrival says what they are. Returns a node."""
-        arrival = self._node(None, [])
+    def given(self, tensors: Iterable[Tensor]) -> None:
+        """Other prints cover these, so their place in the order of arrival says what they are."""
         for tensor in map(local, tensors):
             self._given += 1
-            self._write(tensor, self._node(self._given, [arrival]))
-        return arrival
+            self._write(tensor, self._node(self._given, [_GIVEN]))
 
-    def behind_last_output(self) -> set[int]:
-        found = {self._last_output}
-        for node in range(self._last_output, _NOTHING, -1):
-            if node in found:
-                found.update(self._nodes[node][1])
-        return found
-
-    def output(self, tensors: Iterable[Tensor], how: str = "") -> None:
+    def output(self, tensors: Iterable[Tensor], how: str = "") -> bool:
+        """Returns whether they were worked out from anything that was given."""
         tensors = [local(tensor) for tensor in tensors]
         self._last_output = self._node((how, _describe(tensors)), [*map(self._read, tensors)])
         self._outputs = self._node(None, [self._outputs, self._last_output])
+        return self._last_output in self._derived
 
     def follow(
         self, func: OpOverload, args: Any, kwargs: dict[str, Any], run: Callable[[], Any]
@@ -107,6 +101,8 @@ class Flow:
         if outside is not None:
             self.prints.append(fingerprint(outside))
         self._nodes.append((what, sources, None if outside is None else len(self.prints) - 1))
+        if not self._derived.isdisjoint(sources):
+            self._derived.add(len(self._nodes) - 1)
         return len(self._nodes) - 1
 
     def _read(self, tensor: Tensor) -> int:

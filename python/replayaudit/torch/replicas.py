@@ -59,6 +59,12 @@ class Replicas:
         """Whether a healthy replica might have another kernel for one of these."""
         return any(self._agreed[each] < TRIALS for each in kernels)
 
+    def unlike_states(self) -> str:
+        """A collective. Says so if replicas do not even hold tensors of the same names."""
+        names = draw(*self._state.tensors())
+        unlike = self._crew.tally.take(unlike=self.vote([names]))["unlike"]
+        return "each replica must keep the optimizer's state for all weights" if unlike else ""
+
     def restore(self, dissenters: Collection[int]) -> None:
         """A collective. Each of these takes the state of a replica that is none of them."""
         board, tensors = self._crew.board, [local(t).data for t in self._state.tensors().values()]

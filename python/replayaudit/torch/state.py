@@ -133,9 +133,11 @@ class State:
                 local(gradient).copy_(values)
         self.pending = rest["pending"]
         modules = {_plain(f"{n}."): m for model in self._inner for n, m in model.named_modules()}
-        for name in rest["buffers"].keys() - self.buffers().keys():  # made after the start
-            owner, _, key = name.rpartition(".")
-            modules[f"{owner}."]._buffers[key] = rest["buffers"][name].clone()
+        saved, live = rest["buffers"], self.buffers()
+        for name in saved.keys() | live.keys():  # the job may have made, replaced or dropped it
+            if not (name in saved and name in live and _fits(saved[name], local(live[name]))):
+                owner, _, key = name.rpartition(".")
+                modules[f"{owner}."]._buffers[key] = saved[name].clone() if name in saved else None
         self.set_buffers(rest["buffers"])
         self.set_chance(rest["chance"])
 
@@ -143,8 +145,8 @@ class State:
         for name, buffer in self.buffers().items():
             value = values.get(name)  # None for a cache that was made since
             if value is not None and value.shape == local(buffer).shape:
-                once = tuple(slice(None if step else 1) for step in local(buffer).stride())
-                local(buffer).detach()[once].copy_(value[once])  # it may be expanded
+                once = _once(local(buffer))
+                local(buffer).detach()[once].copy_(value[once])
             elif value is not None:
                 buffer.data = value.clone()
 
@@ -185,6 +187,16 @@ class State:
                     yield self._names[id(weight)], weight, each.state[weight]
             for weight in weights[:1]:
                 yield f"{self._names[id(weight)]}.shared", weight, each.state
+
+
+def _once(tensor: Tensor) -> tuple[slice, ...]:
+    """Picks each element that it has in memory, also if it is expanded."""
+    return tuple(slice(None if step else 1) for step in tensor.stride())
+
+
+def _fits(value: Tensor, buffer: Tensor) -> bool:
+    alike = (value.shape, value.dtype) == (buffer.shape, buffer.dtype)
+    return alike and (all(buffer.stride()) or bool((value == value[_once(buffer)]).all()))
 
 
 def _own(entries: dict[Any, Any]) -> dict[Any, Any]:

@@ -12,11 +12,11 @@ from replayaudit.torch import preflight
 from replayaudit.torch.committing import Doubts
 from replayaudit.torch.disputes import TAPED_UPDATE, Statement, TapeInquest
 from replayaudit.torch.hearings import CUSTOM
-from replayaudit.torch.prints import resolve
+from replayaudit.torch.prints import combine, fingerprint, resolve
 from replayaudit.torch.replaying import Beneath, Player
-from replayaudit.torch.running import Gradient
+from replayaudit.torch.running import Gradient, Run
 from replayaudit.torch.settings import TorchSettings
-from replayaudit.torch.state import State
+from replayaudit.torch.state import State, resolved
 from replayaudit.torch.stepping import Stepper
 from replayaudit.torch.tape import Tape
 from replayaudit.torch.trail import VERIFIED, Entry, Trail, has_proof, unproved
@@ -95,6 +95,13 @@ class Verifier(Stepper):
             self._matched |= watch.kernels | watch.collectives
         return strays
 
+    def _begin_update(self, step: int, run: Run) -> None:
+        """Prints its inputs once the tape has them, or our own damage could be on it unseen."""
+        super()._begin_update(step, run)
+        if self.update:
+            inputs = [*self._state.tensors().values(), *self._state.gradients()]
+            self.update.watch.prints[0] = combine(resolved([fingerprint(t) for t in inputs]))
+
     def _examine_gradient(
         self,
         inquest: TapeInquest,
@@ -103,13 +110,11 @@ class Verifier(Stepper):
         failed: bool,
         reasons: list[str],
     ) -> None:
-        steady = True
-
         def rerun(taped: bool) -> Watch:
-            nonlocal steady
             again = gradient.run("train", self._evidence_tape() if taped else None).watch
             resolve(again.prints)
-            steady &= again.record() == watch.record()
+            if inquest.anyone(again.record() != watch.record()):  # one of our own runs was wrong
+                raise self._undecided(_UNPROVED)
             return again
 
         said = self._statement("gradient")
@@ -117,11 +122,9 @@ class Verifier(Stepper):
         inquest.into_gradients(said, rerun, vouch=True)
         if inquest.explained:
             return
-        # What is left is a sum. Ours stands only if it came twice, and has been right before.
+        # What is left is a sum. Ours came twice, and stands if it has been right before.
         made_right, turns = _turns(said.record, watch.record())
-        if inquest.anyone(
-            not (steady and made_right == turns and watch.collectives <= self._matched)
-        ):
+        if inquest.anyone(not (made_right == turns and watch.collectives <= self._matched)):
             raise self._undecided(_UNPROVED)
         inquest.blame_exchange(watch)
 

@@ -91,7 +91,7 @@ class Watch(TorchDispatchMode):
         self.overridden = False  #: something had replaced one of PyTorch's kernels
         self._was_made: list[bool] = []
         self._probes: list[int] = []
-        self._arrivals: dict[int, dist.ProcessGroup] = {}  # by their nodes in the flow
+        self._audiences: set[dist.ProcessGroup] = set()
         self._in_flight: list[Collective] = []
         self._lent: dict[Collective, slice] = {}  # where each one's prints are
 
@@ -116,8 +116,9 @@ class Watch(TorchDispatchMode):
         """Replaces the prints of the last outputs."""
         self.prints[len(self.prints) - len(prints) :] = prints
 
-    def probe(self, tensors: Sequence[Tensor], how: str = "") -> None:
-        self.flow.output(tensors, how)
+    def probe(self, tensors: Sequence[Tensor], call: Collective | None = None) -> None:
+        if self.flow.output(tensors, call.manner if call else "") and call:
+            self._audiences.add(call.process_group)
         for tensor in tensors:
             if self.tape and self.tape.whole:
                 self._probes.append(self.tape.probe(local(tensor)))
@@ -134,11 +135,9 @@ class Watch(TorchDispatchMode):
             turns[made].append(combine([each for _, each in marks]))
         return Record(turns[False], turns[True], self.operators, *self.flow.courses(), self.custom)
 
-    def sources(self) -> set[int]:
-        """The ranks whose work has reached its last output."""
-        nodes = self._arrivals and self._arrivals.keys() & self.flow.behind_last_output()
-        groups = {self._arrivals[node] for node in nodes}
-        return {rank for group in groups for rank in dist.get_process_group_ranks(group)}
+    def audience(self) -> set[int]:
+        """The ranks of the groups to which it sent something of its own work."""
+        return {rank for group in self._audiences for rank in dist.get_process_group_ranks(group)}
 
     def probes_by_turn(self) -> list[list[int]]:
         """Which probes make up each item of the record's `made`, as far as the tape goes."""
@@ -186,7 +185,7 @@ class Watch(TorchDispatchMode):
         call = Collective(func, args, kwargs)
         self.collectives.add(_with_shapes(func, args, kwargs))
         prints = [fingerprint(tensor) for tensor in call.sent]
-        self.probe(call.sent, call.manner)
+        self.probe(call.sent, call)
         self.made(prints)
         self.balance.sent(call, prints)
         if self.sums:
@@ -221,7 +220,7 @@ class Watch(TorchDispatchMode):
                 self.tape.forget(tensor)
         prints = [fingerprint(tensor) for tensor in call.received]
         self.given(prints)
-        self._arrivals[self.flow.given(call.received)] = call.process_group
+        self.flow.given(call.received)
         self.balance.received(call, prints)
         if self.sums:
             self.sums.received(call)
