@@ -143,17 +143,24 @@ review-pytorch: torch
 fuzz-workers: all
 	OPENBLAS_NUM_THREADS=1 .venv/bin/python review/fuzz.py $(or $(SEEDS),1 500)
 
-# What a drill cannot stage: the kernels' paths, restarts, crowded steps and repairs. About 5 minutes.
+# What a drill cannot stage: the kernels' paths, restarts, crowded steps and repairs. About 10 minutes.
 .PHONY: review-workers
 review-workers: all
-	for each in framed.py 'sweep.py 1 100' 'restarts.py 1 150' 'crowds.py 1 120' 'copies.py 1 80' 'repairs.py 1 8'; do \
+	for each in framed.py 'sweep.py 1 100' 'restarts.py 1 150' 'crowds.py 1 120' 'copies.py 1 80' 'repairs.py 1 8' \
+		'storms.py 1 60' 'misreads.py 1 120' 'wide.py 1 9'; do \
 		OPENBLAS_NUM_THREADS=1 .venv/bin/python review/$$each || exit; \
 	done
+
+# Nodes are removed and added under load, while leaders die. About 2 minutes.
+.PHONY: review-seats
+review-seats: all
+	rm -rf out/seats
+	.venv/bin/python review/seats.py out/seats $(or $(SEED),1) 60
 
 # The service under synthetic hosts; see docs/scale.md. About 25 minutes on 32 cores.
 .PHONY: scale
 scale: all
-	for name in ceiling capacity storm flood fifty-runs million-in-one forty-days eighty-days; do \
+	for name in ceiling capacity storm flood flood-and-dying-leaders fifty-runs million-in-one forty-days eighty-days; do \
 		.venv/bin/replayaudit drill scenarios/$$name.toml --out out/$$name || exit; \
 	done
 

@@ -210,3 +210,49 @@ The change to a fault test in 4590395 is as strict: its flaw must still record n
 no broken promise, and `ledger verify` judged all 480 again. After a heal, "clean" moved within 2.4 s and every node served within 2.7 s.
 The median verdict took 0.17 and 0.21 s. While a majority was reachable the slowest took 1.5 s, or 2.0 s with packet loss.
 This was not repeated after d1e095d, 063ae3b (the stand-in's AVX2 kernel) or 2746a10 (an agent that starts on a full disk).
+
+## The fifth review, of exact jobs and the service
+
+Another reviewer who wrote none of the system attacked what had changed since 651ec24, and added promises 43 to 49.
+No healthy chip was named, no tainted checkpoint was called clean, and no verdict was lost or contradicted. Two culprits went unnamed:
+
+| | found by | outcome |
+|---|---|---|
+| 21 | `storms.py`, in 5 of 90 jobs. With most hosts wrong in one step, workers closed a case on witnesses that the judge had named by then | [Fixed](raising-the-load.md) in 77edbc7 |
+| 22 | `misreads.py` 47. Without the self-check, a wrong sum hid another chip's wrong update and wrong checksum. The step was redone | Not fixed. It is now listed as not promised, and the script excuses just that |
+
+**Changed tests.** Each got a planted bug, except where it says "read".
+
+| commit | against the test before | |
+|---|---|---|
+| d876b23 | **Weaker.** A wait of 0.7 s before the election failed the old test and passed the new ones | bfe58a2 mended that, and catches it |
+| b9b9fc2 | Stricter. The node must exit, and for its disk | Catches a node that stays up |
+| 80c6f22 | The same | Fails if the disk is not lost |
+| 25df0c6, 88fc390 | The first is stricter. The second is **looser than the first**: that check failed, and [the promise was narrowed](who-can-be-blamed.md#a-source-that-is-wrong-too). Together they are stricter than before | Catches an inquest that blames no copy |
+| 2b12507; 86f15d7, b2489a7 | No check changed; fewer excuses | Read |
+| f7540fd | **Looser.** It excuses a Llama job that is refused in every attempt, and a miss where the screen's squares overflow and it says so. That documented limit was widened | Read |
+
+**On one machine,** on 6 busy cores, at bfe58a2. Later commits up to c55d00c change only the PyTorch path.
+
+| what | passed |
+|---|---|
+| The 50 scenarios without PyTorch, four of them new; 75 draws from 31001, in 14 of which an event never fired | 124 of 125 |
+| `make chaos`, seeds 401 to 408: 909 faults. After a heal "clean" moved within 10.5 s, and nodes served within 8.2 s | all |
+| `fuzz.py` from 31001; `restarts.py`; `crowds.py`; `copies.py`; `repairs.py`; `framed.py` | 400, 150, 120, 160, 8 and 4, all |
+| `storms.py`; `misreads.py` | 290 and 240, all |
+| Faults of `sweep.py`; of `wide.py` | 3,840 and 269, all |
+| `make review-seats SEED=2`: changes of the nodes while leaders die or stall | 32 of 32 |
+
+The one failure was *flood-and-dying-leaders*, beside four other drills on 4 cores: its generator fell 6 s behind, which voids a run.
+It passed unchanged on two cores of its own, once before that and once after. So it lives in `scenarios/`, with the others that need their own cores.
+
+The review erred once: `storms.py` first made meetings too small for the claims about a single rank, which a real one always holds.
+
+**On 9 virtual machines,** with clusters of 5 and 3 nodes as before. `report.py` found no broken promise, and `ledger verify` judged every naming again.
+
+| faults | at | questions | verdicts | heal to clean (limit 20 s) | to every node serving (30 s) |
+|---|---|---|---|---|---|
+| The third review's 20 | bfe58a2 | 57,606 | 456 | 2.6 | 3.1 |
+| Eight power cuts of all, with rotten, empty, old or slow disks; restarts under one-way partitions; the paused leader removed and added again | 39732c6 | 37,837 | 264 | 3.2 | 3.5 |
+
+One removal on each cluster met a power cut. It said "unavailable", and had changed nothing.
