@@ -3,8 +3,8 @@
 **The problem.** The screen alone was 4.7% at width 8,192, and nobody had timed it together with the prints, the
 check of the sums, the tally and the samples. We guessed about 7.5%. It was **13.3%**: 12.2% on a sound step and 1.2%
 for samples (the library of 4778dfb; bfloat16, DDP, 2,048 tokens a step on each of two ranks of three threads).
-It is now [about 6.5%](../docs/pytorch.md#what-it-costs) on 4,096 tokens, which still misses 5%. The two are not
-like for like: on 2,048 tokens we estimate 8% now.
+A first round of work brought it to about 6.5% on 4,096 tokens (we estimated 8% on 2,048), and
+[a second](#the-second-round) to [4.9%](../docs/pytorch.md#what-it-costs).
 
 ## Measuring it
 
@@ -65,17 +65,47 @@ about 0.1%, and tie together two checks that are better apart. We built neither.
 
 The benchmark also showed that the screen covered 80% of a DDP step's values, not 98%. DDP scales each gradient into
 its bucket with an operator that we did not check, so a flip there reached every replica unseen. It is checked now,
-for about 0.2%. FSDP2's copies to and from its buffers still are not.
+for about 0.2%. FSDP2's copies to and from its buffers came later.
 
 Checking attention costs as much as attention, so one call in four was a fixed share only at a fixed length. The
 share now falls beyond 1,024 tokens a sequence.
 
 To fit in 5% the default would have to check attention and take samples half as often (0.5%), and skip well over
 half of the elementwise checks (1.4% for all of them). It would then catch under half of the flips outside products,
-so we kept the coverage and report the miss.
+so we kept the coverage and reported the miss.
+
+## The second round
+
+That last reckoning was too gloomy, and partly estimated. Timed again, the same code took 5.6, 5.1 and 4.7% for a step without
+attention's check or a sample, on five threads a rank. It is now 4.4% on four. The machine's other load moves these by half a point.
+
+| change | what we measured |
+|---|---|
+| `wide.c` multiplies A by the checksums, and widens A as it goes (9dfeed1) | 110 to 131 GFLOP/s a core on five threads for four shapes of five, and 71 for the smallest. PyTorch's operators on blocks got 41 to 106. In a step products fell from 2.1–2.7% to 1.8%; we had hoped for 1.2% |
+| An output that equals the true value, rounded, passes without its tolerance being worked out (b4ca3c3) | float32 `mul` by a row: 1.39 to 0.86 ns a value; a square: 1.53 to 0.85; a copy: 0.51 to 0.42. For a bfloat16 `mul` a simpler test saved only 8%, so we left it |
+| Each rank folds only its part of an all-reduce's result, since prints show that all got the same (2726747) | Not timed by itself. It is half a pass on two ranks |
+| Attention is checked once in 16 calls, not 4 (81914fe) | 0.37 points saved; flips caught outside products fell from 95.7 to 94.5% |
+
+Attention is the worst buy: all of it costs 2.0% and covers 5% of the flips outside products, while the other operators cost 1.6% and
+cover the rest. We did not check large tensors less often than small ones. Flips are counted on a small model, so the
+table would no longer have described the job that the cost is measured on.
+
+**What did not help.** Smaller bands in `wide.c`, so that threads wait less for each other: 128 to 1,024 rows were within the noise, or worse.
+By the profile, taking a weight's checksums for both passes in one read would save 0.06%, as they run in different directions, so we did not build it.
+Tiles of 128 would save about 0.45% and lose a bit of 16, which leaves too little over `sdcguard`.
+
+**The sample cost more than we thought**: 0.21 of a step, where a ninth of the operators is replayed. Its stretches took from nothing to
+over half a step, so the benchmark now spreads nine evenly. We had reckoned on 0.25% when we chose the default, and 0.42% took the slack.
+The next things to give up are half of each sample (0.2 points), or a tenth of the other operators (0.16, and the goal of 90%).
+
+**FSDP2's copies are screened** (4f50a45), piece by piece. The first version passed its tests and left 19% of a real step's values unchecked, because
+the newer PyTorch scatters through an operator of another name. The test now flips a bit in a real job.
+
+**FSDP2's doubled update is no cheaper.** At width 2,048 it took about 21 ns for each element of a shard: 3 to copy, 9 to play, and 9 to screen.
+The screen is all that sees a chip repeat its error, and the copies are the evidence, so we kept both. On two ranks FSDP2 costs 11%.
 
 ## What is not known
 
-We asked for a GPU every ten minutes or so, and got none. Its prints and folds are now fused, but have only
+We asked for a GPU every ten minutes or so, in both rounds, and got none. Its prints and folds are now fused, but have only
 been traced with fake tensors. All the audit's cost is memory traffic, so the share rises with the speed of the
 products: on a CPU with AMX, or on a GPU, expect several times these figures.
