@@ -137,6 +137,7 @@ review-pytorch: torch
 	.venv/bin/python review/torch_jobs.py
 	.venv/bin/python review/screen_edges.py
 	.venv/bin/python review/screen_scales.py
+	PYTHONPATH=python/tests .venv/bin/pytest -q -n 2 review/lowest_bits.py
 
 # Tiny jobs whose groups break at any call, judged by a real service. About a seed a second.
 .PHONY: fuzz-workers

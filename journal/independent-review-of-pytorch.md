@@ -110,3 +110,49 @@ record stays, and the checkpoint is no longer offered; the case now asks `resume
 would notice a wrong `screened`. [`screened.py`](../review/screened.py) lists those for a person to judge.
 
 Not tried: a GPU, separate machines, the screen's compiled checks at the edges, and long runs.
+
+# The check after the last fixes
+
+The findings of three later reviews, and their fixes, are in [following every value](following-every-value.md). A reviewer who wrote none of the
+system then checked 8c54db2, on six busy cores of one machine.
+
+## What held
+
+- `make review-pytorch`: 12 of 12 drills, 123 of 124 jobs, and all of `screen_edges.py`. The failures are [below](#three-tests-that-were-wrong).
+- `llamas.py 7310-7319 8000-8004`: three drills of each kind of parallelism, on three nodes that crashed, stalled, lost power or filled their disks. The last five
+  had 80 reads a second. All kept the promises. Each kind named a faulty chip, and none a healthy one. One chip went unnamed, in a job without the screen. Four drills
+  had no fault in training, and ended on the unaudited bits.
+- `lowest_bits.py`: under each kind, `verify` found the lowest bit of 64 values of a product and named the chip. It found one bit of a sum, and named nobody. Nothing later was `clean` or offered.
+- FSDP2 over tensor parallelism, and HSDP with micro-batches, came back from a proved checkpoint with the same bits.
+
+## What broke
+
+| case | finding | how likely | at c55d00c |
+|---|---|---|---|
+| `VerifiersGradientRots`, `VerifiersMomentRots` | A bit changed in a verifier's memory during the tally. **A healthy chip was named**, and a sound checkpoint tainted | any job, but only in that short time | fixed |
+| `OwnersKeepTheMoments` | Replicas that each keep part of the moments stopped with "the replicas' states differ", and were not refused | distributed Muon does this | refused |
+| `SplitReachesTheStateAsANumber` | A replica's wrong norm went through `item()`, reached all alike, and was `screened` | clipping by hand | fixed |
+| `SplitUpdateAndSwappedAverage` | A job with a split update died at its first swap of weights. 8c54db2 brought that in | Muon with an average | fixed |
+| `MemoryThat…` | A buffer that had been expanded, dropped or widened came back otherwise from a `clean` checkpoint, and what followed was proved too | rare | fixed |
+| `SplitBeginsLate` (e8584cf) | The first split update is not checked if it comes late | one step in an attempt | a stated limit |
+
+The review's own advice for the swap opened a new gap in c55d00c. A split update is not done again if the script changes weights after
+it, so a large error in it was `screened` (`SplitAndThenClamped`).
+
+## Three tests that were wrong
+
+| test | why | what it asks now |
+|---|---|---|
+| `PendingGradientsInsideFsdp` | Only running step 1 shows it, and checkpoint 0 holds nothing but the start | every rank is refused before the script's first update |
+| `screen_scales.py` | The promise is for errors above the reported tolerance, and at 10²² the report gives none | a miss passes only if squares overflow and the report says so. It also tries 10¹⁶. The documented limit of 10¹⁹ was too high, and is corrected |
+| `llamas.py 48` | A shard that changes in step 1 cannot be told from a write through NumPy | a job may fail to finish only if every attempt was refused over the one faulty chip, and saved nothing |
+
+b2489a7 only narrows the excuses of `llamas.py`, and keeps the draws of seeds below 1,000. Seed 48's history loses its excuse if its alarms are
+removed, if the job goes on, or if the fault is moved to another chip.
+
+## Wrong guesses
+
+`lowest_bits.py` first failed 7 of its 9 cases. In three, `verify` proved a run with one flipped bit: it had been rounded away, and the final state was the
+fault-free one, which the check now demands. In four the wrong sum was in a proof's first step, where `verify` stops but records nothing, as documented.
+
+Not tried: a GPU, separate machines, partitions, and `verify` while nodes fail.

@@ -13,10 +13,10 @@ from .restarts import Resumed
 from .same_bits import Same
 
 
-class SplitBeginsLate(Job):
+class SplitBeganEarlier(Job):
     """As distributed Shampoo does after its warm-up, one replica preconditions for all."""
 
-    begins = at = 5
+    begins, at = 4, 5
 
     def update(self):
         if self.step >= self.begins:
@@ -40,11 +40,15 @@ class SplitBeginsLate(Job):
             yield "a wrong update was not seen"
 
 
-class SplitBeganEarlier(SplitBeginsLate):
-    begins = 4
+class SplitAndThenClamped(SplitBeganEarlier):
+    """As MuonClip rescales some weights after each update. All replicas end up alike."""
+
+    def update(self):
+        super().update()
+        self.model.module[0].bias.data.clamp_(-0.01, 0.01)
 
 
-class SplitReachesTheStateAsANumber(SplitBeginsLate):
+class SplitReachesTheStateAsANumber(SplitBeganEarlier):
     """Each replica takes the norm of its share of the gradients. Their sum goes through `item`."""
 
     def update(self):
