@@ -134,10 +134,11 @@ system then checked 8c54db2, on six busy cores of one machine.
 | `SplitReachesTheStateAsANumber` | A replica's wrong norm went through `item()`, reached all alike, and was `screened` | clipping by hand | fixed |
 | `SplitUpdateAndSwappedAverage` | A job with a split update died at its first swap of weights. 8c54db2 brought that in | Muon with an average | fixed |
 | `MemoryThat…` | A buffer that had been expanded, dropped or widened came back otherwise from a `clean` checkpoint, and what followed was proved too | rare | fixed |
-| `SplitBeginsLate` (e8584cf) | The first split update is not checked if it comes late | one step in an attempt | a stated limit |
+| `SplitBeginsLate` | The first split update is not checked if it comes late | one step in an attempt | a stated limit; the case now asks that it is never proved |
 
 The review's own advice for the swap opened a new gap in c55d00c. A split update is not done again if the script changes weights after
-it, so a large error in it was `screened` (`SplitAndThenClamped`).
+it, so a large error in it was `screened` (`SplitAndThenClamped`). And `verify` stops at a wrong split update, but names nobody, records nothing, and
+blames the job's data (`HiddenFlipInSplitUpdate`). Both fail at c55d00c.
 
 ## Three tests that were wrong
 

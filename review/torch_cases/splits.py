@@ -40,6 +40,39 @@ class SplitBeganEarlier(Job):
             yield "a wrong update was not seen"
 
 
+class SplitBeginsLate(SplitBeganEarlier):
+    """The first split update may go unchecked in training, but must never be proved."""
+
+    begins = 5
+
+    def check(self, run):
+        if run.unaudited() == run.train():
+            yield "the flip changed nothing, so this case is wrong"
+        run.verify("attempt-1-step-6")
+        if "clean" in run.grades().values():  # its operators are new, so nothing need be recorded
+            yield "a corruption was proved"
+        yield from innocents(run, "h2")
+
+
+class HiddenFlipInSplitUpdate(SplitBeganEarlier):
+    """The chip repeats its error, so only `verify` can find it."""
+
+    begins, options = 1, {"screen": None}
+
+    def fault(self, step, during):
+        return Flip("mm", 20) if (self.host, step, during) == ("h2", 5, "update") else None
+
+    def check(self, run):
+        if run.unaudited() == run.train():
+            yield "the flip changed nothing, so this case is wrong"
+        if run.named():
+            run.missed_its_aim = True  # a sample saw it first
+        elif run.verify("attempt-1-step-6")[0] == "proved":
+            yield "a corruption was proved"
+        if run.named() != ["h2"]:
+            yield "the faulty chip alone was not named"
+
+
 class SplitAndThenClamped(SplitBeganEarlier):
     """As MuonClip rescales some weights after each update. All replicas end up alike."""
 
