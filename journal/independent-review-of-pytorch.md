@@ -140,6 +140,15 @@ The review's own advice for the swap opened a new gap in c55d00c. A split update
 it, so a large error in it was `screened` (`SplitAndThenClamped`). And `verify` stops at a wrong split update, but names nobody, records nothing, and
 blames the job's data (`HiddenFlipInSplitUpdate`). Both fail at c55d00c.
 
+## Again at c55d00c
+
+The screen's checks, `lowest_bits.py`, seed 48 and all jobs but those two passed. Two of the 12 drills failed, each on a stated limit that the run's random key decides. They are unchanged, and were not run again.
+
+| drill | what happened |
+|---|---|
+| *tp-bad-witness-power-cut* | Its flip, of the top of an exponent, lands in attention, of which the default checks one call in 16. It went unseen, and the job finished `screened`. At 8c54db2 only a sample had caught it |
+| *kept-tape-rolled-back* | The first replay, and so the rollback, came 9 ms after the alarm, probably from a sample in that step. No case was left open, and the chip was not named |
+
 ## Three tests that were wrong
 
 | test | why | what it asks now |
