@@ -121,7 +121,54 @@ costs 12 ms, and we kept it.
 
 Together, on four Zen 5 machines: 4.5% at the baseline, and **3.6%** at 9d6b864.
 
+## The third round
+
+We timed trial loops in C on each processor, alone and eight at once, before changing anything. They were never part of the
+repository. Eight at once on Zen are bound by memory: on Zen 5 the update took 48 ms, and 49 with its three sketches.
+
+**Zen 3 can stream, but not line by line.** We had blamed AVX2's half lines. It was the switching between two buffers after
+every line. Eight workers at once, in ms, with the sketches:
+
+| | nothing kept | spare buffers | copied first | streamed by the line | **by 16 lines** | by the row | momentum only |
+|---|---|---|---|---|---|---|---|
+| Zen 3 | 109 | 160 | 186 | 233 | **127** | 139 | 119 |
+| Zen 5 | 49 | 69 | 69 | 72 | 70 | 68 | 61 |
+
+So AVX2 streams in bursts (a23d2db). Keeping only the momentum would do, as the old weights are the sum of the next weights and
+momentum. But a faulty update would then destroy the old state on its chip, for 8 ms.
+
+**The fused pass did not fit the registers.** Eight rows need 29 vectors of sums, and AVX2 has 16. Their lines also fall in
+one set of the cache. It now takes two rows at a time, or four with AVX-512, and the left projection from a scratch copy (d9ce0a8).
+For 134 MB on Zen 3, the trainer's loop and the check went from 33, 41 and 54 ms (cast, ReLU, gate) to 24, 26 and 33.
+With products stubbed out, a step's checks went from 98 to 81 ms on Zen 3, and from 41 to 37 on Zen 5. One noisy run on a Xeon was 10 ms worse.
+
+**The idle service, again** (4189e28). Processor time of a node on a Xeon, in ms a second, each change on top of the last:
+
+| before | its loops poll together | the leader surveys only when asked | **etcd commits each second** | heartbeats of 160 ms | `GOMAXPROCS=1` |
+|---|---|---|---|---|---|
+| 25 | 22 | 21 | **18** | 15 | 10 |
+
+We stopped at the bold one. Slower heartbeats leave a stalled leader less slack, and gained nothing on busy cores. There, one thread
+with a timer slack of 1 ms halved the rest, since most wakings are Go's own. Both would cost a loaded node its speed, to flatter a
+benchmark that puts the service on the trainers' cores.
+
+**What gained nothing:** fetching the result's or the gate's next tile (better on the Xeon, worse on Zen 5), prefetching in the
+update, and tiles of half the size.
+
+**Not built.** Hiding the tally behind the next step needs the two buffers that hold the old state. Activations in place would
+lose the products that the second look reads. A replay without its weight gradients would be 40% cheaper, but would no longer guard
+the prediction that stands in for them.
+
+**What came of it.** On Zen 3 the whole audit reads 3.7%, beside the baseline's 4.5%. On Zen 5 it reads 3.5%, or 3.8% over all nine rounds, where
+9d6b864 had read 3.6%: **no gain that we can show.** The machines were 30% faster this time, and the costs are nearly fixed. No part is now
+more than a third of the whole, so 2% needs several of the things that we did not build.
+
+**A wrong answer first.** A chip whose update and whose checksum of the total were both wrong raised an alarm about inputs that no
+replica had. If a peer was then lost, it was never named; if not, that case stayed open for good. A failed update now takes the checksum again (5d15fcd).
+
 ## What is left
+
+As of the second round, on the Xeon. [Measurements](../docs/measurements.md#the-headline) has the newest figures.
 
 | | ms of about 4,700 | why it stays |
 |---|---|---|
