@@ -98,6 +98,10 @@ This one needs no odd script. A bit that changed in a *verifier's* gradient, bet
 the right ones. Every witness then outvoted the healthy original. We had checked the verifier's arithmetic, and trusted its memory. An update's inputs are
 now fingerprinted after they are copied, and a gradient counts against the original only if the verifiers get the same twice.
 
+Its repeat found no wrong naming, but four failures. A split update that is then clamped through `.data` had no check, and is refused. `verify` gave up when a rank
+that begins by receiving differed from its first turn, though its source was the culprit. A rollback just after a sample's replay lost the case, so a sample whose screen failed is now kept first.
+The fourth was a drill whose fault fell in attention. It had passed on the draw of one call in four, and failed at one in 16. No level but `full` promises to see that, so its fault now strikes a product.
+
 ## What we found on the way
 
 `weight.data` within an update raised a `TypeError` from our dispatch mode, so many hand-written optimizers could not be audited at all.

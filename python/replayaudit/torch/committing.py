@@ -120,7 +120,8 @@ class Committer:
             if len(update.watch.audience().intersection(self.replicas.ranks)) > 1:
                 self.replicas.entangled = True
                 update.redone |= bool(update.watch.tape) and not self._settings.verify
-            update.redone &= not touched
+            if touched and self.replicas.entangled:  # the vote is not enough, and no tape has it
+                self._misuse = MISPLACED_WRITE
         earlier = self._doubt_update(waiting)
         if update and (crew.step == self._first_step or self._sampling.at(crew.step)):
             tape = update.watch.tape if update.redone else None
@@ -265,7 +266,16 @@ class Committer:
 
     def _cross_check(self, doubts: Doubts, tape: Tape | None, kind: Work.Kind, step: int) -> None:
         work, pairing = sampled_work(self._player, kind, step), draw(self._key, "pairing", step)
-        doubts.sample = self._player.cross_check(tape, work, pairing, bool(doubts.alarms))
+        player, failed = self._player, bool(doubts.alarms)
+
+        def keep(claim: Claim) -> None:
+            """The job may die as soon as the auditor has played it."""
+            news = step > self._first_step and self.crew.lineage.grade != Grade.tainted
+            final = not (self.update and tape is self.update.watch.tape)  # or it may be restated
+            if failed and news and final and tape and player.is_faithful(tape, step):
+                kept.keep(player, claim)
+
+        doubts.sample = player.cross_check(tape, work, pairing, failed, keep)
         doubts.disputes = bool(doubts.sample.dispute)
 
     def _strays(self, step: int, half: str, watch: Watch) -> bool:

@@ -27,6 +27,8 @@ def keep(player: Player, claim: Claim) -> None:
     def posted(key: str) -> bytes:
         return crew.board.fetch(crew.rank, key)
 
+    if crew.folder.tape_path(claim).exists():  # writing it again could tear it
+        return
     if int(posted(f"size/{work.inputs}")) > MAX_KEPT_BYTES or player.runs_custom_code(work):
         return
     again = player.play_again(work)

@@ -128,8 +128,18 @@ class Player:
         own = self.crew.claim(sample.own.work, outcome([combine(prints)], Claim.unchecked))
         return replace(sample, own=own)
 
-    def cross_check(self, tape: Tape | None, work: Work, pairing: int, failed: bool) -> Sample:
-        """A collective: has a chip on another host play each rank's thorough tape."""
+    def cross_check(
+        self,
+        tape: Tape | None,
+        work: Work,
+        pairing: int,
+        failed: bool,
+        claimed: Callable[[Claim], None] = lambda _claim: None,
+    ) -> Sample:
+        """A collective: has a chip on another host play each rank's thorough tape.
+
+        `claimed` gets this rank's claim before anyone plays its tape.
+        """
         crew, own = self.crew, None
         self._rounds += 1
         if tape:
@@ -137,6 +147,7 @@ class Player:
             work.inputs = self.offer(tape, [list(range(len(tape.prints)))]).hex()
             checks = Claim.failed if failed else Claim.unchecked
             own = crew.claim(work, outcome([combine(tape.prints)], checks))
+            claimed(own)
         crew.board.post(f"sample/{self._rounds}", own.SerializeToString() if own else b"")
         raw = crew.board.fetch(crew.roster.audited_by(crew.rank, pairing), f"sample/{self._rounds}")
         if raw:

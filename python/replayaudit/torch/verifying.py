@@ -144,7 +144,9 @@ class Verifier(Stepper):
         """
         own = watch.record()
         made_right, turns = _turns(original, own)
-        if inquest.anyone(turns == 0 or original.course != own.course):
+        # A rank that begins by receiving differs from its first turn on, if its source erred.
+        other_data = inquest.anyone(turns == 0) and not inquest.anyone(made_right < turns)
+        if inquest.anyone(other_data or original.course != own.course):
             raise self._undecided("the job's data, random state or code is not what it was")
         if inquest.anyone(made_right < turns and (original.custom or own.custom)):
             raise self._undecided(f"{CUSTOM}, so nothing proves the original wrong")
