@@ -15,6 +15,7 @@ type Corruption struct {
 	Worker      List[string] `toml:"worker" json:"-"`
 	Chips       []string     `toml:"-" json:"chips"`
 	Output      string       `toml:"output" json:"output"`
+	When        string       `toml:"when" json:"when"`
 	Op          string       `toml:"op" json:"op"`
 	Bits        List[int64]  `toml:"bits" json:"bits,omitempty"`
 	Elements    int          `toml:"elements" json:"elements"`
@@ -131,6 +132,7 @@ func (s *Scenario) checkCorruption(p *problems, index int) {
 	c := &s.Corruptions[index]
 	setDefault(&c.ID, fmt.Sprintf("corruption-%d", index+1))
 	setDefault(&c.Output, "any")
+	setDefault(&c.When, "written")
 	setDefault(&c.Op, "flip")
 	setDefault(&c.Elements, 1)
 	setDefault(&c.Pick, "random")
@@ -156,6 +158,7 @@ func (s *Scenario) checkCorruption(p *problems, index int) {
 	}
 	p.oneOf("output", c.Output, "input", "activation", "nonlinearity", "weight_grad", "bias_grad", "grad_after_evidence",
 		"reduction_sum", "reduced_grad", "optimizer_state", "weights", "evidence", "tally", "checkpoint", "any")
+	p.oneOf("when", c.When, "written", "at_rest")
 	p.oneOf("op", c.Op, "flip", "stuck_at_1", "zero", "swap", "stale", "cancel")
 	p.oneOf("pick", c.Pick, "random", "smallest", "contiguous", "stride32", "fixed")
 	p.oneOf("on_recompute", c.OnRecompute, "correct", "identical", "different")

@@ -36,6 +36,7 @@ func TestErrorsNameWhatIsWrong(t *testing.T) {
 		run + "replay_share = 2":                          "replay_share = 2",
 		run + "width = 'wide'":                            "width",
 		corruption + "op = 'melt'":                        `op "melt"`,
+		corruption + "when = 'soon'":                      `when "soon"`,
 		corruption + "bits = [32]":                        "bits = 32",
 		corruption + "run = 'other'":                      `run "other"`,
 		corruption + "during = ['lunch']":                 `"lunch"`,
