@@ -114,9 +114,9 @@ def _sha256(state: State) -> str:
     for tensor in state.tensors().values():
         flat = local(tensor).detach().contiguous()
         mine.update(host_bytes(flat))
-    everyone = [b""] * dist.get_world_size()
-    dist.all_gather_object(everyone, mine.digest())
-    return hashlib.sha256(b"".join(everyone)).hexdigest()
+    everyone = torch.empty(dist.get_world_size(), mine.digest_size, dtype=torch.uint8)
+    dist.all_gather(list(everyone), torch.tensor(list(mine.digest()), dtype=torch.uint8))
+    return hashlib.sha256(everyone.numpy().tobytes()).hexdigest()
 
 
 class _Stopped(Exception):
@@ -140,14 +140,15 @@ class _Unaudited:
     def steps(self, count: int) -> Iterator[int]:
         seat, state, before = self._seat, self._state, None
         if seat.host.resume:
-            saved = torch.load(seat.host.resume / f"{seat.rank}.pt")
+            saved = torch.load(seat.host.resume / f"{seat.rank}.pt", weights_only=True)
             before, self._done, rest, layout, tensors = saved
             state.set_layout(layout)
             state.set_rest(rest)
             for tensor, value in zip(state.tensors().values(), tensors, strict=True):
                 local(tensor).detach().copy_(value)
-        number = [self._folder.new_attempt() if seat.rank == 0 else 0]
-        dist.broadcast_object_list(number)
+        drawn = torch.tensor([self._folder.new_attempt() if seat.rank == 0 else 0])
+        dist.broadcast(drawn, 0)
+        number = drawn.tolist()
         start = {"from_attempt": before, "from_step": self._done}
         seat.tell("attempt", {"attempt": number[0], "step": self._done + 1, **start})
         if not before:

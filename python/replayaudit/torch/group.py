@@ -12,6 +12,8 @@ import torch.distributed as dist
 from replayaudit.job import Array, Copy, Hop, PeerLostError
 from replayaudit.tally import MAX_FIELDS
 
+_LENGTH_BYTES = 8
+
 
 class GlooGroup:
     """A `replayaudit.Group` of all ranks. It is gloo's, so a tally never waits for a GPU."""
@@ -25,10 +27,25 @@ class GlooGroup:
         self._trace: tuple[list[Hop], list[Copy]] = [], []
 
     def gather(self, item: bytes) -> Sequence[bytes]:
-        items = [b""] * self.size
+        """PyTorch's object collectives unpickle what peers send, so these three use tensors."""
         with peers():
-            dist.all_gather_object(items, item, self.raw)
-        return items
+            rows = self._rows(len(item), self.size)
+            dist.all_gather(rows, _pack(item, rows[0].numel()), self.raw)
+        return list(map(_unpack, rows))
+
+    def collect(self, item: bytes) -> Sequence[bytes]:
+        """Gives rank 0 every rank's item, and the others none."""
+        with peers():
+            mine, *rows = self._rows(len(item), 1 + self.size * (self.rank == 0))
+            dist.gather(_pack(item, mine.numel()), rows or None, 0, self.raw)
+        return list(map(_unpack, rows))
+
+    def scatter(self, items: Sequence[bytes]) -> bytes:
+        """Gives each rank its own of rank 0's items."""
+        with peers():
+            [mine] = self._rows(max(map(len, items), default=0), 1)
+            dist.scatter(mine, [_pack(item, mine.numel()) for item in items] or None, 0, self.raw)
+        return _unpack(mine)
 
     def tally(self, phase: int, words: Array) -> Array:
         """A rank in another phase spoils the tally's check word, so `phase` need not be sent."""
@@ -57,12 +74,28 @@ class GlooGroup:
     def trace(self) -> tuple[Sequence[Hop], Sequence[Copy]]:
         return self._trace
 
+    def _rows(self, size_bytes: int, count: int) -> list[torch.Tensor]:
+        """Buffers with room for the longest item of any rank, and its length."""
+        longest = torch.tensor([size_bytes], device="cpu")
+        dist.all_reduce(longest, dist.ReduceOp.MAX, self.raw)
+        return list(torch.from_numpy(np.zeros((count, _LENGTH_BYTES + int(longest)), np.uint8)))
+
     def _swap(self, values: Array, sent_sizes: list[int], received_sizes: list[int]) -> Array:
         received = np.empty(sum(received_sizes), values.dtype)
         buffers = torch.from_numpy(received), torch.from_numpy(values)
         with peers():
             dist.all_to_all_single(*buffers, received_sizes, sent_sizes, self.raw)
         return received
+
+
+def _pack(item: bytes, size_bytes: int) -> torch.Tensor:
+    row = (len(item).to_bytes(_LENGTH_BYTES, "little") + item).ljust(size_bytes, b"\0")
+    return torch.frombuffer(bytearray(row), dtype=torch.uint8)
+
+
+def _unpack(row: torch.Tensor) -> bytes:
+    data = row.numpy().tobytes()
+    return data[_LENGTH_BYTES:][: int.from_bytes(data[:_LENGTH_BYTES], "little")]
 
 
 @contextlib.contextmanager

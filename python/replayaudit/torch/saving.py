@@ -3,13 +3,11 @@
 import io
 import logging
 import pickle
-import warnings
 from pathlib import Path
 from typing import Any, cast
 
 import numpy as np
 import torch
-import torch.distributed.checkpoint as dcp
 import xxhash
 from torch import Tensor
 from torch.distributed.checkpoint.api import CheckpointException
@@ -21,12 +19,12 @@ from replayaudit.crew import Crew
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Checkpoint, File, Lineage
 from replayaudit.files import sync_folder, write_file
+from replayaudit.torch import distcp
 from replayaudit.torch.group import GlooGroup
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.prints import Print, combine, fingerprint, local
 from replayaudit.torch.state import State, prints_of, resolved
 
-_METADATA = ".metadata"
 _DAMAGE = (OSError, RuntimeError, ValueError, KeyError, EOFError, pickle.UnpicklingError)
 _MOST_GPUS = 128
 #: What it takes to unpickle NumPy's numbers and arrays. A schedule often leaves one.
@@ -68,11 +66,11 @@ def save(
     rests = crew.tally.take(rest=draw(crew.rank, rest_print(rest)))["rest"]
     manifest = checkpoint.manifest_text(crew.lineage, ranks=group.size, rests=rests)
     try:
-        dcp.save(tensors, checkpoint_id=path, process_group=group.raw)
+        distcp.save(tensors, path, group)
         if crew.rank == 0:
             write_file(path / checkpoint.MANIFEST, manifest)
             sync_folder(path.parent)
-    except (CheckpointException, OSError) as error:  # readers will find that, and training goes on
+    except OSError as error:  # readers will find that, and training goes on
         log.warning("cannot write %s: %s", path, error)
     crew.board.meet(b"")
 
@@ -91,12 +89,12 @@ def load(crew: Crew, state: State, path: Path) -> tuple[Lineage, str]:
         raise checkpoint.unusable(path, f"it is of a job of {manifest.get('ranks')} ranks")
     try:
         key = f"rank.{crew.rank}"
-        stored: Any = dcp.FileSystemReader(path).read_metadata().state_dict_metadata[key]
+        stored: Any = distcp.read_metadata(path).state_dict_metadata[key]
         blob = torch.empty(stored.size, dtype=torch.uint8, device="cpu")
-        _load_into({key: blob}, path)
+        distcp.load({key: blob}, path)
         rest, layout = _unpack(blob.numpy().tobytes(), state.device)
         state.set_layout(layout)
-        _load_into(state.tensors(), path)
+        distcp.load(state.tensors(), path)
         rests = draw(crew.rank, rest_print(rest))
         state.set_rest(rest)
     except (CheckpointException, *_DAMAGE) as error:
@@ -124,11 +122,6 @@ def _cannot_unpack(blob: bytes, device: torch.device) -> str:
     return ""
 
 
-def _load_into(tensors: dict[str, Tensor], path: Path) -> None:
-    with warnings.catch_warnings(action="ignore"):  # that it does without collectives, as asked
-        dcp.load({n: t.detach() for n, t in tensors.items()}, checkpoint_id=path, no_dist=True)
-
-
 def _read_back(
     crew: Crew,
     state: State,
@@ -143,7 +136,7 @@ def _read_back(
     readers = {roster.audited_by(rank, 0): rank for rank in range(len(roster.chips))}
     writer, files, wrong = roster.audited_by(crew.rank, 0), [], set()
     try:
-        metadata = dcp.FileSystemReader(path).read_metadata()
+        metadata = distcp.read_metadata(path)
     except _DAMAGE:
         metadata = Metadata({}, storage_data={})
     places = {(i.fqn, tuple(i.offset or ())): at for i, at in metadata.storage_data.items()}
@@ -159,7 +152,7 @@ def _read_back(
     except _DAMAGE:
         wrong.add(name)
     board.post(page, " ".join(map(str, resolved(seen))).encode())
-    for each in [name, *([_METADATA, checkpoint.MANIFEST] if writer == 0 else [])]:
+    for each in [name, *([distcp.METADATA, checkpoint.MANIFEST] if writer == 0 else [])]:
         files.append(_describe(path / each, manifest if each == checkpoint.MANIFEST else None))
         files[-1].writer_host, files[-1].reader_host = roster.chips[writer].host, crew.chip.host
 
@@ -170,7 +163,7 @@ def _read_back(
         if not local(tensor).numel():
             continue
         if not (at and described):
-            wrong.add(_METADATA)
+            wrong.add(distcp.METADATA)
         elif key not in spare or at.relative_path == _shard_name(crew.rank):
             if at.relative_path not in readings:
                 reader = readers[int(at.relative_path.split("_")[2])]
