@@ -70,6 +70,11 @@ clean:
 campaign: all
 	.venv/bin/python bench/campaign.py
 
+# 20,000 bit flips in running workers, from another process. About 15 minutes on 6 cores. Linux only.
+.PHONY: bitflips
+bitflips: all
+	.venv/bin/python -m bitflip $(ARGS)
+
 # The audit's cost, and how often and how soon a chip is named; see docs/measurements.md.
 # Each takes about half an hour on 8 idle cores. For less: make bench ARGS='--width 1024'
 .PHONY: bench detection plot
