@@ -95,18 +95,22 @@ const (
 	Work_update Work_Kind = 5
 	// The exchange as a whole, when a wrong sum cannot be traced to a hop.
 	Work_exchange Work_Kind = 6
+	// Carrying a message of the exchange from `rank` to rank `part`. To replay it, a witness has the
+	// sender send it again. Its hearing has `links`.
+	Work_message Work_Kind = 15
 )
 
 // Enum value maps for Work_Kind.
 var (
 	Work_Kind_name = map[int32]string{
-		0: "unknown",
-		1: "micro_batch",
-		2: "gradient",
-		3: "hop",
-		4: "copy",
-		5: "update",
-		6: "exchange",
+		0:  "unknown",
+		1:  "micro_batch",
+		2:  "gradient",
+		3:  "hop",
+		4:  "copy",
+		5:  "update",
+		6:  "exchange",
+		15: "message",
 	}
 	Work_Kind_value = map[string]int32{
 		"unknown":     0,
@@ -116,6 +120,7 @@ var (
 		"copy":        4,
 		"update":      5,
 		"exchange":    6,
+		"message":     15,
 	}
 )
 
@@ -582,7 +587,10 @@ type Hearing struct {
 	// Chips that may be at fault where the claims cannot single one out.
 	Suspects []*Chip `protobuf:"bytes,3,rep,name=suspects,proto3" json:"suspects,omitempty"`
 	// Why the workers could not settle it, for the operator. It decides nothing.
-	Note          string `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
+	Note string `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
+	// For a `message`: the link that damaged it, and then the other accused links that lead to or
+	// from either end, or to or from the far end of one of those.
+	Links         []*Link `protobuf:"bytes,15,rep,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -645,6 +653,109 @@ func (x *Hearing) GetNote() string {
 	return ""
 }
 
+func (x *Hearing) GetLinks() []*Link {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+// Link records a message that left one chip as one thing and reached another as something else.
+type Link struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	At       *Point                 `protobuf:"bytes,1,opt,name=at,proto3" json:"at,omitempty"`
+	Sender   *Chip                  `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
+	Receiver *Chip                  `protobuf:"bytes,3,opt,name=receiver,proto3" json:"receiver,omitempty"`
+	// The message's fingerprint at the sender, and at the receiver.
+	Sent    string `protobuf:"bytes,4,opt,name=sent,proto3" json:"sent,omitempty"`
+	Arrived string `protobuf:"bytes,5,opt,name=arrived,proto3" json:"arrived,omitempty"`
+	// Set if the receiver was the relay for all that the sender sent: when it was chosen for that.
+	ReceiverChosen *Point `protobuf:"bytes,6,opt,name=receiver_chosen,json=receiverChosen,proto3" json:"receiver_chosen,omitempty"`
+	// Set if the sender was the relay for all that the receiver received: when it was chosen for that.
+	SenderChosen  *Point `protobuf:"bytes,7,opt,name=sender_chosen,json=senderChosen,proto3" json:"sender_chosen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Link) Reset() {
+	*x = Link{}
+	mi := &file_replayaudit_evidence_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Link) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Link) ProtoMessage() {}
+
+func (x *Link) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_evidence_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Link.ProtoReflect.Descriptor instead.
+func (*Link) Descriptor() ([]byte, []int) {
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Link) GetAt() *Point {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *Link) GetSender() *Chip {
+	if x != nil {
+		return x.Sender
+	}
+	return nil
+}
+
+func (x *Link) GetReceiver() *Chip {
+	if x != nil {
+		return x.Receiver
+	}
+	return nil
+}
+
+func (x *Link) GetSent() string {
+	if x != nil {
+		return x.Sent
+	}
+	return ""
+}
+
+func (x *Link) GetArrived() string {
+	if x != nil {
+		return x.Arrived
+	}
+	return ""
+}
+
+func (x *Link) GetReceiverChosen() *Point {
+	if x != nil {
+		return x.ReceiverChosen
+	}
+	return nil
+}
+
+func (x *Link) GetSenderChosen() *Point {
+	if x != nil {
+		return x.SenderChosen
+	}
+	return nil
+}
+
 // Report closes an audit window. One worker of each host spools it, and all of them say the same.
 type Report struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -662,7 +773,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[5]
+	mi := &file_replayaudit_evidence_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +785,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[5]
+	mi := &file_replayaudit_evidence_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +798,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{5}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Report) GetLineage() *Lineage {
@@ -757,7 +868,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[6]
+	mi := &file_replayaudit_evidence_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +880,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[6]
+	mi := &file_replayaudit_evidence_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +893,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{6}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lineage) GetAttempt() uint32 {
@@ -876,7 +987,7 @@ type Screening struct {
 
 func (x *Screening) Reset() {
 	*x = Screening{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[7]
+	mi := &file_replayaudit_evidence_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +999,7 @@ func (x *Screening) String() string {
 func (*Screening) ProtoMessage() {}
 
 func (x *Screening) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[7]
+	mi := &file_replayaudit_evidence_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +1012,7 @@ func (x *Screening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Screening.ProtoReflect.Descriptor instead.
 func (*Screening) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{7}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Screening) GetCoverage() float64 {
@@ -928,7 +1039,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[8]
+	mi := &file_replayaudit_evidence_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1051,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[8]
+	mi := &file_replayaudit_evidence_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1064,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{8}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Point) GetAttempt() uint32 {
@@ -983,7 +1094,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[9]
+	mi := &file_replayaudit_evidence_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1106,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[9]
+	mi := &file_replayaudit_evidence_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1119,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{9}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Checkpoint) GetPath() string {
@@ -1050,7 +1161,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[10]
+	mi := &file_replayaudit_evidence_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1173,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[10]
+	mi := &file_replayaudit_evidence_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1186,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{10}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *File) GetName() string {
@@ -1135,7 +1246,7 @@ type Feedback struct {
 
 func (x *Feedback) Reset() {
 	*x = Feedback{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[11]
+	mi := &file_replayaudit_evidence_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1258,7 @@ func (x *Feedback) String() string {
 func (*Feedback) ProtoMessage() {}
 
 func (x *Feedback) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[11]
+	mi := &file_replayaudit_evidence_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1271,7 @@ func (x *Feedback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feedback.ProtoReflect.Descriptor instead.
 func (*Feedback) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{11}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Feedback) GetPinned() []string {
@@ -1202,14 +1313,14 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x04Chip\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
-	"\x06serial\x18\x03 \x01(\tR\x06serial\"\x81\x02\n" +
+	"\x06serial\x18\x03 \x01(\tR\x06serial\"\x8e\x02\n" +
 	"\x04Work\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12*\n" +
 	"\x04kind\x18\x03 \x01(\x0e2\x16.replayaudit.Work.KindR\x04kind\x12\x12\n" +
 	"\x04rank\x18\x04 \x01(\rR\x04rank\x12\x12\n" +
 	"\x04part\x18\x05 \x01(\rR\x04part\x12\x16\n" +
-	"\x06inputs\x18\x06 \x01(\tR\x06inputs\"_\n" +
+	"\x06inputs\x18\x06 \x01(\tR\x06inputs\"l\n" +
 	"\x04Kind\x12\v\n" +
 	"\aunknown\x10\x00\x12\x0f\n" +
 	"\vmicro_batch\x10\x01\x12\f\n" +
@@ -1218,7 +1329,8 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x04copy\x10\x04\x12\n" +
 	"\n" +
 	"\x06update\x10\x05\x12\f\n" +
-	"\bexchange\x10\x06\"\xa1\x02\n" +
+	"\bexchange\x10\x06\x12\v\n" +
+	"\amessage\x10\x0f\"\xa1\x02\n" +
 	"\x05Claim\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x12%\n" +
 	"\x04chip\x18\x02 \x01(\v2\x11.replayaudit.ChipR\x04chip\x12\x16\n" +
@@ -1232,12 +1344,21 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x06passed\x10\x01\x12\x14\n" +
 	"\x10within_tolerance\x10\x02\x12\n" +
 	"\n" +
-	"\x06failed\x10\x03\"\x9f\x01\n" +
+	"\x06failed\x10\x03\"\xc8\x01\n" +
 	"\aHearing\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x12*\n" +
 	"\x06claims\x18\x02 \x03(\v2\x12.replayaudit.ClaimR\x06claims\x12-\n" +
 	"\bsuspects\x18\x03 \x03(\v2\x11.replayaudit.ChipR\bsuspects\x12\x12\n" +
-	"\x04note\x18\x04 \x01(\tR\x04note\"\xc2\x01\n" +
+	"\x04note\x18\x04 \x01(\tR\x04note\x12'\n" +
+	"\x05links\x18\x0f \x03(\v2\x11.replayaudit.LinkR\x05links\"\xa8\x02\n" +
+	"\x04Link\x12\"\n" +
+	"\x02at\x18\x01 \x01(\v2\x12.replayaudit.PointR\x02at\x12)\n" +
+	"\x06sender\x18\x02 \x01(\v2\x11.replayaudit.ChipR\x06sender\x12-\n" +
+	"\breceiver\x18\x03 \x01(\v2\x11.replayaudit.ChipR\breceiver\x12\x12\n" +
+	"\x04sent\x18\x04 \x01(\tR\x04sent\x12\x18\n" +
+	"\aarrived\x18\x05 \x01(\tR\aarrived\x12;\n" +
+	"\x0freceiver_chosen\x18\x06 \x01(\v2\x12.replayaudit.PointR\x0ereceiverChosen\x127\n" +
+	"\rsender_chosen\x18\a \x01(\v2\x12.replayaudit.PointR\fsenderChosen\"\xc2\x01\n" +
 	"\x06Report\x12.\n" +
 	"\alineage\x18\x01 \x01(\v2\x14.replayaudit.LineageR\alineage\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12\x14\n" +
@@ -1304,7 +1425,7 @@ func file_replayaudit_evidence_proto_rawDescGZIP() []byte {
 }
 
 var file_replayaudit_evidence_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_replayaudit_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_replayaudit_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_replayaudit_evidence_proto_goTypes = []any{
 	(Grade)(0),         // 0: replayaudit.Grade
 	(Work_Kind)(0),     // 1: replayaudit.Work.Kind
@@ -1314,19 +1435,20 @@ var file_replayaudit_evidence_proto_goTypes = []any{
 	(*Work)(nil),       // 5: replayaudit.Work
 	(*Claim)(nil),      // 6: replayaudit.Claim
 	(*Hearing)(nil),    // 7: replayaudit.Hearing
-	(*Report)(nil),     // 8: replayaudit.Report
-	(*Lineage)(nil),    // 9: replayaudit.Lineage
-	(*Screening)(nil),  // 10: replayaudit.Screening
-	(*Point)(nil),      // 11: replayaudit.Point
-	(*Checkpoint)(nil), // 12: replayaudit.Checkpoint
-	(*File)(nil),       // 13: replayaudit.File
-	(*Feedback)(nil),   // 14: replayaudit.Feedback
+	(*Link)(nil),       // 8: replayaudit.Link
+	(*Report)(nil),     // 9: replayaudit.Report
+	(*Lineage)(nil),    // 10: replayaudit.Lineage
+	(*Screening)(nil),  // 11: replayaudit.Screening
+	(*Point)(nil),      // 12: replayaudit.Point
+	(*Checkpoint)(nil), // 13: replayaudit.Checkpoint
+	(*File)(nil),       // 14: replayaudit.File
+	(*Feedback)(nil),   // 15: replayaudit.Feedback
 }
 var file_replayaudit_evidence_proto_depIdxs = []int32{
 	4,  // 0: replayaudit.Evidence.sender:type_name -> replayaudit.Chip
 	6,  // 1: replayaudit.Evidence.claim:type_name -> replayaudit.Claim
 	7,  // 2: replayaudit.Evidence.hearing:type_name -> replayaudit.Hearing
-	8,  // 3: replayaudit.Evidence.report:type_name -> replayaudit.Report
+	9,  // 3: replayaudit.Evidence.report:type_name -> replayaudit.Report
 	1,  // 4: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
 	5,  // 5: replayaudit.Claim.work:type_name -> replayaudit.Work
 	4,  // 6: replayaudit.Claim.chip:type_name -> replayaudit.Chip
@@ -1334,19 +1456,25 @@ var file_replayaudit_evidence_proto_depIdxs = []int32{
 	5,  // 8: replayaudit.Hearing.work:type_name -> replayaudit.Work
 	6,  // 9: replayaudit.Hearing.claims:type_name -> replayaudit.Claim
 	4,  // 10: replayaudit.Hearing.suspects:type_name -> replayaudit.Chip
-	9,  // 11: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
-	12, // 12: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
-	0,  // 13: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
-	11, // 14: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
-	11, // 15: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
-	10, // 16: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
-	13, // 17: replayaudit.Checkpoint.files:type_name -> replayaudit.File
-	11, // 18: replayaudit.Feedback.certified:type_name -> replayaudit.Point
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	8,  // 11: replayaudit.Hearing.links:type_name -> replayaudit.Link
+	12, // 12: replayaudit.Link.at:type_name -> replayaudit.Point
+	4,  // 13: replayaudit.Link.sender:type_name -> replayaudit.Chip
+	4,  // 14: replayaudit.Link.receiver:type_name -> replayaudit.Chip
+	12, // 15: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
+	12, // 16: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
+	10, // 17: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
+	13, // 18: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
+	0,  // 19: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
+	12, // 20: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
+	12, // 21: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
+	11, // 22: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
+	14, // 23: replayaudit.Checkpoint.files:type_name -> replayaudit.File
+	12, // 24: replayaudit.Feedback.certified:type_name -> replayaudit.Point
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_evidence_proto_init() }
@@ -1365,7 +1493,7 @@ func file_replayaudit_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_evidence_proto_rawDesc), len(file_replayaudit_evidence_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

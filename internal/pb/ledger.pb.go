@@ -290,7 +290,9 @@ type Verdict struct {
 	ClosedBy []string               `protobuf:"bytes,11,rep,name=closed_by,json=closedBy,proto3" json:"closed_by,omitempty"`
 	Time     *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=time,proto3" json:"time,omitempty"`
 	// The id of this run's last verdict against the chip, if it has been named and repaired before.
-	Follows       string `protobuf:"bytes,13,opt,name=follows,proto3" json:"follows,omitempty"`
+	Follows string `protobuf:"bytes,13,opt,name=follows,proto3" json:"follows,omitempty"`
+	// If the work is a `message`: the links that single the chip out, as in Hearing.
+	Links         []*Link `protobuf:"bytes,20,rep,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +416,13 @@ func (x *Verdict) GetFollows() string {
 		return x.Follows
 	}
 	return ""
+}
+
+func (x *Verdict) GetLinks() []*Link {
+	if x != nil {
+		return x.Links
+	}
+	return nil
 }
 
 // Repaired says that an operator has answered a verdict, so that later work can name the chip again.
@@ -545,9 +554,11 @@ type Case struct {
 	// The fingerprint that was claimed for training, if the case is harmless.
 	Agreed string `protobuf:"bytes,6,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	// Why it is unresolved, for the operator.
-	Reason        string                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
-	Suspects      []*Chip                `protobuf:"bytes,8,rep,name=suspects,proto3" json:"suspects,omitempty"`
-	Time          *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=time,proto3" json:"time,omitempty"`
+	Reason   string                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	Suspects []*Chip                `protobuf:"bytes,8,rep,name=suspects,proto3" json:"suspects,omitempty"`
+	Time     *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=time,proto3" json:"time,omitempty"`
+	// As in Hearing.
+	Links         []*Link `protobuf:"bytes,20,rep,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -641,6 +652,13 @@ func (x *Case) GetSuspects() []*Chip {
 func (x *Case) GetTime() *timestamppb.Timestamp {
 	if x != nil {
 		return x.Time
+	}
+	return nil
+}
+
+func (x *Case) GetLinks() []*Link {
+	if x != nil {
+		return x.Links
 	}
 	return nil
 }
@@ -1099,7 +1117,7 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\x04halt\x18\a \x01(\v2\x11.replayaudit.HaltH\x00R\x04halt\x12*\n" +
 	"\x05facts\x18\b \x01(\v2\x12.replayaudit.FactsH\x00R\x05facts\x123\n" +
 	"\brepaired\x18\t \x01(\v2\x15.replayaudit.RepairedH\x00R\brepairedB\x06\n" +
-	"\x04body\"\xfa\x02\n" +
+	"\x04body\"\xa3\x03\n" +
 	"\aVerdict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x18\n" +
@@ -1114,14 +1132,15 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	" \x03(\v2\x12.replayaudit.ClaimR\x06claims\x12\x1b\n" +
 	"\tclosed_by\x18\v \x03(\tR\bclosedBy\x12.\n" +
 	"\x04time\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x18\n" +
-	"\afollows\x18\r \x01(\tR\afollows\"N\n" +
+	"\afollows\x18\r \x01(\tR\afollows\x12'\n" +
+	"\x05links\x18\x14 \x03(\v2\x11.replayaudit.LinkR\x05links\"N\n" +
 	"\bRepaired\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12(\n" +
 	"\x05after\x18\x02 \x01(\v2\x12.replayaudit.PointR\x05after\"S\n" +
 	"\aWitness\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04chip\x18\x02 \x01(\tR\x04chip\x12 \n" +
-	"\vfingerprint\x18\x03 \x01(\tR\vfingerprint\"\xa8\x03\n" +
+	"\vfingerprint\x18\x03 \x01(\tR\vfingerprint\"\xd1\x03\n" +
 	"\x04Case\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x123\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x19.replayaudit.Case.OutcomeR\aoutcome\x12(\n" +
@@ -1131,7 +1150,8 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\x06agreed\x18\x06 \x01(\tR\x06agreed\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12-\n" +
 	"\bsuspects\x18\b \x03(\v2\x11.replayaudit.ChipR\bsuspects\x12.\n" +
-	"\x04time\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"@\n" +
+	"\x04time\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12'\n" +
+	"\x05links\x18\x14 \x03(\v2\x11.replayaudit.LinkR\x05links\"@\n" +
 	"\aOutcome\x12\b\n" +
 	"\x04open\x10\x00\x12\f\n" +
 	"\bharmless\x10\x01\x12\r\n" +
@@ -1205,12 +1225,13 @@ var file_replayaudit_ledger_proto_goTypes = []any{
 	(*Facts)(nil),                 // 10: replayaudit.Facts
 	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
 	(*Claim)(nil),                 // 12: replayaudit.Claim
-	(*Point)(nil),                 // 13: replayaudit.Point
-	(*Work)(nil),                  // 14: replayaudit.Work
-	(*Chip)(nil),                  // 15: replayaudit.Chip
-	(Grade)(0),                    // 16: replayaudit.Grade
-	(*File)(nil),                  // 17: replayaudit.File
-	(*Screening)(nil),             // 18: replayaudit.Screening
+	(*Link)(nil),                  // 13: replayaudit.Link
+	(*Point)(nil),                 // 14: replayaudit.Point
+	(*Work)(nil),                  // 15: replayaudit.Work
+	(*Chip)(nil),                  // 16: replayaudit.Chip
+	(Grade)(0),                    // 17: replayaudit.Grade
+	(*File)(nil),                  // 18: replayaudit.File
+	(*Screening)(nil),             // 19: replayaudit.Screening
 }
 var file_replayaudit_ledger_proto_depIdxs = []int32{
 	11, // 0: replayaudit.Entry.time:type_name -> google.protobuf.Timestamp
@@ -1225,28 +1246,30 @@ var file_replayaudit_ledger_proto_depIdxs = []int32{
 	4,  // 9: replayaudit.Verdict.witnesses:type_name -> replayaudit.Witness
 	12, // 10: replayaudit.Verdict.claims:type_name -> replayaudit.Claim
 	11, // 11: replayaudit.Verdict.time:type_name -> google.protobuf.Timestamp
-	13, // 12: replayaudit.Repaired.after:type_name -> replayaudit.Point
-	14, // 13: replayaudit.Case.work:type_name -> replayaudit.Work
-	0,  // 14: replayaudit.Case.outcome:type_name -> replayaudit.Case.Outcome
-	12, // 15: replayaudit.Case.heard:type_name -> replayaudit.Claim
-	12, // 16: replayaudit.Case.unheard:type_name -> replayaudit.Claim
-	15, // 17: replayaudit.Case.suspects:type_name -> replayaudit.Chip
-	11, // 18: replayaudit.Case.time:type_name -> google.protobuf.Timestamp
-	5,  // 19: replayaudit.Summary.cases:type_name -> replayaudit.Case
-	16, // 20: replayaudit.Certificate.grade:type_name -> replayaudit.Grade
-	17, // 21: replayaudit.Certificate.files:type_name -> replayaudit.File
-	13, // 22: replayaudit.Certificate.ancestors:type_name -> replayaudit.Point
-	16, // 23: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
-	11, // 24: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
-	18, // 25: replayaudit.Certificate.screening:type_name -> replayaudit.Screening
-	13, // 26: replayaudit.Overwrite.by:type_name -> replayaudit.Point
-	12, // 27: replayaudit.Halt.claims:type_name -> replayaudit.Claim
-	11, // 28: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	13, // 12: replayaudit.Verdict.links:type_name -> replayaudit.Link
+	14, // 13: replayaudit.Repaired.after:type_name -> replayaudit.Point
+	15, // 14: replayaudit.Case.work:type_name -> replayaudit.Work
+	0,  // 15: replayaudit.Case.outcome:type_name -> replayaudit.Case.Outcome
+	12, // 16: replayaudit.Case.heard:type_name -> replayaudit.Claim
+	12, // 17: replayaudit.Case.unheard:type_name -> replayaudit.Claim
+	16, // 18: replayaudit.Case.suspects:type_name -> replayaudit.Chip
+	11, // 19: replayaudit.Case.time:type_name -> google.protobuf.Timestamp
+	13, // 20: replayaudit.Case.links:type_name -> replayaudit.Link
+	5,  // 21: replayaudit.Summary.cases:type_name -> replayaudit.Case
+	17, // 22: replayaudit.Certificate.grade:type_name -> replayaudit.Grade
+	18, // 23: replayaudit.Certificate.files:type_name -> replayaudit.File
+	14, // 24: replayaudit.Certificate.ancestors:type_name -> replayaudit.Point
+	17, // 25: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
+	11, // 26: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
+	19, // 27: replayaudit.Certificate.screening:type_name -> replayaudit.Screening
+	14, // 28: replayaudit.Overwrite.by:type_name -> replayaudit.Point
+	12, // 29: replayaudit.Halt.claims:type_name -> replayaudit.Claim
+	11, // 30: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_ledger_proto_init() }

@@ -59,6 +59,7 @@ class Work(_message.Message):
         copy: _ClassVar[Work.Kind]
         update: _ClassVar[Work.Kind]
         exchange: _ClassVar[Work.Kind]
+        message: _ClassVar[Work.Kind]
     unknown: Work.Kind
     micro_batch: Work.Kind
     gradient: Work.Kind
@@ -66,6 +67,7 @@ class Work(_message.Message):
     copy: Work.Kind
     update: Work.Kind
     exchange: Work.Kind
+    message: Work.Kind
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     STEP_FIELD_NUMBER: _ClassVar[int]
     KIND_FIELD_NUMBER: _ClassVar[int]
@@ -107,16 +109,36 @@ class Claim(_message.Message):
     def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., chip: _Optional[_Union[Chip, _Mapping]] = ..., replay: _Optional[bool] = ..., fingerprint: _Optional[str] = ..., result: _Optional[str] = ..., checks: _Optional[_Union[Claim.Checks, str]] = ...) -> None: ...
 
 class Hearing(_message.Message):
-    __slots__ = ("work", "claims", "suspects", "note")
+    __slots__ = ("work", "claims", "suspects", "note", "links")
     WORK_FIELD_NUMBER: _ClassVar[int]
     CLAIMS_FIELD_NUMBER: _ClassVar[int]
     SUSPECTS_FIELD_NUMBER: _ClassVar[int]
     NOTE_FIELD_NUMBER: _ClassVar[int]
+    LINKS_FIELD_NUMBER: _ClassVar[int]
     work: Work
     claims: _containers.RepeatedCompositeFieldContainer[Claim]
     suspects: _containers.RepeatedCompositeFieldContainer[Chip]
     note: str
-    def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ..., suspects: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., note: _Optional[str] = ...) -> None: ...
+    links: _containers.RepeatedCompositeFieldContainer[Link]
+    def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ..., suspects: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., note: _Optional[str] = ..., links: _Optional[_Iterable[_Union[Link, _Mapping]]] = ...) -> None: ...
+
+class Link(_message.Message):
+    __slots__ = ("at", "sender", "receiver", "sent", "arrived", "receiver_chosen", "sender_chosen")
+    AT_FIELD_NUMBER: _ClassVar[int]
+    SENDER_FIELD_NUMBER: _ClassVar[int]
+    RECEIVER_FIELD_NUMBER: _ClassVar[int]
+    SENT_FIELD_NUMBER: _ClassVar[int]
+    ARRIVED_FIELD_NUMBER: _ClassVar[int]
+    RECEIVER_CHOSEN_FIELD_NUMBER: _ClassVar[int]
+    SENDER_CHOSEN_FIELD_NUMBER: _ClassVar[int]
+    at: Point
+    sender: Chip
+    receiver: Chip
+    sent: str
+    arrived: str
+    receiver_chosen: Point
+    sender_chosen: Point
+    def __init__(self, at: _Optional[_Union[Point, _Mapping]] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., receiver: _Optional[_Union[Chip, _Mapping]] = ..., sent: _Optional[str] = ..., arrived: _Optional[str] = ..., receiver_chosen: _Optional[_Union[Point, _Mapping]] = ..., sender_chosen: _Optional[_Union[Point, _Mapping]] = ...) -> None: ...
 
 class Report(_message.Message):
     __slots__ = ("lineage", "hosts", "chips", "chips_counted", "checkpoint")

@@ -16,6 +16,7 @@ type Corruption struct {
 	Chips       []string     `toml:"-" json:"chips"`
 	Output      string       `toml:"output" json:"output"`
 	When        string       `toml:"when" json:"when"`
+	Peers       int          `toml:"peers" json:"peers,omitempty"`
 	Op          string       `toml:"op" json:"op"`
 	Bits        List[int64]  `toml:"bits" json:"bits,omitempty"`
 	Elements    int          `toml:"elements" json:"elements"`
@@ -157,7 +158,7 @@ func (s *Scenario) checkCorruption(p *problems, index int) {
 		}
 	}
 	p.oneOf("output", c.Output, "input", "activation", "nonlinearity", "weight_grad", "bias_grad", "grad_after_evidence",
-		"reduction_sum", "reduced_grad", "optimizer_state", "weights", "evidence", "tally", "checkpoint", "any")
+		"reduction_sum", "reduced_grad", "optimizer_state", "weights", "evidence", "tally", "checkpoint", "received", "sent", "any")
 	p.oneOf("when", c.When, "written", "at_rest")
 	p.oneOf("op", c.Op, "flip", "stuck_at_1", "zero", "swap", "stale", "cancel")
 	p.oneOf("pick", c.Pick, "random", "smallest", "contiguous", "stride32", "fixed")
@@ -171,6 +172,8 @@ func (s *Scenario) checkCorruption(p *problems, index int) {
 	for _, step := range c.Steps {
 		p.within("steps", float64(step), 0, unbounded)
 	}
+	p.within("peers", float64(c.Peers), 0, unbounded)
+	p.require(c.Peers == 0 || c.Output == "sent", "peers goes only with output = \"sent\", not %q", c.Output)
 	p.within("elements", float64(c.Elements), 1, unbounded)
 	p.within("onset", float64(c.Onset), 0, unbounded)
 	p.within("every", float64(c.Every), 0, unbounded)
