@@ -13,8 +13,8 @@ import torch.distributed as dist
 
 from replayaudit import PeerLostError, RunFolder, StoppedError
 from replayaudit.torch import Audit
+from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.prints import host_bytes, local
-from replayaudit.torch.state import State
 from standin import gloo
 from standin.config import Config
 from standin.llama_job import LlamaJob

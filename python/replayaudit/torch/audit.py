@@ -24,12 +24,13 @@ from replayaudit.inquest import Finding
 from replayaudit.job import PeerLostError
 from replayaudit.spool import Spool, find_command
 from replayaudit.steward import StoppedError
-from replayaudit.torch import preflight, saving, trail
+from replayaudit.torch import preflight, trail
+from replayaudit.torch.checkpoint import saving
+from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.group import GlooGroup
 from replayaudit.torch.replaying import Beneath, Player
 from replayaudit.torch.screen import Report
 from replayaudit.torch.settings import TorchSettings, this_chip
-from replayaudit.torch.state import State
 from replayaudit.torch.stepping import Stepper
 from replayaudit.torch.trail import Trail
 from replayaudit.torch.verifying import Proof, Verifier

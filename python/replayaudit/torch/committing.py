@@ -15,7 +15,9 @@ from replayaudit.evidence_pb2 import Chip, Claim, Grade, Work
 from replayaudit.inquest import Finding, reasons_in
 from replayaudit.sampling import Sampling
 from replayaudit.steward import Steward
-from replayaudit.torch import kept, saving
+from replayaudit.torch import kept
+from replayaudit.torch.checkpoint import saving
+from replayaudit.torch.checkpoint.state import State, resolved
 from replayaudit.torch.disputes import TAPED_UPDATE, Statement, TapeInquest, sampled_work
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.prints import Print, careful, combine, fingerprint, local, resolve
@@ -25,7 +27,6 @@ from replayaudit.torch.running import Run, Update
 from replayaudit.torch.screen import Report, Screen
 from replayaudit.torch.screening import Meter
 from replayaudit.torch.settings import TorchSettings
-from replayaudit.torch.state import State, resolved
 from replayaudit.torch.tape import Tape, demand_switches, kernel_switches
 from replayaudit.torch.trail import Entry, Trail, advice
 from replayaudit.torch.watch import MISPLACED_WRITE, Guard, Record, Watch

@@ -18,10 +18,10 @@ from torch.utils._pytree import tree_leaves
 from replayaudit.crew import Crew
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Claim, Hearing, Work
+from replayaudit.torch.checkpoint.state import resolved
 from replayaudit.torch.kernels import outputs_of
 from replayaudit.torch.prints import careful, combine, fingerprint, overwrite, packed
 from replayaudit.torch.replaying import CRASHES, Beneath, Player
-from replayaudit.torch.state import resolved
 from replayaudit.torch.tape import Chance, Tape, generator_of, play, roles, run_operator, state_of
 
 #: Each costs an inquest. A chip that gets more operators wrong than this is not worth keeping.

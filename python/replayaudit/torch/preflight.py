@@ -18,9 +18,9 @@ from torch.optim import Optimizer
 from replayaudit.crew import Crew
 from replayaudit.digest import digest
 from replayaudit.torch import origins
+from replayaudit.torch.checkpoint.state import State, prints_of, resolved
 from replayaudit.torch.prints import combine, fingerprint, resolve
 from replayaudit.torch.running import Gradient
-from replayaudit.torch.state import State, prints_of, resolved
 from replayaudit.torch.tape import kernel_switches
 
 #: Lazy set-up, such as DDP's new buckets, changes the first runs. Two in a row must then be alike.

@@ -14,8 +14,8 @@ from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Claim, Hearing, Work
 from replayaudit.job import Outcome, PeerLostError
 from replayaudit.torch import kernels, origins
+from replayaudit.torch.checkpoint.state import resolved
 from replayaudit.torch.prints import Print, careful, combine, resolve
-from replayaudit.torch.state import resolved
 from replayaudit.torch.tape import Instruction, Tape, play
 
 #: Gives the context that a step's "train", "update", "replay" or "preflight" work runs in,

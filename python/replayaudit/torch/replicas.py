@@ -13,8 +13,8 @@ from torch.nn.parallel import DistributedDataParallel
 from replayaudit.crew import Crew
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Grade
+from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.prints import Print, combine, local, overwrite, packed
-from replayaudit.torch.state import State
 
 #: Updates with an operator that the replicas must agree on, before a vote on it can name a chip.
 #: One would not do, since a warm-up may start from a learning rate of 0.

@@ -10,6 +10,7 @@ from torch import Tensor
 from torch.utils._python_dispatch import _disable_current_modes
 
 from replayaudit.torch.batch import Batch
+from replayaudit.torch.checkpoint.state import State, prints_of, versions
 from replayaudit.torch.exchange import Sums
 from replayaudit.torch.mending import Mends
 from replayaudit.torch.prints import (
@@ -24,7 +25,6 @@ from replayaudit.torch.prints import (
 )
 from replayaudit.torch.replaying import Beneath
 from replayaudit.torch.screen import Screen
-from replayaudit.torch.state import State, prints_of, versions
 from replayaudit.torch.tape import Tape, play
 from replayaudit.torch.watch import MISPLACED_MODE, MISPLACED_WRITE, UpdateWatch, Watch, is_on_top
 

@@ -13,6 +13,7 @@ from replayaudit.inquest import Finding
 from replayaudit.sampling import MAX_WINDOW_STEPS
 from replayaudit.steward import StoppedError
 from replayaudit.torch import fusing
+from replayaudit.torch.checkpoint.state import State, prints_of, resolved
 from replayaudit.torch.committing import Committer, Doubts
 from replayaudit.torch.disputes import Statement, TapeInquest
 from replayaudit.torch.mending import MAX_MENDS, mend
@@ -21,7 +22,6 @@ from replayaudit.torch.prints import Print, Slip, careful
 from replayaudit.torch.replaying import Beneath, Player
 from replayaudit.torch.running import Gradient, Run
 from replayaudit.torch.settings import TorchSettings, free_memory_bytes
-from replayaudit.torch.state import State, prints_of, resolved
 from replayaudit.torch.tape import Tape
 from replayaudit.torch.trail import Trail
 from replayaudit.torch.watch import MISPLACED_MODE, Watch, is_on_top

@@ -9,6 +9,7 @@ from replayaudit.evidence_pb2 import Grade, Work
 from replayaudit.inquest import Finding
 from replayaudit.steward import StoppedError
 from replayaudit.torch import preflight
+from replayaudit.torch.checkpoint.state import State, resolved
 from replayaudit.torch.committing import Doubts
 from replayaudit.torch.disputes import TAPED_UPDATE, Statement, TapeInquest
 from replayaudit.torch.hearings import CUSTOM
@@ -16,7 +17,6 @@ from replayaudit.torch.prints import combine, fingerprint, resolve
 from replayaudit.torch.replaying import Beneath, Player
 from replayaudit.torch.running import Gradient, Run
 from replayaudit.torch.settings import TorchSettings
-from replayaudit.torch.state import State, resolved
 from replayaudit.torch.stepping import Stepper
 from replayaudit.torch.tape import Tape
 from replayaudit.torch.trail import VERIFIED, Entry, Trail, has_proof, unproved

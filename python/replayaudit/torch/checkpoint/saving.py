@@ -19,11 +19,11 @@ from replayaudit.crew import Crew
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Checkpoint, File, Lineage
 from replayaudit.files import sync_folder, write_file
-from replayaudit.torch import distcp
+from replayaudit.torch.checkpoint import distcp
+from replayaudit.torch.checkpoint.state import State, prints_of, resolved
 from replayaudit.torch.group import GlooGroup
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.prints import Print, combine, fingerprint, local
-from replayaudit.torch.state import State, prints_of, resolved
 
 _DAMAGE = (OSError, RuntimeError, ValueError, KeyError, EOFError, pickle.UnpicklingError)
 _MOST_GPUS = 128

@@ -17,9 +17,8 @@ from torch.optim import Optimizer
 from torch.utils._pytree import tree_leaves, tree_map_only
 
 from replayaudit.digest import draw
-from replayaudit.torch import layouts
+from replayaudit.torch.checkpoint import layouts
 from replayaudit.torch.prints import Print, fingerprint, local, resolve, tensors_in
-from replayaudit.torch.tape import default_generator
 
 
 class State:
@@ -82,14 +81,14 @@ class State:
         kind, words, *more = np.random.get_state()
         devices = {"cpu": torch.device("cpu"), self.device.type: self.device}
         return {
-            "torch": {name: default_generator(each).get_state() for name, each in devices.items()},
+            "torch": {name: _generator(each).get_state() for name, each in devices.items()},
             "python": random.getstate(),
             "numpy": (kind, np.asarray(words).tolist(), *more),
         }
 
     def set_chance(self, chance: dict[str, Any]) -> None:
         for name, state in chance["torch"].items():
-            default_generator(torch.device(name)).set_state(state)
+            _generator(torch.device(name)).set_state(state)
         random.setstate(chance["python"])
         np.random.set_state(chance["numpy"])
 
@@ -243,3 +242,10 @@ def versions(tensors: Sequence[Tensor]) -> list[tuple[int, StorageWeakRef]]:
 
 def _plain(name: str) -> str:
     return name.replace("_checkpoint_wrapped_module.", "")
+
+
+def _generator(device: torch.device) -> torch.Generator:
+    if device.type == "cpu":
+        return torch.default_generator
+    generators: Sequence[torch.Generator] = torch.cuda.default_generators
+    return generators[torch.cuda.current_device()]
