@@ -55,6 +55,9 @@ func printStatus(out io.Writer, status *api.StatusResponse) {
 		if len(r.Open) > 0 {
 			fmt.Fprintf(out, "  waiting for evidence in %s, the newest at %s\n", count(len(r.Open), "case"), at(r.Open[0].Work))
 		}
+		for _, lifted := range r.LiftedHalts {
+			fmt.Fprintln(out, " ", describeLiftedHalt(lifted))
+		}
 		for _, trouble := range troubles(r) {
 			fmt.Fprintln(out, "  !", trouble)
 		}
@@ -67,7 +70,7 @@ func troubles(r *api.RunStatus) (lines []string) {
 			lines = append(lines, fmt.Sprintf(format, args...))
 		}
 	}
-	say(r.Halted != "", "CERTIFIED NO MORE: %s", r.Halted)
+	say(r.Halted != "", "CERTIFIED NO MORE: %s; see 'replayaudit lift-halt --help'", r.Halted)
 	say(r.NotDeterministic, "the job is not deterministic: replays disagree with each other, so nobody can be named")
 	say(r.Named > 0, "%s named; see 'replayaudit verdicts %s'", count(int(r.Named), "chip"), r.Run)
 	say(r.FirstBad != nil, "training is tainted from %s", at(r.FirstBad))

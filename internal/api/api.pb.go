@@ -1436,6 +1436,146 @@ func (x *Repair) GetTime() *timestamppb.Timestamp {
 	return nil
 }
 
+type LiftHaltRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// `halt_id` from Status. A request that arrives late or twice therefore cannot lift a newer halt.
+	Halt string `protobuf:"bytes,2,opt,name=halt,proto3" json:"halt,omitempty"`
+	// Why certification may go on, in at most 1,024 bytes.
+	Note          string `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LiftHaltRequest) Reset() {
+	*x = LiftHaltRequest{}
+	mi := &file_replayaudit_api_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LiftHaltRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LiftHaltRequest) ProtoMessage() {}
+
+func (x *LiftHaltRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LiftHaltRequest.ProtoReflect.Descriptor instead.
+func (*LiftHaltRequest) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *LiftHaltRequest) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *LiftHaltRequest) GetHalt() string {
+	if x != nil {
+		return x.Halt
+	}
+	return ""
+}
+
+func (x *LiftHaltRequest) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+type LiftedHalt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Halt  string                 `protobuf:"bytes,1,opt,name=halt,proto3" json:"halt,omitempty"`
+	// Why the run had been halted.
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Note   string `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	// The name in the operator's credential. Empty without TLS.
+	Operator      string                 `protobuf:"bytes,4,opt,name=operator,proto3" json:"operator,omitempty"`
+	Time          *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LiftedHalt) Reset() {
+	*x = LiftedHalt{}
+	mi := &file_replayaudit_api_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LiftedHalt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LiftedHalt) ProtoMessage() {}
+
+func (x *LiftedHalt) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LiftedHalt.ProtoReflect.Descriptor instead.
+func (*LiftedHalt) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *LiftedHalt) GetHalt() string {
+	if x != nil {
+		return x.Halt
+	}
+	return ""
+}
+
+func (x *LiftedHalt) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *LiftedHalt) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+func (x *LiftedHalt) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *LiftedHalt) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
 // Delivery is an entry of a stream `sent/HOOK`: a verdict is about to go to that hook, or has gone.
 type Delivery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1449,7 +1589,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_replayaudit_api_proto_msgTypes[17]
+	mi := &file_replayaudit_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1601,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[17]
+	mi := &file_replayaudit_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1614,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{17}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Delivery) GetVerdict() string {
@@ -1518,7 +1658,7 @@ type HostsRequest struct {
 
 func (x *HostsRequest) Reset() {
 	*x = HostsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[18]
+	mi := &file_replayaudit_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1670,7 @@ func (x *HostsRequest) String() string {
 func (*HostsRequest) ProtoMessage() {}
 
 func (x *HostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[18]
+	mi := &file_replayaudit_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1683,7 @@ func (x *HostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostsRequest.ProtoReflect.Descriptor instead.
 func (*HostsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{18}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HostsRequest) GetRun() string {
@@ -1580,7 +1720,7 @@ type HostsResponse struct {
 
 func (x *HostsResponse) Reset() {
 	*x = HostsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[19]
+	mi := &file_replayaudit_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1732,7 @@ func (x *HostsResponse) String() string {
 func (*HostsResponse) ProtoMessage() {}
 
 func (x *HostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[19]
+	mi := &file_replayaudit_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1745,7 @@ func (x *HostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostsResponse.ProtoReflect.Descriptor instead.
 func (*HostsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{19}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HostsResponse) GetStale() bool {
@@ -1647,7 +1787,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_replayaudit_api_proto_msgTypes[20]
+	mi := &file_replayaudit_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1799,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[20]
+	mi := &file_replayaudit_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1812,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{20}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Host) GetName() string {
@@ -1734,7 +1874,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[21]
+	mi := &file_replayaudit_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1886,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[21]
+	mi := &file_replayaudit_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1899,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{21}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StatusRequest) GetRun() string {
@@ -1789,7 +1929,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[22]
+	mi := &file_replayaudit_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +1941,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[22]
+	mi := &file_replayaudit_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +1954,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{22}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StatusResponse) GetStale() bool {
@@ -1884,7 +2024,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_replayaudit_api_proto_msgTypes[23]
+	mi := &file_replayaudit_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +2036,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[23]
+	mi := &file_replayaudit_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2049,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{23}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Member) GetName() string {
@@ -1944,8 +2084,11 @@ type RunStatus struct {
 	// Records that workers had to drop, as far as the judging node has heard.
 	Dropped          uint32 `protobuf:"varint,10,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	NotDeterministic bool   `protobuf:"varint,11,opt,name=not_deterministic,json=notDeterministic,proto3" json:"not_deterministic,omitempty"`
-	// Why the run is certified no more.
+	// Why the run is certified no more, and the id by which an operator can lift that.
 	Halted string `protobuf:"bytes,12,opt,name=halted,proto3" json:"halted,omitempty"`
+	HaltId string `protobuf:"bytes,25,opt,name=halt_id,json=haltId,proto3" json:"halt_id,omitempty"`
+	// Earlier halts that operators have lifted, oldest first; at most the newest 100.
+	LiftedHalts []*LiftedHalt `protobuf:"bytes,26,rep,name=lifted_halts,json=liftedHalts,proto3" json:"lifted_halts,omitempty"`
 	// Corrupt or rejected files in the spools of this run's hosts, likewise.
 	SetAside uint32 `protobuf:"varint,13,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// The first step that the job applied though it was wrong or unresolved.
@@ -1962,7 +2105,7 @@ type RunStatus struct {
 
 func (x *RunStatus) Reset() {
 	*x = RunStatus{}
-	mi := &file_replayaudit_api_proto_msgTypes[24]
+	mi := &file_replayaudit_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2117,7 @@ func (x *RunStatus) String() string {
 func (*RunStatus) ProtoMessage() {}
 
 func (x *RunStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[24]
+	mi := &file_replayaudit_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2130,7 @@ func (x *RunStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunStatus.ProtoReflect.Descriptor instead.
 func (*RunStatus) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{24}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RunStatus) GetRun() string {
@@ -2074,6 +2217,20 @@ func (x *RunStatus) GetHalted() string {
 	return ""
 }
 
+func (x *RunStatus) GetHaltId() string {
+	if x != nil {
+		return x.HaltId
+	}
+	return ""
+}
+
+func (x *RunStatus) GetLiftedHalts() []*LiftedHalt {
+	if x != nil {
+		return x.LiftedHalts
+	}
+	return nil
+}
+
 func (x *RunStatus) GetSetAside() uint32 {
 	if x != nil {
 		return x.SetAside
@@ -2120,7 +2277,7 @@ type Case struct {
 
 func (x *Case) Reset() {
 	*x = Case{}
-	mi := &file_replayaudit_api_proto_msgTypes[25]
+	mi := &file_replayaudit_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2289,7 @@ func (x *Case) String() string {
 func (*Case) ProtoMessage() {}
 
 func (x *Case) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[25]
+	mi := &file_replayaudit_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2302,7 @@ func (x *Case) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Case.ProtoReflect.Descriptor instead.
 func (*Case) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{25}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Case) GetWork() *pb.Work {
@@ -2180,7 +2337,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[26]
+	mi := &file_replayaudit_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2349,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[26]
+	mi := &file_replayaudit_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2362,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{26}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WatchRequest) GetRun() string {
@@ -2239,7 +2396,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[27]
+	mi := &file_replayaudit_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2408,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[27]
+	mi := &file_replayaudit_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2421,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{27}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WatchResponse) GetCursor() uint32 {
@@ -2457,6 +2614,17 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\bverdicts\x18\x02 \x03(\tR\bverdicts\x12\x12\n" +
 	"\x04note\x18\x03 \x01(\tR\x04note\x12\x1a\n" +
 	"\boperator\x18\x04 \x01(\tR\boperator\x12.\n" +
+	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"K\n" +
+	"\x0fLiftHaltRequest\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
+	"\x04halt\x18\x02 \x01(\tR\x04halt\x12\x12\n" +
+	"\x04note\x18\x03 \x01(\tR\x04note\"\x98\x01\n" +
+	"\n" +
+	"LiftedHalt\x12\x12\n" +
+	"\x04halt\x18\x01 \x01(\tR\x04halt\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
+	"\x04note\x18\x03 \x01(\tR\x04note\x12\x1a\n" +
+	"\boperator\x18\x04 \x01(\tR\boperator\x12.\n" +
 	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"|\n" +
 	"\bDelivery\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\x12\n" +
@@ -2493,7 +2661,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"ledger_mib\x18\b \x01(\x01R\tledgerMib\"?\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xdb\x04\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xb4\x05\n" +
 	"\tRunStatus\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x12\n" +
@@ -2509,7 +2677,9 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\adropped\x18\n" +
 	" \x01(\rR\adropped\x12+\n" +
 	"\x11not_deterministic\x18\v \x01(\bR\x10notDeterministic\x12\x16\n" +
-	"\x06halted\x18\f \x01(\tR\x06halted\x12\x1b\n" +
+	"\x06halted\x18\f \x01(\tR\x06halted\x12\x17\n" +
+	"\ahalt_id\x18\x19 \x01(\tR\x06haltId\x12>\n" +
+	"\flifted_halts\x18\x1a \x03(\v2\x1b.replayaudit.api.LiftedHaltR\vliftedHalts\x12\x1b\n" +
 	"\tset_aside\x18\r \x01(\rR\bsetAside\x12/\n" +
 	"\tfirst_bad\x18\x0e \x01(\v2\x12.replayaudit.PointR\bfirstBad\x125\n" +
 	"\x04lost\x18\x0f \x03(\v2!.replayaudit.api.CheckpointStatusR\x04lost\x12(\n" +
@@ -2532,14 +2702,15 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\n" +
 	"unresolved\x18\x05 \x01(\v2\x15.replayaudit.api.CaseH\x00R\n" +
 	"unresolvedB\a\n" +
-	"\x05event2\xec\x05\n" +
+	"\x05event2\xb7\x06\n" +
 	"\x05Audit\x12I\n" +
 	"\x06Submit\x12\x1e.replayaudit.api.SubmitRequest\x1a\x1f.replayaudit.api.SubmitResponse\x12]\n" +
 	"\vNewestClean\x12#.replayaudit.api.NewestCleanRequest\x1a$.replayaudit.api.NewestCleanResponse\"\x03\x90\x02\x01\x12T\n" +
 	"\bVerdicts\x12 .replayaudit.api.VerdictsRequest\x1a!.replayaudit.api.VerdictsResponse\"\x03\x90\x02\x01\x12]\n" +
 	"\vCheckpoints\x12#.replayaudit.api.CheckpointsRequest\x1a$.replayaudit.api.CheckpointsResponse\"\x03\x90\x02\x01\x12Q\n" +
 	"\aMachine\x12\x1f.replayaudit.api.MachineRequest\x1a .replayaudit.api.MachineResponse\"\x03\x90\x02\x01\x12J\n" +
-	"\x06Repair\x12\x1e.replayaudit.api.RepairRequest\x1a .replayaudit.api.MachineResponse\x12K\n" +
+	"\x06Repair\x12\x1e.replayaudit.api.RepairRequest\x1a .replayaudit.api.MachineResponse\x12I\n" +
+	"\bLiftHalt\x12 .replayaudit.api.LiftHaltRequest\x1a\x1b.replayaudit.api.LiftedHalt\x12K\n" +
 	"\x05Hosts\x12\x1d.replayaudit.api.HostsRequest\x1a\x1e.replayaudit.api.HostsResponse\"\x03\x90\x02\x01\x12N\n" +
 	"\x06Status\x12\x1e.replayaudit.api.StatusRequest\x1a\x1f.replayaudit.api.StatusResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\x05Watch\x12\x1d.replayaudit.api.WatchRequest\x1a\x1e.replayaudit.api.WatchResponse0\x01B1Z/github.com/replayaudit/replayaudit/internal/apib\x06proto3"
@@ -2557,7 +2728,7 @@ func file_replayaudit_api_proto_rawDescGZIP() []byte {
 }
 
 var file_replayaudit_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replayaudit_api_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_replayaudit_api_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_replayaudit_api_proto_goTypes = []any{
 	(Receipt_Outcome)(0),          // 0: replayaudit.api.Receipt.Outcome
 	(*SubmitRequest)(nil),         // 1: replayaudit.api.SubmitRequest
@@ -2577,92 +2748,98 @@ var file_replayaudit_api_proto_goTypes = []any{
 	(*MachineResponse)(nil),       // 15: replayaudit.api.MachineResponse
 	(*RepairRequest)(nil),         // 16: replayaudit.api.RepairRequest
 	(*Repair)(nil),                // 17: replayaudit.api.Repair
-	(*Delivery)(nil),              // 18: replayaudit.api.Delivery
-	(*HostsRequest)(nil),          // 19: replayaudit.api.HostsRequest
-	(*HostsResponse)(nil),         // 20: replayaudit.api.HostsResponse
-	(*Host)(nil),                  // 21: replayaudit.api.Host
-	(*StatusRequest)(nil),         // 22: replayaudit.api.StatusRequest
-	(*StatusResponse)(nil),        // 23: replayaudit.api.StatusResponse
-	(*Member)(nil),                // 24: replayaudit.api.Member
-	(*RunStatus)(nil),             // 25: replayaudit.api.RunStatus
-	(*Case)(nil),                  // 26: replayaudit.api.Case
-	(*WatchRequest)(nil),          // 27: replayaudit.api.WatchRequest
-	(*WatchResponse)(nil),         // 28: replayaudit.api.WatchResponse
-	(*pb.Feedback)(nil),           // 29: replayaudit.Feedback
-	(*pb.Checkpoint)(nil),         // 30: replayaudit.Checkpoint
-	(pb.Grade)(0),                 // 31: replayaudit.Grade
-	(*pb.File)(nil),               // 32: replayaudit.File
-	(*timestamppb.Timestamp)(nil), // 33: google.protobuf.Timestamp
-	(*pb.Screening)(nil),          // 34: replayaudit.Screening
-	(*pb.Point)(nil),              // 35: replayaudit.Point
-	(*pb.Work)(nil),               // 36: replayaudit.Work
-	(pb.Claim_Checks)(0),          // 37: replayaudit.Claim.Checks
-	(*pb.Chip)(nil),               // 38: replayaudit.Chip
+	(*LiftHaltRequest)(nil),       // 18: replayaudit.api.LiftHaltRequest
+	(*LiftedHalt)(nil),            // 19: replayaudit.api.LiftedHalt
+	(*Delivery)(nil),              // 20: replayaudit.api.Delivery
+	(*HostsRequest)(nil),          // 21: replayaudit.api.HostsRequest
+	(*HostsResponse)(nil),         // 22: replayaudit.api.HostsResponse
+	(*Host)(nil),                  // 23: replayaudit.api.Host
+	(*StatusRequest)(nil),         // 24: replayaudit.api.StatusRequest
+	(*StatusResponse)(nil),        // 25: replayaudit.api.StatusResponse
+	(*Member)(nil),                // 26: replayaudit.api.Member
+	(*RunStatus)(nil),             // 27: replayaudit.api.RunStatus
+	(*Case)(nil),                  // 28: replayaudit.api.Case
+	(*WatchRequest)(nil),          // 29: replayaudit.api.WatchRequest
+	(*WatchResponse)(nil),         // 30: replayaudit.api.WatchResponse
+	(*pb.Feedback)(nil),           // 31: replayaudit.Feedback
+	(*pb.Checkpoint)(nil),         // 32: replayaudit.Checkpoint
+	(pb.Grade)(0),                 // 33: replayaudit.Grade
+	(*pb.File)(nil),               // 34: replayaudit.File
+	(*timestamppb.Timestamp)(nil), // 35: google.protobuf.Timestamp
+	(*pb.Screening)(nil),          // 36: replayaudit.Screening
+	(*pb.Point)(nil),              // 37: replayaudit.Point
+	(*pb.Work)(nil),               // 38: replayaudit.Work
+	(pb.Claim_Checks)(0),          // 39: replayaudit.Claim.Checks
+	(*pb.Chip)(nil),               // 40: replayaudit.Chip
 }
 var file_replayaudit_api_proto_depIdxs = []int32{
 	4,  // 0: replayaudit.api.SubmitRequest.checked:type_name -> replayaudit.api.FileCheck
 	3,  // 1: replayaudit.api.SubmitResponse.receipts:type_name -> replayaudit.api.Receipt
-	29, // 2: replayaudit.api.SubmitResponse.feedback:type_name -> replayaudit.Feedback
-	30, // 3: replayaudit.api.SubmitResponse.check:type_name -> replayaudit.Checkpoint
+	31, // 2: replayaudit.api.SubmitResponse.feedback:type_name -> replayaudit.Feedback
+	32, // 3: replayaudit.api.SubmitResponse.check:type_name -> replayaudit.Checkpoint
 	0,  // 4: replayaudit.api.Receipt.outcome:type_name -> replayaudit.api.Receipt.Outcome
-	31, // 5: replayaudit.api.NewestCleanRequest.accept:type_name -> replayaudit.Grade
+	33, // 5: replayaudit.api.NewestCleanRequest.accept:type_name -> replayaudit.Grade
 	4,  // 6: replayaudit.api.NewestCleanRequest.unusable:type_name -> replayaudit.api.FileCheck
-	31, // 7: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
+	33, // 7: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
 	7,  // 8: replayaudit.api.NewestCleanResponse.lost:type_name -> replayaudit.api.CheckpointStatus
-	32, // 9: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
-	33, // 10: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
-	34, // 11: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
-	31, // 12: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
-	33, // 13: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
-	35, // 14: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
-	34, // 15: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
+	34, // 9: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
+	35, // 10: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
+	36, // 11: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
+	33, // 12: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
+	35, // 13: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
+	37, // 14: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
+	36, // 15: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
 	10, // 16: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
 	11, // 17: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
-	36, // 18: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
-	37, // 19: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
-	33, // 20: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
+	38, // 18: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
+	39, // 19: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
+	35, // 20: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
 	7,  // 21: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
 	10, // 22: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
 	17, // 23: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
-	33, // 24: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
-	33, // 25: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
-	21, // 26: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
-	24, // 27: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
-	25, // 28: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
-	7,  // 29: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
-	26, // 30: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
-	26, // 31: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
-	35, // 32: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
-	7,  // 33: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
-	31, // 34: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
-	36, // 35: replayaudit.api.Case.work:type_name -> replayaudit.Work
-	38, // 36: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
-	10, // 37: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
-	7,  // 38: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	26, // 39: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
-	1,  // 40: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
-	5,  // 41: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
-	8,  // 42: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
-	12, // 43: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
-	14, // 44: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
-	16, // 45: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
-	19, // 46: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
-	22, // 47: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
-	27, // 48: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
-	2,  // 49: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
-	6,  // 50: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
-	9,  // 51: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
-	13, // 52: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
-	15, // 53: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
-	15, // 54: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
-	20, // 55: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
-	23, // 56: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
-	28, // 57: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
-	49, // [49:58] is the sub-list for method output_type
-	40, // [40:49] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	35, // 24: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
+	35, // 25: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
+	35, // 26: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
+	23, // 27: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
+	26, // 28: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
+	27, // 29: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
+	7,  // 30: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
+	28, // 31: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
+	28, // 32: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
+	19, // 33: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
+	37, // 34: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
+	7,  // 35: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
+	33, // 36: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
+	38, // 37: replayaudit.api.Case.work:type_name -> replayaudit.Work
+	40, // 38: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
+	10, // 39: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
+	7,  // 40: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	28, // 41: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
+	1,  // 42: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
+	5,  // 43: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
+	8,  // 44: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
+	12, // 45: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
+	14, // 46: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
+	16, // 47: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
+	18, // 48: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
+	21, // 49: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
+	24, // 50: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
+	29, // 51: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
+	2,  // 52: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
+	6,  // 53: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
+	9,  // 54: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
+	13, // 55: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
+	15, // 56: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
+	15, // 57: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
+	19, // 58: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
+	22, // 59: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
+	25, // 60: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
+	30, // 61: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
+	52, // [52:62] is the sub-list for method output_type
+	42, // [42:52] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_api_proto_init() }
@@ -2670,7 +2847,7 @@ func file_replayaudit_api_proto_init() {
 	if File_replayaudit_api_proto != nil {
 		return
 	}
-	file_replayaudit_api_proto_msgTypes[27].OneofWrappers = []any{
+	file_replayaudit_api_proto_msgTypes[29].OneofWrappers = []any{
 		(*WatchResponse_Verdict)(nil),
 		(*WatchResponse_Checkpoint)(nil),
 		(*WatchResponse_Unresolved)(nil),
@@ -2681,7 +2858,7 @@ func file_replayaudit_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_api_proto_rawDesc), len(file_replayaudit_api_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

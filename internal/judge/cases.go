@@ -55,7 +55,7 @@ func (j *Judge) try(c *pb.Case) (findings []*pb.Entry) {
 	barred := func(chip *pb.Chip) bool { return j.barred(chip) || namedNow[keyOfChip(chip)] }
 	// Where results vary by themselves, two replays can agree by chance.
 	erratic := c.Work.Attempt <= j.facts.GetNotDeterministicAttempt()
-	halted := j.halt != nil
+	halted := j.halts.standing != nil
 	for i, claim := range b.claims {
 		witnesses := b.convict(i, barred)
 		if witnesses == nil || erratic && sound(claim) {
@@ -64,7 +64,7 @@ func (j *Judge) try(c *pb.Case) (findings []*pb.Entry) {
 		if spoils(claim, witnesses) {
 			c.Outcome, c.Reason = pb.Case_convicted, ""
 		}
-		if !halted && checksMissed(claim, witnesses) {
+		if !halted && checksMissed(claim, witnesses) && !j.halts.answered(claim) {
 			halted = true
 			findings = append(findings, &pb.Entry{Body: &pb.Entry_Halt{Halt: &pb.Halt{
 				Reason: fmt.Sprintf("the self-check passed a wrong result of %s at %s", claim.Chip.Name, pointOf(c.Work)),

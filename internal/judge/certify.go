@@ -206,8 +206,8 @@ func (j *Judge) grade(c *pb.Certificate, firstOpenSteps map[uint32]uint32) (grad
 	if c.Grade == pb.Grade_tainted {
 		return c.Grade, c.Reason
 	}
-	if j.halt != nil {
-		return pb.Grade_tainted, "the run is certified no more: " + j.halt.Reason
+	if halt := j.halts.standing; halt != nil {
+		return pb.Grade_tainted, "the run is certified no more: " + halt.Reason
 	}
 	if bad, ok := j.spoiledAncestor(c); ok {
 		return pb.Grade_tainted, fmt.Sprintf("it descends from %s, which was convicted or unresolved", bad)

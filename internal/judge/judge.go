@@ -40,7 +40,7 @@ type Judge struct {
 	recordedUpTo point // the newest step in any entry
 	docket       docket
 	shelf        shelf
-	halt         *pb.Halt
+	halts        halts
 	facts        *pb.Facts
 
 	// Held.
@@ -147,8 +147,10 @@ func (j *Judge) Apply(e *pb.Entry) {
 	case *pb.Entry_Overwrite:
 		j.shelf.overwrite(body.Overwrite)
 	case *pb.Entry_Halt:
-		j.halt = proto.CloneOf(body.Halt)
-		j.halt.Time = e.Time
+		j.halts.standing = proto.CloneOf(body.Halt)
+		j.halts.standing.Time = e.Time
+	case *pb.Entry_HaltLifted:
+		j.halts.lift(body.HaltLifted, e.Time)
 	case *pb.Entry_Facts:
 		j.facts = body.Facts
 	}

@@ -152,8 +152,3 @@ func misreported(c *pb.Claim, witnesses []*pb.Claim) bool {
 
 // spoils reports whether a convicted claim shows that training got wrong numbers.
 func spoils(c *pb.Claim, witnesses []*pb.Claim) bool { return !c.Replay && !misreported(c, witnesses) }
-
-// checksMissed reports whether a convicted claim shows an error that the exact self-check passed.
-func checksMissed(c *pb.Claim, witnesses []*pb.Claim) bool {
-	return exactlyChecked(c) && !sameResult(c, witnesses)
-}

@@ -17,13 +17,14 @@ import (
 // caused, and by how many records the agents still have. -rewrite updates the files.
 //
 //	claims at=ATTEMPT/STEP [kind=]   each line is a claim that its own host sends:
-//	                                 CHIP trained|replayed FINGERPRINT[/RESULT] [CHECKS]
+//	                                 CHIP trained|replayed FINGERPRINT[/RESULT] [CHECKS [unconfirmed]]
 //	hearing at= from=(HOST,…) [kind=] [suspects=] [note=]   the same lines, relayed by those hosts
 //	report at= from= [grade=] [after=(ATTEMPT/STEP,…)] [path=] [hosts=] [counted=] [reader=] [torn] [erratic]
 //	failover        a new node takes over from the ledger
 //	resend          the agents send what they still have
 //	named-elsewhere chip=
 //	repair chip=    an operator answers every verdict against the chip
+//	lift-halt       an operator lifts the halt
 //	resume [accept=]
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/transcripts", func(t *testing.T, path string) {
@@ -123,6 +124,10 @@ func (s *session) play(t *testing.T, d *datadriven.TestData) string {
 				s.judge.Repair(v.Id)
 			}
 		}
+	case "lift-halt":
+		entries = []*pb.Entry{s.judge.LiftHalt("looked into", "ana")}
+		s.judge.Apply(entries[0])
+		s.ledger = append(s.ledger, entries...)
 	case "resume":
 		for c := range s.judge.Resumable(pb.Grade(pb.Grade_value[arg("accept", "clean")])) {
 			return fmt.Sprintf("%s (%s)", c.Path, c.Grade)
@@ -199,6 +204,7 @@ func parseClaims(work *pb.Work, lines string) (claims []*pb.Claim) {
 		claims = append(claims, &pb.Claim{
 			Work: work, Chip: chipNamed(fields[0]), Replay: fields[1] == "replayed",
 			Fingerprint: fingerprint, Result: result, Checks: pb.Claim_Checks(pb.Claim_Checks_value[fields[3]]),
+			ResultUnconfirmed: slices.Contains(fields, "unconfirmed"),
 		})
 	}
 	return claims

@@ -115,9 +115,6 @@ func (j *Judge) checkpoints(wanted func(*Checkpoint) bool) iter.Seq[Checkpoint] 
 	}
 }
 
-// Halt says why the run is certified no more, or is nil.
-func (j *Judge) Halt() *pb.Halt { return j.halt }
-
 // Facts describes the run. It is nil until the first report is in.
 func (j *Judge) Facts() *pb.Facts { return j.facts }
 

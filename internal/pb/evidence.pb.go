@@ -500,10 +500,13 @@ type Claim struct {
 	// Covers every intermediate result.
 	Fingerprint string `protobuf:"bytes,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// Covers only the output that training goes on to use.
-	Result        string       `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
-	Checks        Claim_Checks `protobuf:"varint,6,opt,name=checks,proto3,enum=replayaudit.Claim_Checks" json:"checks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Result string       `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
+	Checks Claim_Checks `protobuf:"varint,6,opt,name=checks,proto3,enum=replayaudit.Claim_Checks" json:"checks,omitempty"`
+	// The step's summed gradient did not match the sum of the claimed results. A chip computes its
+	// `result` with keys in its own memory, so this one may be wrong although the output was right.
+	ResultUnconfirmed bool `protobuf:"varint,12,opt,name=result_unconfirmed,json=resultUnconfirmed,proto3" json:"result_unconfirmed,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -576,6 +579,13 @@ func (x *Claim) GetChecks() Claim_Checks {
 		return x.Checks
 	}
 	return Claim_unchecked
+}
+
+func (x *Claim) GetResultUnconfirmed() bool {
+	if x != nil {
+		return x.ResultUnconfirmed
+	}
+	return false
 }
 
 // Hearing is the closed file on one piece of disputed work: every claim that was made about it.
@@ -1330,14 +1340,15 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\n" +
 	"\x06update\x10\x05\x12\f\n" +
 	"\bexchange\x10\x06\x12\v\n" +
-	"\amessage\x10\x0f\"\xa1\x02\n" +
+	"\amessage\x10\x0f\"\xd0\x02\n" +
 	"\x05Claim\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x12%\n" +
 	"\x04chip\x18\x02 \x01(\v2\x11.replayaudit.ChipR\x04chip\x12\x16\n" +
 	"\x06replay\x18\x03 \x01(\bR\x06replay\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\tR\vfingerprint\x12\x16\n" +
 	"\x06result\x18\x05 \x01(\tR\x06result\x121\n" +
-	"\x06checks\x18\x06 \x01(\x0e2\x19.replayaudit.Claim.ChecksR\x06checks\"E\n" +
+	"\x06checks\x18\x06 \x01(\x0e2\x19.replayaudit.Claim.ChecksR\x06checks\x12-\n" +
+	"\x12result_unconfirmed\x18\f \x01(\bR\x11resultUnconfirmed\"E\n" +
 	"\x06Checks\x12\r\n" +
 	"\tunchecked\x10\x00\x12\n" +
 	"\n" +

@@ -95,6 +95,7 @@ type Entry struct {
 	//	*Entry_Halt
 	//	*Entry_Facts
 	//	*Entry_Repaired
+	//	*Entry_HaltLifted
 	Body          isEntry_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -216,6 +217,15 @@ func (x *Entry) GetRepaired() *Repaired {
 	return nil
 }
 
+func (x *Entry) GetHaltLifted() *HaltLifted {
+	if x != nil {
+		if x, ok := x.Body.(*Entry_HaltLifted); ok {
+			return x.HaltLifted
+		}
+	}
+	return nil
+}
+
 type isEntry_Body interface {
 	isEntry_Body()
 }
@@ -253,6 +263,10 @@ type Entry_Repaired struct {
 	Repaired *Repaired `protobuf:"bytes,9,opt,name=repaired,proto3,oneof"`
 }
 
+type Entry_HaltLifted struct {
+	HaltLifted *HaltLifted `protobuf:"bytes,15,opt,name=halt_lifted,json=haltLifted,proto3,oneof"`
+}
+
 func (*Entry_Verdict) isEntry_Body() {}
 
 func (*Entry_Case) isEntry_Body() {}
@@ -268,6 +282,8 @@ func (*Entry_Halt) isEntry_Body() {}
 func (*Entry_Facts) isEntry_Body() {}
 
 func (*Entry_Repaired) isEntry_Body() {}
+
+func (*Entry_HaltLifted) isEntry_Body() {}
 
 // Verdict names a chip. A run names it again only after a Repaired entry.
 type Verdict struct {
@@ -976,8 +992,8 @@ func (x *Overwrite) GetState() string {
 	return ""
 }
 
-// Halt ends certification for a run: witnesses confirmed a wrong result that the exact self-check
-// had passed, so the fault model does not hold.
+// Halt stops certification for a run, until an operator lifts it: witnesses confirmed a wrong result
+// that the exact self-check had passed, so the fault model does not hold.
 type Halt struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -1039,6 +1055,96 @@ func (x *Halt) GetTime() *timestamppb.Timestamp {
 	return nil
 }
 
+// HaltLifted says that an operator has answered a Halt. Checkpoints that were graded meanwhile stay
+// tainted, and so does whatever descends from the wrong step.
+type HaltLifted struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The halt's id, which depends only on the run and the wrong claim's chip and step.
+	Halt string `protobuf:"bytes,1,opt,name=halt,proto3" json:"halt,omitempty"`
+	// The newest step in the stream. That chip's work up to here does not halt the run again.
+	After *Point `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Note  string `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	// The name in the operator's credential. Empty without TLS.
+	Operator string                 `protobuf:"bytes,4,opt,name=operator,proto3" json:"operator,omitempty"`
+	Time     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	// The halt's reason, repeated for readers.
+	Reason        string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HaltLifted) Reset() {
+	*x = HaltLifted{}
+	mi := &file_replayaudit_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HaltLifted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HaltLifted) ProtoMessage() {}
+
+func (x *HaltLifted) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HaltLifted.ProtoReflect.Descriptor instead.
+func (*HaltLifted) Descriptor() ([]byte, []int) {
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HaltLifted) GetHalt() string {
+	if x != nil {
+		return x.Halt
+	}
+	return ""
+}
+
+func (x *HaltLifted) GetAfter() *Point {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *HaltLifted) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+func (x *HaltLifted) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *HaltLifted) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *HaltLifted) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // Facts describes the run. It is written at the first report, and when the job is found not to be
 // deterministic.
 type Facts struct {
@@ -1053,7 +1159,7 @@ type Facts struct {
 
 func (x *Facts) Reset() {
 	*x = Facts{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[9]
+	mi := &file_replayaudit_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1171,7 @@ func (x *Facts) String() string {
 func (*Facts) ProtoMessage() {}
 
 func (x *Facts) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[9]
+	mi := &file_replayaudit_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1184,7 @@ func (x *Facts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facts.ProtoReflect.Descriptor instead.
 func (*Facts) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{9}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Facts) GetHosts() uint32 {
@@ -1106,7 +1212,7 @@ var File_replayaudit_ledger_proto protoreflect.FileDescriptor
 
 const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18replayaudit/ledger.proto\x12\vreplayaudit\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\xcc\x03\n" +
+	"\x18replayaudit/ledger.proto\x12\vreplayaudit\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\x88\x04\n" +
 	"\x05Entry\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x120\n" +
 	"\averdict\x18\x02 \x01(\v2\x14.replayaudit.VerdictH\x00R\averdict\x12'\n" +
@@ -1116,7 +1222,9 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\toverwrite\x18\x06 \x01(\v2\x16.replayaudit.OverwriteH\x00R\toverwrite\x12'\n" +
 	"\x04halt\x18\a \x01(\v2\x11.replayaudit.HaltH\x00R\x04halt\x12*\n" +
 	"\x05facts\x18\b \x01(\v2\x12.replayaudit.FactsH\x00R\x05facts\x123\n" +
-	"\brepaired\x18\t \x01(\v2\x15.replayaudit.RepairedH\x00R\brepairedB\x06\n" +
+	"\brepaired\x18\t \x01(\v2\x15.replayaudit.RepairedH\x00R\brepaired\x12:\n" +
+	"\vhalt_lifted\x18\x0f \x01(\v2\x17.replayaudit.HaltLiftedH\x00R\n" +
+	"haltLiftedB\x06\n" +
 	"\x04body\"\xa3\x03\n" +
 	"\aVerdict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
@@ -1191,7 +1299,15 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\x04Halt\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12*\n" +
 	"\x06claims\x18\x02 \x03(\v2\x12.replayaudit.ClaimR\x06claims\x12.\n" +
-	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"o\n" +
+	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xc2\x01\n" +
+	"\n" +
+	"HaltLifted\x12\x12\n" +
+	"\x04halt\x18\x01 \x01(\tR\x04halt\x12(\n" +
+	"\x05after\x18\x02 \x01(\v2\x12.replayaudit.PointR\x05after\x12\x12\n" +
+	"\x04note\x18\x03 \x01(\tR\x04note\x12\x1a\n" +
+	"\boperator\x18\x04 \x01(\tR\boperator\x12.\n" +
+	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x16\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"o\n" +
 	"\x05Facts\x12\x14\n" +
 	"\x05hosts\x18\x01 \x01(\rR\x05hosts\x12\x14\n" +
 	"\x05chips\x18\x02 \x01(\rR\x05chips\x12:\n" +
@@ -1210,7 +1326,7 @@ func file_replayaudit_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_replayaudit_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replayaudit_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_replayaudit_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_replayaudit_ledger_proto_goTypes = []any{
 	(Case_Outcome)(0),             // 0: replayaudit.Case.Outcome
 	(*Entry)(nil),                 // 1: replayaudit.Entry
@@ -1222,54 +1338,58 @@ var file_replayaudit_ledger_proto_goTypes = []any{
 	(*Certificate)(nil),           // 7: replayaudit.Certificate
 	(*Overwrite)(nil),             // 8: replayaudit.Overwrite
 	(*Halt)(nil),                  // 9: replayaudit.Halt
-	(*Facts)(nil),                 // 10: replayaudit.Facts
-	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
-	(*Claim)(nil),                 // 12: replayaudit.Claim
-	(*Link)(nil),                  // 13: replayaudit.Link
-	(*Point)(nil),                 // 14: replayaudit.Point
-	(*Work)(nil),                  // 15: replayaudit.Work
-	(*Chip)(nil),                  // 16: replayaudit.Chip
-	(Grade)(0),                    // 17: replayaudit.Grade
-	(*File)(nil),                  // 18: replayaudit.File
-	(*Screening)(nil),             // 19: replayaudit.Screening
+	(*HaltLifted)(nil),            // 10: replayaudit.HaltLifted
+	(*Facts)(nil),                 // 11: replayaudit.Facts
+	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
+	(*Claim)(nil),                 // 13: replayaudit.Claim
+	(*Link)(nil),                  // 14: replayaudit.Link
+	(*Point)(nil),                 // 15: replayaudit.Point
+	(*Work)(nil),                  // 16: replayaudit.Work
+	(*Chip)(nil),                  // 17: replayaudit.Chip
+	(Grade)(0),                    // 18: replayaudit.Grade
+	(*File)(nil),                  // 19: replayaudit.File
+	(*Screening)(nil),             // 20: replayaudit.Screening
 }
 var file_replayaudit_ledger_proto_depIdxs = []int32{
-	11, // 0: replayaudit.Entry.time:type_name -> google.protobuf.Timestamp
+	12, // 0: replayaudit.Entry.time:type_name -> google.protobuf.Timestamp
 	2,  // 1: replayaudit.Entry.verdict:type_name -> replayaudit.Verdict
 	5,  // 2: replayaudit.Entry.case:type_name -> replayaudit.Case
 	6,  // 3: replayaudit.Entry.summary:type_name -> replayaudit.Summary
 	7,  // 4: replayaudit.Entry.certificate:type_name -> replayaudit.Certificate
 	8,  // 5: replayaudit.Entry.overwrite:type_name -> replayaudit.Overwrite
 	9,  // 6: replayaudit.Entry.halt:type_name -> replayaudit.Halt
-	10, // 7: replayaudit.Entry.facts:type_name -> replayaudit.Facts
+	11, // 7: replayaudit.Entry.facts:type_name -> replayaudit.Facts
 	3,  // 8: replayaudit.Entry.repaired:type_name -> replayaudit.Repaired
-	4,  // 9: replayaudit.Verdict.witnesses:type_name -> replayaudit.Witness
-	12, // 10: replayaudit.Verdict.claims:type_name -> replayaudit.Claim
-	11, // 11: replayaudit.Verdict.time:type_name -> google.protobuf.Timestamp
-	13, // 12: replayaudit.Verdict.links:type_name -> replayaudit.Link
-	14, // 13: replayaudit.Repaired.after:type_name -> replayaudit.Point
-	15, // 14: replayaudit.Case.work:type_name -> replayaudit.Work
-	0,  // 15: replayaudit.Case.outcome:type_name -> replayaudit.Case.Outcome
-	12, // 16: replayaudit.Case.heard:type_name -> replayaudit.Claim
-	12, // 17: replayaudit.Case.unheard:type_name -> replayaudit.Claim
-	16, // 18: replayaudit.Case.suspects:type_name -> replayaudit.Chip
-	11, // 19: replayaudit.Case.time:type_name -> google.protobuf.Timestamp
-	13, // 20: replayaudit.Case.links:type_name -> replayaudit.Link
-	5,  // 21: replayaudit.Summary.cases:type_name -> replayaudit.Case
-	17, // 22: replayaudit.Certificate.grade:type_name -> replayaudit.Grade
-	18, // 23: replayaudit.Certificate.files:type_name -> replayaudit.File
-	14, // 24: replayaudit.Certificate.ancestors:type_name -> replayaudit.Point
-	17, // 25: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
-	11, // 26: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
-	19, // 27: replayaudit.Certificate.screening:type_name -> replayaudit.Screening
-	14, // 28: replayaudit.Overwrite.by:type_name -> replayaudit.Point
-	12, // 29: replayaudit.Halt.claims:type_name -> replayaudit.Claim
-	11, // 30: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	10, // 9: replayaudit.Entry.halt_lifted:type_name -> replayaudit.HaltLifted
+	4,  // 10: replayaudit.Verdict.witnesses:type_name -> replayaudit.Witness
+	13, // 11: replayaudit.Verdict.claims:type_name -> replayaudit.Claim
+	12, // 12: replayaudit.Verdict.time:type_name -> google.protobuf.Timestamp
+	14, // 13: replayaudit.Verdict.links:type_name -> replayaudit.Link
+	15, // 14: replayaudit.Repaired.after:type_name -> replayaudit.Point
+	16, // 15: replayaudit.Case.work:type_name -> replayaudit.Work
+	0,  // 16: replayaudit.Case.outcome:type_name -> replayaudit.Case.Outcome
+	13, // 17: replayaudit.Case.heard:type_name -> replayaudit.Claim
+	13, // 18: replayaudit.Case.unheard:type_name -> replayaudit.Claim
+	17, // 19: replayaudit.Case.suspects:type_name -> replayaudit.Chip
+	12, // 20: replayaudit.Case.time:type_name -> google.protobuf.Timestamp
+	14, // 21: replayaudit.Case.links:type_name -> replayaudit.Link
+	5,  // 22: replayaudit.Summary.cases:type_name -> replayaudit.Case
+	18, // 23: replayaudit.Certificate.grade:type_name -> replayaudit.Grade
+	19, // 24: replayaudit.Certificate.files:type_name -> replayaudit.File
+	15, // 25: replayaudit.Certificate.ancestors:type_name -> replayaudit.Point
+	18, // 26: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
+	12, // 27: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
+	20, // 28: replayaudit.Certificate.screening:type_name -> replayaudit.Screening
+	15, // 29: replayaudit.Overwrite.by:type_name -> replayaudit.Point
+	13, // 30: replayaudit.Halt.claims:type_name -> replayaudit.Claim
+	12, // 31: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
+	15, // 32: replayaudit.HaltLifted.after:type_name -> replayaudit.Point
+	12, // 33: replayaudit.HaltLifted.time:type_name -> google.protobuf.Timestamp
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_ledger_proto_init() }
@@ -1287,6 +1407,7 @@ func file_replayaudit_ledger_proto_init() {
 		(*Entry_Halt)(nil),
 		(*Entry_Facts)(nil),
 		(*Entry_Repaired)(nil),
+		(*Entry_HaltLifted)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1294,7 +1415,7 @@ func file_replayaudit_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_ledger_proto_rawDesc), len(file_replayaudit_ledger_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -79,6 +79,10 @@ func (r *run) status() *api.RunStatus {
 		Run: r.name, Attempt: p.Attempt, Step: p.Step, Hosts: p.Hosts, Chips: p.Chips, FirstBad: p.FirstBad,
 		Named: uint32(r.judge.Named()), Halted: r.judge.Halt().GetReason(), Grade: p.Grade, ReplayShare: p.ReplayShare,
 	}
+	status.HaltId = r.judge.HaltID()
+	for _, lifted := range r.judge.LiftedHalts() {
+		status.LiftedHalts = append(status.LiftedHalts, showLiftedHalt(lifted))
+	}
 	attempt := r.judge.Facts().GetNotDeterministicAttempt()
 	status.NotDeterministic = attempt > 0 && attempt >= p.Attempt
 	for host := range r.judge.Hosts() {

@@ -83,7 +83,7 @@ class Work(_message.Message):
     def __init__(self, attempt: _Optional[int] = ..., step: _Optional[int] = ..., kind: _Optional[_Union[Work.Kind, str]] = ..., rank: _Optional[int] = ..., part: _Optional[int] = ..., inputs: _Optional[str] = ...) -> None: ...
 
 class Claim(_message.Message):
-    __slots__ = ("work", "chip", "replay", "fingerprint", "result", "checks")
+    __slots__ = ("work", "chip", "replay", "fingerprint", "result", "checks", "result_unconfirmed")
     class Checks(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         unchecked: _ClassVar[Claim.Checks]
@@ -100,13 +100,15 @@ class Claim(_message.Message):
     FINGERPRINT_FIELD_NUMBER: _ClassVar[int]
     RESULT_FIELD_NUMBER: _ClassVar[int]
     CHECKS_FIELD_NUMBER: _ClassVar[int]
+    RESULT_UNCONFIRMED_FIELD_NUMBER: _ClassVar[int]
     work: Work
     chip: Chip
     replay: bool
     fingerprint: str
     result: str
     checks: Claim.Checks
-    def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., chip: _Optional[_Union[Chip, _Mapping]] = ..., replay: _Optional[bool] = ..., fingerprint: _Optional[str] = ..., result: _Optional[str] = ..., checks: _Optional[_Union[Claim.Checks, str]] = ...) -> None: ...
+    result_unconfirmed: bool
+    def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., chip: _Optional[_Union[Chip, _Mapping]] = ..., replay: _Optional[bool] = ..., fingerprint: _Optional[str] = ..., result: _Optional[str] = ..., checks: _Optional[_Union[Claim.Checks, str]] = ..., result_unconfirmed: _Optional[bool] = ...) -> None: ...
 
 class Hearing(_message.Message):
     __slots__ = ("work", "claims", "suspects", "note", "links")

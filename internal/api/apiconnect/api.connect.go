@@ -48,6 +48,8 @@ const (
 	AuditMachineProcedure = "/replayaudit.api.Audit/Machine"
 	// AuditRepairProcedure is the fully-qualified name of the Audit's Repair RPC.
 	AuditRepairProcedure = "/replayaudit.api.Audit/Repair"
+	// AuditLiftHaltProcedure is the fully-qualified name of the Audit's LiftHalt RPC.
+	AuditLiftHaltProcedure = "/replayaudit.api.Audit/LiftHalt"
 	// AuditHostsProcedure is the fully-qualified name of the Audit's Hosts RPC.
 	AuditHostsProcedure = "/replayaudit.api.Audit/Hosts"
 	// AuditStatusProcedure is the fully-qualified name of the Audit's Status RPC.
@@ -70,6 +72,8 @@ type AuditClient interface {
 	Machine(context.Context, *api.MachineRequest) (*api.MachineResponse, error)
 	// For operators: records that a machine was repaired, so that its verdicts so far no longer bar it.
 	Repair(context.Context, *api.RepairRequest) (*api.MachineResponse, error)
+	// For operators: records why a halted run may be certified again, and lifts the halt.
+	LiftHalt(context.Context, *api.LiftHaltRequest) (*api.LiftedHalt, error)
 	// A run's hosts, the troubled ones first.
 	Hosts(context.Context, *api.HostsRequest) (*api.HostsResponse, error)
 	// The runs, and the ledger's health.
@@ -129,6 +133,12 @@ func NewAuditClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(auditMethods.ByName("Repair")),
 			connect.WithClientOptions(opts...),
 		),
+		liftHalt: connect.NewClient[api.LiftHaltRequest, api.LiftedHalt](
+			httpClient,
+			baseURL+AuditLiftHaltProcedure,
+			connect.WithSchema(auditMethods.ByName("LiftHalt")),
+			connect.WithClientOptions(opts...),
+		),
 		hosts: connect.NewClient[api.HostsRequest, api.HostsResponse](
 			httpClient,
 			baseURL+AuditHostsProcedure,
@@ -160,6 +170,7 @@ type auditClient struct {
 	checkpoints *connect.Client[api.CheckpointsRequest, api.CheckpointsResponse]
 	machine     *connect.Client[api.MachineRequest, api.MachineResponse]
 	repair      *connect.Client[api.RepairRequest, api.MachineResponse]
+	liftHalt    *connect.Client[api.LiftHaltRequest, api.LiftedHalt]
 	hosts       *connect.Client[api.HostsRequest, api.HostsResponse]
 	status      *connect.Client[api.StatusRequest, api.StatusResponse]
 	watch       *connect.Client[api.WatchRequest, api.WatchResponse]
@@ -219,6 +230,15 @@ func (c *auditClient) Repair(ctx context.Context, req *api.RepairRequest) (*api.
 	return nil, err
 }
 
+// LiftHalt calls replayaudit.api.Audit.LiftHalt.
+func (c *auditClient) LiftHalt(ctx context.Context, req *api.LiftHaltRequest) (*api.LiftedHalt, error) {
+	response, err := c.liftHalt.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Hosts calls replayaudit.api.Audit.Hosts.
 func (c *auditClient) Hosts(ctx context.Context, req *api.HostsRequest) (*api.HostsResponse, error) {
 	response, err := c.hosts.CallUnary(ctx, connect.NewRequest(req))
@@ -256,6 +276,8 @@ type AuditHandler interface {
 	Machine(context.Context, *api.MachineRequest) (*api.MachineResponse, error)
 	// For operators: records that a machine was repaired, so that its verdicts so far no longer bar it.
 	Repair(context.Context, *api.RepairRequest) (*api.MachineResponse, error)
+	// For operators: records why a halted run may be certified again, and lifts the halt.
+	LiftHalt(context.Context, *api.LiftHaltRequest) (*api.LiftedHalt, error)
 	// A run's hosts, the troubled ones first.
 	Hosts(context.Context, *api.HostsRequest) (*api.HostsResponse, error)
 	// The runs, and the ledger's health.
@@ -311,6 +333,12 @@ func NewAuditHandler(svc AuditHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(auditMethods.ByName("Repair")),
 		connect.WithHandlerOptions(opts...),
 	)
+	auditLiftHaltHandler := connect.NewUnaryHandlerSimple(
+		AuditLiftHaltProcedure,
+		svc.LiftHalt,
+		connect.WithSchema(auditMethods.ByName("LiftHalt")),
+		connect.WithHandlerOptions(opts...),
+	)
 	auditHostsHandler := connect.NewUnaryHandlerSimple(
 		AuditHostsProcedure,
 		svc.Hosts,
@@ -345,6 +373,8 @@ func NewAuditHandler(svc AuditHandler, opts ...connect.HandlerOption) (string, h
 			auditMachineHandler.ServeHTTP(w, r)
 		case AuditRepairProcedure:
 			auditRepairHandler.ServeHTTP(w, r)
+		case AuditLiftHaltProcedure:
+			auditLiftHaltHandler.ServeHTTP(w, r)
 		case AuditHostsProcedure:
 			auditHostsHandler.ServeHTTP(w, r)
 		case AuditStatusProcedure:
@@ -382,6 +412,10 @@ func (UnimplementedAuditHandler) Machine(context.Context, *api.MachineRequest) (
 
 func (UnimplementedAuditHandler) Repair(context.Context, *api.RepairRequest) (*api.MachineResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("replayaudit.api.Audit.Repair is not implemented"))
+}
+
+func (UnimplementedAuditHandler) LiftHalt(context.Context, *api.LiftHaltRequest) (*api.LiftedHalt, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("replayaudit.api.Audit.LiftHalt is not implemented"))
 }
 
 func (UnimplementedAuditHandler) Hosts(context.Context, *api.HostsRequest) (*api.HostsResponse, error) {

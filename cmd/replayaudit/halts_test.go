@@ -1,0 +1,67 @@
+package main
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// missedError is a hearing, relayed by two hosts, of a wrong gradient that passed its checks.
+func missedError(run string, step uint32, culprit int) (records []*pb.Evidence) {
+	hearing := &pb.Hearing{}
+	for _, e := range fixture.Inquest(run, step, culprit) {
+		e.GetClaim().Checks = pb.Claim_passed
+		hearing.Work, hearing.Claims = e.GetClaim().Work, append(hearing.Claims, e.GetClaim())
+	}
+	for _, e := range fixture.Inquest(run, step, culprit)[1:] {
+		e.Body = &pb.Evidence_Hearing{Hearing: hearing}
+		records = append(records, e)
+	}
+	return records
+}
+
+func TestAnOperatorLiftsAHaltOnTheRecord(t *testing.T) {
+	t.Parallel()
+	c := startSecureCluster(t, 3)
+	as := func(holder string) string { return c.service + " --credential=" + filepath.Join(c.secrets, holder) }
+	c.certify("run", 10, pb.Grade_clean)
+	expect(t, "lift-halt run --note x"+as("operator-ana"), exitFinding, "not halted")
+
+	c.write(missedError("run", 50, 2)...)
+	c.drain()
+	c.certify("run", 20, pb.Grade_clean)
+	expect(t, "lift-halt run --note x"+as("host-h2"), exitUsage, "role operator")
+	expect(t, "status run"+as("reader-bo"), exitFinding, "CERTIFIED NO MORE")
+
+	// Through a node that does not judge, so that the judge has to learn of it from the ledger.
+	follower := client.NodeAs(c.load(t, "operator-ana"), c.addresses[(c.leader(0)+1)%3])
+	status, err := follower.Status(t.Context(), &api.StatusRequest{Run: "run"})
+	fixture.Must(t, err)
+	first := &api.LiftHaltRequest{Run: "run", Halt: status.Runs[0].HaltId, Note: "swapped"}
+	_, err = follower.LiftHalt(t.Context(), first)
+	fixture.Must(t, err)
+	expect(t, "resume run"+as("reader-bo"), 0, "step-10")
+	c.certify("run", 30, pb.Grade_clean)
+	c.certify("run", 60, pb.Grade_clean) // It descends from the wrong step.
+	expect(t, "resume run"+as("reader-bo"), 0, "step-30")
+
+	// Another miss halts the run again, and a late copy of the first request does not lift that.
+	c.write(missedError("run", 70, 3)...)
+	c.drain()
+	_, err = follower.LiftHalt(t.Context(), first)
+	fixture.Must(t, err)
+	c.restartWith()
+	expect(t, "status run"+as("reader-bo"), exitFinding, "CERTIFIED NO MORE", "h3w0 at step 70", `"swapped" ana`)
+	expect(t, "lift-halt run --note again"+as("operator-ana"), 0, `"again" ana`)
+	status, err = follower.Status(t.Context(), &api.StatusRequest{Run: "run"})
+	fixture.Must(t, err)
+	if run := status.Runs[0]; run.Halted != "" || !slices.ContainsFunc(run.LiftedHalts, func(l *api.LiftedHalt) bool { return l.Note == "again" }) {
+		t.Errorf("after the second lift, the status is %v", run)
+	}
+	expect(t, "ledger verify"+as("operator-ana"), 0)
+}
