@@ -75,6 +75,11 @@ campaign: all
 bitflips: all
 	.venv/bin/python -m bitflip $(ARGS)
 
+# Damages every buffer of a small model, in every bit, at every moment. About 5 minutes on 8 cores.
+.PHONY: sweep
+sweep: all
+	.venv/bin/python python/tests/sweep.py $(ARGS)
+
 # The audit's cost, and how often and how soon a chip is named; see docs/measurements.md.
 # Each takes about half an hour on 8 idle cores. For less: make bench ARGS='--width 1024'
 .PHONY: bench detection plot

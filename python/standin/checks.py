@@ -1,11 +1,16 @@
 """What must hold between the stand-in's buffers, said with `replayaudit.exact`.
 
-Each method that returns readers is called before the trainer writes a buffer, and the trainer shows
-them every tile as it goes. Their order matters: a relation, then its other inputs.
+One rule covers every buffer: it is read for the check *after the trainer's last use of it*, and
+must then be, bit for bit, what the relations say. A buffer that had to be read earlier, for a
+relation, is read again. `python/tests/sweep.py` damages each buffer at each moment to prove this.
+
+Each method that returns readers is called before a kernel, and the trainer shows them every tile as
+it goes. Their order matters: a relation, then its other inputs.
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
 import xxhash
@@ -22,7 +27,7 @@ from replayaudit.exact import (
     draw_key,
     tiles,
 )
-from replayaudit.job import PRIME, Array, Outcome
+from replayaudit.job import PRIME, Array, Outcome, Update
 from standin.chip import Descent
 from standin.config import Config
 from standin.data import Dataset, Rows
@@ -30,6 +35,10 @@ from standin.layout import Layout
 from standin.scales import Scales
 
 Readers = Sequence[Reader]
+
+
+def _words(exponents: Sequence[int]) -> list[int]:
+    return [exponent % 2**64 for exponent in exponents]
 
 
 class Keys:
@@ -70,8 +79,7 @@ class StateSketch:
 
     def outcome(self, check: Check, data: DataSums) -> Outcome:
         summary = Check(check.kernels, check.relations)
-        summary.record(self.weights, self.momentum, data.digest)
-        summary.record(*(exponent % 2**64 for exponent in self.exponents))
+        summary.record(self.weights, self.momentum, data.digest, *_words(self.exponents))
         summary.failed = check.failed
         return summary.outcome(self.weights + self.momentum)
 
@@ -99,9 +107,16 @@ class WeightsCheck:
     def finish(self, config: Config, state: StateSketch, scales: Scales) -> None:
         check = self._check
         check.equal(sum(master.value for master in self._masters), state.weights)
+        check.require(scales.wanted == state.exponents)
         check.require(scales.shifts() == Scales(config, state.exponents).shifts())
-        check.record(*scales.shifts())
+        check.record(*scales.shifts(), *_words(scales.wanted))
         self.outcome = check.outcome(0)
+
+    def after_last_use(self, check: Check) -> Outcome:
+        """Reads the weights as used again, when all of a gradient's micro-batches are done."""
+        for weights in self.weights:
+            check.again(weights).read(ALL)
+        return check.outcome(0)
 
 
 class PartCheck:
@@ -113,14 +128,13 @@ class PartCheck:
         self._errors: dict[int, Operand] = {}
         self._energies: dict[int, Relation] = {}
         self._products: list[tuple[Sketch, Array, Array]] = []
-        self._unchanged: list[tuple[Sketch, Sketch]] = []
         self._layers = len(keys.inputs)
 
-    def batch(self, rows: Rows, buffer: Array) -> Readers:
+    def batch(self, rows: Rows, buffer: Array) -> None:
+        """The batch is held to the dataset's checksums, so it needs only `after_last_use`."""
         batch = self._check.operand(buffer, self._keys.examples, self._keys.inputs[0])
         self._inputs.append(batch)
         self._products.append((batch, batch.rows, self._data.of(rows)))
-        return (batch,)
 
     def activation(self, layer: int, op: Requantise, mask: Rows | None) -> Readers:
         check, keys = self._check, self._keys
@@ -139,11 +153,10 @@ class PartCheck:
         check, keys = self._check, self._keys
         self._errors[layer] = result = check.operand(op.result, keys.examples, keys.outputs)
         inputs: Readers = ()
-        if op.target is not None:
+        if op.target is not None:  # The target is the batch, which has a later use.
             source = self._forward(layer, op.source)
-            inputs = (target := check.sketch(op.target, keys.examples, keys.inputs[0]),)
-            self._unchanged.append((target, self._inputs[0]))
-        else:  # The gate needs no reading: it is a factor of a product that is checked later.
+        else:  # The gate is the activation, in its last use.
+            inputs = (check.again(self._inputs[layer + 1]),)
             source = check.sketch(op.source, keys.examples, keys.inputs[layer + 1])
             above = self._errors[layer + 1].left, self._weights.weights[layer + 1].left
             self._products.append((source, *above))
@@ -166,16 +179,17 @@ class PartCheck:
             self._deferred = False
             self._gradient.read(ALL)
 
+    def after_last_use(self) -> None:
+        """Reads the buffers whose last use is a product, and the biases."""
+        self._inputs[0].read(ALL)
+        for first in *reversed(self._errors.values()), *self._weights.biases:
+            self._check.again(first).read(ALL)
+
     def outcome(self) -> Outcome:
         check = self._check
-        for bias, key in zip(self._weights.biases, self._keys.biases, strict=True):
-            self._unchanged.append((again := check.sketch(bias.matrix, key, bias.columns), bias))
-            again.read(ALL)
         if check.relations:
             for product in self._products:
                 check.product(*product)
-            for now, before in self._unchanged:
-                check.equal(now.value, before.value)
             if self._deferred:  # Predicted twice, so that a slip in the prediction shows now.
                 self._gradient.read(self._keys.statistics_rows)
                 self._gradient.value = (self._gradient.value + self._expected_gradient()) % PRIME
@@ -208,40 +222,53 @@ class PartCheck:
         return expected
 
 
-class UpdateCheck:
-    """The next weights and momentum add up to the accepted weights.
+class Exponents(NamedTuple):
+    """The scales' exponents around an update."""
 
-    That catches an error in storing either. A wrong step that went into both alike is left to the
-    vote: every other replica replays the whole update, so checking it here again only costs time.
+    old: list[int]  #: as stored, after the update has used them
+    next: list[int]  #: as stored
+    expected: list[int]  #: the next ones, computed a second time from the accepted state
+
+
+class UpdateCheck:
+    """The update read the accepted state, and its next weights and momentum add up to the old ones.
+
+    A wrong step that went into the next weights and momentum alike is left to the vote: every other
+    replica replays the whole update, so checking it here again only costs time.
     """
 
-    def __init__(self, check: Check, keys: Keys, total: Array) -> None:
+    def __init__(self, check: Check, keys: Keys) -> None:
         self._check, self._keys = check, keys
-        self._sketches: list[list[Sketch]] = []
-        self._total = [check.sketch(total[keys.statistics_rows], keys.statistics, keys.outputs)]
-        self._total[0].read(ALL)
-
-    @property
-    def total_checksum(self) -> int:
-        return sum(sketch.value for sketch in self._total) % PRIME
+        self._weights: list[Sketch] = []
+        self._momentum: list[Sketch] = []
+        self._old_momentum: list[Sketch] = []
+        self._total: list[Sketch] = []
 
     def descent(self, layer: int, bias: bool, op: Descent) -> Readers:
+        assert op.next_momentum is not None, "the old momentum must outlast its use"
         check, keys = self._check, self._keys
         rows = keys.biases[layer] if bias else keys.inputs[layer]
-        buffers = op.weights, op.momentum
-        self._sketches.append([check.sketch(buffer, rows, keys.outputs) for buffer in buffers])
-        self._total.append(check.sketch(op.gradient, rows, keys.outputs))
-        return *self._sketches[-1], self._total[-1]
+        groups = self._weights, self._momentum, self._old_momentum, self._total
+        buffers = op.weights, op.next_momentum, op.momentum, op.gradient
+        for group, buffer in zip(groups, buffers, strict=True):
+            group.append(check.sketch(buffer, rows, keys.outputs))
+        return [group[-1] for group in groups]
 
     def finish(
-        self, state: StateSketch, data: DataSums, exponents: Array, expected: Scales
-    ) -> tuple[StateSketch, Outcome]:
-        check = self._check
-        weights, momentum = (
-            sum(sketch.value for sketch in column) % PRIME
-            for column in zip(*self._sketches, strict=True)
-        )
-        after = StateSketch(weights, momentum, exponents.tolist())
-        check.equal(weights + momentum, state.weights)
-        check.require(after.exponents == expected.exponents())
-        return after, after.outcome(check, data)
+        self, accepted: StateSketch, data: DataSums, total: Array, exponents: Exponents
+    ) -> tuple[StateSketch, Update]:
+        check, keys = self._check, self._keys
+        self._total.append(check.sketch(total[keys.statistics_rows], keys.statistics, keys.outputs))
+        self._total[-1].read(ALL)
+        after = StateSketch(_sum(self._weights), _sum(self._momentum), exponents.next)
+        check.equal(after.weights + after.momentum, accepted.weights)
+        check.require(exponents.next == exponents.expected)
+        # The decay of the momentum and the clamps on the exponents can hide a change to either.
+        as_read = replace(accepted, momentum=_sum(self._old_momentum), exponents=exponents.old)
+        damage = b"" if as_read == accepted else as_read.outcome(check, data).fingerprint
+        check.failed |= bool(damage)
+        return after, Update(after.outcome(check, data), _sum(self._total), damage)
+
+
+def _sum(sketches: Sequence[Sketch]) -> int:
+    return sum(sketch.value for sketch in sketches) % PRIME

@@ -40,8 +40,10 @@ INLINE int64_t requantise_as(TILE, const void *source, int is_float, float *resu
     return energy;
 }
 
+// Without `next_momentum`, the momentum is updated in place like the weights.
 INLINE void descend_by(int64_t count, const int32_t *restrict gradient, int32_t *restrict weights,
-                       int32_t *restrict momentum, int32_t cap, int up, int down, int decay, int32_t limit) {
+                       int32_t *restrict momentum, int32_t *restrict next_momentum, int32_t cap, int up, int down,
+                       int decay, int32_t limit) {
 #pragma GCC unroll 1  // Unrolled first, a line's loop is not vectorised.
     for (int64_t i = 0; i < count; i++) {
         int32_t step = gradient[i], old = weights[i], speed = momentum[i];
@@ -50,7 +52,8 @@ INLINE void descend_by(int64_t count, const int32_t *restrict gradient, int32_t 
         int32_t next = old - step - speed + ((speed + ((1 << decay) >> 1)) >> decay);
         CLAMP(next, -limit, limit);
         weights[i] = next;
-        momentum[i] = old - next;
+        if (next_momentum) next_momentum[i] = old - next;
+        else momentum[i] = old - next;
     }
 }
 
@@ -65,7 +68,7 @@ INLINE void descend_by(int64_t count, const int32_t *restrict gradient, int32_t 
 #define TARGET __attribute__((target("avx2")))
 #define LANES 8
 #define STREAM(to, from) _mm256_stream_si256(to, _mm256_loadu_si256(from))
-#define BURST (16 * LINE)  // Streamed to one buffer at a time. Line by line, Zen 3 takes twice as long.
+#define BURST (16 * LINE)  // Zen 3 streams best in bursts of many lines.
 #include "chip_loops.h"
 
 #define KERNEL(name) name##_avx512

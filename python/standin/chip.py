@@ -1,4 +1,4 @@
-"""The trainer's arithmetic. Every value that a step stores is stored by a method of `Chip`."""
+"""The trainer's arithmetic. Every buffer of a step is read and written by methods of `Chip`."""
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -36,6 +36,8 @@ _at: Any = _ffi.from_buffer
 
 #: Told of each write, before anything reads it: the buffer's name, the buffer, and the rows.
 Wrote = Callable[[str, Array, slice], None]
+#: Told, as each kernel begins, of all that it is about to read.
+Reading = Callable[[Sequence[Array]], None]
 
 
 def allocate(rows: int, columns: int, dtype: type) -> Array:
@@ -48,13 +50,16 @@ def allocate(rows: int, columns: int, dtype: type) -> Array:
 
 @dataclass(slots=True)
 class Descent:
-    """Gradient descent with momentum, on int32 matrices, in place:
+    """Gradient descent with momentum, on int32 matrices:
 
         step          = round(clamp(gradient, -cap, cap) * 2**up / 2**down)
         next_weights  = clamp(weights - step - momentum + round(momentum / 2**decay), -limit, limit)
         next_momentum = weights - next_weights
 
     `cap * 2**up` may be at most 2**29, `down` at most 28, and `limit * 2**decay` at most 2**29.
+
+    The weights are updated in place, and by default so is the momentum. To keep the old state, give
+    both `kept_weights`, which gets a copy of the old weights, and a separate `next_momentum`.
     """
 
     gradient: Array
@@ -65,20 +70,25 @@ class Descent:
     down: int
     decay: int
     limit: int
-    kept: tuple[Array, Array] | None = None  #: where to leave the old weights and momentum
+    kept_weights: Array | None = None
+    next_momentum: Array | None = None
     arguments: tuple[Any, ...] = field(init=False)
 
     def __post_init__(self) -> None:
         buffers = map(_at, (self.gradient, self.weights, self.momentum))
         settings = self.cap, self.up, self.down, self.decay, self.limit
-        kept = map(_at, self.kept) if self.kept else (_ffi.NULL, _ffi.NULL)
+        spare = self.kept_weights, self.next_momentum
+        kept = (_ffi.NULL, _ffi.NULL) if self.kept_weights is None else map(_at, spare)
         self.arguments = (*self.gradient.shape, *buffers, *settings, *kept)
 
 
 class Chip:
-    def __init__(self, wrote: Wrote | None = None, isa: str | None = None) -> None:
+    def __init__(
+        self, wrote: Wrote | None = None, reading: Reading | None = None, isa: str | None = None
+    ) -> None:
         isa = isa or instruction_set()
         self.wrote: Wrote = wrote or (lambda name, buffer, tile: None)
+        self._reading = reading
         self._requantise = getattr(_library, f"requantise_{isa}")
         self._widen = getattr(_library, f"widen_{isa}")
         self._accumulate = getattr(_library, f"accumulate_{isa}")
@@ -91,18 +101,27 @@ class Chip:
         b.fill(-1)
         self._signs_zero |= bool(np.matmul(a, b, out=result).view(np.int32).any())
 
+    def reads(self, tile: slice, *buffers: Array | None, whole: Array | None = None) -> None:
+        """Announces a read of these rows of `buffers`, and of all of `whole`."""
+        if self._reading:
+            tiled = [buffer[tile] for buffer in buffers if buffer is not None]
+            self._reading(tiled if whole is None else [*tiled, whole])
+
     def product(self, name: str, a: Array, b: Array, result: Array) -> None:
+        self.reads(ALL, a, b)
         np.matmul(a, b, out=result)
         if self._signs_zero:
             result += 0.0
         self.wrote(name, result, ALL)
 
-    def load(self, name: str, source: Array, result: Array, tile: slice) -> None:
-        self._widen(tile.start, tile.stop, *result.shape, _at(source), _at(result))
-        self.wrote(name, result, tile)
+    def load(self, name: str, source: Array, result: Array) -> None:
+        self.reads(ALL, source)
+        self._widen(ALL.start, ALL.stop, *result.shape, _at(source), _at(result))
+        self.wrote(name, result, ALL)
 
     def requantise(self, name: str, op: Requantise, tile: slice, sums: Array | None) -> int:
         """Returns the sum of the result's squares. `sums` gathers its column sums."""
+        self.reads(tile, op.source, op.target, op.gate, whole=op.bias)
         if sums is not None and tile.start == 0:
             sums.fill(0)
         energy: int = self._requantise(
@@ -111,7 +130,13 @@ class Chip:
         self.wrote(name, op.result, tile)
         return energy
 
+    def fetch(self, buffer: Array) -> list[int]:
+        self.reads(ALL, buffer)
+        values: list[int] = buffer.tolist()
+        return values
+
     def store(self, name: str, values: Sequence[int], result: Array) -> None:
+        self.reads(ALL)
         result[:] = values
         self.wrote(name, result, ALL)
 
@@ -119,6 +144,7 @@ class Chip:
         self, name: str, part: Array, total: Array, tile: slice, first: bool, watch: bool
     ) -> bool:
         """If asked to `watch`, returns whether `part` held nothing but integers."""
+        self.reads(tile, part, None if first else total)
         exact = self._accumulate(
             tile.start, tile.stop, *part.shape, _at(part), _at(total), first, watch
         )
@@ -126,11 +152,12 @@ class Chip:
         return bool(exact)
 
     def descend(self, names: tuple[str, str], op: Descent, tile: slice) -> None:
+        self.reads(tile, op.gradient, op.weights, op.momentum)
         self._descend(tile.start, tile.stop, *op.arguments)
         self.wrote(names[0], op.weights, tile)
-        self.wrote(names[1], op.momentum, tile)
-        for buffer in op.kept or ():
-            self.wrote("old_state", buffer, tile)
+        self.wrote(names[1], op.momentum if op.next_momentum is None else op.next_momentum, tile)
+        if op.kept_weights is not None:
+            self.wrote("old_state", op.kept_weights, tile)
 
 
 class IdleChip(Chip):
@@ -139,7 +166,7 @@ class IdleChip(Chip):
     def product(self, name: str, a: Array, b: Array, result: Array) -> None:
         pass
 
-    def load(self, name: str, source: Array, result: Array, tile: slice) -> None:
+    def load(self, name: str, source: Array, result: Array) -> None:
         pass
 
     def requantise(self, name: str, op: Requantise, tile: slice, sums: Array | None) -> int:

@@ -40,28 +40,28 @@ TARGET INLINE void KERNEL(stream)(int32_t *to, const int32_t *from) {
 }
 #endif
 
-// If given `kept_weights` and `kept_momentum`, it leaves the old values there.
+// If given `kept_weights` and `next_momentum`, it copies the old weights to the first, and leaves `momentum` as it is.
 TARGET void KERNEL(descend)(TILE, const int32_t *restrict gradient, int32_t *restrict weights,
                             int32_t *restrict momentum, int32_t cap, int up, int down, int decay, int32_t limit,
-                            int32_t *kept_weights, int32_t *kept_momentum) {
+                            int32_t *kept_weights, int32_t *next_momentum) {
     int64_t at = start * columns, end = (stop < rows ? stop : rows) * columns;
+    if (!kept_weights) {
+        descend_by(end - at, gradient + at, weights + at, momentum + at, 0, cap, up, down, decay, limit);
+        return;
+    }
 #ifdef STREAM
-    // Old values are hardly ever read again. Stored past the cache, their lines need not be fetched first.
-    int aligned = ((uintptr_t)kept_weights | (uintptr_t)kept_momentum | columns * sizeof(int32_t)) % 64 == 0;
-    if (kept_weights && aligned && rows * columns >= CACHED_ELEMENTS) {
+    // Old weights are hardly ever read again. Stored past the cache, their lines need not be fetched first.
+    int aligned = ((uintptr_t)kept_weights | columns * sizeof(int32_t)) % 64 == 0;
+    if (aligned && rows * columns >= CACHED_ELEMENTS) {
         for (; at + BURST <= end; at += BURST) {
             KERNEL(stream)(kept_weights + at, weights + at);
-            KERNEL(stream)(kept_momentum + at, momentum + at);
-            descend_by(BURST, gradient + at, weights + at, momentum + at, cap, up, down, decay, limit);
+            descend_by(BURST, gradient + at, weights + at, momentum + at, next_momentum + at, cap, up, down, decay, limit);
         }
         _mm_sfence();
     }
 #endif
-    if (kept_weights) {
-        memcpy(kept_weights + at, weights + at, (end - at) * sizeof(int32_t));
-        memcpy(kept_momentum + at, momentum + at, (end - at) * sizeof(int32_t));
-    }
-    descend_by(end - at, gradient + at, weights + at, momentum + at, cap, up, down, decay, limit);
+    memcpy(kept_weights + at, weights + at, (end - at) * sizeof(int32_t));
+    descend_by(end - at, gradient + at, weights + at, momentum + at, next_momentum + at, cap, up, down, decay, limit);
 }
 
 #undef STREAM

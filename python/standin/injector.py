@@ -1,4 +1,7 @@
-"""Makes a chip faulty. It changes values as they are stored, and knows nothing of the checks."""
+"""Makes a chip faulty. It changes values as they are stored, or later while they lie in memory.
+
+It knows what the trainer writes and reads, and nothing of the checks.
+"""
 
 import json
 import os
@@ -7,6 +10,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.lib.array_utils import byte_bounds
 
 from replayaudit.exact import ALL, Kernels, Keyed, Projections, Requantised
 from replayaudit.job import Array
@@ -25,8 +29,19 @@ _TALLY_WRITES = 2
 
 
 @dataclass(slots=True)
+class _Resting:
+    """Values that are written, and that a fault will strike just before one of their reads."""
+
+    name: str
+    values: Array  #: flat
+    place: object
+    at: int  #: the index of the value whose reads are counted
+    reads: int  #: to let by
+
+
+@dataclass(slots=True)
 class _Fault:
-    """A corruption that is waiting for a write."""
+    """A corruption that is waiting for a write, or if it strikes at rest, then for a read."""
 
     corruption: Corruption
     rng: np.random.Generator
@@ -37,6 +52,7 @@ class _Fault:
     evidence: bool  #: it hits one of the check values that follow the write
     skip: int  #: writes or check values to let by
     reached: bool = False  #: its place has come, so it takes the next chance that it gets
+    resting: _Resting | None = None
 
 
 class Injector:
@@ -109,22 +125,47 @@ class Injector:
             self._faults, self._step = waiting, current
         return piece
 
-    def wrote(self, name: str, buffer: Array, tile: slice) -> None:
+    def inherited(self, name: str, buffer: Array) -> None:
+        """Offers a part of the state, which an earlier step wrote and this one will read."""
+        self.wrote(name, buffer, ALL, earlier=True)
+
+    def wrote(self, name: str, buffer: Array, tile: slice, earlier: bool = False) -> None:
         if not (self._faults or self._remembering):
             return
         known, values = self._buffers[name], buffer[tile]
         part = self.part if known.stage in ("part", "gradient") else None
-        place = name, part, tile.start
+        place = name, part, tile.start, earlier
         for fault in list(self._faults):
+            rests = fault.corruption.when == "at_rest" and known.reads and not fault.evidence
+            # The state is at rest in the step that reads it, and not in the step that writes it.
+            if fault.resting or earlier != bool(rests and known.stage == "update"):
+                continue
             if not fault.reached:
                 here = name == fault.buffer and part in (None, fault.part)
                 fault.reached = here and fault.depth * len(buffer) <= tile.start + len(values)
             if fault.reached and not fault.evidence and name in fault.candidates:
                 if fault.skip:
                     fault.skip -= 1
+                elif rests:
+                    at, reads = fault.rng.integers((values.size, known.reads)).tolist()
+                    fault.resting = _Resting(name, values.reshape(-1), place, at, reads)
                 else:
                     self._strike(fault, known.output, name, values, place)
         self._remember(place, values)
+
+    def reading(self, views: Sequence[Array]) -> None:
+        """The trainer is about to read these. A fault at rest strikes within one of them."""
+        for fault in list(self._faults):
+            if not (resting := fault.resting) or not (read := _part_read(resting, views)):
+                continue
+            resting.reads -= 1
+            if resting.reads < 0:
+                fault.resting, name = None, resting.name
+                values = resting.values[read]
+                if values.size % self._config.width == 0:
+                    values = values.reshape(-1, self._config.width)
+                output = self._buffers[name].output
+                self._strike(fault, output, name, values, resting.place, read.start)
 
     @property
     def watches_checks(self) -> bool:
@@ -197,9 +238,12 @@ class Injector:
         )
         return _Fault(corruption, rng, {b.name for b in written}, name, part, depth, evidence, skip)
 
-    def _strike(self, fault: _Fault, output: str, name: str, values: Array, place: object) -> None:
+    def _strike(
+        self, fault: _Fault, output: str, name: str, values: Array, place: object, start: int = 0
+    ) -> None:
+        """`values` begin `start` elements into what was written at `place`."""
         before = np.zeros(values.size, values.dtype)
-        kept = self._before.get(place, before)[: values.size]
+        kept = self._before.get(place, before)[start : start + values.size]
         before[: len(kept)] = kept
         corruption = fault.corruption
         drawn = corruption.damage.draw(fault.rng, values, before)
@@ -222,6 +266,16 @@ class Injector:
     def _remember(self, place: object, values: Array) -> None:
         if self._remembering and self._during == "train":
             self._now[place] = values.flatten()
+
+
+def _part_read(resting: _Resting, views: Sequence[Array]) -> slice | None:
+    """Which of the resting values lie in the view that holds the counted one, if any does."""
+    origin, size = byte_bounds(resting.values)[0], resting.values.itemsize
+    for view in views:
+        start, stop = ((address - origin) // size for address in byte_bounds(view))
+        if start <= resting.at < stop:
+            return slice(max(start, 0), stop)
+    return None
 
 
 class FaultyKernels(Kernels):

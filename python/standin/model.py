@@ -3,6 +3,7 @@
 import hashlib
 from collections.abc import Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
+from dataclasses import replace
 
 import numpy as np
 
@@ -10,7 +11,15 @@ from replayaudit.evidence_pb2 import Claim
 from replayaudit.exact import ALL, Check, Kernels, Sketch, checksum
 from replayaudit.job import PRIME, Array, Gradient, Outcome, Update
 from standin.buffers import catalogue
-from standin.checks import DataSums, Keys, PartCheck, StateSketch, UpdateCheck, WeightsCheck
+from standin.checks import (
+    DataSums,
+    Exponents,
+    Keys,
+    PartCheck,
+    StateSketch,
+    UpdateCheck,
+    WeightsCheck,
+)
 from standin.chip import Chip, IdleChip, allocate
 from standin.config import Config
 from standin.data import Batch, Dataset
@@ -41,11 +50,13 @@ class Model:
         self._sums = DataSums(self._data, self._keys.inputs[0])
         self._state = initial_state(config, layout)
         self._network = Network(config, layout, self._data)
-        self._chip, self._idle = Chip(injector.wrote if injector else None), IdleChip()
+        self._chip = Chip(injector.wrote, injector.reading) if injector else Chip()
+        self._idle = IdleChip()
         self._kernels = FaultyKernels(injector) if injector else Kernels()
         if injector:
             injector.attach(config, catalogue(config))
         self._used, self._gradient = self._buffer(), self._buffer()
+        self._spare_exponents = self._state.exponents.copy()
         self._next: tuple[State, StateSketch] | None = None
         self._scales: Scales | None = None  # None when `_used` is not the state's weights.
         self._weights_check: WeightsCheck | None = None
@@ -90,8 +101,12 @@ class Model:
         self.discard()
         if self._injector:
             self._injector.begin_step(step, rank)
+            for name, buffer in self._state.buffers(self._layout).items():
+                self._injector.inherited(name, buffer)
         self._cast()
-        return self._all_parts(step, rank, self._gradient)
+        gradient = self._all_parts(step, rank, self._gradient)
+        self._chip.reads(ALL, gradient.values)  # by the exchange
+        return gradient
 
     def replay_part(self, step: int, rank: int, part: int) -> Outcome:
         self._cast_for_replay()
@@ -119,23 +134,26 @@ class Model:
         total, state = total.reshape(self._gradient.shape), self._state
         self._scales = None
         scales = Scales(self._config, state.exponents.tolist())
-        self.loss = scales.loss(self._network.statistics(total))
+        self.loss = scales.loss(self._network.statistics(total).tolist())
         if not self._audited:
             self._network.descend(self._chip, None, total, state, None)
             return Update(_NO_OUTCOME, 0)
-        # These two buffers are dead by now, so keeping the old state takes no memory.
-        old = State(self._used, self._network.part.view(np.int32), state.exponents.copy())
+        # The two large buffers are dead by now, so keeping the old state takes no memory.
+        spare = State(self._used, self._network.part.view(np.int32), self._spare_exponents)
         for chip in self._chip, self._idle:
-            check = UpdateCheck(self._check(), self._keys, total)
-            self._network.descend(chip, check, total, state, old)
+            check = UpdateCheck(self._check(), self._keys)
+            self._network.descend(chip, check, total, state, spare)
             accepted = Scales(self._config, self._accepted.exponents)
-            expected = accepted.adapted(self._network.statistics(total))
-            sketch, outcome = check.finish(self._accepted, self._sums, state.exponents, expected)
-            if outcome.checks != Claim.failed:
+            expected = accepted.adapted(self._network.statistics(total).tolist())
+            stored = state.exponents.tolist(), spare.exponents.tolist()
+            exponents = Exponents(*stored, expected.exponents())
+            sketch, update = check.finish(self._accepted, self._sums, total, exponents)
+            if update.outcome.checks != Claim.failed:
                 break
-        self._next = state, sketch
-        self._replace_state(old)
-        return Update(outcome, self._stored(check.total_checksum))
+        self._state = replace(spare, weights=state.weights)
+        self._next = self._state, sketch
+        self._replace_state(replace(state, weights=spare.weights))
+        return replace(update, total_checksum=self._stored(update.total_checksum))
 
     def commit(self) -> None:
         if self._next:
@@ -157,6 +175,7 @@ class Model:
     def _replace_state(self, state: State) -> None:
         """The buffers of the state that it replaces become scratch space."""
         self._used, self._network.part = self._state.weights, self._state.momentum.view(np.float32)
+        self._spare_exponents = self._state.exponents
         self._state, self._scales = state, None
 
     def _buffer(self) -> Array:
@@ -175,7 +194,7 @@ class Model:
         return self._injector.replay(step, rank, work, parts) if self._injector else nullcontext()
 
     def _cast(self) -> None:
-        self._scales = Scales(self._config, self._state.exponents.tolist())
+        self._scales = Scales(self._config, self._chip.fetch(self._state.exponents))
         for chip in self._chip, self._idle:
             if self._cast_on(chip, self._scales):
                 break
@@ -206,10 +225,19 @@ class Model:
             claimed = self.checksum(into)
         check = self._check()
         check.failed = claimed != expected
-        for outcome in parts:
+        for outcome in *parts, self._weights_after_last_use():
             check.include(outcome)
         check.record(claimed)
         return Gradient(into.reshape(-1), parts, check.outcome(claimed))
+
+    def _weights_after_last_use(self) -> Outcome:
+        assert self._weights_check
+        for _look in range(2):
+            outcome = self._weights_check.after_last_use(self._check())
+            if outcome.checks != Claim.failed:
+                return outcome
+        self._scales = None  # so that a replay rounds the weights afresh
+        return outcome
 
     def _part(
         self, step: int, rank: int, part: int, into: Array | None, more: Sequence[Sketch]

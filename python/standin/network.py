@@ -1,6 +1,6 @@
 """A ReLU autoencoder in exact arithmetic: small integers, held in float32 for the BLAS.
 
-Each pass runs on a chip, and shows its check every tile as soon as it is written. With no check,
+Each pass runs on a chip, and shows its check every tile while that is in cache. With no check,
 buffers are not cut into tiles and no audit code runs.
 """
 
@@ -19,13 +19,6 @@ from standin.state import State
 
 def _tiles(buffer: Array, readers: Readers) -> tuple[slice, ...]:
     return tiles(*buffer.shape) if readers else (ALL,)
-
-
-def _load(chip: Chip, name: str, source: Array, result: Array, readers: Readers) -> None:
-    for tile in _tiles(result, readers):
-        chip.load(name, source, result, tile)
-        for reader in readers:
-            reader.read(tile)
 
 
 def _requantise(
@@ -88,8 +81,9 @@ class Network:
         weights = [used[span] for span in layout.weights]
         energies = [0] * (2 * last + 2)
 
-        readers = check.batch(batch.inputs, inputs[0]) if check else ()
-        _load(chip, "batch", source, inputs[0], readers)
+        chip.load("batch", source, inputs[0])
+        if check:
+            check.batch(batch.inputs, inputs[0])
         for layer in range(last + 1):
             product, bias = self._products[layer][:rows], used[layout.biases[layer].start]
             chip.product(f"product{layer}", inputs[layer], weights[layer], product)
@@ -98,7 +92,7 @@ class Network:
             mask = gate = None
             if batch.masks:
                 mask, gate = batch.masks[layer], self._masks[layer][:rows]
-                _load(chip, f"mask{layer}", self._data.read(mask), gate, ())
+                chip.load(f"mask{layer}", self._data.read(mask), gate)
             shift = scales.forward[layer]
             op = Requantise(product, inputs[layer + 1], shift, 0, limit, bias, gate=gate)
             readers = check.activation(layer, op, mask) if check else ()
@@ -117,12 +111,15 @@ class Network:
             readers = check.error(layer, op) if check else ()
             energies[last + 1 + layer] = _requantise(chip, f"error{layer}", op, readers, sums)
             chip.wrote(f"bias_gradient{layer}", sums, ALL)
+            # Before the layer below, whose gate is then the last use of this layer's input.
+            gradient = self.part[layout.weights[layer]]
+            chip.product(f"weight_gradient{layer}", inputs[layer].T, errors[layer], gradient)
 
-        for layer, span in enumerate(layout.weights):
-            chip.product(f"weight_gradient{layer}", inputs[layer].T, errors[layer], self.part[span])
         tail = self.part[layout.parameter_rows :].reshape(-1)
         statistics = [energy // width for energy in energies] + [rows]
         chip.store("statistics", statistics + [0] * (len(tail) - len(statistics)), tail)
+        if check:
+            check.after_last_use()
 
     def collect(
         self, chip: Chip, check: PartCheck | None, into: Array | None, first: bool, more: Readers
@@ -139,11 +136,15 @@ class Network:
             check.doubt_gradient()
 
     def descend(
-        self, chip: Chip, check: UpdateCheck | None, total: Array, state: State, old: State | None
+        self, chip: Chip, check: UpdateCheck | None, total: Array, state: State, spare: State | None
     ) -> None:
-        """Updates `state`. If given, `old` has its exponents already, and gets the rest."""
+        """Updates `state` in place.
+
+        With `spare`, only the weights change in place. `spare` gets a copy of the old weights, and
+        the next momentum and exponents, so that the old ones can be checked after their last use.
+        """
         features = self._config.features
-        scales = Scales(self._config, (old or state).exponents.tolist())
+        scales = Scales(self._config, chip.fetch(state.exponents))
         largest_step = 1 << (MASTER_BITS - 3 if "grad_clip" in features else 24)
         decay = 3 if "momentum" in features else 0
         for layer, bias, rows in self._layout.tensors:
@@ -152,8 +153,8 @@ class Network:
             cap = max(1, min(largest_step << down >> up, 1 << 29))
             gradient, limit = total[rows], self._limit << MASTER_BITS
             buffers = gradient, state.weights[rows], state.momentum[rows]
-            kept = (old.weights[rows], old.momentum[rows]) if old else None
-            op = Descent(*buffers, cap, up, down, decay, limit, kept)
+            kept = (spare.weights[rows], spare.momentum[rows]) if spare else (None, None)
+            op = Descent(*buffers, cap, up, down, decay, limit, *kept)
             kind = "bias" if bias else "weights"
             names = f"{kind}{layer}", f"{kind}_momentum{layer}"
             readers = check.descent(layer, bias, op) if check else ()
@@ -161,9 +162,8 @@ class Network:
                 chip.descend(names, op, tile)
                 for reader in readers:
                     reader.read(tile)
-        chip.store("scales", scales.adapted(self.statistics(total)).exponents(), state.exponents)
+        adapted = scales.adapted(chip.fetch(self.statistics(total)))
+        chip.store("scales", adapted.exponents(), (spare or state).exponents)
 
-    def statistics(self, total: Array) -> list[int]:
-        tail = total[self._layout.parameter_rows :].reshape(-1)
-        found: list[int] = tail[: self._layout.statistics].tolist()
-        return found
+    def statistics(self, total: Array) -> Array:
+        return total[self._layout.parameter_rows :].reshape(-1)[: self._layout.statistics]

@@ -18,6 +18,8 @@ OUTPUTS = (
     *("checkpoint", "any"),
 )
 
+WHENS = ("written", "at_rest")
+
 
 def seeded(*names: object) -> int:
     """A 64-bit number that depends on these names alone."""
@@ -29,6 +31,7 @@ class Corruption:
     id: str
     output: str
     buffer: str | None  #: narrows `output` to one name in buffers.py
+    when: str  #: one of WHENS
     damage: Damage
     steps: Collection[int]
     onset: int | None
@@ -105,6 +108,7 @@ def _corruption(index: int, keys: dict[str, Any]) -> Corruption:
         id=keys.get("id") or f"corruption-{index}",
         output=choice("output", "any", OUTPUTS),
         buffer=keys.get("buffer"),
+        when=choice("when", "written", WHENS),
         damage=Damage(op, list(bits), max(1, int(keys.get("elements") or 1)), pick),
         steps=frozenset(keys.get("steps") or ()),
         onset=keys.get("onset") or None,

@@ -34,6 +34,7 @@ class Scales:
 
     def __init__(self, config: Config, wanted: Sequence[int]) -> None:
         self._config, layers = config, config.layers
+        self.wanted = list(wanted)
         self._weight = weight = weight_exponent(config)
         first = input_exponent(config)
         self.inputs = inputs = [first]  #: of each layer's input

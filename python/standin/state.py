@@ -29,6 +29,15 @@ class State:
             "scales": self.exponents,
         }
 
+    def buffers(self, layout: Layout) -> dict[str, Array]:
+        """The same values, under the names in buffers.py."""
+        named = {"scales": self.exponents}
+        for layer, bias, rows in layout.tensors:
+            kind = "bias" if bias else "weights"
+            named[f"{kind}{layer}"] = self.weights[rows]
+            named[f"{kind}_momentum{layer}"] = self.momentum[rows]
+        return named
+
 
 def initial_state(config: Config, layout: Layout) -> State:
     width = config.width

@@ -181,7 +181,7 @@ def test_a_chip_heard_in_a_later_sitting_is_neither_witness_nor_rescuer(tmp_path
 def test_an_update_that_adds_up_but_is_wrong_is_outvoted(
     tmp_path, fault_free, monkeypatch, where, error
 ):
-    """These errors keep weights = next weights + next momentum, so they pass the self-check."""
+    """These errors keep weights = next weights + next momentum."""
     gradient, descend, victim = Model.gradient, Chip.descend, []
 
     def begin(model, step, rank):
@@ -196,13 +196,31 @@ def test_an_update_that_adds_up_but_is_wrong_is_outvoted(
         descend(chip, names, op, tile)
         if hit and where == "step":
             op.weights.flat[7] += error
-            op.momentum.flat[7] -= error
+            op.next_momentum.flat[7] -= error
 
     monkeypatch.setattr(Model, "gradient", begin)
     monkeypatch.setattr(Chip, "descend", faulty)
     run = Run(tmp_path, on_named="repair")
     assert run.convicted == {"h2w1"}
     assert run.sha256 == fault_free
+
+
+@pytest.mark.parametrize("audit", [{}, {"audit": "replay", "replay_share": 1}])
+@pytest.mark.parametrize("output", TRAINING)
+def test_a_faint_fault_at_rest_is_named_and_repaired(tmp_path, fault_free, output, audit):
+    faint = fault(output, when="at_rest", pick="smallest")
+    run = Run(tmp_path, faint, on_named="repair", **audit)
+    assert run.convicted == {"h2w1"}
+    assert run.sha256 == fault_free
+
+
+@pytest.mark.parametrize("buffer", ["weights_momentum0", "weights_as_used0", "scales"])
+def test_a_fault_at_rest_is_named_though_the_next_state_came_out_right(tmp_path, buffer):
+    """Without the feature `momentum`, the update reads the old momentum and multiplies it by 0."""
+    faint = fault("any", buffer=buffer, when="at_rest", pick="smallest")
+    run = Run(tmp_path, faint, features=[], on_named="continue")
+    assert run.convicted == {"h2w1"}
+    assert (run.grades[4], run.grades[8]) == ("clean", "tainted")
 
 
 def test_two_errors_that_cancel_in_the_sum_are_both_named(tmp_path, monkeypatch):

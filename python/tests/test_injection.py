@@ -2,10 +2,11 @@
 
 import json
 from dataclasses import replace
-from itertools import count, product
 
 import numpy as np
 import pytest
+from numpy.lib.array_utils import byte_bounds
+from sweep import SHAPES, arrays_under, faintest_changes, misses, sweep
 
 from replayaudit import exact
 from replayaudit.evidence_pb2 import Claim
@@ -113,51 +114,80 @@ def test_a_fault_in_the_checks_never_changes_a_result(tmp_path, tiling):
     }
 
 
-def test_no_gap_opens_between_a_check_and_a_use(tiling, monkeypatch):
-    """A stored value rots just before one kernel call or another, wherever it is in its life."""
-    model, rng, clock, rot = Model(CONFIG, KEY), np.random.default_rng(0), count(), {}
-
-    def tick():
-        if (victim := rot.pop(next(clock), None)) is not None:
-            victim.flat[rng.integers(victim.size)] += 1
-
-    def ticking(plain):
-        return lambda *arguments: (tick(), plain(*arguments))[1]
-
-    for name in "sketch", "project", "requantised":
-        monkeypatch.setattr(exact.Kernels, name, ticking(getattr(exact.Kernels, name)))
-    for name in "product", "load", "requantise", "accumulate":
-        monkeypatch.setattr(HealthyChip, name, ticking(getattr(HealthyChip, name)))
-    right, calls = model.gradient(1, 0).values.copy(), next(clock)
-    victims = [a for a in arrays_under(model._network, set()) if a.dtype == np.float32]
-    victims += [model._used.view(np.float32), model._gradient]
-    caught = 0
-    for moment, victim in product(range(calls), victims):
-        clock, rot[moment] = count(), victim
-        found = model.gradient(1, 0)
-        # The tally holds the values that were sent to the checksum that was claimed.
-        if (
-            found.whole.checks == Claim.failed
-            or model.checksum(found.values) != found.whole.checksum
-        ):
-            caught += 1
-        else:
-            assert np.array_equal(found.values, right), moment
-    assert caught > calls
+@pytest.mark.parametrize("shape", ["odd", "tiles"])
+def test_a_change_to_any_buffer_at_any_moment_is_caught(shape):
+    """`make sweep` tries every bit, and more shapes."""
+    counts = sweep(shape, faintest_changes)
+    assert not misses(counts)
+    buffers = catalogue(SHAPES[shape].config)
+    assert {b.name for b in buffers if b.reads and b.stage != "exchange"} <= {
+        name for name, result in counts if result == "caught"
+    }
 
 
-def arrays_under(thing, seen):
-    if id(thing) in seen:
-        return
-    seen.add(id(thing))
-    if isinstance(thing, np.ndarray):
-        yield thing
-    elif isinstance(thing, list | tuple | dict):
-        for item in thing.values() if isinstance(thing, dict) else thing:
-            yield from arrays_under(item, seen)
-    elif type(thing).__module__.startswith("standin."):
-        for name in getattr(thing, "__slots__", None) or vars(thing):
-            yield from arrays_under(getattr(thing, name), seen)
+@pytest.mark.parametrize("bit", [0, 11, 22, 23, 31])
+def test_a_closed_gate_that_opens_after_the_forward_pass_fails_a_check(monkeypatch, bit):
+    """The flip is so small that the weight gradient's product rounds it away."""
+    product, saved = HealthyChip.product, []
+
+    def faulty(chip, name, a, b, result):
+        product(chip, name, a, b, result)
+        if name == "product1":
+            saved.append(a.reshape(-1).view(np.uint32))
+        if name == "back_product0":
+            saved[-1][np.flatnonzero(saved[-1] == 0)[0]] ^= 1 << bit
+
+    monkeypatch.setattr(HealthyChip, "product", faulty)
+    assert Model(Config(), KEY).gradient(1, 0).whole.checks == Claim.failed
+
+
+@pytest.mark.parametrize("buffer", CHECKED, ids=lambda buffer: buffer.name)
+def test_every_error_at_rest_fails_a_check(tmp_path, tiling, buffer):
+    faults = [{"bits": [bit], "pick": "smallest"} for bit in (0, 0, 0, 0, 1, 22, 31)]
+    faults += [{"op": op, "elements": 4} for op in OPS]
+    aimed = {"buffer": buffer.name, "when": "at_rest"}
+    timed = [keys | aimed | {"steps": [5 + i]} for i, keys in enumerate(faults)]
+    chip = Chip(tmp_path, *timed, config=replace(CONFIG, features=FEATURES))
+    model = chip.model
+    for step in range(1, 5):
+        chip.step(step)
+    right = {name: array.copy() for name, array in model.state().items()}
+    for step, keys in enumerate(faults, 5):
+        chip.log.clear()
+        gradient = model.gradient(step, 0)
+        update = model.update(step, gradient.values.copy())
+        alarm = Claim.failed in (gradient.whole.checks, update.outcome.checks)
+        alarm |= model.checksum(gradient.values) != gradient.whole.checksum
+        if keys.get("op", "flip") == "flip":
+            assert [line["buffer"] for line in chip.log] == [buffer.name]
+        assert alarm == bool(chip.log), keys
+        model.discard()
+        for name, array in model.state().items():
+            array[...] = right[name]
+
+
+@pytest.mark.parametrize("layers", [1, 3])
+def test_a_fault_at_rest_can_come_before_each_read_of_its_buffer(tmp_path, monkeypatch, layers):
+    """The catalogue says how often each buffer is read, so count that on a real step."""
+    config = replace(CONFIG, features=FEATURES, layers=layers, micro_batches=3)
+    held, counted, wrote = {}, {}, Injector.wrote
+
+    def written(self, name, buffer, tile, earlier=False):
+        if earlier or self._buffers[name].stage != "update":
+            held[buffer.ctypes.data] = reads = []
+            counted.setdefault(name, []).append(reads)
+        wrote(self, name, buffer, tile, earlier)
+
+    def reading(_, views):
+        for address, reads in held.items():
+            reads += [view for view in views if 0 <= address - byte_bounds(view)[0] < view.nbytes]
+
+    monkeypatch.setattr(Injector, "wrote", written)
+    monkeypatch.setattr(Injector, "reading", reading)
+    Chip(tmp_path, config=config).step(1)
+    for buffer in catalogue(config):
+        if buffer.stage in ("cast", "part", "gradient", "update"):
+            assert {len(reads) for reads in counted[buffer.name]} == {buffer.reads}, buffer.name
 
 
 def test_the_injector_is_offered_every_element_that_a_step_changes(tmp_path, monkeypatch):
@@ -166,10 +196,11 @@ def test_the_injector_is_offered_every_element_that_a_step_changes(tmp_path, mon
     def addresses(array):
         return array.ctypes.data + array.itemsize * np.arange(array.size)
 
-    def spy(self, name, buffer, tile):
+    def spy(self, name, buffer, tile, earlier=False):
         assert name in {known.name for known in catalogue(config)}
-        offered.update(addresses(buffer[tile]))
-        wrote(self, name, buffer, tile)
+        if not earlier:
+            offered.update(addresses(buffer[tile]))
+        wrote(self, name, buffer, tile, earlier)
 
     monkeypatch.setattr(Injector, "wrote", spy)
     config = replace(CONFIG, features=FEATURES, layers=3)

@@ -150,17 +150,18 @@ def test_descent(isa, shape, cap, up, down, decay):
     weights, momentum = integers(shape, limit, np.int32), integers(shape, limit // 4, np.int32)
     kept = allocate(*shape, np.int32), allocate(*shape, np.int32)
     ops = [
-        Descent(gradient, weights.copy(), momentum.copy(), cap, up, down, decay, limit, where)
-        for where in (None, kept)
+        Descent(gradient, weights.copy(), momentum.copy(), cap, up, down, decay, limit, *where)
+        for where in ((), kept)
     ]
     for op in ops:
         Chip(isa=isa).descend(("", ""), op, ALL)
 
     step = np.floor(gradient.clip(-cap, cap) * 2.0 ** (up - down) + 0.5)
     expected = (weights - step - momentum + np.floor(momentum / 2**decay + 0.5)).clip(-limit, limit)
-    for op in ops:
-        assert np.array_equal((op.weights, op.momentum), (expected, weights - expected))
-    assert np.array_equal(kept, (weights, momentum))
+    in_place, apart = ops
+    assert np.array_equal((in_place.weights, in_place.momentum), (expected, weights - expected))
+    assert np.array_equal((apart.weights, apart.next_momentum), (expected, weights - expected))
+    assert np.array_equal((apart.kept_weights, apart.momentum), (weights, momentum))
 
 
 @shapes
@@ -168,7 +169,7 @@ def test_load_and_accumulate(isa, shape):
     source, loaded = integers(shape, 127, np.int8), np.empty(shape, np.float32)
     total = np.ones(shape, np.int32)
     chip = Chip(isa=isa)
-    chip.load("", source, loaded, ALL)
+    chip.load("", source, loaded)
     for first in True, False, False:
         assert chip.accumulate("", loaded, total, ALL, first, first)
     assert np.array_equal(total, 3 * source.astype(np.int32))

@@ -154,7 +154,7 @@ def test_an_update_can_be_discarded_or_committed():
     assert (state_bytes(model), model.adopt()) == (proposed, update.outcome.fingerprint)
 
 
-@pytest.mark.parametrize("name", ["weights", "scales"])  # test_audit.py has the momentum
+@pytest.mark.parametrize("name", ["weights", "scales"])  # Only the update reads the momentum.
 def test_state_that_rots_between_steps_fails_a_check(name):
     model = train(ODD, 2)[0]
     model.state()[name].reshape(-1)[-1] ^= 1

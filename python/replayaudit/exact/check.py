@@ -11,6 +11,9 @@ must hold between them:
         reader.read(ALL)
     check.product(c, a.left, b.right)
     outcome = check.outcome(c.value)
+
+A reading vouches for a buffer only up to that moment. If the trainer uses the buffer later, read it
+`again` after the last use. Do not count on a later product to show a change: rounding can hide it.
 """
 
 import hashlib
@@ -79,17 +82,19 @@ class Reader(Protocol):
 class Sketch(Keyed):
     """`rows @ matrix @ columns` modulo the prime: one number that any error changes."""
 
-    __slots__ = ("_check", "value")
+    __slots__ = ("_check", "malformed", "row_key", "value")
 
     def __init__(self, check: "Check", matrix: Array, rows: Key, columns: Key) -> None:
         super().__init__(matrix, rows, columns)
-        self._check, self.value = check, 0
+        self._check, self.row_key = check, rows
+        self.value, self.malformed = 0, False
 
     def read(self, tile: slice) -> None:
         self._add(self._check.kernels.sketch(self, tile), tile)
 
     def _add(self, found: int, tile: slice) -> None:
         if found & MALFORMED:
+            self.malformed = True
             self._check.reject(self.matrix[tile])
         self.value = (self.value + found) % PRIME
 
@@ -150,6 +155,7 @@ class Check:
         self.failed = False
         self._sketches: list[Sketch] = []
         self._recorded: list[int] = []
+        self._rereadings: list[tuple[Sketch, Sketch]] = []
 
     def sketch(self, matrix: Array, rows: Key, columns: Key) -> Sketch:
         self._sketches.append(sketch := Sketch(self, matrix, rows, columns))
@@ -158,6 +164,15 @@ class Check:
     def operand(self, matrix: Array, rows: Key, columns: Key) -> Operand:
         self._sketches.append(operand := Operand(self, matrix, rows, columns))
         return operand
+
+    def again(self, first: Sketch) -> Sketch:
+        """A second reader of the same buffer, for after its last use. It must find the same bits.
+
+        `first` may belong to another check. A change fails this one even without `relations`.
+        """
+        second = self.sketch(first.matrix, first.row_key, first.columns)
+        self._rereadings.append((first, second))
+        return second
 
     def requantise(self, op: Requantise, source: Sketch, result: Sketch) -> Relation:
         """The two sketches must have the same key for rows. The relation reads them both."""
@@ -201,6 +216,7 @@ class Check:
                 # A projection that went wrong must not pass for a right one in a later product.
                 self.product(sketch, sketch.rows, sketch.right)
                 self.product(sketch, sketch.left, sketch.columns.values)
+        self.failed |= any(a.value != b.value or b.malformed for a, b in self._rereadings)
         words = [sketch.value for sketch in self._sketches] + self._recorded
         fingerprint = self.kernels.digest(struct.pack(f"<{len(words)}Q", *words))
         passed = Claim.passed if self.relations else Claim.unchecked

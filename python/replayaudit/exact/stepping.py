@@ -125,8 +125,8 @@ class Stepper:
             # The checksum names the case's inputs. If it is wrong too, no replica can ever answer.
             if crew.job.checksum(total) != update.total_checksum:
                 update = replace(update, total_checksum=crew.job.checksum(total))
-            state = crew.job.proposed()
-            raise_alarm(crew, self._update_claim(state, update.total_checksum, Claim.failed))
+            state = digest(*crew.job.proposed().values())
+            raise_alarm(crew, self._update_claim(state, update.total_checksum, update))
         sums = self.steward.count(
             crew.job.assignment(crew.step, 0),
             claimed=claimed,
@@ -174,16 +174,15 @@ class Stepper:
 
         `given` is the checksum of the total that `state` was made from.
         """
-        crew, checks = self.crew, draft.update.outcome.checks
-        mine, reference = self._update_claim(state, given, checks), 0
+        crew, mine, reference = self.crew, digest(*state.values()), 0
         if inquest:
-            inquest.into_update(mine, reopened)
+            inquest.into_update(self._update_claim(mine, given, draft.update), reopened)
             reference = inquest.reference
         crew.offer(f"next/{crew.step}", state)
-        voted = crew.board.meet(mine.fingerprint.encode() * (crew.rank == reference))
-        if mine.fingerprint != voted.decode():
+        voted = crew.board.meet(mine * (crew.rank == reference))
+        if mine != voted:
             crew.take(reference, f"next/{crew.step}", state)
-        if self._update_claim(state, given, checks).fingerprint != voted.decode():
+        if digest(*state.values()) != voted:
             raise PeerLostError("the next state changed after the vote on it")
         crew.board.meet(b"")
         if inquest:
@@ -221,12 +220,14 @@ class Stepper:
             raise StoppedError(inquest.finding)
         return draft
 
-    def _update_claim(
-        self, state: Mapping[str, Array], checksum: int, checks: Claim.Checks
-    ) -> Claim:
-        """Made from the bytes, so that a wrong fingerprint of a right state is no dissent."""
+    def _update_claim(self, state: bytes, checksum: int, update: Update) -> Claim:
+        """`state` is a digest of the next state's bytes, so a slip in a sketch is no dissent.
+
+        An update that read a damaged state does dissent, even if its result came out right.
+        """
         work = self.crew.work(Work.update, digest(self.crew.lineage.state, checksum))
-        return self.crew.claim(work, Outcome(digest(*state.values()), 0, checks))
+        fingerprint = digest(state, update.damage) if update.damage else state
+        return self.crew.claim(work, Outcome(fingerprint, 0, update.outcome.checks))
 
     def _open_inquest(self, reason: str) -> ExactInquest | None:
         return None if self.steward.quiet else ExactInquest(self.crew, reason, self._rescue_first)
