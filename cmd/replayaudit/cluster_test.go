@@ -79,7 +79,9 @@ type cluster struct {
 	secrets       string // the folder of credentials, if there is TLS
 }
 
-func startCluster(t testing.TB, size int) *cluster { return launch(t, size, "") }
+func startCluster(t testing.TB, size int, flags ...string) *cluster {
+	return launch(t, size, "", flags...)
+}
 
 func startSecureCluster(t testing.TB, size int) *cluster {
 	secrets := t.TempDir()
@@ -87,7 +89,7 @@ func startSecureCluster(t testing.TB, size int) *cluster {
 	return launch(t, size, secrets)
 }
 
-func launch(t testing.TB, size int, secrets string) *cluster {
+func launch(t testing.TB, size int, secrets string, flags ...string) *cluster {
 	addresses := freeAddresses(t, 2*size)
 	c := &cluster{t: t, dir: t.TempDir(), nodes: make([]*exec.Cmd, size), peerAddresses: addresses[size:], secrets: secrets}
 	as := func(holder string, number int) string {
@@ -103,6 +105,7 @@ func launch(t testing.TB, size int, secrets string) *cluster {
 	}
 	for i := range size {
 		args := []string{"serve", "--data", c.data(i), "--listen", addresses[i], as("node-n", i)}
+		args = append(append(args, "--silent-after=1h"), flags...) // Made-up evidence has no heartbeat.
 		if size > 1 {
 			args = append(args, "--name", fmt.Sprint("n", i), "--peer-listen", addresses[size+i], "--cluster", strings.Join(peers, ","))
 		}

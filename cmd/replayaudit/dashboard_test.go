@@ -168,3 +168,19 @@ func TestTheDashboardShowsTrouble(t *testing.T) {
 	p.shows("ledger", "Not healthy as n0 sees it")
 	p.photograph("trouble")
 }
+
+func TestTheDashboardShowsSilenceAndDisputes(t *testing.T) {
+	t.Parallel()
+	p, c := openBrowser(t), startCluster(t, 1, "--silent-after=2s")
+	p.do(chromedp.Navigate("http://" + c.addresses[0]))
+	c.certify("run", 10, pb.Grade_clean)
+	c.certify("run", 20, pb.Grade_clean)
+	p.shows("verdict", "Silent since step 20", "replayaudit end run")
+	p.shows("hosts", "h0\t○ Silent")
+
+	c.write(untraced("run", 15, 1)...)
+	p.shows("verdict", "1 certificate disputed")
+	p.shows("resume", "Step 10 is clean", "step 20 of attempt 1 is disputed")
+	p.shows("cases", "Host h1 is not named")
+	p.photograph("silence")
+}

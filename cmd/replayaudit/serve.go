@@ -38,6 +38,7 @@ Start a node with the same flags every time, whatever state its disk is in.`,
 	flags.StringVar(&cluster, "cluster", "", "every node, as NAME=HOST:PORT,... with the address at which the others reach its peer port")
 	flags.Float64Var(&quotaGiB, "quota-gib", 8, "the most that the ledger may grow to")
 	flags.BoolVar(&config.NoFileChecks, "no-file-checks", false, "never read checkpoints on this machine; go by what agents report")
+	flags.DurationVar(&config.SilentAfter, "silent-after", server.DefaultSilentAfter, "how long a run that has not ended may go unheard before that counts as trouble")
 	flags.BoolVar(&logJSON, "log-json", false, "log one JSON object a line")
 	flags.BoolVar(&insecure, "insecure", false, "listen beyond loopback without TLS")
 	hooks := hookFlags(cmd)

@@ -6,11 +6,13 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
 const casesShown = 5
@@ -23,7 +25,8 @@ func init() {
 
 Exit codes:
   0  nothing needs attention
-  1  a run has a named chip, an unresolved case, a bad step, or has lost evidence or its newest checkpoint`,
+  1  a run is silent; has a named chip, an unresolved case, a bad step or a disputed certificate;
+     or has a full spool, or has lost its newest checkpoint`,
 		Example: "  replayaudit status --service n0:7300,n1:7300,n2:7300",
 		Args:    cobra.MaximumNArgs(1),
 	}, func(ctx context.Context, q *query, args []string) error {
@@ -46,7 +49,11 @@ func printStatus(out io.Writer, status *api.StatusResponse) {
 		fmt.Fprintln(out, "No run has sent evidence yet.")
 	}
 	for _, r := range status.Runs {
-		fmt.Fprintf(out, "\n%s: %s, %s on %s\n", r.Run, at(r), count(int(r.Chips), "chip"), count(int(r.Hosts), "host"))
+		ended := ""
+		if r.Activity.GetState() == pb.Activity_ended {
+			ended = "; it has ended"
+		}
+		fmt.Fprintf(out, "\n%s: %s, %s on %s%s\n", r.Run, at(r), count(int(r.Chips), "chip"), count(int(r.Hosts), "host"), ended)
 		if c := r.Resume; c != nil {
 			fmt.Fprintf(out, "  resume from %s: %s\n    %s\n", at(c), explainGrade(c), c.Path)
 		} else {
@@ -71,6 +78,13 @@ func troubles(r *api.RunStatus) (lines []string) {
 		}
 	}
 	say(r.Halted != "", "CERTIFIED NO MORE: %s; see 'replayaudit lift-halt --help'", r.Halted)
+	say(r.Activity.GetState() == pb.Activity_silent,
+		"SILENT for %s: too few hosts are heard from to certify anything. Check the job and its agents; if it is over, run 'replayaudit end %s'",
+		time.Since(r.Activity.GetSince().AsTime()).Round(time.Second), r.Run)
+	for _, c := range r.Disputed[:min(len(r.Disputed), casesShown)] {
+		say(true, "DISPUTED: the %s checkpoint at %s is no longer offered: %s", c.Grade, at(c), c.Problem)
+	}
+	say(int(r.Disputes) > min(len(r.Disputed), casesShown), "%s disputed in all; see 'replayaudit checkpoints %s'", count(int(r.Disputes), "certificate"), r.Run)
 	say(r.NotDeterministic, "the job is not deterministic: replays disagree with each other, so nobody can be named")
 	say(r.Named > 0, "%s named; see 'replayaudit verdicts %s'", count(int(r.Named), "chip"), r.Run)
 	say(r.FirstBad != nil, "training is tainted from %s", at(r.FirstBad))
@@ -82,13 +96,16 @@ func troubles(r *api.RunStatus) (lines []string) {
 		if suspects != "" {
 			suspects = fmt.Sprintf(" (%s:%s)", count(len(c.Suspects), "suspect"), suspects)
 		}
+		if c.LoneSuspect != "" {
+			suspects += fmt.Sprintf("; host %s is not named, but is best left out", c.LoneSuspect)
+		}
 		say(true, "unresolved at %s: %s%s", at(c.Work), c.Reason, suspects)
 	}
 	say(len(r.Unresolved) > casesShown, "more cases are unresolved; see --json")
 	for _, c := range r.Lost[:min(len(r.Lost), casesShown)] {
 		say(true, "the %s checkpoint at %s cannot be used: %s", c.Grade, at(c), c.Problem)
 	}
-	say(r.Dropped > 0, "workers dropped %s because a spool or disk was full", count(int(r.Dropped), "record"))
+	say(r.Dropped > 0, "%s did not fit in a host's spool; free its disk", count(int(r.Dropped), "record"))
 	say(r.SetAside > 0, "agents set aside %s as corrupt or invalid; see their logs", count(int(r.SetAside), "record"))
 	return lines
 }

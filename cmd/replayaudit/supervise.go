@@ -20,6 +20,7 @@ func init() {
 		Short: "Run a job; when a chip is named, restart it without that host from the newest clean checkpoint",
 		Long: `Run a job. When a chip is named, stop the job, leave that host out, and start it again from the
 newest clean checkpoint. A job that fails for another reason is restarted too, up to twice from one place.
+If an unresolved case suspects one host alone, that host is left out without a verdict, while spares last.
 
 COMMAND starts the whole job and ends with it. It finds in its environment:
   REPLAYAUDIT_RUN     the run's name

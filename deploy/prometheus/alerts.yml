@@ -10,6 +10,15 @@ groups:
           summary: "{{ $labels.chip }} on {{ $labels.host }} computed wrong numbers in run {{ $labels.run }}"
           action: "Take {{ $labels.host }} out, and restart from: replayaudit resume {{ $labels.run }}"
 
+      # The service decides this, and records it in the ledger. The minute lets a job restart.
+      - alert: RunSilent
+        expr: max by (run) (replayaudit_run_silent) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Run {{ $labels.run }} has not ended, but too few of its hosts are heard from; nothing is certified"
+          action: "Check the job, its agents and their disks. If it is over: replayaudit end {{ $labels.run }}"
+
       # What a run has suffered stays on record, so these rules let go once it is an hour or a day old.
       - alert: CaseUnresolved
         expr: |
@@ -19,6 +28,24 @@ groups:
         annotations:
           summary: "Run {{ $labels.run }} has a dispute that nobody can be named for; nothing after it is clean"
           action: "replayaudit status {{ $labels.run }} gives the reason and the suspects"
+
+      - alert: CertificateDisputed
+        expr: |
+          max by (run) (replayaudit_run_disputed_checkpoints) > 0
+          unless max by (run) (replayaudit_run_disputed_checkpoints) <= max by (run) (replayaudit_run_disputed_checkpoints offset 1d)
+        labels: { severity: page }
+        annotations:
+          summary: "Evidence against a certified checkpoint of run {{ $labels.run }} came late; it is no longer offered"
+          action: "If the job descends from it, stop it and restart from: replayaudit resume {{ $labels.run }}"
+
+      - alert: SpoolFull
+        expr: |
+          max by (run) (replayaudit_run_lost_records) > 0
+          unless max by (run) (replayaudit_run_lost_records) <= max by (run) (replayaudit_run_lost_records offset 1h)
+        labels: { severity: warning }
+        annotations:
+          summary: "Evidence of run {{ $labels.run }} did not fit in a host's spool, or was corrupt"
+          action: "The dashboard's list of hosts says which; free its disk"
 
       - alert: RunNotCertified
         expr: |

@@ -18,6 +18,12 @@ tests:
       - { series: 'replayaudit_run_tainted{run="ill"}', values: 0x10 1x10 0x100 }
       - { series: 'replayaudit_run_halted{run="ill"}', values: 0x120 }
       - { series: 'replayaudit_hook_waiting_verdicts{hook="command"}', values: 0x10 1x10 0x100 }
+      - { series: 'replayaudit_run_silent{run="ill"}', values: 0x10 1x10 0x100 }
+      - { series: 'replayaudit_run_silent{run="ended"}', values: 0x120 }
+      - { series: 'replayaudit_run_silent{run="killed"}', values: 0x10 1x110 }
+      - { series: 'replayaudit_run_disputed_checkpoints{run="well"}', values: 0x120 }
+      - { series: 'replayaudit_run_disputed_checkpoints{run="ill"}', values: 0x10 2x110 }
+      - { series: 'replayaudit_run_lost_records{run="ill"}', values: 0x10 5x110 }
     promql_expr_test:
       - { eval_time: 5m, expr: ALERTS, exp_samples: [] }
       - eval_time: 20m
@@ -27,9 +33,15 @@ tests:
           - { labels: '{alertname="CleanCheckpointAtRisk", run="ill"}', value: 1 }
           - { labels: '{alertname="RunNotCertified", run="ill"}', value: 1 }
           - { labels: '{alertname="HookBehind"}', value: 1 }
+          - { labels: '{alertname="RunSilent", run="ill"}', value: 1 }
+          - { labels: '{alertname="RunSilent", run="killed"}', value: 1 }
+          - { labels: '{alertname="CertificateDisputed", run="ill"}', value: 1 }
+          - { labels: '{alertname="SpoolFull", run="ill"}', value: 1 }
       - eval_time: 110m
         expr: count by (alertname, run) (ALERTS{alertstate="firing"})
         exp_samples:
           - { labels: '{alertname="CleanPointAgeing", run="ill"}', value: 1 }
           - { labels: '{alertname="NoQuorum"}', value: 1 }
+          - { labels: '{alertname="RunSilent", run="killed"}', value: 1 }
+          - { labels: '{alertname="CertificateDisputed", run="ill"}', value: 1 }
           - { labels: '{alertname="NodeMissing"}', value: 1 }

@@ -82,6 +82,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
+	go spool.followOverflow(ctx, changed) // not waited for, in case it hangs
 	a.resumeFeedback(ctx)
 	for busyAt := time.Now(); ; {
 		names, err := spool.list()

@@ -66,10 +66,14 @@ type spool struct {
 	lock                *os.File
 	setAsideCount       atomic.Uint32
 	log                 *slog.Logger
+	// overflowLinks is a folder of links to second spools, and overflowed has the paths of their records.
+	overflowLinks string
+	overflowed    atomic.Pointer[[]string]
 }
 
 func openSpool(dir string, log *slog.Logger) (*spool, error) {
 	s := &spool{outbox: filepath.Join(dir, "outbox"), runs: filepath.Join(dir, "runs"), aside: filepath.Join(dir, "set-aside"), log: log}
+	s.overflowLinks = filepath.Join(dir, "overflow")
 	for _, folder := range []string{s.outbox, s.runs, s.aside} {
 		if err := os.MkdirAll(folder, 0o777); err != nil {
 			return nil, err
@@ -83,9 +87,25 @@ func openSpool(dir string, log *slog.Logger) (*spool, error) {
 
 func (s *spool) flock(how int) error { return syscall.Flock(int(s.lock.Fd()), how|syscall.LOCK_NB) }
 
-// list returns the names of the records, oldest first.
+// list returns the names of the records, oldest first, and then those that overflowed.
 func (s *spool) list() ([]string, error) {
-	entries, err := os.ReadDir(s.outbox)
+	names, err := listRecords(s.outbox)
+	if overflowed := s.overflowed.Load(); overflowed != nil {
+		names = append(names, *overflowed...)
+	}
+	return names, err
+}
+
+// path takes a name from list. That of a record which overflowed is a path already.
+func (s *spool) path(name string) string {
+	if filepath.Base(name) != name {
+		return name
+	}
+	return filepath.Join(s.outbox, name)
+}
+
+func listRecords(outbox string) ([]string, error) {
+	entries, err := os.ReadDir(outbox)
 	var names []string
 	for _, entry := range entries {
 		if strings.HasSuffix(entry.Name(), ".ev") && entry.Type().IsRegular() {
@@ -97,7 +117,7 @@ func (s *spool) list() ([]string, error) {
 
 // read returns a record, or false if it is gone, corrupt, or cannot be read for now.
 func (s *spool) read(name string) (run string, body []byte, ok bool) {
-	data, err := readAtMost(filepath.Join(s.outbox, name), int64(headerBytes+api.MaxRecordBytes+1))
+	data, err := readAtMost(s.path(name), int64(headerBytes+api.MaxRecordBytes+1))
 	if err == nil {
 		run, body, err = decode(data)
 	}
@@ -120,7 +140,7 @@ func readAtMost(path string, limitBytes int64) ([]byte, error) {
 }
 
 func (s *spool) remove(name string) {
-	if err := os.Remove(filepath.Join(s.outbox, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(s.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		s.log.Warn("cannot delete a record", "error", err)
 	}
 }
@@ -132,8 +152,12 @@ func (s *spool) setAside(name, reason string) {
 		s.remove(name)
 		return
 	}
-	s.log.Error("setting a record aside", "record", name, "reason", reason, "folder", s.aside)
-	if err := os.Rename(filepath.Join(s.outbox, name), filepath.Join(s.aside, name)); err != nil {
+	aside := filepath.Join(s.aside, name)
+	if s.path(name) == name { // It is on another disk, and stays there.
+		aside = name + ".set-aside"
+	}
+	s.log.Error("setting a record aside", "reason", reason, "as", aside)
+	if err := os.Rename(s.path(name), aside); err != nil {
 		s.log.Warn("cannot set a record aside", "error", err)
 	}
 	s.countSetAside()

@@ -592,8 +592,10 @@ type CheckpointStatus struct {
 	// When it was graded, by the clock of the node that wrote that. Not set in a Watch.
 	Time *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=time,proto3" json:"time,omitempty"`
 	// Where its attempt began. Absent if that was at step 0.
-	ResumedFrom   *pb.Point     `protobuf:"bytes,11,opt,name=resumed_from,json=resumedFrom,proto3" json:"resumed_from,omitempty"`
-	Screening     *pb.Screening `protobuf:"bytes,12,opt,name=screening,proto3" json:"screening,omitempty"`
+	ResumedFrom *pb.Point     `protobuf:"bytes,11,opt,name=resumed_from,json=resumedFrom,proto3" json:"resumed_from,omitempty"`
+	Screening   *pb.Screening `protobuf:"bytes,12,opt,name=screening,proto3" json:"screening,omitempty"`
+	// Evidence against it came after its certificate, so it is no longer offered. `problem` says what.
+	Disputed      bool `protobuf:"varint,13,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,6 +712,13 @@ func (x *CheckpointStatus) GetScreening() *pb.Screening {
 		return x.Screening
 	}
 	return nil
+}
+
+func (x *CheckpointStatus) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
+	}
+	return false
 }
 
 type VerdictsRequest struct {
@@ -1645,6 +1654,103 @@ func (x *Delivery) GetTime() *timestamppb.Timestamp {
 	return nil
 }
 
+type EndRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndRequest) Reset() {
+	*x = EndRequest{}
+	mi := &file_replayaudit_api_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndRequest) ProtoMessage() {}
+
+func (x *EndRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndRequest.ProtoReflect.Descriptor instead.
+func (*EndRequest) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *EndRequest) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+type EndResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Always false: a node that is not up to date refuses the call.
+	Stale         bool         `protobuf:"varint,1,opt,name=stale,proto3" json:"stale,omitempty"`
+	Activity      *pb.Activity `protobuf:"bytes,2,opt,name=activity,proto3" json:"activity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndResponse) Reset() {
+	*x = EndResponse{}
+	mi := &file_replayaudit_api_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndResponse) ProtoMessage() {}
+
+func (x *EndResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndResponse.ProtoReflect.Descriptor instead.
+func (*EndResponse) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *EndResponse) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+func (x *EndResponse) GetActivity() *pb.Activity {
+	if x != nil {
+		return x.Activity
+	}
+	return nil
+}
+
 type HostsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -1658,7 +1764,7 @@ type HostsRequest struct {
 
 func (x *HostsRequest) Reset() {
 	*x = HostsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[20]
+	mi := &file_replayaudit_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1776,7 @@ func (x *HostsRequest) String() string {
 func (*HostsRequest) ProtoMessage() {}
 
 func (x *HostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[20]
+	mi := &file_replayaudit_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1789,7 @@ func (x *HostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostsRequest.ProtoReflect.Descriptor instead.
 func (*HostsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{20}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HostsRequest) GetRun() string {
@@ -1720,7 +1826,7 @@ type HostsResponse struct {
 
 func (x *HostsResponse) Reset() {
 	*x = HostsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[21]
+	mi := &file_replayaudit_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1838,7 @@ func (x *HostsResponse) String() string {
 func (*HostsResponse) ProtoMessage() {}
 
 func (x *HostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[21]
+	mi := &file_replayaudit_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1851,7 @@ func (x *HostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostsResponse.ProtoReflect.Descriptor instead.
 func (*HostsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{21}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HostsResponse) GetStale() bool {
@@ -1779,7 +1885,7 @@ type Host struct {
 	Named     []string `protobuf:"bytes,4,rep,name=named,proto3" json:"named,omitempty"`
 	Suspected []string `protobuf:"bytes,5,rep,name=suspected,proto3" json:"suspected,omitempty"`
 	Dropped   uint32   `protobuf:"varint,6,opt,name=dropped,proto3" json:"dropped,omitempty"`
-	// It has reported neither of the run's last two checkpoints.
+	// It has reported neither of the run's last two checkpoints, or is among those that left the run silent.
 	Silent        bool `protobuf:"varint,7,opt,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1787,7 +1893,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_replayaudit_api_proto_msgTypes[22]
+	mi := &file_replayaudit_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1905,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[22]
+	mi := &file_replayaudit_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1918,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{22}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Host) GetName() string {
@@ -1874,7 +1980,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[23]
+	mi := &file_replayaudit_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +1992,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[23]
+	mi := &file_replayaudit_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +2005,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{23}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StatusRequest) GetRun() string {
@@ -1929,7 +2035,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[24]
+	mi := &file_replayaudit_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2047,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[24]
+	mi := &file_replayaudit_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2060,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{24}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StatusResponse) GetStale() bool {
@@ -2024,7 +2130,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_replayaudit_api_proto_msgTypes[25]
+	mi := &file_replayaudit_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2142,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[25]
+	mi := &file_replayaudit_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2155,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{25}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Member) GetName() string {
@@ -2081,7 +2187,7 @@ type RunStatus struct {
 	// Cases that nobody could be named for, and cases whose evidence is still due; at most 100 of each.
 	Unresolved []*Case `protobuf:"bytes,8,rep,name=unresolved,proto3" json:"unresolved,omitempty"`
 	Open       []*Case `protobuf:"bytes,9,rep,name=open,proto3" json:"open,omitempty"`
-	// Records that workers had to drop, as far as the judging node has heard.
+	// Records that did not fit in their hosts' spools, as far as the judging node has heard.
 	Dropped          uint32 `protobuf:"varint,10,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	NotDeterministic bool   `protobuf:"varint,11,opt,name=not_deterministic,json=notDeterministic,proto3" json:"not_deterministic,omitempty"`
 	// Why the run is certified no more, and the id by which an operator can lift that.
@@ -2091,21 +2197,26 @@ type RunStatus struct {
 	LiftedHalts []*LiftedHalt `protobuf:"bytes,26,rep,name=lifted_halts,json=liftedHalts,proto3" json:"lifted_halts,omitempty"`
 	// Corrupt or rejected files in the spools of this run's hosts, likewise.
 	SetAside uint32 `protobuf:"varint,13,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
-	// The first step that the job applied though it was wrong or unresolved.
+	// The first step that the job applied though it was wrong or unresolved, whether it knows so or not.
 	FirstBad *pb.Point `protobuf:"bytes,14,opt,name=first_bad,json=firstBad,proto3" json:"first_bad,omitempty"`
 	// Newer certified checkpoints than `resume` whose files are not usable, as in NewestCleanResponse.
 	Lost []*CheckpointStatus `protobuf:"bytes,15,rep,name=lost,proto3" json:"lost,omitempty"`
 	// The grade that the steps so far have earned, and the share of micro-batches that are replayed
 	// (0 until the judging node has heard a report). Both are one host's word.
-	Grade         pb.Grade `protobuf:"varint,16,opt,name=grade,proto3,enum=replayaudit.Grade" json:"grade,omitempty"`
-	ReplayShare   float64  `protobuf:"fixed64,17,opt,name=replay_share,json=replayShare,proto3" json:"replay_share,omitempty"`
+	Grade       pb.Grade `protobuf:"varint,16,opt,name=grade,proto3,enum=replayaudit.Grade" json:"grade,omitempty"`
+	ReplayShare float64  `protobuf:"fixed64,17,opt,name=replay_share,json=replayShare,proto3" json:"replay_share,omitempty"`
+	// The newest checkpoints whose certificates are disputed, at most 16, and how many there have been.
+	Disputed []*CheckpointStatus `protobuf:"bytes,30,rep,name=disputed,proto3" json:"disputed,omitempty"`
+	Disputes uint32              `protobuf:"varint,31,opt,name=disputes,proto3" json:"disputes,omitempty"`
+	// Whether the run is training, silent or ended.
+	Activity      *pb.Activity `protobuf:"bytes,32,opt,name=activity,proto3" json:"activity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunStatus) Reset() {
 	*x = RunStatus{}
-	mi := &file_replayaudit_api_proto_msgTypes[26]
+	mi := &file_replayaudit_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2228,7 @@ func (x *RunStatus) String() string {
 func (*RunStatus) ProtoMessage() {}
 
 func (x *RunStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[26]
+	mi := &file_replayaudit_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2241,7 @@ func (x *RunStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunStatus.ProtoReflect.Descriptor instead.
 func (*RunStatus) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{26}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RunStatus) GetRun() string {
@@ -2266,18 +2377,41 @@ func (x *RunStatus) GetReplayShare() float64 {
 	return 0
 }
 
+func (x *RunStatus) GetDisputed() []*CheckpointStatus {
+	if x != nil {
+		return x.Disputed
+	}
+	return nil
+}
+
+func (x *RunStatus) GetDisputes() uint32 {
+	if x != nil {
+		return x.Disputes
+	}
+	return 0
+}
+
+func (x *RunStatus) GetActivity() *pb.Activity {
+	if x != nil {
+		return x.Activity
+	}
+	return nil
+}
+
 type Case struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Work          *pb.Work               `protobuf:"bytes,1,opt,name=work,proto3" json:"work,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	Suspects      []*pb.Chip             `protobuf:"bytes,3,rep,name=suspects,proto3" json:"suspects,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Work     *pb.Work               `protobuf:"bytes,1,opt,name=work,proto3" json:"work,omitempty"`
+	Reason   string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Suspects []*pb.Chip             `protobuf:"bytes,3,rep,name=suspects,proto3" json:"suspects,omitempty"`
+	// The host of the suspects, if they are all on one. It is not named, but is best left out.
+	LoneSuspect   string `protobuf:"bytes,10,opt,name=lone_suspect,json=loneSuspect,proto3" json:"lone_suspect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Case) Reset() {
 	*x = Case{}
-	mi := &file_replayaudit_api_proto_msgTypes[27]
+	mi := &file_replayaudit_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2423,7 @@ func (x *Case) String() string {
 func (*Case) ProtoMessage() {}
 
 func (x *Case) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[27]
+	mi := &file_replayaudit_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2436,7 @@ func (x *Case) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Case.ProtoReflect.Descriptor instead.
 func (*Case) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{27}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Case) GetWork() *pb.Work {
@@ -2326,6 +2460,13 @@ func (x *Case) GetSuspects() []*pb.Chip {
 	return nil
 }
 
+func (x *Case) GetLoneSuspect() string {
+	if x != nil {
+		return x.LoneSuspect
+	}
+	return ""
+}
+
 type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -2337,7 +2478,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[28]
+	mi := &file_replayaudit_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2490,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[28]
+	mi := &file_replayaudit_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2503,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{28}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WatchRequest) GetRun() string {
@@ -2389,6 +2530,8 @@ type WatchResponse struct {
 	//	*WatchResponse_Verdict
 	//	*WatchResponse_Checkpoint
 	//	*WatchResponse_Unresolved
+	//	*WatchResponse_Disputed
+	//	*WatchResponse_Activity
 	Event         isWatchResponse_Event `protobuf_oneof:"event"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2396,7 +2539,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[29]
+	mi := &file_replayaudit_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2551,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[29]
+	mi := &file_replayaudit_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2564,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{29}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WatchResponse) GetCursor() uint32 {
@@ -2472,6 +2615,24 @@ func (x *WatchResponse) GetUnresolved() *Case {
 	return nil
 }
 
+func (x *WatchResponse) GetDisputed() *CheckpointStatus {
+	if x != nil {
+		if x, ok := x.Event.(*WatchResponse_Disputed); ok {
+			return x.Disputed
+		}
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetActivity() *pb.Activity {
+	if x != nil {
+		if x, ok := x.Event.(*WatchResponse_Activity); ok {
+			return x.Activity
+		}
+	}
+	return nil
+}
+
 type isWatchResponse_Event interface {
 	isWatchResponse_Event()
 }
@@ -2488,17 +2649,29 @@ type WatchResponse_Unresolved struct {
 	Unresolved *Case `protobuf:"bytes,5,opt,name=unresolved,proto3,oneof"`
 }
 
+type WatchResponse_Disputed struct {
+	Disputed *CheckpointStatus `protobuf:"bytes,10,opt,name=disputed,proto3,oneof"`
+}
+
+type WatchResponse_Activity struct {
+	Activity *pb.Activity `protobuf:"bytes,11,opt,name=activity,proto3,oneof"`
+}
+
 func (*WatchResponse_Verdict) isWatchResponse_Event() {}
 
 func (*WatchResponse_Checkpoint) isWatchResponse_Event() {}
 
 func (*WatchResponse_Unresolved) isWatchResponse_Event() {}
 
+func (*WatchResponse_Disputed) isWatchResponse_Event() {}
+
+func (*WatchResponse_Activity) isWatchResponse_Event() {}
+
 var File_replayaudit_api_proto protoreflect.FileDescriptor
 
 const file_replayaudit_api_proto_rawDesc = "" +
 	"\n" +
-	"\x15replayaudit/api.proto\x12\x0freplayaudit.api\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\xc9\x01\n" +
+	"\x15replayaudit/api.proto\x12\x0freplayaudit.api\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\x1a\x18replayaudit/ledger.proto\"\xc9\x01\n" +
 	"\rSubmitRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12\x14\n" +
@@ -2543,7 +2716,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	" \x03(\v2!.replayaudit.api.CheckpointStatusR\x04lost\x12'\n" +
 	"\x05files\x18\v \x03(\v2\x11.replayaudit.FileR\x05files\x12.\n" +
 	"\x04time\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x124\n" +
-	"\tscreening\x18\r \x01(\v2\x16.replayaudit.ScreeningR\tscreening\"\xa2\x03\n" +
+	"\tscreening\x18\r \x01(\v2\x16.replayaudit.ScreeningR\tscreening\"\xbe\x03\n" +
 	"\x10CheckpointStatus\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -2558,7 +2731,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x04time\x18\n" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x125\n" +
 	"\fresumed_from\x18\v \x01(\v2\x12.replayaudit.PointR\vresumedFrom\x124\n" +
-	"\tscreening\x18\f \x01(\v2\x16.replayaudit.ScreeningR\tscreening\"_\n" +
+	"\tscreening\x18\f \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x12\x1a\n" +
+	"\bdisputed\x18\r \x01(\bR\bdisputed\"_\n" +
 	"\x0fVerdictsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
@@ -2630,7 +2804,13 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12.\n" +
-	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"N\n" +
+	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x1e\n" +
+	"\n" +
+	"EndRequest\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\"V\n" +
+	"\vEndResponse\x12\x14\n" +
+	"\x05stale\x18\x01 \x01(\bR\x05stale\x121\n" +
+	"\bactivity\x18\x02 \x01(\v2\x15.replayaudit.ActivityR\bactivity\"N\n" +
 	"\fHostsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06search\x18\x02 \x01(\tR\x06search\x12\x14\n" +
@@ -2661,7 +2841,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"ledger_mib\x18\b \x01(\x01R\tledgerMib\"?\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xb4\x05\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xc2\x06\n" +
 	"\tRunStatus\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x12\n" +
@@ -2684,14 +2864,19 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\tfirst_bad\x18\x0e \x01(\v2\x12.replayaudit.PointR\bfirstBad\x125\n" +
 	"\x04lost\x18\x0f \x03(\v2!.replayaudit.api.CheckpointStatusR\x04lost\x12(\n" +
 	"\x05grade\x18\x10 \x01(\x0e2\x12.replayaudit.GradeR\x05grade\x12!\n" +
-	"\freplay_share\x18\x11 \x01(\x01R\vreplayShare\"t\n" +
+	"\freplay_share\x18\x11 \x01(\x01R\vreplayShare\x12=\n" +
+	"\bdisputed\x18\x1e \x03(\v2!.replayaudit.api.CheckpointStatusR\bdisputed\x12\x1a\n" +
+	"\bdisputes\x18\x1f \x01(\rR\bdisputes\x121\n" +
+	"\bactivity\x18  \x01(\v2\x15.replayaudit.ActivityR\bactivity\"\x97\x01\n" +
 	"\x04Case\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12-\n" +
-	"\bsuspects\x18\x03 \x03(\v2\x11.replayaudit.ChipR\bsuspects\"6\n" +
+	"\bsuspects\x18\x03 \x03(\v2\x11.replayaudit.ChipR\bsuspects\x12!\n" +
+	"\flone_suspect\x18\n" +
+	" \x01(\tR\vloneSuspect\"6\n" +
 	"\fWatchRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\rR\x05after\"\xfa\x01\n" +
+	"\x05after\x18\x02 \x01(\rR\x05after\"\xf0\x02\n" +
 	"\rWatchResponse\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\rR\x06cursor\x12\x14\n" +
 	"\x05stale\x18\x02 \x01(\bR\x05stale\x124\n" +
@@ -2701,8 +2886,11 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"checkpoint\x127\n" +
 	"\n" +
 	"unresolved\x18\x05 \x01(\v2\x15.replayaudit.api.CaseH\x00R\n" +
-	"unresolvedB\a\n" +
-	"\x05event2\xb7\x06\n" +
+	"unresolved\x12?\n" +
+	"\bdisputed\x18\n" +
+	" \x01(\v2!.replayaudit.api.CheckpointStatusH\x00R\bdisputed\x123\n" +
+	"\bactivity\x18\v \x01(\v2\x15.replayaudit.ActivityH\x00R\bactivityB\a\n" +
+	"\x05event2\xf9\x06\n" +
 	"\x05Audit\x12I\n" +
 	"\x06Submit\x12\x1e.replayaudit.api.SubmitRequest\x1a\x1f.replayaudit.api.SubmitResponse\x12]\n" +
 	"\vNewestClean\x12#.replayaudit.api.NewestCleanRequest\x1a$.replayaudit.api.NewestCleanResponse\"\x03\x90\x02\x01\x12T\n" +
@@ -2710,7 +2898,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\vCheckpoints\x12#.replayaudit.api.CheckpointsRequest\x1a$.replayaudit.api.CheckpointsResponse\"\x03\x90\x02\x01\x12Q\n" +
 	"\aMachine\x12\x1f.replayaudit.api.MachineRequest\x1a .replayaudit.api.MachineResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\x06Repair\x12\x1e.replayaudit.api.RepairRequest\x1a .replayaudit.api.MachineResponse\x12I\n" +
-	"\bLiftHalt\x12 .replayaudit.api.LiftHaltRequest\x1a\x1b.replayaudit.api.LiftedHalt\x12K\n" +
+	"\bLiftHalt\x12 .replayaudit.api.LiftHaltRequest\x1a\x1b.replayaudit.api.LiftedHalt\x12@\n" +
+	"\x03End\x12\x1b.replayaudit.api.EndRequest\x1a\x1c.replayaudit.api.EndResponse\x12K\n" +
 	"\x05Hosts\x12\x1d.replayaudit.api.HostsRequest\x1a\x1e.replayaudit.api.HostsResponse\"\x03\x90\x02\x01\x12N\n" +
 	"\x06Status\x12\x1e.replayaudit.api.StatusRequest\x1a\x1f.replayaudit.api.StatusResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\x05Watch\x12\x1d.replayaudit.api.WatchRequest\x1a\x1e.replayaudit.api.WatchResponse0\x01B1Z/github.com/replayaudit/replayaudit/internal/apib\x06proto3"
@@ -2728,7 +2917,7 @@ func file_replayaudit_api_proto_rawDescGZIP() []byte {
 }
 
 var file_replayaudit_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replayaudit_api_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_replayaudit_api_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_replayaudit_api_proto_goTypes = []any{
 	(Receipt_Outcome)(0),          // 0: replayaudit.api.Receipt.Outcome
 	(*SubmitRequest)(nil),         // 1: replayaudit.api.SubmitRequest
@@ -2751,95 +2940,105 @@ var file_replayaudit_api_proto_goTypes = []any{
 	(*LiftHaltRequest)(nil),       // 18: replayaudit.api.LiftHaltRequest
 	(*LiftedHalt)(nil),            // 19: replayaudit.api.LiftedHalt
 	(*Delivery)(nil),              // 20: replayaudit.api.Delivery
-	(*HostsRequest)(nil),          // 21: replayaudit.api.HostsRequest
-	(*HostsResponse)(nil),         // 22: replayaudit.api.HostsResponse
-	(*Host)(nil),                  // 23: replayaudit.api.Host
-	(*StatusRequest)(nil),         // 24: replayaudit.api.StatusRequest
-	(*StatusResponse)(nil),        // 25: replayaudit.api.StatusResponse
-	(*Member)(nil),                // 26: replayaudit.api.Member
-	(*RunStatus)(nil),             // 27: replayaudit.api.RunStatus
-	(*Case)(nil),                  // 28: replayaudit.api.Case
-	(*WatchRequest)(nil),          // 29: replayaudit.api.WatchRequest
-	(*WatchResponse)(nil),         // 30: replayaudit.api.WatchResponse
-	(*pb.Feedback)(nil),           // 31: replayaudit.Feedback
-	(*pb.Checkpoint)(nil),         // 32: replayaudit.Checkpoint
-	(pb.Grade)(0),                 // 33: replayaudit.Grade
-	(*pb.File)(nil),               // 34: replayaudit.File
-	(*timestamppb.Timestamp)(nil), // 35: google.protobuf.Timestamp
-	(*pb.Screening)(nil),          // 36: replayaudit.Screening
-	(*pb.Point)(nil),              // 37: replayaudit.Point
-	(*pb.Work)(nil),               // 38: replayaudit.Work
-	(pb.Claim_Checks)(0),          // 39: replayaudit.Claim.Checks
-	(*pb.Chip)(nil),               // 40: replayaudit.Chip
+	(*EndRequest)(nil),            // 21: replayaudit.api.EndRequest
+	(*EndResponse)(nil),           // 22: replayaudit.api.EndResponse
+	(*HostsRequest)(nil),          // 23: replayaudit.api.HostsRequest
+	(*HostsResponse)(nil),         // 24: replayaudit.api.HostsResponse
+	(*Host)(nil),                  // 25: replayaudit.api.Host
+	(*StatusRequest)(nil),         // 26: replayaudit.api.StatusRequest
+	(*StatusResponse)(nil),        // 27: replayaudit.api.StatusResponse
+	(*Member)(nil),                // 28: replayaudit.api.Member
+	(*RunStatus)(nil),             // 29: replayaudit.api.RunStatus
+	(*Case)(nil),                  // 30: replayaudit.api.Case
+	(*WatchRequest)(nil),          // 31: replayaudit.api.WatchRequest
+	(*WatchResponse)(nil),         // 32: replayaudit.api.WatchResponse
+	(*pb.Feedback)(nil),           // 33: replayaudit.Feedback
+	(*pb.Checkpoint)(nil),         // 34: replayaudit.Checkpoint
+	(pb.Grade)(0),                 // 35: replayaudit.Grade
+	(*pb.File)(nil),               // 36: replayaudit.File
+	(*timestamppb.Timestamp)(nil), // 37: google.protobuf.Timestamp
+	(*pb.Screening)(nil),          // 38: replayaudit.Screening
+	(*pb.Point)(nil),              // 39: replayaudit.Point
+	(*pb.Work)(nil),               // 40: replayaudit.Work
+	(pb.Claim_Checks)(0),          // 41: replayaudit.Claim.Checks
+	(*pb.Activity)(nil),           // 42: replayaudit.Activity
+	(*pb.Chip)(nil),               // 43: replayaudit.Chip
 }
 var file_replayaudit_api_proto_depIdxs = []int32{
 	4,  // 0: replayaudit.api.SubmitRequest.checked:type_name -> replayaudit.api.FileCheck
 	3,  // 1: replayaudit.api.SubmitResponse.receipts:type_name -> replayaudit.api.Receipt
-	31, // 2: replayaudit.api.SubmitResponse.feedback:type_name -> replayaudit.Feedback
-	32, // 3: replayaudit.api.SubmitResponse.check:type_name -> replayaudit.Checkpoint
+	33, // 2: replayaudit.api.SubmitResponse.feedback:type_name -> replayaudit.Feedback
+	34, // 3: replayaudit.api.SubmitResponse.check:type_name -> replayaudit.Checkpoint
 	0,  // 4: replayaudit.api.Receipt.outcome:type_name -> replayaudit.api.Receipt.Outcome
-	33, // 5: replayaudit.api.NewestCleanRequest.accept:type_name -> replayaudit.Grade
+	35, // 5: replayaudit.api.NewestCleanRequest.accept:type_name -> replayaudit.Grade
 	4,  // 6: replayaudit.api.NewestCleanRequest.unusable:type_name -> replayaudit.api.FileCheck
-	33, // 7: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
+	35, // 7: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
 	7,  // 8: replayaudit.api.NewestCleanResponse.lost:type_name -> replayaudit.api.CheckpointStatus
-	34, // 9: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
-	35, // 10: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
-	36, // 11: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
-	33, // 12: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
-	35, // 13: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
-	37, // 14: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
-	36, // 15: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
+	36, // 9: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
+	37, // 10: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
+	38, // 11: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
+	35, // 12: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
+	37, // 13: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
+	39, // 14: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
+	38, // 15: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
 	10, // 16: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
 	11, // 17: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
-	38, // 18: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
-	39, // 19: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
-	35, // 20: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
+	40, // 18: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
+	41, // 19: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
+	37, // 20: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
 	7,  // 21: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
 	10, // 22: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
 	17, // 23: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
-	35, // 24: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
-	35, // 25: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
-	35, // 26: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
-	23, // 27: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
-	26, // 28: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
-	27, // 29: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
-	7,  // 30: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
-	28, // 31: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
-	28, // 32: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
-	19, // 33: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
-	37, // 34: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
-	7,  // 35: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
-	33, // 36: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
-	38, // 37: replayaudit.api.Case.work:type_name -> replayaudit.Work
-	40, // 38: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
-	10, // 39: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
-	7,  // 40: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	28, // 41: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
-	1,  // 42: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
-	5,  // 43: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
-	8,  // 44: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
-	12, // 45: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
-	14, // 46: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
-	16, // 47: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
-	18, // 48: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
-	21, // 49: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
-	24, // 50: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
-	29, // 51: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
-	2,  // 52: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
-	6,  // 53: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
-	9,  // 54: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
-	13, // 55: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
-	15, // 56: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
-	15, // 57: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
-	19, // 58: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
-	22, // 59: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
-	25, // 60: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
-	30, // 61: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
-	52, // [52:62] is the sub-list for method output_type
-	42, // [42:52] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	37, // 24: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
+	37, // 25: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
+	37, // 26: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
+	42, // 27: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
+	25, // 28: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
+	28, // 29: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
+	29, // 30: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
+	7,  // 31: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
+	30, // 32: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
+	30, // 33: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
+	19, // 34: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
+	39, // 35: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
+	7,  // 36: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
+	35, // 37: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
+	7,  // 38: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
+	42, // 39: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
+	40, // 40: replayaudit.api.Case.work:type_name -> replayaudit.Work
+	43, // 41: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
+	10, // 42: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
+	7,  // 43: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	30, // 44: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
+	7,  // 45: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
+	42, // 46: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
+	1,  // 47: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
+	5,  // 48: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
+	8,  // 49: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
+	12, // 50: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
+	14, // 51: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
+	16, // 52: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
+	18, // 53: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
+	21, // 54: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
+	23, // 55: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
+	26, // 56: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
+	31, // 57: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
+	2,  // 58: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
+	6,  // 59: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
+	9,  // 60: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
+	13, // 61: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
+	15, // 62: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
+	15, // 63: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
+	19, // 64: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
+	22, // 65: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
+	24, // 66: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
+	27, // 67: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
+	32, // 68: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
+	58, // [58:69] is the sub-list for method output_type
+	47, // [47:58] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_api_proto_init() }
@@ -2847,10 +3046,12 @@ func file_replayaudit_api_proto_init() {
 	if File_replayaudit_api_proto != nil {
 		return
 	}
-	file_replayaudit_api_proto_msgTypes[29].OneofWrappers = []any{
+	file_replayaudit_api_proto_msgTypes[31].OneofWrappers = []any{
 		(*WatchResponse_Verdict)(nil),
 		(*WatchResponse_Checkpoint)(nil),
 		(*WatchResponse_Unresolved)(nil),
+		(*WatchResponse_Disputed)(nil),
+		(*WatchResponse_Activity)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2858,7 +3059,7 @@ func file_replayaudit_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_api_proto_rawDesc), len(file_replayaudit_api_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

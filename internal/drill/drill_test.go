@@ -68,6 +68,13 @@ var checks = map[string]want{
 	"sick-disks":   {named: "h2w0", restartsNode: true},
 	"noise":        {named: "h2w0"},
 	"service-gone": {named: "h2w0"},
+	"full-spools": {named: "h2w0", resumedFrom: []int{129}, also: func(t *testing.T, _ *drill.Summary, h *history.History) {
+		healed := slices.IndexFunc(h.Events, func(e history.Record) bool { return e.Kind == "healed" })
+		if namings := h.Run("job").Namings(); len(namings) == 0 || healed >= 0 && h.Events[healed].T < namings[0].T {
+			t.Error("the chip was not named while the spools were full")
+		}
+	}},
+	"lone-suspect": {unnamed: "h1w0", unresolved: true, resumedFrom: []int{129}},
 	"partitions": {named: "h2w0", also: func(t *testing.T, s *drill.Summary, h *history.History) {
 		if !slices.ContainsFunc(h.Run("job").Answers, func(a history.Answer) bool { return a.Stale }) {
 			t.Error("no node was ever stale, so none was cut off")

@@ -39,6 +39,7 @@ type job struct {
 
 	// What the trainer and the injector have said.
 	told          map[fact]bool
+	attempt       int
 	step, highest int
 	loss          float64
 	checkpoints   []history.Record

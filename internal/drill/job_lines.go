@@ -87,6 +87,7 @@ func (j *job) learn(w *worker, l line) moment {
 	switch l.Kind {
 	case "attempt":
 		resumed := !j.begun && j.restarts > 0 || j.OnNamed != "replace_and_resume"
+		j.attempt = l.Attempt
 		j.begun, j.step, j.stepAtNaming = true, l.FromStep, min(j.stepAtNaming, l.FromStep)
 		j.tell("attempt", "attempt %d trains from step %d to %d", l.Attempt, l.FromStep+1, j.Steps)
 		if resumed {

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/drill/history"
 	"github.com/replayaudit/replayaudit/internal/drill/process"
 	"github.com/replayaudit/replayaudit/internal/drill/readers"
 )
@@ -118,6 +119,16 @@ func (j *job) consult(ctx context.Context, patience time.Duration, enough func(*
 	return nil
 }
 
+// askStatus returns nil unless some node's answer is up to date.
+func (j *job) askStatus(ctx context.Context) *api.RunStatus {
+	for _, n := range j.drill.cluster.nodes {
+		if status, err := n.status(ctx, j.ID); err == nil && !status.Stale && len(status.Runs) == 1 {
+			return status.Runs[0]
+		}
+	}
+	return nil
+}
+
 // readFinalAnswers records each node's last word, once it serves or has had its chance to.
 func (j *job) readFinalAnswers(ctx context.Context) {
 	var all sync.WaitGroup
@@ -142,4 +153,10 @@ func (j *job) readFinalAnswers(ctx context.Context) {
 		})
 	}
 	all.Wait()
+	// A wrong certificate may have been disputed before any reader saw it. It was still wrong.
+	for _, c := range locked(j, func() *api.RunStatus { return j.status }).GetDisputed() {
+		j.drill.history.Add(history.Record{
+			Kind: "disputed", Run: j.ID, Attempt: int(c.Attempt), Step: int(c.Step), Path: c.Path, Grade: c.Grade.String(), Reason: c.Problem,
+		})
+	}
 }

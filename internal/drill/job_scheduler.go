@@ -93,7 +93,8 @@ func (j *job) run(ctx context.Context) (err error) {
 		case lost:
 			j.replaceNamed(false)
 		case stopped:
-			if j.awaitNaming(ctx); j.replaceNamed(fruitless > 0) {
+			convicted := j.awaitNaming(ctx)
+			if j.replaceNamed(fruitless > 0) || !convicted && j.replaceLoneSuspects(ctx) {
 				fruitless = 0
 			} else if fruitless++; fruitless > maxFruitless {
 				why = "it keeps being stopped, and no host can be replaced"
@@ -233,8 +234,9 @@ func (j *job) lastWords(w *worker) string {
 	return fmt.Sprintf("%s ended with exit code %d: %s (%s)", w.name, w.started.Code, lines[len(lines)-1], path)
 }
 
-// awaitNaming waits for the service's word on the chips that the job convicted.
-func (j *job) awaitNaming(ctx context.Context) {
+// awaitNaming waits for the service's word on the chips that the job convicted, and reports whether
+// there were any.
+func (j *job) awaitNaming(ctx context.Context) (convicted bool) {
 	j.consult(ctx, namingPatience, func(*api.NewestCleanResponse) bool {
 		return locked(j, func() bool {
 			return !slices.ContainsFunc(j.convicted, func(chip string) bool { return !j.named[chip] })
@@ -242,7 +244,31 @@ func (j *job) awaitNaming(ctx context.Context) {
 	})
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.convicted = nil
+	convicted, j.convicted = len(j.convicted) > 0, nil
+	return convicted
+}
+
+// replaceLoneSuspects is for a job that stopped with nobody to convict. As 'replayaudit supervise'
+// does, it swaps a host that an unresolved case suspects alone for a spare, and reports whether it did.
+func (j *job) replaceLoneSuspects(ctx context.Context) (swapped bool) {
+	if j.OnNamed != "replace_and_resume" || locked(j, func() bool { return len(j.spares) == 0 }) {
+		return false
+	}
+	stoppedIn := locked(j, func() uint32 { return uint32(j.attempt) })
+	var cases []*api.Case
+	j.consult(ctx, rescuePatience, func(*api.NewestCleanResponse) bool {
+		cases = slices.DeleteFunc(j.askStatus(ctx).GetUnresolved(), func(c *api.Case) bool { return c.Work.GetAttempt() != stoppedIn })
+		return len(cases) > 0
+	})
+	for _, c := range cases {
+		active := j.activeHosts()
+		if i := slices.IndexFunc(active, func(h *host) bool { return h.name == c.LoneSuspect }); i >= 0 && j.replace(active[i]) {
+			j.tell("", "there is no verdict against %s; it is left out as the lone suspect of step %d", c.LoneSuspect, c.Work.Step)
+			j.drill.history.Add(history.Record{Kind: "left_out", Run: j.ID, Attempt: int(stoppedIn), Step: int(c.Work.Step), Target: c.LoneSuspect})
+			swapped = true
+		}
+	}
+	return swapped
 }
 
 // replaceNamed swaps every host with a named chip for a spare, and reports whether it swapped any.

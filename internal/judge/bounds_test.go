@@ -216,3 +216,21 @@ func TestAHearingThatWasLetGoStaysSettled(t *testing.T) {
 		}
 	}
 }
+
+func TestALateTaintReachesPastTheAncestorsThatACertificateLists(t *testing.T) {
+	s := newSession(t)
+	var ancestors []*pb.Point
+	for attempt := uint32(1); attempt <= 2*maxAncestors; attempt++ {
+		at := &pb.Point{Attempt: attempt, Step: 10 * attempt}
+		r := reportAt(at)
+		r.Lineage.Ancestors = ancestors[max(0, len(ancestors)-maxAncestors):]
+		s.send(reported(r, "h0", "h1", "h2")...)
+		ancestors = append(ancestors, at)
+	}
+	late := reportAt(ancestors[0])
+	late.Lineage.Grade = pb.Grade_tainted
+	s.send(reported(late, "h3")...)
+	for c := range s.judge.Resumable(pb.Grade_clean) {
+		t.Fatalf("%s is still offered", c.Path)
+	}
+}

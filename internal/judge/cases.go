@@ -31,8 +31,8 @@ func (j *Judge) claimSettled(claim *pb.Claim) bool {
 
 func (j *Judge) hearingSettled(h *pb.Hearing) bool {
 	key := keyOfWork(h.Work)
-	if _, over := j.docket.over.get(key); over {
-		return true
+	if agreed, over := j.docket.over.get(key); over {
+		return agreed == "" || !contradicts(h, agreed)
 	}
 	c := j.docket.cases[key]
 	if len(c.GetClosedBy()) == 0 && !j.docket.needless(key) {
@@ -99,10 +99,14 @@ func (j *Judge) review(b *bundle, hasCredit bool) (entries []*pb.Entry, summary 
 		hostsToClose = 1
 	}
 	news, note := b.admit(hostsToClose)
-	c := merge(old, news)
 	agreed, _ := j.docket.over.get(key)
 	if agreed != "" {
-		c.Outcome, c.Reason = pb.Case_unresolved, "a different training result came to light after the hearing"
+		// Two hearings disagree. That spoils the work, but the second cannot outvote the first one's witnesses.
+		news = &pb.Case{Work: news.Work, Unheard: slices.Concat(news.Unheard, news.Heard)}
+	}
+	c := merge(old, news)
+	if agreed != "" {
+		c.Outcome, c.Reason = pb.Case_unresolved, "a different result came to light after the hearing"
 	}
 	entries = j.try(c)
 	if c.Outcome == pb.Case_unresolved && len(old.GetClosedBy()) == 0 && note != "" {
@@ -113,7 +117,7 @@ func (j *Judge) review(b *bundle, hasCredit bool) (entries []*pb.Entry, summary 
 		if len(c.ClosedBy) > 0 {
 			summary = &pb.Case{Work: c.Work, Outcome: c.Outcome, Agreed: c.Agreed, ClosedBy: c.ClosedBy}
 		}
-	case old == nil || len(news.Unheard) > 0 || len(news.ClosedBy) > 0:
+	case old == nil || agreed != "" || len(news.Unheard) > 0 || len(news.ClosedBy) > 0:
 		// The case goes last, because it settles the records from which the findings follow.
 		news = merge(nil, news)
 		news.Outcome, news.Agreed, news.Reason = c.Outcome, c.Agreed, c.Reason
@@ -135,7 +139,7 @@ func (j *Judge) proposeCases(p *proposal) {
 		}
 		var entries []*pb.Entry
 		if b.summary == nil {
-			if j.inbox.release(b, j.Settled); len(b.records) > 0 {
+			if j.inbox.release(b, j.recorded); len(b.records) > 0 {
 				entries, b.summary = j.review(b, credit > 0)
 			}
 		}

@@ -28,6 +28,8 @@ type reports struct {
 	drafts     []*pb.Certificate
 	overwrites []*pb.Overwrite
 	facts      *pb.Facts
+	// objections are reports that say something bad which the ledger does not know.
+	objections []*pb.Evidence
 }
 
 type relayKey struct {
@@ -62,7 +64,8 @@ func addsFacts(r *pb.Report, known *pb.Facts) bool {
 }
 
 func (j *Judge) reportSettled(r *pb.Report) bool {
-	return !addsFacts(r, j.facts) && (r.Checkpoint == nil || j.shelf.knows(keyOfReport(r)))
+	return !addsFacts(r, j.facts) && j.newTaint(r) == nil && j.objectedTo(r) == nil &&
+		(r.Checkpoint == nil || j.shelf.knows(keyOfReport(r)))
 }
 
 func (j *Judge) holdReport(ev *pb.Evidence) {
@@ -73,12 +76,11 @@ func (j *Judge) holdReport(ev *pb.Evidence) {
 			held.facts.NotDeterministicAttempt = r.Lineage.Attempt
 		}
 	}
+	j.holdObjection(ev)
 	if r.Checkpoint == nil {
 		return
 	}
-	key := keyOfReport(r)
-	// One host's word is enough to taint a checkpoint, and outweighs any number of others.
-	tainted := r.Lineage.Grade == pb.Grade_tainted
+	key, tainted := keyOfReport(r), objects(r)
 	if i := slices.IndexFunc(held.drafts, func(c *pb.Certificate) bool { return keyOfCertificate(c) == key }); i >= 0 {
 		if !tainted || held.drafts[i].Grade == pb.Grade_tainted {
 			return
@@ -206,6 +208,9 @@ func (j *Judge) grade(c *pb.Certificate, firstOpenSteps map[uint32]uint32) (grad
 	if c.Grade == pb.Grade_tainted {
 		return c.Grade, c.Reason
 	}
+	if known := j.shelf.byKey[keyOfCertificate(c)]; known != nil && known.Dispute != "" {
+		return pb.Grade_tainted, known.Dispute
+	}
 	if halt := j.halts.standing; halt != nil {
 		return pb.Grade_tainted, "the run is certified no more: " + halt.Reason
 	}
@@ -223,16 +228,23 @@ func (j *Judge) grade(c *pb.Certificate, firstOpenSteps map[uint32]uint32) (grad
 	return c.Earned, ""
 }
 
-// ancestry returns the last step of each attempt that led to a checkpoint.
-func ancestry(c *pb.Certificate) []point {
-	points := make([]point, 0, len(c.Ancestors)+1)
-	for _, p := range c.Ancestors {
+// descendant is a certificate or a lineage.
+type descendant interface {
+	GetAttempt() uint32
+	GetStep() uint32
+	GetAncestors() []*pb.Point
+}
+
+// ancestry returns the last step of each attempt that led to a state.
+func ancestry(c descendant) []point {
+	points := make([]point, 0, len(c.GetAncestors())+1)
+	for _, p := range c.GetAncestors() {
 		points = append(points, pointOf(p))
 	}
 	return append(points, pointOf(c))
 }
 
-func (j *Judge) spoiledAncestor(c *pb.Certificate) (point, bool) {
+func (j *Judge) spoiledAncestor(c descendant) (point, bool) {
 	for _, p := range ancestry(c) {
 		if bad, ok := j.docket.spoiledBy(p); ok {
 			return bad, true

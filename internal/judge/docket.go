@@ -24,8 +24,10 @@ type docket struct {
 	// over has the cases on which no hearing is taken any more, each with the fingerprint that was
 	// claimed for training if it was harmless, or else "".
 	over *recent[workKey, string]
-	// spoiled has each attempt's first step that is convicted or unresolved.
+	// spoiled has each attempt's first step that is convicted, unresolved, or reported as tainted.
 	spoiled *recent[uint32, uint32]
+	// justSpoiled has the steps that the entry being applied has spoiled.
+	justSpoiled []point
 	// forgottenAttempt is the newest attempt that fell out of spoiled.
 	forgottenAttempt uint32
 	// credit is how many more cases get recorded with their claims. The rest go into summaries.
@@ -90,6 +92,7 @@ func (d *docket) spoil(p point) {
 	if first, ok := d.spoiled.get(p.attempt); ok && first <= p.step {
 		return
 	}
+	d.justSpoiled = append(d.justSpoiled, p)
 	if attempt, full := d.spoiled.put(p.attempt, p.step); full {
 		d.forgottenAttempt = max(d.forgottenAttempt, attempt)
 	}

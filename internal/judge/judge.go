@@ -79,7 +79,7 @@ func (j *Judge) Submit(ev *pb.Evidence) error {
 	}
 	j.notice(ev)
 	switch {
-	case j.Settled(ev):
+	case j.recorded(ev):
 	case ev.GetReport() != nil:
 		j.holdReport(ev)
 	default:
@@ -91,6 +91,11 @@ func (j *Judge) Submit(ev *pb.Evidence) error {
 // Settled reports whether all that follows from a valid record is in the ledger, so that its agent
 // may delete it. Otherwise the agent must send it again later.
 func (j *Judge) Settled(ev *pb.Evidence) bool {
+	return len(j.shelf.disputesDue) == 0 && j.recorded(ev)
+}
+
+// recorded reports whether a record would tell the ledger nothing new.
+func (j *Judge) recorded(ev *pb.Evidence) bool {
 	switch body := ev.Body.(type) {
 	case *pb.Evidence_Claim:
 		return j.claimSettled(body.Claim)
@@ -107,7 +112,8 @@ func (j *Judge) Propose() []*pb.Entry {
 	// Each stage waits until those before it are in the ledger, so it never has to reckon with
 	// entries that are only proposed.
 	stages := []func(*proposal){
-		j.proposeRepairs, j.proposeFacts, j.proposeCases, j.proposeGivingUp, j.proposeCertificates, j.proposeOverwrites,
+		j.proposeRepairs, j.proposeFacts, j.proposeCases, j.proposeGivingUp,
+		j.proposeObjections, j.proposeDisputes, j.proposeCertificates, j.proposeOverwrites,
 	}
 	for _, stage := range stages {
 		p := proposal{}
@@ -121,6 +127,7 @@ func (j *Judge) Propose() []*pb.Entry {
 // Apply takes in the next entry of the run's stream.
 func (j *Judge) Apply(e *pb.Entry) {
 	j.applied++
+	defer j.disputeDescendants(e)
 	switch body := e.Body.(type) {
 	case *pb.Entry_Verdict:
 		v := proto.CloneOf(body.Verdict)
@@ -144,6 +151,10 @@ func (j *Judge) Apply(e *pb.Entry) {
 		j.recordedUpTo = later(j.recordedUpTo, pointOf(c))
 		j.shelf.put(c, j.applied)
 		j.docket.earn(1)
+	case *pb.Entry_Taint:
+		j.docket.spoil(pointOf(body.Taint.FirstBad))
+	case *pb.Entry_Dispute:
+		j.shelf.applyDispute(body.Dispute)
 	case *pb.Entry_Overwrite:
 		j.shelf.overwrite(body.Overwrite)
 	case *pb.Entry_Halt:

@@ -25,6 +25,9 @@ type shelf struct {
 	// forgotten is the newest point to have left the shelf. No report up to it is taken any more,
 	// so that no checkpoint is certified twice.
 	forgotten point
+	// disputes counts the certificates that were ever disputed. disputesDue still lack their entry.
+	disputes    int
+	disputesDue []*Checkpoint
 }
 
 // put applies a Certificate entry, which it may change.

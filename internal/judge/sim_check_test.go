@@ -285,7 +285,7 @@ func (w *world) checkViews() {
 		w.catchUp(n, len(w.ledger))
 		w.require(slices.EqualFunc(n.Verdicts(), reader.Verdicts(), func(a, b *pb.Verdict) bool { return proto.Equal(a, b) }) &&
 			slices.EqualFunc(slices.Collect(n.Checkpoints()), want, func(a, b Checkpoint) bool {
-				return proto.Equal(a.Certificate, b.Certificate) && a.Overwritten == b.Overwritten && a.Doubted == b.Doubted
+				return proto.Equal(a.Certificate, b.Certificate) && a.Overwritten == b.Overwritten && a.Dispute == b.Dispute
 			}), "promise 4: two nodes give different answers from one ledger")
 	}
 	for offered := range reader.Resumable(pb.Grade_clean) {

@@ -20,6 +20,7 @@ import (
 //	                                 CHIP trained|replayed FINGERPRINT[/RESULT] [CHECKS [unconfirmed]]
 //	hearing at= from=(HOST,…) [kind=] [suspects=] [note=]   the same lines, relayed by those hosts
 //	report at= from= [grade=] [after=(ATTEMPT/STEP,…)] [path=] [hosts=] [counted=] [reader=] [torn] [erratic]
+//	       [bad=ATTEMPT/STEP] the first bad step   [unsaved] without a checkpoint
 //	failover        a new node takes over from the ledger
 //	resend          the agents send what they still have
 //	named-elsewhere chip=
@@ -107,6 +108,12 @@ func (s *session) play(t *testing.T, d *datadriven.TestData) string {
 		r.Hosts, r.ChipsCounted = number(arg("hosts", "4")), number(arg("counted", "8"))
 		r.Checkpoint.Path = arg("path", r.Checkpoint.Path)
 		r.Checkpoint.Files[0].ReaderHost, r.Checkpoint.Files[0].Matches = arg("reader", "h1"), !d.HasArg("torn")
+		if d.HasArg("bad") {
+			r.Lineage.Grade, r.Lineage.FirstBad = pb.Grade_tainted, parsePoint(arg("bad", ""))
+		}
+		if d.HasArg("unsaved") {
+			r.Checkpoint = nil
+		}
 		records := reported(r, args["from"]...)
 		for _, record := range records {
 			record.RelayedFor = args["for"]
@@ -165,6 +172,10 @@ func describe(e *pb.Entry) string {
 			return fmt.Sprintf("checkpoint %d/%d sampled, with a chance of %.2f to miss", c.Attempt, c.Step, c.MissChance)
 		}
 		return fmt.Sprintf("checkpoint %d/%d %s%s", c.Attempt, c.Step, c.Grade, because(c.Reason))
+	case *pb.Entry_Taint:
+		return fmt.Sprintf("%s says tainted from %d/%d", body.Taint.Host, body.Taint.FirstBad.Attempt, body.Taint.FirstBad.Step)
+	case *pb.Entry_Dispute:
+		return fmt.Sprintf("DISPUTED %d/%d%s", body.Dispute.Attempt, body.Dispute.Step, because(body.Dispute.Reason))
 	case *pb.Entry_Halt:
 		return "HALT" + because(body.Halt.Reason)
 	}

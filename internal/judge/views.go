@@ -16,9 +16,9 @@ type Checkpoint struct {
 	*pb.Certificate
 	// Overwritten says that another state was later written to its folder.
 	Overwritten bool
-	// Doubted says that a step before it was convicted or left unresolved after it was certified.
-	// That takes a tally that hid an alarm. The certificate stands, but nobody should resume from it.
-	Doubted bool
+	// Dispute says what came to light against it after it was certified, if anything. The certificate
+	// stands, but nobody should resume from it.
+	Dispute string
 	// Folder is its path and files. It is nil for all but the newest of each grade: read entry number
 	// Seq of the run's stream. The certificate's own Files are only kept while it is pending.
 	Folder *pb.Checkpoint
@@ -33,6 +33,7 @@ type Progress struct {
 	Grade                       pb.Grade
 	FirstBad                    *pb.Point
 	ReplayShare                 float64
+	ancestors                   []*pb.Point
 }
 
 func (p Progress) point() point { return point{p.Attempt, p.Step} }
@@ -56,7 +57,7 @@ func (j *Judge) notice(ev *pb.Evidence) {
 			h.Attempt, h.Step = l.Attempt, l.Step
 		}
 		if pointOf(l).compare(j.progress.point()) > 0 {
-			j.progress = Progress{l.Attempt, l.Step, r.Hosts, r.Chips, l.Grade, l.FirstBad, l.ReplayShare}
+			j.progress = Progress{l.Attempt, l.Step, r.Hosts, r.Chips, l.Grade, l.FirstBad, l.ReplayShare, l.Ancestors}
 		}
 	}
 	j.hosts.put(h.Name, h)
@@ -86,29 +87,21 @@ func (j *Judge) Checkpoints() iter.Seq[Checkpoint] {
 // those of some grades. Whether their files are still intact is for the caller to find out.
 func (j *Judge) Resumable(accept pb.Grade, except ...pb.Grade) iter.Seq[Checkpoint] {
 	accept = max(accept, pb.Grade_sampled)
-	return func(yield func(Checkpoint) bool) {
-		wanted := func(c *Checkpoint) bool {
-			return c.Grade >= accept && !c.Overwritten && !slices.Contains(except, c.Grade)
-		}
-		for c := range j.checkpoints(wanted) {
-			if !c.Doubted && !yield(c) {
-				return
-			}
-		}
-	}
+	return j.checkpoints(func(c *Checkpoint) bool {
+		return c.Grade >= accept && !c.Overwritten && c.Dispute == "" && !slices.Contains(except, c.Grade)
+	})
+}
+
+// Disputed yields the latest checkpoints whose certificates are disputed, newest first. total also
+// counts those that are no longer listed.
+func (j *Judge) Disputed() (latest iter.Seq[Checkpoint], total int) {
+	return j.checkpoints(func(c *Checkpoint) bool { return c.Dispute != "" && c.Grade > pb.Grade_tainted }), j.shelf.disputes
 }
 
 func (j *Judge) checkpoints(wanted func(*Checkpoint) bool) iter.Seq[Checkpoint] {
 	return func(yield func(Checkpoint) bool) {
 		for _, stored := range slices.Backward(j.shelf.all) {
-			if !wanted(stored) {
-				continue
-			}
-			c := *stored
-			if c.Grade > pb.Grade_tainted {
-				_, c.Doubted = j.spoiledAncestor(c.Certificate)
-			}
-			if !yield(c) {
+			if wanted(stored) && !yield(*stored) {
 				return
 			}
 		}
@@ -122,10 +115,20 @@ func (j *Judge) Facts() *pb.Facts { return j.facts }
 func (j *Judge) Progress() Progress {
 	if n := len(j.shelf.all); n > 0 {
 		if c := j.shelf.all[n-1]; pointOf(c).compare(j.progress.point()) > 0 {
-			return Progress{Attempt: c.Attempt, Step: c.Step, Hosts: c.Hosts, Chips: c.Chips, Grade: c.Earned}
+			return Progress{Attempt: c.Attempt, Step: c.Step, Hosts: c.Hosts, Chips: c.Chips, Grade: c.Earned, ancestors: c.Ancestors}
 		}
 	}
 	return j.progress
+}
+
+// FirstBad returns the first bad step that led to the newest reported state, or nil. The job itself
+// may not know of it.
+func (j *Judge) FirstBad() *pb.Point {
+	p := j.Progress()
+	if bad, ok := j.spoiledAncestor(&pb.Lineage{Attempt: p.Attempt, Step: p.Step, Ancestors: p.ancestors}); ok {
+		return &pb.Point{Attempt: bad.attempt, Step: bad.step}
+	}
+	return p.FirstBad
 }
 
 // Hosts yields the hosts that have submitted to this judge, in no order.

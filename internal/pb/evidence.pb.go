@@ -767,6 +767,7 @@ func (x *Link) GetSenderChosen() *Point {
 }
 
 // Report closes an audit window. One worker of each host spools it, and all of them say the same.
+// In between, a few hosts send one without a checkpoint every 2 s, as a heartbeat.
 type Report struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Lineage *Lineage               `protobuf:"bytes,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
@@ -776,7 +777,9 @@ type Report struct {
 	// How many chips the window's last tally accounted for.
 	ChipsCounted uint32 `protobuf:"varint,4,opt,name=chips_counted,json=chipsCounted,proto3" json:"chips_counted,omitempty"`
 	// Set if a checkpoint of lineage's state closed the window.
-	Checkpoint    *Checkpoint `protobuf:"bytes,5,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Checkpoint *Checkpoint `protobuf:"bytes,5,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// The job has finished or stopped on purpose, so this attempt will send nothing more.
+	Ended         bool `protobuf:"varint,20,opt,name=ended,proto3" json:"ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -844,6 +847,13 @@ func (x *Report) GetCheckpoint() *Checkpoint {
 		return x.Checkpoint
 	}
 	return nil
+}
+
+func (x *Report) GetEnded() bool {
+	if x != nil {
+		return x.Ended
+	}
+	return false
 }
 
 // Lineage is a state and all that the tallies showed on the way to it. It is cumulative, so the
@@ -1369,7 +1379,7 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x04sent\x18\x04 \x01(\tR\x04sent\x12\x18\n" +
 	"\aarrived\x18\x05 \x01(\tR\aarrived\x12;\n" +
 	"\x0freceiver_chosen\x18\x06 \x01(\v2\x12.replayaudit.PointR\x0ereceiverChosen\x127\n" +
-	"\rsender_chosen\x18\a \x01(\v2\x12.replayaudit.PointR\fsenderChosen\"\xc2\x01\n" +
+	"\rsender_chosen\x18\a \x01(\v2\x12.replayaudit.PointR\fsenderChosen\"\xd8\x01\n" +
 	"\x06Report\x12.\n" +
 	"\alineage\x18\x01 \x01(\v2\x14.replayaudit.LineageR\alineage\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12\x14\n" +
@@ -1377,7 +1387,8 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\rchips_counted\x18\x04 \x01(\rR\fchipsCounted\x127\n" +
 	"\n" +
 	"checkpoint\x18\x05 \x01(\v2\x17.replayaudit.CheckpointR\n" +
-	"checkpoint\"\x96\x03\n" +
+	"checkpoint\x12\x14\n" +
+	"\x05ended\x18\x14 \x01(\bR\x05ended\"\x96\x03\n" +
 	"\aLineage\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +

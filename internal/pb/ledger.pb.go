@@ -80,6 +80,57 @@ func (Case_Outcome) EnumDescriptor() ([]byte, []int) {
 	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{4, 0}
 }
 
+type Activity_State int32
+
+const (
+	Activity_training Activity_State = 0
+	// Too few hosts have been heard from to certify anything, and the job has not said that it ended.
+	Activity_silent Activity_State = 1
+	// The job finished or stopped itself, or an operator said that it is over.
+	Activity_ended Activity_State = 2
+)
+
+// Enum value maps for Activity_State.
+var (
+	Activity_State_name = map[int32]string{
+		0: "training",
+		1: "silent",
+		2: "ended",
+	}
+	Activity_State_value = map[string]int32{
+		"training": 0,
+		"silent":   1,
+		"ended":    2,
+	}
+)
+
+func (x Activity_State) Enum() *Activity_State {
+	p := new(Activity_State)
+	*p = x
+	return p
+}
+
+func (x Activity_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Activity_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_replayaudit_ledger_proto_enumTypes[1].Descriptor()
+}
+
+func (Activity_State) Type() protoreflect.EnumType {
+	return &file_replayaudit_ledger_proto_enumTypes[1]
+}
+
+func (x Activity_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Activity_State.Descriptor instead.
+func (Activity_State) EnumDescriptor() ([]byte, []int) {
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{9, 0}
+}
+
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The clock of the node that appended it. It is for people, and decides nothing. Views copy it
@@ -96,6 +147,9 @@ type Entry struct {
 	//	*Entry_Facts
 	//	*Entry_Repaired
 	//	*Entry_HaltLifted
+	//	*Entry_Taint
+	//	*Entry_Dispute
+	//	*Entry_Activity
 	Body          isEntry_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -226,6 +280,33 @@ func (x *Entry) GetHaltLifted() *HaltLifted {
 	return nil
 }
 
+func (x *Entry) GetTaint() *Taint {
+	if x != nil {
+		if x, ok := x.Body.(*Entry_Taint); ok {
+			return x.Taint
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetDispute() *Dispute {
+	if x != nil {
+		if x, ok := x.Body.(*Entry_Dispute); ok {
+			return x.Dispute
+		}
+	}
+	return nil
+}
+
+func (x *Entry) GetActivity() *Activity {
+	if x != nil {
+		if x, ok := x.Body.(*Entry_Activity); ok {
+			return x.Activity
+		}
+	}
+	return nil
+}
+
 type isEntry_Body interface {
 	isEntry_Body()
 }
@@ -267,6 +348,18 @@ type Entry_HaltLifted struct {
 	HaltLifted *HaltLifted `protobuf:"bytes,15,opt,name=halt_lifted,json=haltLifted,proto3,oneof"`
 }
 
+type Entry_Taint struct {
+	Taint *Taint `protobuf:"bytes,20,opt,name=taint,proto3,oneof"`
+}
+
+type Entry_Dispute struct {
+	Dispute *Dispute `protobuf:"bytes,21,opt,name=dispute,proto3,oneof"`
+}
+
+type Entry_Activity struct {
+	Activity *Activity `protobuf:"bytes,22,opt,name=activity,proto3,oneof"`
+}
+
 func (*Entry_Verdict) isEntry_Body() {}
 
 func (*Entry_Case) isEntry_Body() {}
@@ -284,6 +377,12 @@ func (*Entry_Facts) isEntry_Body() {}
 func (*Entry_Repaired) isEntry_Body() {}
 
 func (*Entry_HaltLifted) isEntry_Body() {}
+
+func (*Entry_Taint) isEntry_Body() {}
+
+func (*Entry_Dispute) isEntry_Body() {}
+
+func (*Entry_Activity) isEntry_Body() {}
 
 // Verdict names a chip. A run names it again only after a Repaired entry.
 type Verdict struct {
@@ -931,6 +1030,228 @@ func (x *Certificate) GetScreening() *Screening {
 	return nil
 }
 
+// Taint says that a host reported its training as tainted, from a step that no case had spoiled.
+// Nothing that descends from that step is certified or offered any more.
+type Taint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstBad      *Point                 `protobuf:"bytes,1,opt,name=first_bad,json=firstBad,proto3" json:"first_bad,omitempty"`
+	Host          string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Taint) Reset() {
+	*x = Taint{}
+	mi := &file_replayaudit_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Taint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Taint) ProtoMessage() {}
+
+func (x *Taint) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Taint.ProtoReflect.Descriptor instead.
+func (*Taint) Descriptor() ([]byte, []int) {
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Taint) GetFirstBad() *Point {
+	if x != nil {
+		return x.FirstBad
+	}
+	return nil
+}
+
+func (x *Taint) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+// Dispute says that evidence against a checkpoint came after its certificate. The certificate stays
+// as it is, but the checkpoint is never offered again.
+type Dispute struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The checkpoint, as in its certificate.
+	Attempt       uint32 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Step          uint32 `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	Path          string `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	State         string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	Grade         Grade  `protobuf:"varint,5,opt,name=grade,proto3,enum=replayaudit.Grade" json:"grade,omitempty"`
+	Reason        string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dispute) Reset() {
+	*x = Dispute{}
+	mi := &file_replayaudit_ledger_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dispute) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dispute) ProtoMessage() {}
+
+func (x *Dispute) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_ledger_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
+func (*Dispute) Descriptor() ([]byte, []int) {
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Dispute) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Dispute) GetStep() uint32 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Dispute) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Dispute) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *Dispute) GetGrade() Grade {
+	if x != nil {
+		return x.Grade
+	}
+	return Grade_pending
+}
+
+func (x *Dispute) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+// Activity records a change in whether a run's hosts are being heard from. The judging node writes
+// it by its own clock, and the judge takes no notice of it. A run with no such entry is training.
+type Activity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State Activity_State         `protobuf:"varint,1,opt,name=state,proto3,enum=replayaudit.Activity_State" json:"state,omitempty"`
+	// The newest step that had been reported.
+	Attempt uint32 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Step    uint32 `protobuf:"varint,3,opt,name=step,proto3" json:"step,omitempty"`
+	// When the run fell silent, ended, or was heard from again.
+	Since *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=since,proto3" json:"since,omitempty"`
+	// The name in the credential of the operator who ended it, if any.
+	Operator      string `protobuf:"bytes,5,opt,name=operator,proto3" json:"operator,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Activity) Reset() {
+	*x = Activity{}
+	mi := &file_replayaudit_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Activity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Activity) ProtoMessage() {}
+
+func (x *Activity) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Activity.ProtoReflect.Descriptor instead.
+func (*Activity) Descriptor() ([]byte, []int) {
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Activity) GetState() Activity_State {
+	if x != nil {
+		return x.State
+	}
+	return Activity_training
+}
+
+func (x *Activity) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Activity) GetStep() uint32 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Activity) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *Activity) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
 // Overwrite says that a host saw another state written to a certified checkpoint's folder.
 type Overwrite struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -943,7 +1264,7 @@ type Overwrite struct {
 
 func (x *Overwrite) Reset() {
 	*x = Overwrite{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[7]
+	mi := &file_replayaudit_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1276,7 @@ func (x *Overwrite) String() string {
 func (*Overwrite) ProtoMessage() {}
 
 func (x *Overwrite) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[7]
+	mi := &file_replayaudit_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1289,7 @@ func (x *Overwrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Overwrite.ProtoReflect.Descriptor instead.
 func (*Overwrite) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{7}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Overwrite) GetPath() string {
@@ -1006,7 +1327,7 @@ type Halt struct {
 
 func (x *Halt) Reset() {
 	*x = Halt{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[8]
+	mi := &file_replayaudit_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1339,7 @@ func (x *Halt) String() string {
 func (*Halt) ProtoMessage() {}
 
 func (x *Halt) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[8]
+	mi := &file_replayaudit_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1352,7 @@ func (x *Halt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Halt.ProtoReflect.Descriptor instead.
 func (*Halt) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{8}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Halt) GetReason() string {
@@ -1075,7 +1396,7 @@ type HaltLifted struct {
 
 func (x *HaltLifted) Reset() {
 	*x = HaltLifted{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[9]
+	mi := &file_replayaudit_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1408,7 @@ func (x *HaltLifted) String() string {
 func (*HaltLifted) ProtoMessage() {}
 
 func (x *HaltLifted) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[9]
+	mi := &file_replayaudit_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1421,7 @@ func (x *HaltLifted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HaltLifted.ProtoReflect.Descriptor instead.
 func (*HaltLifted) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{9}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HaltLifted) GetHalt() string {
@@ -1159,7 +1480,7 @@ type Facts struct {
 
 func (x *Facts) Reset() {
 	*x = Facts{}
-	mi := &file_replayaudit_ledger_proto_msgTypes[10]
+	mi := &file_replayaudit_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1492,7 @@ func (x *Facts) String() string {
 func (*Facts) ProtoMessage() {}
 
 func (x *Facts) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_ledger_proto_msgTypes[10]
+	mi := &file_replayaudit_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1505,7 @@ func (x *Facts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facts.ProtoReflect.Descriptor instead.
 func (*Facts) Descriptor() ([]byte, []int) {
-	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{10}
+	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Facts) GetHosts() uint32 {
@@ -1212,7 +1533,7 @@ var File_replayaudit_ledger_proto protoreflect.FileDescriptor
 
 const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18replayaudit/ledger.proto\x12\vreplayaudit\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\x88\x04\n" +
+	"\x18replayaudit/ledger.proto\x12\vreplayaudit\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\x9b\x05\n" +
 	"\x05Entry\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x120\n" +
 	"\averdict\x18\x02 \x01(\v2\x14.replayaudit.VerdictH\x00R\averdict\x12'\n" +
@@ -1224,7 +1545,10 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\x05facts\x18\b \x01(\v2\x12.replayaudit.FactsH\x00R\x05facts\x123\n" +
 	"\brepaired\x18\t \x01(\v2\x15.replayaudit.RepairedH\x00R\brepaired\x12:\n" +
 	"\vhalt_lifted\x18\x0f \x01(\v2\x17.replayaudit.HaltLiftedH\x00R\n" +
-	"haltLiftedB\x06\n" +
+	"haltLifted\x12*\n" +
+	"\x05taint\x18\x14 \x01(\v2\x12.replayaudit.TaintH\x00R\x05taint\x120\n" +
+	"\adispute\x18\x15 \x01(\v2\x14.replayaudit.DisputeH\x00R\adispute\x123\n" +
+	"\bactivity\x18\x16 \x01(\v2\x15.replayaudit.ActivityH\x00R\bactivityB\x06\n" +
 	"\x04body\"\xa3\x03\n" +
 	"\aVerdict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
@@ -1291,7 +1615,28 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"missChance\x12\x16\n" +
 	"\x06reason\x18\x12 \x01(\tR\x06reason\x12.\n" +
 	"\x04time\x18\x13 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x124\n" +
-	"\tscreening\x18\x14 \x01(\v2\x16.replayaudit.ScreeningR\tscreening\"Y\n" +
+	"\tscreening\x18\x14 \x01(\v2\x16.replayaudit.ScreeningR\tscreening\"L\n" +
+	"\x05Taint\x12/\n" +
+	"\tfirst_bad\x18\x01 \x01(\v2\x12.replayaudit.PointR\bfirstBad\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\"\xa3\x01\n" +
+	"\aDispute\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\rR\x04step\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\x12\x14\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\x12(\n" +
+	"\x05grade\x18\x05 \x01(\x0e2\x12.replayaudit.GradeR\x05grade\x12\x16\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\"\xe7\x01\n" +
+	"\bActivity\x121\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x1b.replayaudit.Activity.StateR\x05state\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x12\n" +
+	"\x04step\x18\x03 \x01(\rR\x04step\x120\n" +
+	"\x05since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x1a\n" +
+	"\boperator\x18\x05 \x01(\tR\boperator\",\n" +
+	"\x05State\x12\f\n" +
+	"\btraining\x10\x00\x12\n" +
+	"\n" +
+	"\x06silent\x10\x01\x12\t\n" +
+	"\x05ended\x10\x02\"Y\n" +
 	"\tOverwrite\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\"\n" +
 	"\x02by\x18\x02 \x01(\v2\x12.replayaudit.PointR\x02by\x12\x14\n" +
@@ -1325,71 +1670,82 @@ func file_replayaudit_ledger_proto_rawDescGZIP() []byte {
 	return file_replayaudit_ledger_proto_rawDescData
 }
 
-var file_replayaudit_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replayaudit_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_replayaudit_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_replayaudit_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_replayaudit_ledger_proto_goTypes = []any{
 	(Case_Outcome)(0),             // 0: replayaudit.Case.Outcome
-	(*Entry)(nil),                 // 1: replayaudit.Entry
-	(*Verdict)(nil),               // 2: replayaudit.Verdict
-	(*Repaired)(nil),              // 3: replayaudit.Repaired
-	(*Witness)(nil),               // 4: replayaudit.Witness
-	(*Case)(nil),                  // 5: replayaudit.Case
-	(*Summary)(nil),               // 6: replayaudit.Summary
-	(*Certificate)(nil),           // 7: replayaudit.Certificate
-	(*Overwrite)(nil),             // 8: replayaudit.Overwrite
-	(*Halt)(nil),                  // 9: replayaudit.Halt
-	(*HaltLifted)(nil),            // 10: replayaudit.HaltLifted
-	(*Facts)(nil),                 // 11: replayaudit.Facts
-	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
-	(*Claim)(nil),                 // 13: replayaudit.Claim
-	(*Link)(nil),                  // 14: replayaudit.Link
-	(*Point)(nil),                 // 15: replayaudit.Point
-	(*Work)(nil),                  // 16: replayaudit.Work
-	(*Chip)(nil),                  // 17: replayaudit.Chip
-	(Grade)(0),                    // 18: replayaudit.Grade
-	(*File)(nil),                  // 19: replayaudit.File
-	(*Screening)(nil),             // 20: replayaudit.Screening
+	(Activity_State)(0),           // 1: replayaudit.Activity.State
+	(*Entry)(nil),                 // 2: replayaudit.Entry
+	(*Verdict)(nil),               // 3: replayaudit.Verdict
+	(*Repaired)(nil),              // 4: replayaudit.Repaired
+	(*Witness)(nil),               // 5: replayaudit.Witness
+	(*Case)(nil),                  // 6: replayaudit.Case
+	(*Summary)(nil),               // 7: replayaudit.Summary
+	(*Certificate)(nil),           // 8: replayaudit.Certificate
+	(*Taint)(nil),                 // 9: replayaudit.Taint
+	(*Dispute)(nil),               // 10: replayaudit.Dispute
+	(*Activity)(nil),              // 11: replayaudit.Activity
+	(*Overwrite)(nil),             // 12: replayaudit.Overwrite
+	(*Halt)(nil),                  // 13: replayaudit.Halt
+	(*HaltLifted)(nil),            // 14: replayaudit.HaltLifted
+	(*Facts)(nil),                 // 15: replayaudit.Facts
+	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
+	(*Claim)(nil),                 // 17: replayaudit.Claim
+	(*Link)(nil),                  // 18: replayaudit.Link
+	(*Point)(nil),                 // 19: replayaudit.Point
+	(*Work)(nil),                  // 20: replayaudit.Work
+	(*Chip)(nil),                  // 21: replayaudit.Chip
+	(Grade)(0),                    // 22: replayaudit.Grade
+	(*File)(nil),                  // 23: replayaudit.File
+	(*Screening)(nil),             // 24: replayaudit.Screening
 }
 var file_replayaudit_ledger_proto_depIdxs = []int32{
-	12, // 0: replayaudit.Entry.time:type_name -> google.protobuf.Timestamp
-	2,  // 1: replayaudit.Entry.verdict:type_name -> replayaudit.Verdict
-	5,  // 2: replayaudit.Entry.case:type_name -> replayaudit.Case
-	6,  // 3: replayaudit.Entry.summary:type_name -> replayaudit.Summary
-	7,  // 4: replayaudit.Entry.certificate:type_name -> replayaudit.Certificate
-	8,  // 5: replayaudit.Entry.overwrite:type_name -> replayaudit.Overwrite
-	9,  // 6: replayaudit.Entry.halt:type_name -> replayaudit.Halt
-	11, // 7: replayaudit.Entry.facts:type_name -> replayaudit.Facts
-	3,  // 8: replayaudit.Entry.repaired:type_name -> replayaudit.Repaired
-	10, // 9: replayaudit.Entry.halt_lifted:type_name -> replayaudit.HaltLifted
-	4,  // 10: replayaudit.Verdict.witnesses:type_name -> replayaudit.Witness
-	13, // 11: replayaudit.Verdict.claims:type_name -> replayaudit.Claim
-	12, // 12: replayaudit.Verdict.time:type_name -> google.protobuf.Timestamp
-	14, // 13: replayaudit.Verdict.links:type_name -> replayaudit.Link
-	15, // 14: replayaudit.Repaired.after:type_name -> replayaudit.Point
-	16, // 15: replayaudit.Case.work:type_name -> replayaudit.Work
-	0,  // 16: replayaudit.Case.outcome:type_name -> replayaudit.Case.Outcome
-	13, // 17: replayaudit.Case.heard:type_name -> replayaudit.Claim
-	13, // 18: replayaudit.Case.unheard:type_name -> replayaudit.Claim
-	17, // 19: replayaudit.Case.suspects:type_name -> replayaudit.Chip
-	12, // 20: replayaudit.Case.time:type_name -> google.protobuf.Timestamp
-	14, // 21: replayaudit.Case.links:type_name -> replayaudit.Link
-	5,  // 22: replayaudit.Summary.cases:type_name -> replayaudit.Case
-	18, // 23: replayaudit.Certificate.grade:type_name -> replayaudit.Grade
-	19, // 24: replayaudit.Certificate.files:type_name -> replayaudit.File
-	15, // 25: replayaudit.Certificate.ancestors:type_name -> replayaudit.Point
-	18, // 26: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
-	12, // 27: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
-	20, // 28: replayaudit.Certificate.screening:type_name -> replayaudit.Screening
-	15, // 29: replayaudit.Overwrite.by:type_name -> replayaudit.Point
-	13, // 30: replayaudit.Halt.claims:type_name -> replayaudit.Claim
-	12, // 31: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
-	15, // 32: replayaudit.HaltLifted.after:type_name -> replayaudit.Point
-	12, // 33: replayaudit.HaltLifted.time:type_name -> google.protobuf.Timestamp
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	16, // 0: replayaudit.Entry.time:type_name -> google.protobuf.Timestamp
+	3,  // 1: replayaudit.Entry.verdict:type_name -> replayaudit.Verdict
+	6,  // 2: replayaudit.Entry.case:type_name -> replayaudit.Case
+	7,  // 3: replayaudit.Entry.summary:type_name -> replayaudit.Summary
+	8,  // 4: replayaudit.Entry.certificate:type_name -> replayaudit.Certificate
+	12, // 5: replayaudit.Entry.overwrite:type_name -> replayaudit.Overwrite
+	13, // 6: replayaudit.Entry.halt:type_name -> replayaudit.Halt
+	15, // 7: replayaudit.Entry.facts:type_name -> replayaudit.Facts
+	4,  // 8: replayaudit.Entry.repaired:type_name -> replayaudit.Repaired
+	14, // 9: replayaudit.Entry.halt_lifted:type_name -> replayaudit.HaltLifted
+	9,  // 10: replayaudit.Entry.taint:type_name -> replayaudit.Taint
+	10, // 11: replayaudit.Entry.dispute:type_name -> replayaudit.Dispute
+	11, // 12: replayaudit.Entry.activity:type_name -> replayaudit.Activity
+	5,  // 13: replayaudit.Verdict.witnesses:type_name -> replayaudit.Witness
+	17, // 14: replayaudit.Verdict.claims:type_name -> replayaudit.Claim
+	16, // 15: replayaudit.Verdict.time:type_name -> google.protobuf.Timestamp
+	18, // 16: replayaudit.Verdict.links:type_name -> replayaudit.Link
+	19, // 17: replayaudit.Repaired.after:type_name -> replayaudit.Point
+	20, // 18: replayaudit.Case.work:type_name -> replayaudit.Work
+	0,  // 19: replayaudit.Case.outcome:type_name -> replayaudit.Case.Outcome
+	17, // 20: replayaudit.Case.heard:type_name -> replayaudit.Claim
+	17, // 21: replayaudit.Case.unheard:type_name -> replayaudit.Claim
+	21, // 22: replayaudit.Case.suspects:type_name -> replayaudit.Chip
+	16, // 23: replayaudit.Case.time:type_name -> google.protobuf.Timestamp
+	18, // 24: replayaudit.Case.links:type_name -> replayaudit.Link
+	6,  // 25: replayaudit.Summary.cases:type_name -> replayaudit.Case
+	22, // 26: replayaudit.Certificate.grade:type_name -> replayaudit.Grade
+	23, // 27: replayaudit.Certificate.files:type_name -> replayaudit.File
+	19, // 28: replayaudit.Certificate.ancestors:type_name -> replayaudit.Point
+	22, // 29: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
+	16, // 30: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
+	24, // 31: replayaudit.Certificate.screening:type_name -> replayaudit.Screening
+	19, // 32: replayaudit.Taint.first_bad:type_name -> replayaudit.Point
+	22, // 33: replayaudit.Dispute.grade:type_name -> replayaudit.Grade
+	1,  // 34: replayaudit.Activity.state:type_name -> replayaudit.Activity.State
+	16, // 35: replayaudit.Activity.since:type_name -> google.protobuf.Timestamp
+	19, // 36: replayaudit.Overwrite.by:type_name -> replayaudit.Point
+	17, // 37: replayaudit.Halt.claims:type_name -> replayaudit.Claim
+	16, // 38: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
+	19, // 39: replayaudit.HaltLifted.after:type_name -> replayaudit.Point
+	16, // 40: replayaudit.HaltLifted.time:type_name -> google.protobuf.Timestamp
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_ledger_proto_init() }
@@ -1408,14 +1764,17 @@ func file_replayaudit_ledger_proto_init() {
 		(*Entry_Facts)(nil),
 		(*Entry_Repaired)(nil),
 		(*Entry_HaltLifted)(nil),
+		(*Entry_Taint)(nil),
+		(*Entry_Dispute)(nil),
+		(*Entry_Activity)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_ledger_proto_rawDesc), len(file_replayaudit_ledger_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   11,
+			NumEnums:      2,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,7 +20,7 @@ func rolesFor(path string) []credential.Role {
 		return nil
 	case apiconnect.AuditSubmitProcedure:
 		return []credential.Role{credential.Host}
-	case "/ledger/backup", apiconnect.AuditRepairProcedure, apiconnect.AuditLiftHaltProcedure:
+	case "/ledger/backup", apiconnect.AuditRepairProcedure, apiconnect.AuditLiftHaltProcedure, apiconnect.AuditEndProcedure:
 		return []credential.Role{credential.Operator}
 	}
 	return credential.Roles

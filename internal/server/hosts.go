@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -35,7 +36,7 @@ func (s *server) hostsHere(ctx context.Context, request *api.HostsRequest) (*api
 	}
 	matches := func(name string) bool { return strings.Contains(name, request.Search) }
 	var hosts []*api.Host
-	for _, h := range r.hosts() {
+	for _, h := range r.hosts(s.SilentAfter) {
 		if matches(h.Name) || slices.ContainsFunc(h.Named, matches) || slices.ContainsFunc(h.Suspected, matches) {
 			hosts = append(hosts, h)
 		}
@@ -58,7 +59,7 @@ func trouble(h *api.Host) int {
 	return 0
 }
 
-func (r *run) hosts() map[string]*api.Host {
+func (r *run) hosts(silentAfter time.Duration) map[string]*api.Host {
 	r.entries.RLock()
 	heard, verdicts := slices.Collect(r.judge.Hosts()), r.verdicts
 	var suspects []*pb.Chip
@@ -73,7 +74,9 @@ func (r *run) hosts() map[string]*api.Host {
 			break
 		}
 	}
+	runIsSilent := r.activity.GetState() == pb.Activity_silent
 	r.entries.RUnlock()
+	heardLately := r.heartbeats.heardWithin(silentAfter)
 
 	hosts := make(map[string]*api.Host, len(heard))
 	host := func(name string) *api.Host {
@@ -85,7 +88,8 @@ func (r *run) hosts() map[string]*api.Host {
 	for _, each := range heard {
 		h := host(each.Name)
 		h.Attempt, h.Step, h.Dropped = each.Attempt, each.Step, each.Dropped
-		h.Silent = len(lastTwo) == 2 && cmp.Or(cmp.Compare(h.Attempt, lastTwo[1].Attempt), cmp.Compare(h.Step, lastTwo[1].Step)) < 0
+		h.Silent = len(lastTwo) == 2 && cmp.Or(cmp.Compare(h.Attempt, lastTwo[1].Attempt), cmp.Compare(h.Step, lastTwo[1].Step)) < 0 ||
+			runIsSilent && !slices.Contains(heardLately, h.Name)
 	}
 	for _, v := range verdicts {
 		if h := host(v.Host); !slices.Contains(h.Named, v.Chip) {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
 const (
@@ -60,7 +61,9 @@ func (s metrics) Collect(out chan<- prometheus.Metric) {
 		run.set("run_unresolved_cases", "Cases that nobody could be named for, up to 100.", float64(len(r.Unresolved)))
 		run.set("run_open_cases", "Cases whose evidence is still due, up to 100.", float64(len(r.Open)))
 		run.set("run_lost_checkpoints", "Certified checkpoints newer than the resume point whose files are not usable, up to 16.", float64(len(r.Lost)))
-		run.set("run_lost_records", "Evidence that workers dropped or agents set aside.", float64(r.Dropped+r.SetAside))
+		run.set("run_lost_records", "Evidence that did not fit in its host's spool, or that an agent set aside.", float64(r.Dropped+r.SetAside))
+		run.set("run_disputed_checkpoints", "Checkpoints that are no longer offered, because evidence against them came after their certificates.", float64(r.Disputes))
+		run.flag("run_silent", "Too few hosts are heard from to certify anything, and the job has not said that it ended.", r.Activity.GetState() == pb.Activity_silent)
 		run.flag("run_tainted", "The job has applied a step that was wrong or unresolved.", r.FirstBad != nil)
 		run.flag("run_halted", "The run is certified no more, or is not deterministic.", r.Halted != "" || r.NotDeterministic)
 		if c := r.Resume; c != nil {

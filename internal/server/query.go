@@ -79,6 +79,11 @@ func (r *run) newest(ctx context.Context, accept pb.Grade, unusable map[string]e
 		return response
 	}
 	response.Problem = fmt.Sprintf("no checkpoint has grade %s or better", accept)
+	r.entries.RLock()
+	if _, disputes := r.judge.Disputed(); disputes > 0 {
+		response.Problem += " and is not disputed"
+	}
+	r.entries.RUnlock()
 	for c := range r.resumable(pb.Grade_sampled, nil) {
 		response.Problem += fmt.Sprintf("; the newest certified one, at step %d, is only %s", c.Step, c.Grade)
 		break
@@ -122,7 +127,7 @@ func (s *server) Checkpoints(ctx context.Context, request *api.CheckpointsReques
 	watched := sync.OnceValue(r.watched)
 	for _, c := range page {
 		status := showCheckpoint(c.Certificate, r.whyNotResume(ctx, c, watched))
-		status.Available = status.Problem == ""
+		status.Available, status.Disputed = status.Problem == "", c.Dispute != ""
 		response.Checkpoints = append(response.Checkpoints, status)
 	}
 	return response, nil
@@ -147,8 +152,8 @@ func (r *run) whyNotResume(ctx context.Context, c judge.Checkpoint, watched func
 	switch {
 	case c.Grade < pb.Grade_sampled:
 		return errors.New(cmp.Or(c.Reason, "it is not certified"))
-	case c.Doubted:
-		return errors.New("a bad step in its ancestry came to light after it was certified")
+	case c.Dispute != "":
+		return errors.New(c.Dispute)
 	case c.Overwritten:
 		return errors.New("another state was written to its folder")
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -36,12 +37,14 @@ type run struct {
 	judge    *judge.Judge      // guarded by entries
 	verdicts []*api.Verdict    // guarded by entries; only ever appended to
 	setAside map[string]uint32 // guarded by entries; by agent
+	activity *pb.Activity      // guarded by entries; nil until the first change
 	// passedOn is how many repairs and verdicts there were when the judge was last told of repairs.
 	passedOn [2]int // guarded by entries
 
 	committing  chan struct{} // holds one token, so that one append at a time is in flight
 	queuedBytes atomic.Int64
 	files       files
+	heartbeats  heartbeats
 }
 
 func (s *server) newRun(name string) *run {
@@ -52,6 +55,7 @@ func (s *server) newRun(name string) *run {
 	r.entries.ledger, r.entries.name = s.ledger, runPrefix+name
 	r.entries.apply = func(entry *pb.Entry) {
 		r.judge.Apply(entry)
+		r.activity = cmp.Or(entry.GetActivity(), r.activity)
 		for _, v := range r.judge.Verdicts()[len(r.verdicts):] {
 			verdict := showVerdict(v, v.Time)
 			r.verdicts = append(r.verdicts, verdict)

@@ -6,6 +6,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +37,9 @@ type Config struct {
 	Credential *credential.Credential
 	// Hooks are told of every verdict by the node that judges.
 	Hooks []hook.Hook
-	Log   *slog.Logger
+	// SilentAfter is how long a run may go unheard before it counts as silent. Zero means the default.
+	SilentAfter time.Duration
+	Log         *slog.Logger
 }
 
 type server struct {
@@ -61,6 +64,7 @@ type server struct {
 // Serve answers on listener until ctx ends. The caller closes the ledger afterwards.
 func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config Config) error {
 	group, ctx := errgroup.WithContext(ctx)
+	config.SilentAfter = cmp.Or(config.SilentAfter, DefaultSilentAfter)
 	s := &server{Config: config, ledger: l, alive: ctx, lagging: make(chan struct{}, 1), runs: map[string]*run{}}
 	s.followed.Store(&followed{replaced: make(chan struct{})})
 	s.setLeader(ledger.Peer{})
@@ -94,6 +98,7 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 
 	group.Go(func() error { return s.follow(ctx) })
 	group.Go(func() error { s.trackLeader(ctx); return nil })
+	group.Go(func() error { s.watchActivity(ctx); return nil })
 	for _, h := range s.Hooks {
 		c := s.newCourier(h)
 		s.couriers = append(s.couriers, c)

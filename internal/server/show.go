@@ -1,6 +1,8 @@
 package server
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/replayaudit/replayaudit/internal/api"
@@ -45,5 +47,12 @@ func showCase(c *pb.Case) *api.Case {
 			listed[chip.Name], shown.Suspects = true, append(shown.Suspects, chip)
 		}
 	}
+	if len(c.Suspects) > 0 && !slices.ContainsFunc(c.Suspects, func(chip *pb.Chip) bool { return chip.Host != c.Suspects[0].Host }) {
+		shown.LoneSuspect = c.Suspects[0].Host
+	}
 	return shown
+}
+
+func showDispute(d *pb.Dispute) *api.CheckpointStatus {
+	return &api.CheckpointStatus{Attempt: d.Attempt, Step: d.Step, Grade: d.Grade, Path: d.Path, State: d.State, Problem: d.Reason, Disputed: true}
 }

@@ -1,7 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -74,10 +76,22 @@ func (s *server) nodeStatus(stale bool) *api.StatusResponse {
 func (r *run) status() *api.RunStatus {
 	r.entries.RLock()
 	defer r.entries.RUnlock()
-	p := r.judge.Progress()
+	p, reached := r.judge.Progress(), r.reached()
 	status := &api.RunStatus{
-		Run: r.name, Attempt: p.Attempt, Step: p.Step, Hosts: p.Hosts, Chips: p.Chips, FirstBad: p.FirstBad,
+		Run: r.name, Attempt: reached.Attempt, Step: reached.Step, Hosts: p.Hosts, Chips: p.Chips, FirstBad: r.judge.FirstBad(),
 		Named: uint32(r.judge.Named()), Halted: r.judge.Halt().GetReason(), Grade: p.Grade, ReplayShare: p.ReplayShare,
+		Activity: cmp.Or(r.activity, &pb.Activity{}),
+	}
+	if status.FirstBad != nil {
+		status.Grade = pb.Grade_tainted
+	}
+	disputed, disputes := r.judge.Disputed()
+	status.Disputes = uint32(disputes)
+	for c := range disputed {
+		shown := showCheckpoint(c.Certificate, errors.New(c.Dispute))
+		if shown.Disputed, status.Disputed = true, append(status.Disputed, shown); len(status.Disputed) == maxLostListed {
+			break
+		}
 	}
 	status.HaltId = r.judge.HaltID()
 	for _, lifted := range r.judge.LiftedHalts() {

@@ -74,6 +74,7 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 			}
 			r.settle(evidence)
 		}
+		r.hearHeartbeats(evidence)
 	}
 	if r != nil {
 		r.noteSetAside(request.Agent, request.SetAside)
@@ -165,6 +166,8 @@ func (s *server) logEntries(r *run, entries []*pb.Entry) {
 			s.Log.Info("checkpoint graded", "run", r.name, "attempt", c.Attempt, "step", c.Step, "grade", c.Grade.String(), "path", c.Path)
 		} else if c := entry.GetCase(); c.GetOutcome() == pb.Case_unresolved {
 			s.Log.Warn("case unresolved", "run", r.name, "attempt", c.Work.GetAttempt(), "step", c.Work.GetStep(), "reason", c.Reason)
+		} else if d := entry.GetDispute(); d != nil {
+			s.Log.Error("certificate disputed", "run", r.name, "attempt", d.Attempt, "step", d.Step, "path", d.Path, "reason", d.Reason)
 		} else if h := entry.GetHalt(); h != nil {
 			s.Log.Error("this run is certified no more", "run", r.name, "reason", h.Reason)
 		}

@@ -74,6 +74,12 @@ func sendEvents(out *connect.ServerStream[api.WatchResponse], entry *pb.Entry, s
 	if c := entry.GetCertificate(); c != nil {
 		return out.Send(&api.WatchResponse{Cursor: seq, Event: &api.WatchResponse_Checkpoint{Checkpoint: showCheckpoint(c, nil)}})
 	}
+	if d := entry.GetDispute(); d != nil {
+		return out.Send(&api.WatchResponse{Cursor: seq, Event: &api.WatchResponse_Disputed{Disputed: showDispute(d)}})
+	}
+	if a := entry.GetActivity(); a != nil {
+		return out.Send(&api.WatchResponse{Cursor: seq, Event: &api.WatchResponse_Activity{Activity: a}})
+	}
 	// An entry may hold several cases, so their cursor stays before it: a watcher that comes back
 	// may see a case twice, but misses none.
 	for _, c := range append(entry.GetSummary().GetCases(), entry.GetCase()) {

@@ -65,12 +65,13 @@ func (c Config) namedAmong(ctx context.Context, hosts []string) (string, error) 
 	return "", err
 }
 
-func (c Config) firstBad(ctx context.Context) (*pb.Point, error) {
+// status is nil for a run that the ledger does not know yet.
+func (c Config) status(ctx context.Context) (*api.RunStatus, error) {
 	status, err := ask(ctx, c, apiconnect.AuditClient.Status, &api.StatusRequest{Run: c.Run})
 	if err != nil || len(status.Runs) == 0 {
 		return nil, err
 	}
-	return status.Runs[0].FirstBad, nil
+	return status.Runs[0], nil
 }
 
 func (c Config) plan(ctx context.Context) (s start, err error) {
@@ -80,9 +81,27 @@ func (c Config) plan(ctx context.Context) (s start, err error) {
 	return s, err
 }
 
+// loneSuspects returns the hosts that were the only suspect of an unresolved case, each with the
+// newest such case.
+func (c Config) loneSuspects(ctx context.Context) (map[string]*api.Case, error) {
+	status, err := c.status(ctx)
+	suspects := map[string]*api.Case{}
+	for _, unresolved := range slices.Backward(status.GetUnresolved()) {
+		suspects[unresolved.LoneSuspect] = unresolved
+	}
+	return suspects, err
+}
+
 // goodHosts passes over hosts that are named in any run. One that was named in this run stays out
 // even after a repair, because its chip is no witness in this run any more.
+//
+// A lone suspect is not named and may be healthy, so it is passed over only while a spare is left.
 func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
+	suspects, err := c.loneSuspects(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var suspected []string
 	for _, host := range c.Hosts {
 		record, err := ask(ctx, c, apiconnect.AuditClient.Machine, &api.MachineRequest{Machine: host})
 		if err != nil {
@@ -91,11 +110,25 @@ func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
 		if record.Named || slices.ContainsFunc(record.Verdicts, func(v *api.Verdict) bool { return v.Run == c.Run }) {
 			continue
 		}
-		if good = append(good, host); len(good) == c.Need {
-			return good, nil
+		if suspects[host] != nil {
+			suspected = append(suspected, host)
+		} else if good = append(good, host); len(good) == c.Need {
+			break
 		}
 	}
-	return nil, fmt.Errorf("the job needs %d hosts, and only %d are not named; add spares to --hosts", c.Need, len(good))
+	if unnamed := len(good) + len(suspected); unnamed < c.Need {
+		return nil, fmt.Errorf("the job needs %d hosts, and only %d are not named; add spares to --hosts", c.Need, unnamed)
+	}
+	for _, host := range suspected {
+		why := []any{"host", host, "attempt", suspects[host].Work.GetAttempt(), "step", suspects[host].Work.GetStep()}
+		if len(good) < c.Need {
+			c.Log.Warn("keeping the lone suspect of an unresolved case, because no spare is left", why...)
+			good = append(good, host)
+		} else {
+			c.Log.Warn("leaving out the lone suspect of an unresolved case; there is no verdict against it", why...)
+		}
+	}
+	return good, nil
 }
 
 // resumePoint goes back to step 0 only if nothing was ever certified. Throwing away a run's work is

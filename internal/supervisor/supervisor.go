@@ -115,7 +115,8 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 	if err != nil || host != "" || failure != nil {
 		return false, err
 	}
-	bad, err := c.firstBad(ctx)
+	status, err := c.status(ctx)
+	bad := status.GetFirstBad()
 	if bad != nil {
 		c.Log.Warn("the job ended tainted", "attempt", bad.Attempt, "step", bad.Step)
 	}

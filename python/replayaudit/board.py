@@ -110,6 +110,10 @@ class Board:
                 self._posts.pop(f"meeting/{self._meetings - 1}/{way}", None)
         return merged
 
+    @property
+    def closed(self) -> bool:
+        return self._closed
+
     def close(self) -> None:
         """Hangs up on everyone, so that peers who wait for this worker fail at once."""
         with self._changed:

@@ -81,10 +81,10 @@ class Court(ABC):
 
     def close(self, case: Hearing) -> None:
         crew = self._crew
-        if crew.roster.reporters.get(crew.rank, RELAYS) < RELAYS:
-            crew.spool.hearing(case)
-        crew.board.meet(b"")  # until all have spooled it, a crash must leave the case open
-        if crew.rank == 0:
+        stored = crew.roster.reporters.get(crew.rank, RELAYS) < RELAYS and crew.spool.hearing(case)
+        # The case stays open in the run's folder until enough copies are on disk for the judge.
+        copies = len(crew.board.meet(b"." * stored))
+        if crew.rank == 0 and copies >= min(2, crew.roster.host_count):
             for claim in case.claims:
                 crew.folder.close_claim(claim)
 

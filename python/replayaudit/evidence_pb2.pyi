@@ -143,18 +143,20 @@ class Link(_message.Message):
     def __init__(self, at: _Optional[_Union[Point, _Mapping]] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., receiver: _Optional[_Union[Chip, _Mapping]] = ..., sent: _Optional[str] = ..., arrived: _Optional[str] = ..., receiver_chosen: _Optional[_Union[Point, _Mapping]] = ..., sender_chosen: _Optional[_Union[Point, _Mapping]] = ...) -> None: ...
 
 class Report(_message.Message):
-    __slots__ = ("lineage", "hosts", "chips", "chips_counted", "checkpoint")
+    __slots__ = ("lineage", "hosts", "chips", "chips_counted", "checkpoint", "ended")
     LINEAGE_FIELD_NUMBER: _ClassVar[int]
     HOSTS_FIELD_NUMBER: _ClassVar[int]
     CHIPS_FIELD_NUMBER: _ClassVar[int]
     CHIPS_COUNTED_FIELD_NUMBER: _ClassVar[int]
     CHECKPOINT_FIELD_NUMBER: _ClassVar[int]
+    ENDED_FIELD_NUMBER: _ClassVar[int]
     lineage: Lineage
     hosts: int
     chips: int
     chips_counted: int
     checkpoint: Checkpoint
-    def __init__(self, lineage: _Optional[_Union[Lineage, _Mapping]] = ..., hosts: _Optional[int] = ..., chips: _Optional[int] = ..., chips_counted: _Optional[int] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ...) -> None: ...
+    ended: bool
+    def __init__(self, lineage: _Optional[_Union[Lineage, _Mapping]] = ..., hosts: _Optional[int] = ..., chips: _Optional[int] = ..., chips_counted: _Optional[int] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., ended: _Optional[bool] = ...) -> None: ...
 
 class Lineage(_message.Message):
     __slots__ = ("attempt", "step", "state", "digest", "grade", "ancestors", "first_bad", "replay_share", "convicted", "not_deterministic", "screening")

@@ -6,6 +6,7 @@ import os
 import re
 import shutil
 from pathlib import Path
+from urllib.parse import quote
 
 from google.protobuf.message import DecodeError
 
@@ -23,7 +24,8 @@ class RunFolder:
     def __init__(self, path: Path | str) -> None:
         self.path = Path(path).absolute()
         self._attempts, self._open = self.path / "attempts", self.path / "open-claims"
-        for each in (self._attempts, self._open):
+        self._spools = self.path / "spools"
+        for each in (self._attempts, self._open, self._spools):
             each.mkdir(parents=True, exist_ok=True)
 
     def key(self) -> bytes:
@@ -73,6 +75,10 @@ class RunFolder:
                 if self._claim_path(claim) == path:  # the name is a digest, so rot shows
                     claims.append(claim)
         return claims
+
+    def overflow_spool(self, host: str) -> Path:
+        """Where a host's evidence goes when its own spool is full."""
+        return self._spools / quote(host, safe="")
 
     def checkpoint_path(self, attempt: int, step: int) -> Path:
         return self.path / f"attempt-{attempt}-step-{step}"

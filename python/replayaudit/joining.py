@@ -45,6 +45,7 @@ def form_crew(
     `data` names the order of the data, where the job can tell it.
     """
     folder = RunFolder(settings.folder)
+    spool.overflow_to(folder.overflow_spool(chip.host))
     key, shared = folder.key(), replace(settings, spool=Path(), service="", listen_host="")
     # Each host has heard the same from the service, or will; a few of them may speak for all.
     named = list(spool.feedback().named) if group.rank < 64 else []

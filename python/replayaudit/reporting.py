@@ -1,11 +1,17 @@
 """Reports: each host's word on the committed state, and on the checkpoint that holds it."""
 
+import threading
+import time
+
 from replayaudit.crew import Crew
 from replayaudit.digest import digest, draw
 from replayaudit.evidence_pb2 import Checkpoint, Report
 from replayaudit.job import PeerLostError
 
 HOSTS_TO_CERTIFY = 3
+#: The service calls a run silent unless it hears from three hosts within 20 s.
+HEARTBEAT_HOSTS = 8
+HEARTBEAT_S = 2.0
 
 
 def vouch(crew: Crew, saved: Checkpoint) -> None:
@@ -32,8 +38,28 @@ def _hosts_that_agree(crew: Crew, mine: Report | None) -> list[str]:
     return [host for host in hosts if host != crew.chip.host]
 
 
+def start_heartbeat(crew: Crew) -> None:
+    """Has a few hosts report every few seconds, until the group breaks or the job ends.
+
+    A thread does it, so that a long step, checkpoint or evaluation does not look like silence.
+    """
+
+    def beat() -> None:
+        while True:
+            time.sleep(HEARTBEAT_S)
+            if crew.board.closed:
+                return
+            report(crew, chips_counted=0)
+
+    if crew.roster.reporters.get(crew.rank, HEARTBEAT_HOSTS) < HEARTBEAT_HOSTS:
+        threading.Thread(target=beat, name="replayaudit heartbeat", daemon=True).start()
+
+
 def report_end(crew: Crew) -> None:
-    report(crew, crew.tally.take(chips=1)["chips"])
+    """Tells the service that the job has finished or stopped on purpose, so silence will follow."""
+    if mine := _report_of(crew, crew.tally.take(chips=1)["chips"], None):
+        mine.ended = True
+        crew.spool.report(mine)
 
 
 def report(crew: Crew, chips_counted: int) -> None:

@@ -1,7 +1,8 @@
 """The host's spool: evidence waits here, on local disk, until the agent has shipped it.
 
-Nothing in it ever stops training. What does not fit is counted and reported, and waits in memory,
-up to a bound, for room.
+Nothing in it ever stops training. A record that does not fit is counted, and goes to the host's
+second spool in the run's folder, which the same agent ships. If that is full too, it waits in
+memory, up to a bound, for room.
 """
 
 import contextlib
@@ -11,6 +12,7 @@ import os
 import shutil
 import subprocess
 import sys
+import threading
 import time
 import zlib
 from collections import deque
@@ -19,6 +21,7 @@ from pathlib import Path
 
 from google.protobuf import json_format
 
+from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip, Claim, Evidence, Feedback, Grade, Hearing, Report
 from replayaudit.files import write_file
 
@@ -44,7 +47,10 @@ class Spool:
         self._folder, self._run, self._chip, self._service = folder, run, chip, service
         self._claim_log = folder / "claims" / f"{run}.{chip.name.replace('/', '_')}.log"
         self._last_progress: Path | None = None
-        self._agent: subprocess.Popen[bytes] | None = None
+        self._agents: dict[Path, subprocess.Popen[bytes]] = {}  # by the folder that each ships
+        self._overflow: Path | None = None
+        self._overflowed = False
+        self._lock = threading.RLock()  # the heartbeat writes from a thread of its own
         self._hearings: deque[tuple[Hearing, Path | None]] = deque(maxlen=MAX_REPEATED_HEARINGS)
         self._waiting: deque[tuple[Evidence, int]] = deque()
         self._retry_at_s = 0.0
@@ -52,6 +58,11 @@ class Spool:
         for name in ("outbox", "claims"):
             with contextlib.suppress(OSError):  # every write reports it
                 (folder / name).mkdir(parents=True, exist_ok=True)
+
+    def overflow_to(self, folder: Path) -> None:
+        """Sets the second spool, and tells the agent where it is while there is room to do so."""
+        self._overflow = folder
+        self._signal_overflow(folder)
 
     def note(self, line: str) -> None:
         """Adds to this chip's log of recent claims, which stays on the host."""
@@ -69,23 +80,27 @@ class Spool:
     def claim(self, claim: Claim) -> None:
         self._write(Evidence(claim=claim), MAX_RECORDS)
 
-    def hearing(self, hearing: Hearing) -> None:
-        self._hearings.append((hearing, self._write(Evidence(hearing=hearing), MAX_RECORDS)))
+    def hearing(self, hearing: Hearing) -> bool:
+        """Returns whether the hearing is on a disk."""
+        path = self._write(Evidence(hearing=hearing), MAX_RECORDS)
+        self._hearings.append((hearing, path))
+        return path is not None
 
     def report(self, report: Report, relayed_for: Sequence[str] = ()) -> None:
         progress = not report.HasField("checkpoint")
         if not progress and report.lineage.grade != Grade.tainted:
             self._repeat_hearings()
         limit = MAX_RECORDS - RESERVED_FOR_CASES
-        path = self._write(
-            Evidence(report=report, relayed_for=relayed_for), limit, keep=not progress
-        )
-        if path and progress:
-            if self._last_progress:
-                with contextlib.suppress(OSError):
-                    self._last_progress.unlink()
-            self._last_progress = path
-        self.ensure_agent()
+        evidence = Evidence(report=report, relayed_for=relayed_for)
+        with self._lock:
+            path = self._write(evidence, limit, keep=not progress or report.ended)
+            if path and progress:
+                if self._last_progress:
+                    with contextlib.suppress(OSError):
+                        self._last_progress.unlink()
+                # The last report of an attempt stays: those of the next do not repeat it.
+                self._last_progress = None if report.ended else path
+            self.ensure_agent()
 
     def drain(self) -> None:
         """Before the worker exits: gives a full disk a little time to take the waiting records."""
@@ -104,17 +119,23 @@ class Spool:
 
     def ensure_agent(self) -> None:
         """Starts an agent unless one holds the lock. If two start at once, one gives up."""
-        if not self._service or (self._agent and self._agent.poll() is None):
+        self._ensure_agent(self._folder)
+        # On a full disk the first agent may be unable to start, or to learn of the second spool.
+        if self._overflow and self._overflowed:
+            self._ensure_agent(self._overflow)
+
+    def _ensure_agent(self, folder: Path) -> None:
+        if not self._service or (folder in self._agents and self._agents[folder].poll() is None):
             return
         try:
-            with open(self._folder / "agent.lock", "a") as lock:
+            with open(folder / "agent.lock", "a") as lock:
                 fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
-            command = [find_command(), "agent", "--spool", str(self._folder)]
+            command = [find_command(), "agent", "--spool", str(folder)]
             # Appends, or an agent that gives up would overwrite the log of the one that runs.
-            with open(self._folder / "agent.log", "a") as output:
+            with open(folder / "agent.log", "a") as output:
                 if output.tell() > MAX_LOG_BYTES:
                     output.truncate(0)
-                self._agent = subprocess.Popen(
+                self._agents[folder] = subprocess.Popen(
                     [*command, "--service", self._service, "--exit-when-idle", "1m"],
                     stdin=subprocess.DEVNULL,
                     stdout=output,
@@ -124,7 +145,7 @@ class Spool:
         except BlockingIOError:
             pass
         except OSError as error:
-            log.warning("no agent ships %s, so nothing new is certified: %s", self._folder, error)
+            log.warning("no agent ships %s, so nothing new is certified: %s", folder, error)
 
     def _repeat_hearings(self) -> None:
         """If an alarm reached the judge and its hearing was lost, nothing later is certified."""
@@ -138,21 +159,43 @@ class Spool:
 
     def _write(self, evidence: Evidence, max_records: int, keep: bool = True) -> Path | None:
         """A record to `keep` is synced, and waits in memory while it cannot be written."""
-        try:
-            return self._store(evidence, max_records, keep)
-        except OSError as error:
-            self._dropped += 1
+        with self._lock:
+            try:
+                return self._store(self._folder, evidence, max_records, keep)
+            except OSError as error:
+                self._dropped += 1
+                if self._dropped.bit_count() == 1:
+                    log.warning("%d records of evidence did not fit: %s", self._dropped, error)
+            with contextlib.suppress(OSError):
+                return self._store_overflow(evidence, max_records, keep)
             if keep and len(self._waiting) < MAX_WAITING_RECORDS:
                 self._waiting.append((evidence, max_records))
-            if self._dropped.bit_count() == 1:
-                log.warning("%d records of evidence dropped or delayed: %s", self._dropped, error)
             return None
 
-    def _store(self, evidence: Evidence, max_records: int, sync: bool) -> Path:
+    def _store_overflow(self, evidence: Evidence, max_records: int, sync: bool) -> Path:
+        if not self._overflow:
+            raise OSError("there is no second spool")
+        (self._overflow / "outbox").mkdir(parents=True, exist_ok=True)
+        path = self._store(self._overflow, evidence, max_records, sync)
+        self._overflowed = True
+        self._signal_overflow(self._overflow)
+        self._ensure_agent(self._overflow)
+        return path
+
+    def _signal_overflow(self, overflow: Path) -> None:
+        """Touches the link by which the agent finds the second spool. That needs no room."""
+        link = self._folder / "overflow" / digest(str(overflow)).hex()
+        with contextlib.suppress(OSError):
+            link.parent.mkdir(exist_ok=True)
+            link.symlink_to(overflow)
+        with contextlib.suppress(OSError):
+            os.utime(link, follow_symlinks=False)
+
+    def _store(self, folder: Path, evidence: Evidence, max_records: int, sync: bool) -> Path:
         evidence.MergeFrom(Evidence(run=self._run, sender=self._chip))
         evidence.dropped = self._dropped
         body = evidence.SerializeToString()
-        path = self._folder / "outbox" / f"{time.time_ns():020d}-{os.urandom(6).hex()}.ev"
+        path = folder / "outbox" / f"{time.time_ns():020d}-{os.urandom(6).hex()}.ev"
         if len(os.listdir(path.parent)) >= max_records:
             raise OSError("the spool is full; is the service reachable?")
         write_file(path, b"RAE1" + zlib.crc32(body).to_bytes(4, "little") + body, sync=sync)
@@ -160,7 +203,10 @@ class Spool:
 
     def _retry(self) -> None:
         self._retry_at_s = time.monotonic() + RETRY_S
-        with contextlib.suppress(OSError):
+        with self._lock, contextlib.suppress(OSError):
             while self._waiting:
-                self._store(*self._waiting[0], sync=True)
+                try:
+                    self._store(self._folder, *self._waiting[0], sync=True)
+                except OSError:
+                    self._store_overflow(*self._waiting[0], sync=True)
                 self._waiting.popleft()

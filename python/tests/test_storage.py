@@ -1,5 +1,8 @@
 """The spool's bounds, and retention."""
 
+import os
+import shutil
+
 import numpy as np
 import pytest
 
@@ -42,6 +45,26 @@ def test_records_wait_in_memory_while_the_disk_is_full(tmp_path):
     assert [e.WhichOneof("body") for e in records(tmp_path)] == ["claim", "report"]
 
 
+def test_what_a_full_spool_cannot_take_goes_to_the_runs_folder(tmp_path):
+    second = RunFolder(tmp_path / "run").overflow_spool("h0")
+    mine = spool.Spool(tmp_path, "run", Chip(name="c"), "")
+    mine.overflow_to(second)
+    (link,) = (tmp_path / "overflow").iterdir()
+    os.utime(link, (0, 0), follow_symlinks=False)
+    (tmp_path / "outbox").rmdir()
+    mine.claim(Claim(fingerprint="f"))
+    assert mine.hearing(Hearing())
+    assert [(e.WhichOneof("body"), e.dropped) for e in records(link)] == [
+        ("claim", 1),
+        ("hearing", 2),
+    ]
+    assert link.lstat().st_mtime > 0  # which tells the agent to look
+
+    shutil.rmtree(second)
+    second.touch()
+    assert not mine.hearing(Hearing())  # so its case stays open in the run's folder
+
+
 def test_a_newer_progress_report_replaces_the_last(tmp_path):
     mine = spool.Spool(tmp_path, "run", Chip(name="c"), "")
     for step in range(5):
@@ -77,7 +100,7 @@ def test_a_broken_disk_is_logged_and_never_raised(tmp_path, caplog):
     mine.note("claim\n")
     mine.report(Report())
     assert mine.feedback() == Feedback()
-    assert "evidence dropped" in caplog.text
+    assert "evidence did not fit" in caplog.text
 
 
 @pytest.mark.parametrize(

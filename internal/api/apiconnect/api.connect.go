@@ -50,6 +50,8 @@ const (
 	AuditRepairProcedure = "/replayaudit.api.Audit/Repair"
 	// AuditLiftHaltProcedure is the fully-qualified name of the Audit's LiftHalt RPC.
 	AuditLiftHaltProcedure = "/replayaudit.api.Audit/LiftHalt"
+	// AuditEndProcedure is the fully-qualified name of the Audit's End RPC.
+	AuditEndProcedure = "/replayaudit.api.Audit/End"
 	// AuditHostsProcedure is the fully-qualified name of the Audit's Hosts RPC.
 	AuditHostsProcedure = "/replayaudit.api.Audit/Hosts"
 	// AuditStatusProcedure is the fully-qualified name of the Audit's Status RPC.
@@ -74,6 +76,9 @@ type AuditClient interface {
 	Repair(context.Context, *api.RepairRequest) (*api.MachineResponse, error)
 	// For operators: records why a halted run may be certified again, and lifts the halt.
 	LiftHalt(context.Context, *api.LiftHaltRequest) (*api.LiftedHalt, error)
+	// For operators: records that a silent run is over, which ends the alarm. A run that is not
+	// silent is left as it is.
+	End(context.Context, *api.EndRequest) (*api.EndResponse, error)
 	// A run's hosts, the troubled ones first.
 	Hosts(context.Context, *api.HostsRequest) (*api.HostsResponse, error)
 	// The runs, and the ledger's health.
@@ -139,6 +144,12 @@ func NewAuditClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(auditMethods.ByName("LiftHalt")),
 			connect.WithClientOptions(opts...),
 		),
+		end: connect.NewClient[api.EndRequest, api.EndResponse](
+			httpClient,
+			baseURL+AuditEndProcedure,
+			connect.WithSchema(auditMethods.ByName("End")),
+			connect.WithClientOptions(opts...),
+		),
 		hosts: connect.NewClient[api.HostsRequest, api.HostsResponse](
 			httpClient,
 			baseURL+AuditHostsProcedure,
@@ -171,6 +182,7 @@ type auditClient struct {
 	machine     *connect.Client[api.MachineRequest, api.MachineResponse]
 	repair      *connect.Client[api.RepairRequest, api.MachineResponse]
 	liftHalt    *connect.Client[api.LiftHaltRequest, api.LiftedHalt]
+	end         *connect.Client[api.EndRequest, api.EndResponse]
 	hosts       *connect.Client[api.HostsRequest, api.HostsResponse]
 	status      *connect.Client[api.StatusRequest, api.StatusResponse]
 	watch       *connect.Client[api.WatchRequest, api.WatchResponse]
@@ -239,6 +251,15 @@ func (c *auditClient) LiftHalt(ctx context.Context, req *api.LiftHaltRequest) (*
 	return nil, err
 }
 
+// End calls replayaudit.api.Audit.End.
+func (c *auditClient) End(ctx context.Context, req *api.EndRequest) (*api.EndResponse, error) {
+	response, err := c.end.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Hosts calls replayaudit.api.Audit.Hosts.
 func (c *auditClient) Hosts(ctx context.Context, req *api.HostsRequest) (*api.HostsResponse, error) {
 	response, err := c.hosts.CallUnary(ctx, connect.NewRequest(req))
@@ -278,6 +299,9 @@ type AuditHandler interface {
 	Repair(context.Context, *api.RepairRequest) (*api.MachineResponse, error)
 	// For operators: records why a halted run may be certified again, and lifts the halt.
 	LiftHalt(context.Context, *api.LiftHaltRequest) (*api.LiftedHalt, error)
+	// For operators: records that a silent run is over, which ends the alarm. A run that is not
+	// silent is left as it is.
+	End(context.Context, *api.EndRequest) (*api.EndResponse, error)
 	// A run's hosts, the troubled ones first.
 	Hosts(context.Context, *api.HostsRequest) (*api.HostsResponse, error)
 	// The runs, and the ledger's health.
@@ -339,6 +363,12 @@ func NewAuditHandler(svc AuditHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(auditMethods.ByName("LiftHalt")),
 		connect.WithHandlerOptions(opts...),
 	)
+	auditEndHandler := connect.NewUnaryHandlerSimple(
+		AuditEndProcedure,
+		svc.End,
+		connect.WithSchema(auditMethods.ByName("End")),
+		connect.WithHandlerOptions(opts...),
+	)
 	auditHostsHandler := connect.NewUnaryHandlerSimple(
 		AuditHostsProcedure,
 		svc.Hosts,
@@ -375,6 +405,8 @@ func NewAuditHandler(svc AuditHandler, opts ...connect.HandlerOption) (string, h
 			auditRepairHandler.ServeHTTP(w, r)
 		case AuditLiftHaltProcedure:
 			auditLiftHaltHandler.ServeHTTP(w, r)
+		case AuditEndProcedure:
+			auditEndHandler.ServeHTTP(w, r)
 		case AuditHostsProcedure:
 			auditHostsHandler.ServeHTTP(w, r)
 		case AuditStatusProcedure:
@@ -416,6 +448,10 @@ func (UnimplementedAuditHandler) Repair(context.Context, *api.RepairRequest) (*a
 
 func (UnimplementedAuditHandler) LiftHalt(context.Context, *api.LiftHaltRequest) (*api.LiftedHalt, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("replayaudit.api.Audit.LiftHalt is not implemented"))
+}
+
+func (UnimplementedAuditHandler) End(context.Context, *api.EndRequest) (*api.EndResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("replayaudit.api.Audit.End is not implemented"))
 }
 
 func (UnimplementedAuditHandler) Hosts(context.Context, *api.HostsRequest) (*api.HostsResponse, error) {

@@ -36,7 +36,7 @@ async function allVerdicts(run) {
 let details = {};
 
 async function fetchDetails(run) {
-  const key = JSON.stringify([run.run, run.attempt, run.named, run.resume, run.lost, run.first_bad, run.unresolved.length]);
+  const key = JSON.stringify([run.run, run.attempt, run.named, run.resume, run.lost, run.first_bad, run.unresolved.length, run.disputes, run.activity]);
   if (key === details.key && !details.stale && Date.now() - details.time < DETAILS_FRESH_MS) return details;
   const [named, graded] = await Promise.all([
     allVerdicts(run.run), call("Checkpoints", { run: run.run, page_size: CHECKPOINTS_SHOWN }), drawHosts(),

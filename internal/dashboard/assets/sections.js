@@ -22,12 +22,18 @@ const COVERAGE = {
   pending: ["Pending", "evidence is still due"],
 };
 
+const ACTIVITY = { silent: "; nothing heard since", ended: "; the job has ended" };
+
+const silent = (run) => run.activity?.state === "silent";
+
 const warnings = (run) => [
+  silent(run) && `Silent for ${age(run.activity.since)}: too few hosts are heard from to certify anything. Check the job and its agents.`,
+  run.disputes > 0 && `${count(run.disputes, "certificate")} disputed, and no longer offered.`,
   run.halted && `Certified no more: ${run.halted}`,
   run.not_deterministic && "The job is not deterministic: replays disagree with each other, so nobody can be named.",
   run.first_bad && `Training is tainted from ${at(run.first_bad)}. Stop it, and resume.`,
   run.unresolved.length > 0 && `${count(run.unresolved.length, "case")} unresolved; the newest: ${run.unresolved[0].reason}`,
-  run.dropped + run.set_aside > 0 && `${count(run.dropped + run.set_aside, "record")} of evidence dropped or set aside.`,
+  run.dropped + run.set_aside > 0 && `${count(run.dropped + run.set_aside, "record")} of evidence did not fit in a spool, or had to be set aside.`,
 ].filter(Boolean);
 
 export const troubled = (run) => run.named > 0 || run.lost.length > 0 || warnings(run).length > 0;
@@ -45,6 +51,8 @@ export function verdict(run, verdicts) {
         first.replay && " It was checking another chip, so this did not harm training."),
       command(`replayaudit verdicts ${quote(run.run)}`),
     ];
+  } else if (silent(run)) {
+    body = [h("p.headline.bad", `✖ Silent since ${at(run.activity)}`), h("p", "If the job was killed on purpose, say so:"), command(`replayaudit end ${quote(run.run)}`)];
   } else if (problems.length) {
     body = h("p.headline.warn", verdicts.length ? "⚠ This run needs attention" : "⚠ Nobody is named, but there is trouble");
   } else if (run.open.length) {
@@ -57,7 +65,8 @@ export function verdict(run, verdicts) {
 
 export function resume(run) {
   const c = run.resume;
-  const lost = run.lost.slice(0, 2).map((l) => h("p.warn", `⚠ The ${l.grade} checkpoint at ${at(l)} cannot be used: ${l.problem}`));
+  const lost = run.lost.slice(0, 2).map((l) => h("p.warn", `⚠ The ${l.grade} checkpoint at ${at(l)} cannot be used: ${l.problem}`))
+    .concat(run.disputed.slice(0, 1).map((d) => h("p.bad", `✖ The ${d.grade} checkpoint at ${at(d)} is disputed: ${d.problem}`)));
   if (!c) {
     return [h("h2", "Resume point"), lost.length ? h("p.headline.bad", "✖ No checkpoint is usable") : h("p.headline.warn", "○ No checkpoint is certified"),
       lost, command(`replayaudit checkpoints ${quote(run.run)}`)];
@@ -78,7 +87,7 @@ export function figures(run) {
   const figure = (name, value, note) => h("div", h("dt", name), h("dd", h("b", value), note));
   const c = run.resume;
   return [
-    figure("Progress", `Step ${number(run.step)}`, `${count(run.chips, "chip")} on ${count(run.hosts, "host")}`),
+    figure("Progress", `Step ${number(run.step)}`, `${count(run.chips, "chip")} on ${count(run.hosts, "host")}${ACTIVITY[run.activity?.state] ?? ""}`),
     c ? figure(`Newest ${c.grade} checkpoint`, `${age(c.time)} old`, `${count(Math.max(0, run.step - c.step), "step")} reported since`)
       : figure("Newest clean checkpoint", "None", "nothing to resume from"),
     figure("Coverage", ...COVERAGE[run.grade]),
@@ -95,7 +104,7 @@ export function cases(run, verdicts) {
       `Serial ${v.serial}; verdict ${v.id}.`));
   const undecided = (title) => (c) => h("article",
     h("h3.warn", `${title}: ${WORK[c.work.kind] ?? "work"} at ${at(c.work)}`), h("p", c.reason),
-    c.suspects.length > 0 && h("p.quiet", `Suspects: ${some(c.suspects.map((chip) => chip.name), 16)}`));
+    c.suspects.length > 0 && h("p.quiet", `Suspects: ${some(c.suspects.map((chip) => chip.name), 16)}`, c.lone_suspect && `. Host ${c.lone_suspect} is not named, but is best left out.`));
   const total = verdicts.length + run.unresolved.length + run.open.length;
   const articles = [...verdicts.slice(0, CASES_SHOWN).map(named), ...run.unresolved.map(undecided("⚠ Unresolved")), ...run.open.map(undecided("○ Open"))];
   if (!total) return h("p.quiet", "No work has been disputed. A named chip's claim appears here, beside the two replays that contradict it.");
@@ -106,7 +115,7 @@ export function hosts(answer, search) {
   const state = (host) => {
     if (host.named.length) return h("b.bad", `✖ Named: ${some(host.named, 4)}`);
     if (host.suspected.length) return h("span.warn", `⚠ Suspected: ${some(host.suspected, 4)}`);
-    if (host.dropped) return h("span.warn", `⚠ Dropped ${count(host.dropped, "record")}`);
+    if (host.dropped) return h("span.warn", `⚠ Spool was full for ${count(host.dropped, "record")}`);
     return host.silent ? h("span.warn", "○ Silent") : h("span.good", "✔ No complaint");
   };
   return [

@@ -5,7 +5,7 @@ import { at, h, number, svg } from "./dom.js";
 const WIDTH = 1200, LEFT = 96, RIGHT = 40, TOP = 34, LANE = 46, MAX_LANES = 6, MAX_FLAGS = 200;
 const LABEL_WIDTH = 130;
 
-const MARKS = { clean: ["●", "good"], screened: ["◆", "link"], sampled: ["▲", "link"], pending: ["○", "quiet"], tainted: ["✖", "bad"] };
+const MARKS = { clean: ["●", "good"], screened: ["◆", "link"], sampled: ["▲", "link"], pending: ["○", "quiet"], tainted: ["✖", "bad"], disputed: ["⊘", "bad"] };
 
 function ticks(from, to) {
   const rough = Math.max(1, (to - from) / 10), power = 10 ** Math.floor(Math.log10(rough));
@@ -34,8 +34,9 @@ export function timeline(run, checkpoints, verdicts) {
       shown(from) && svg("path", { class: "restart", d: `M${start} ${y(from.attempt)}V${y(attempt)}` }, svg("title", {}, `Restarted from ${at(from)}`)),
     ];
   });
-  const gone = (c) => (!c.available && !["pending", "tainted"].includes(c.grade) ? " gone" : "");
-  const marks = checkpoints.filter(shown).map((c) => text(x(c.step), y(c.attempt) + 5.5, `mark ${MARKS[c.grade][1]}${gone(c)}`, MARKS[c.grade][0],
+  const gone = (c) => (!c.available && !c.disputed && !["pending", "tainted"].includes(c.grade) ? " gone" : "");
+  const mark = (c) => MARKS[c.disputed ? "disputed" : c.grade];
+  const marks = checkpoints.filter(shown).map((c) => text(x(c.step), y(c.attempt) + 5.5, `mark ${mark(c)[1]}${gone(c)}`, mark(c)[0],
     `${c.grade}${c.rescue ? " rescue" : ""} checkpoint at ${at(c)}${c.problem && `: ${c.problem}`}`));
   const label = (point, below, kind, content) => text(Math.min(x(point.step), WIDTH - 60), y(point.attempt) + below, kind, content);
   const labelled = [];

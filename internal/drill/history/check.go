@@ -147,6 +147,10 @@ func (c *checker) cleanIsClean() {
 	for _, life := range c.lives() {
 		c.checkOffers(life.Answers)
 	}
+	// Withdrawing a wrong certificate does not make it right.
+	for _, r := range c.Disputed {
+		c.checkOffer(Answer{Body: &Body{Point: r.Point(), Grade: r.Grade, Path: r.Path}})
+	}
 }
 
 func (c *checker) checkOffers(answers []Answer) {

@@ -82,6 +82,7 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		"clean after the fault":        {2, swap(`"step":20,"path":"a20","grade"`, `"step":40,"path":"a40","grade"`)},
 		"clean by a tainted ancestor":  {2, swap(`"from_step":20`, `"from_step":30`)},
 		"clean with spoilt files":      {2, swap(`"step":35,"chip":"h3w0","output":"tally"`, `"step":40,"chip":"h3w0","output":"checkpoint"`)},
+		"clean, and disputed unseen":   {2, sound + `{"t":20,"kind":"disputed","attempt":1,"step":40,"path":"a40","grade":"clean"}`},
 		"clean but never written":      {2, swap(`"path":"b40","grade"`, `"path":"c40","grade"`)},
 		"clean withdrawn":              {2, later("newest_clean", `"body":{"attempt":1,"step":20,"path":"a20","grade":"clean"}`)},
 		"usable long after deletion":   {2, sound + `{"t":1,"kind":"event","event":"checkpoint_delete","attempt":2,"step":40,"path":"b40"}`},

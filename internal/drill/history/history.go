@@ -31,6 +31,7 @@ type Record struct {
 	During      string  `json:"during,omitempty"`
 	Of          *string `json:"of,omitempty"`
 	Path        string  `json:"path,omitempty"`
+	Grade       string  `json:"grade,omitempty"`
 	Rescue      bool    `json:"rescue,omitempty"`
 	SHA256      string  `json:"sha256,omitempty"`
 	WallS       float64 `json:"wall_s,omitempty"`

@@ -17,9 +17,9 @@ type History struct {
 
 // Run is all that was recorded about one run, in the order of time.
 type Run struct {
-	Attempts, Injected, Replayed, Checkpoints, Resumed []Record
-	Finished                                           *Record
-	Answers                                            []Answer
+	Attempts, Injected, Replayed, Checkpoints, Resumed, Disputed []Record
+	Finished                                                     *Record
+	Answers                                                      []Answer
 
 	parents map[int]Point
 }
@@ -109,6 +109,8 @@ func (h *History) add(r Record, bodies map[[4]string]*Body) error {
 		run.Checkpoints = append(run.Checkpoints, r)
 	case "resumed":
 		run.Resumed = append(run.Resumed, r)
+	case "disputed":
+		run.Disputed = append(run.Disputed, r)
 	case "finished":
 		run.Finished = &r
 	case "answer":

@@ -192,7 +192,7 @@ func (f *Fleet) spool(j *Job, hosts []int, chip int, e *pb.Evidence) {
 	f.mu.Lock()
 	f.sent = append(f.sent[max(0, len(f.sent)+1-maxRemembered):], sent{e, j, hosts, chip})
 	f.mu.Unlock()
-	progress := e.GetReport() != nil && e.GetReport().Checkpoint == nil
+	progress := e.GetReport() != nil && e.GetReport().Checkpoint == nil && !e.GetReport().Ended
 	f.send(j.ID, hosts, order{Do: spool, Chip: chip, Record: encode(e), ReportOfHosts: e.GetReport().GetHosts(), Progress: progress})
 }
 

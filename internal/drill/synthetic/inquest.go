@@ -191,7 +191,7 @@ func (j *Job) respond(step int, spoiled, unresolved bool, convicted []string) (s
 	}
 	switch {
 	case stopped:
-		j.spoolReport(nil)
+		j.spoolEnd()
 		j.tell(history.Record{Kind: "stopped", Step: step}, convicted...)
 	case spoiled && j.OnNamed == "repair":
 		j.beginAttempt()

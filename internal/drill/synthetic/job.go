@@ -27,9 +27,11 @@ import (
 
 // The library's own constants.
 const (
-	windowSteps  = 50
-	maxAncestors = 64
-	maxConvicted = 1024
+	windowSteps     = 50
+	maxAncestors    = 64
+	maxConvicted    = 1024
+	heartbeatHosts  = 8
+	heartbeatPeriod = 2 * time.Second
 )
 
 // Job is one run. It never waits for the service. Its methods are for one goroutine.
@@ -48,6 +50,7 @@ type Job struct {
 	slotOf map[int]int // By host number.
 	due    time.Time
 	began  time.Time
+	beatAt time.Time // when the next heartbeat is due
 
 	lineage                *pb.Lineage
 	attempts               uint32
@@ -130,7 +133,7 @@ func (j *Job) seat(slots []int) {
 // Wake sets the job's clock, after a pause that a fault has forced on it.
 func (j *Job) Wake() {
 	j.due = time.Now()
-	j.began = cmp.Or(j.began, j.due)
+	j.began, j.beatAt = cmp.Or(j.began, j.due), j.due.Add(heartbeatPeriod)
 }
 
 func (j *Job) beginAttempt() {
@@ -156,6 +159,10 @@ func (j *Job) tell(line history.Record, convicted ...string) {
 // work lets time pass on a fixed schedule, so a late step makes no later one late.
 func (j *Job) work(ctx context.Context, d time.Duration) error {
 	j.due = j.due.Add(d)
+	for j.beatAt.Before(j.due) && process.Sleep(ctx, time.Until(j.beatAt)) {
+		j.spool(j.slots[:min(len(j.slots), heartbeatHosts)], 0, j.report(nil))
+		j.beatAt = time.Now().Add(heartbeatPeriod)
+	}
 	if wait := time.Until(j.due); wait > 0 {
 		process.Sleep(ctx, wait)
 	}
@@ -201,7 +208,7 @@ func (j *Job) advance(step int, spoiled bool) {
 
 // Finish reports the last step.
 func (j *Job) Finish() {
-	j.spoolReport(nil)
+	j.spoolEnd()
 	sum := sha256.Sum256([]byte(j.lineage.State))
 	j.tell(history.Record{Kind: "finished", Step: j.step(), SHA256: hex.EncodeToString(sum[:]), WallS: time.Since(j.began).Seconds()})
 }
@@ -213,6 +220,12 @@ func (j *Job) report(c *pb.Checkpoint) *pb.Evidence {
 }
 
 func (j *Job) spoolReport(c *pb.Checkpoint) { j.spool(j.slots, 0, j.report(c)) }
+
+func (j *Job) spoolEnd() {
+	last := j.report(nil)
+	last.GetReport().Ended = true
+	j.spool(j.slots, 0, last)
+}
 
 // spool has chip number `chip` of each host write the same record.
 func (j *Job) spool(hosts []int, chip int, e *pb.Evidence) {

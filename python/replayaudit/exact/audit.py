@@ -64,6 +64,7 @@ class Audit:
         unheard = reopening.hear_open_cases(crew, self._settings, self._sampling, trains_next=True)
         self._stepper = Stepper(crew, self._settings, self._sampling, unheard, on_disk)
         joining.begin_attempt(crew)
+        reporting.start_heartbeat(crew)
         if new_data:  # or the next restart would go back to the branch that was given up
             self._stepper.steward.save()
         self._checkpoint_if_due()  # the start, or one that the loss of a peer cut short

@@ -115,6 +115,7 @@ class Audit:
         crew, stepper, proof = self._crew, self._stepper, self._proof
         if not proof:
             joining.begin_attempt(crew)
+            reporting.start_heartbeat(crew)
             self._checkpoint_if_due(crew.lineage.step)
         for done in range(crew.lineage.step, proof.lineage.step if proof else count):
             stepper.rest, self._due = self._state.rest(), True

@@ -1,0 +1,138 @@
+package judge
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// Evidence against a checkpoint has the same effect whether it comes before the certificate or after.
+// Before, the certificate says `tainted`. After, the certificate stays as it is, a Dispute is appended,
+// and the checkpoint is never offered again.
+
+// taintIn returns the first bad step that a lineage admits to, or nil.
+func taintIn(l *pb.Lineage) *pb.Point {
+	switch {
+	case l.FirstBad.GetAttempt() != 0:
+		return l.FirstBad
+	case l.Grade == pb.Grade_tainted:
+		return &pb.Point{Attempt: l.Attempt, Step: l.Step}
+	}
+	return nil
+}
+
+// objects reports whether a report says that its own checkpoint holds wrong numbers. One host's word
+// is enough for that, and outweighs any number of others.
+func objects(r *pb.Report) bool {
+	return taintIn(r.Lineage) != nil || slices.ContainsFunc(r.Checkpoint.Files, func(f *pb.File) bool { return !f.Matches })
+}
+
+// newTaint returns a report's first bad step, unless the ledger has that as spoiled already.
+func (j *Judge) newTaint(r *pb.Report) *pb.Point {
+	bad := taintIn(r.Lineage)
+	if _, known := j.docket.spoiledBy(pointOf(bad)); known {
+		return nil
+	}
+	return bad
+}
+
+// objectedTo returns the checkpoint that a report objects to, if the ledger has nothing against it.
+func (j *Judge) objectedTo(r *pb.Report) *Checkpoint {
+	if r.Checkpoint == nil || !objects(r) {
+		return nil
+	}
+	if c := j.shelf.byKey[keyOfReport(r)]; c != nil && c.Grade != pb.Grade_tainted && c.Dispute == "" {
+		return c
+	}
+	return nil
+}
+
+// holdObjection keeps a report that says something bad which the ledger does not know.
+func (j *Judge) holdObjection(ev *pb.Evidence) {
+	r := ev.GetReport()
+	if (j.newTaint(r) != nil || j.objectedTo(r) != nil) && len(j.reports.objections) < maxDrafts {
+		j.reports.objections = append(j.reports.objections, ev)
+	}
+}
+
+// proposeObjections takes one report at a time, since many hosts send the same.
+func (j *Judge) proposeObjections(p *proposal) {
+	for held := &j.reports; len(held.objections) > 0; held.objections = held.objections[1:] {
+		r, host := held.objections[0].GetReport(), held.objections[0].Sender.Host
+		if bad := j.newTaint(r); bad != nil {
+			p.add(&pb.Entry{Body: &pb.Entry_Taint{Taint: &pb.Taint{FirstBad: bad, Host: host}}})
+			return
+		}
+		if c := j.objectedTo(r); c != nil {
+			p.add(disputeOf(c, fmt.Sprintf("%s reported that %s", host, flaw(r))))
+			return
+		}
+	}
+}
+
+// proposeDisputes puts on record what disputeDescendants has found.
+func (j *Judge) proposeDisputes(p *proposal) {
+	for _, c := range j.shelf.disputesDue {
+		p.add(disputeOf(c, c.Dispute))
+	}
+}
+
+func disputeOf(c *Checkpoint, reason string) *pb.Entry {
+	return &pb.Entry{Body: &pb.Entry_Dispute{Dispute: &pb.Dispute{
+		Attempt: c.Attempt, Step: c.Step, Path: c.Path, State: c.State, Grade: c.Grade, Reason: reason,
+	}}}
+}
+
+// disputeDescendants follows every entry, so it does not matter how a step came to be spoiled. It
+// withdraws the step's certified descendants at once, without waiting for their Dispute entries.
+func (j *Judge) disputeDescendants(e *pb.Entry) {
+	if len(j.docket.justSpoiled) == 0 {
+		return
+	}
+	cause := "was convicted or left unresolved"
+	if t := e.GetTaint(); t != nil {
+		cause = "was reported as tainted by " + t.Host
+	}
+	oldest := slices.MinFunc(j.docket.justSpoiled, point.compare)
+	first, _ := slices.BinarySearchFunc(j.shelf.all, oldest, func(c *Checkpoint, p point) int { return pointOf(c).compare(p) })
+	for _, c := range j.shelf.all[first:] {
+		bad, spoiled := j.spoiledAncestor(c.Certificate)
+		if !spoiled || c.Grade <= pb.Grade_tainted {
+			continue
+		}
+		// A certificate lists only its last 64 ancestors, so later ones learn of it from this one.
+		j.docket.spoil(pointOf(c))
+		if c.Dispute == "" {
+			j.shelf.dispute(c, fmt.Sprintf("it descends from %s, which %s after it was certified", bad, cause))
+			j.shelf.disputesDue = append(j.shelf.disputesDue, c)
+		}
+	}
+	j.docket.justSpoiled = nil
+}
+
+func (s *shelf) applyDispute(d *pb.Dispute) {
+	key := checkpointKey{pointOf(d), d.Path, d.State}
+	s.disputesDue = slices.DeleteFunc(s.disputesDue, func(c *Checkpoint) bool { return keyOfCertificate(c.Certificate) == key })
+	if c := s.byKey[key]; c != nil && c.Dispute == "" {
+		s.dispute(c, d.Reason)
+	}
+}
+
+func (s *shelf) dispute(c *Checkpoint, reason string) {
+	c.Dispute = reason
+	if c.Grade > pb.Grade_tainted { // A pending one was never offered, and is about to be graded `tainted`.
+		s.disputes++
+	}
+}
+
+// contradicts reports whether a hearing speaks against the fingerprint that an earlier one had
+// found harmless: training got another, or two hosts that replayed the work agree on another.
+func contradicts(h *pb.Hearing, agreed string) bool {
+	if slices.ContainsFunc(h.Claims, func(c *pb.Claim) bool { return !c.Replay && c.Fingerprint != agreed }) {
+		return true
+	}
+	b := newBench(&pb.Case{Heard: h.Claims})
+	_, harmless := b.acquit()
+	return !harmless && slices.ContainsFunc(b.shared, func(fingerprint string) bool { return fingerprint != agreed })
+}

@@ -1,0 +1,230 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/credential"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// A job whose evidence does not arrive is not being audited, and that must not look like health.
+// A few of its hosts send a report every 2 s, however long its steps and checkpoints take, and all
+// send a last one when it ends. The judging node watches for these, and records each change between
+// training, silent and ended in the run's stream, where it outlives the node.
+
+const (
+	// DefaultSilentAfter leaves room for the agents of a large job, which hold a report back for up to 16 s.
+	DefaultSilentAfter = 20 * time.Second
+	activityPeriod     = 250 * time.Millisecond
+	// A node that did not get to look for this long was stalled, and could not have heard anything.
+	stalledAfter = 3 * time.Second
+)
+
+// heartbeats is what this node has heard from a run's hosts while it judged.
+type heartbeats struct {
+	mu sync.Mutex
+	// newest is the newest step that was reported, and needed is how many hosts must be heard from.
+	newest *pb.Point
+	needed int
+	// latest has the last `needed` hosts that were heard from, the most recent last.
+	latest []heartbeat
+	// ended lists the hosts that said that the newest attempt has ended.
+	ended []string
+	// listeningSince is when this node last had reason to expect the run's reports afresh.
+	listeningSince time.Time
+}
+
+type heartbeat struct {
+	host string
+	at   time.Time
+}
+
+type stepOfAttempt interface {
+	GetAttempt() uint32
+	GetStep() uint32
+}
+
+func isAfter(a, b stepOfAttempt) bool {
+	return cmp.Or(cmp.Compare(a.GetAttempt(), b.GetAttempt()), cmp.Compare(a.GetStep(), b.GetStep())) > 0
+}
+
+// hostsNeeded is how many hosts must get through for a checkpoint to be certified. In a job of
+// three, two can relay the third's word.
+func hostsNeeded(hosts uint32) int {
+	if hosts > 3 {
+		return 3
+	}
+	return int(min(hosts, 2))
+}
+
+func (h *heartbeats) hear(host string, report *pb.Report, now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	l := report.Lineage
+	if l.Attempt < h.newest.GetAttempt() {
+		return
+	}
+	if l.Attempt > h.newest.GetAttempt() {
+		h.ended, h.listeningSince = nil, now
+	}
+	if isAfter(l, h.newest) {
+		h.newest, h.needed = &pb.Point{Attempt: l.Attempt, Step: l.Step}, hostsNeeded(report.Hosts)
+	}
+	if !report.Ended {
+		h.latest = append(slices.DeleteFunc(h.latest, func(b heartbeat) bool { return b.host == host }), heartbeat{host, now})
+		h.latest = h.latest[max(0, len(h.latest)-h.needed):]
+	} else if len(h.ended) < h.needed && !slices.Contains(h.ended, host) {
+		h.ended = append(h.ended, host)
+	}
+}
+
+// heardWithin lists the hosts that still get through, if they are too few for the run not to be silent.
+func (h *heartbeats) heardWithin(period time.Duration) (hosts []string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, beat := range h.latest {
+		if time.Since(beat.at) < period {
+			hosts = append(hosts, beat.host)
+		}
+	}
+	return hosts
+}
+
+// next returns what should follow the recorded activity, which may be nil, or nil for no change.
+// reached is the newest step that the judge knows of, and the node has been listening since `since`.
+func (h *heartbeats) next(recorded *pb.Activity, reached *pb.Point, since, now time.Time, silentAfter time.Duration) *pb.Activity {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var heardAt time.Time // when enough hosts had last been heard from
+	if h.needed > 0 && len(h.latest) >= h.needed {
+		heardAt = h.latest[0].at
+	}
+	expectedAt := slices.MaxFunc([]time.Time{heardAt, since, h.listeningSince}, time.Time.Compare)
+	change := func(state pb.Activity_State, at time.Time) *pb.Activity {
+		return &pb.Activity{State: state, Attempt: reached.Attempt, Step: reached.Step, Since: timestamppb.New(at)}
+	}
+	switch state := recorded.GetState(); {
+	case state == pb.Activity_ended && !isAfter(reached, recorded):
+	case h.needed > 0 && len(h.ended) >= h.needed && h.newest.Attempt == reached.Attempt:
+		return change(pb.Activity_ended, now)
+	case state == pb.Activity_ended, state == pb.Activity_silent && now.Sub(heardAt) < silentAfter:
+		h.listeningSince = now
+		return change(pb.Activity_training, now)
+	case state == pb.Activity_training && now.Sub(expectedAt) > silentAfter:
+		return change(pb.Activity_silent, expectedAt)
+	}
+	return nil
+}
+
+// hearHeartbeats takes the signs of life from a request's receipts. A held report is none, since its
+// agent sends it again and again, also after the job has died.
+//
+// A host's last report is held until the end is in the ledger, so that a new leader hears it too.
+func (r *run) hearHeartbeats(evidence map[*api.Receipt]*pb.Evidence) {
+	for receipt, e := range evidence {
+		report := e.GetReport()
+		if report == nil || receipt.Outcome != api.Receipt_settled {
+			continue
+		}
+		r.heartbeats.hear(e.Sender.Host, report, time.Now())
+		if report.Ended && !r.isOver(report.Lineage.Attempt) {
+			receipt.Outcome = api.Receipt_held
+		}
+	}
+}
+
+// isOver reports whether the ledger needs no more word of an attempt's end.
+func (r *run) isOver(attempt uint32) bool {
+	r.entries.RLock()
+	defer r.entries.RUnlock()
+	a := r.activity
+	return attempt < r.reached().Attempt || a.GetState() == pb.Activity_ended && attempt <= a.Attempt
+}
+
+// reached is the newest step that was reported. The caller has locked the run's entries.
+func (r *run) reached() *pb.Point {
+	p := r.judge.Progress()
+	reached := &pb.Point{Attempt: p.Attempt, Step: p.Step}
+	if isAfter(r.activity, reached) {
+		reached.Attempt, reached.Step = r.activity.Attempt, r.activity.Step
+	}
+	return reached
+}
+
+// watchActivity records changes in the runs' activity whenever this node judges.
+func (s *server) watchActivity(ctx context.Context) {
+	ticker := time.NewTicker(activityPeriod)
+	defer ticker.Stop()
+	var since, lookedAt time.Time
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		l := s.leader.Load()
+		if !l.here || s.mustBeCaughtUp() != nil {
+			continue
+		}
+		now := time.Now()
+		if now.Sub(lookedAt) > stalledAfter || l.since.After(since) {
+			since = now
+		}
+		lookedAt = now
+		for _, r := range s.recordedRuns() {
+			// A change that cannot be recorded now is found again at the next look.
+			_ = s.recordActivity(l.reign, r, func() *pb.Activity {
+				return r.heartbeats.next(r.activity, r.reached(), since, now, s.SilentAfter)
+			})
+		}
+	}
+}
+
+// recordActivity appends what change returns, unless that is nil. It calls it with the run's entries locked.
+func (s *server) recordActivity(ctx context.Context, r *run, change func() *pb.Activity) error {
+	r.entries.RLock()
+	a, after := change(), r.entries.head
+	r.entries.RUnlock()
+	if a == nil {
+		return nil
+	}
+	if err := r.entries.append(ctx, after, []*pb.Entry{{Time: timestamppb.Now(), Body: &pb.Entry_Activity{Activity: a}}}); err != nil {
+		return err
+	}
+	s.Log.Info("the run is now "+a.State.String(), "run", r.name, "attempt", a.Attempt, "step", a.Step)
+	return nil
+}
+
+// End implements the API. If the job turns out to be alive, its next step undoes this.
+func (s *server) End(ctx context.Context, request *api.EndRequest) (*api.EndResponse, error) {
+	r, stale, err := s.runForReading(ctx, request.Run)
+	if err != nil {
+		return nil, err
+	} else if stale {
+		return nil, unavailable("the end cannot be recorded now: %s", s.problem())
+	}
+	caller, _ := credential.Caller(ctx)
+	response := &api.EndResponse{}
+	err = s.recordActivity(ctx, r, func() *pb.Activity {
+		if response.Activity = cmp.Or(r.activity, &pb.Activity{}); response.Activity.State != pb.Activity_silent {
+			return nil
+		}
+		reached := r.reached()
+		response.Activity = &pb.Activity{
+			State: pb.Activity_ended, Attempt: reached.Attempt, Step: reached.Step, Since: timestamppb.Now(), Operator: caller.Name,
+		}
+		return response.Activity
+	})
+	if err != nil {
+		return nil, unavailable("the end may not have been recorded; try again: %s", client.Message(err))
+	}
+	return response, nil
+}
