@@ -29,7 +29,7 @@ from standin.local import free_address, train
 from standin.plan import OUTPUTS
 
 HOSTS, CHIPS, STEPS = 4, 2, 6
-HARMLESS = ("evidence", "tally", "checkpoint")
+HARMLESS = ("evidence", "tally", "checkpoint", "checker")
 BIT_RANGES = [(0, 0), (1, 7), (8, 15), (16, 22), (23, 30), (31, 31)]
 
 

@@ -13,7 +13,7 @@ FIELDS = {
     "answer": "sent node query run",
     "reads": "query count errors p50_ms p99_ms",
 }
-HARMLESS = {"evidence", "tally", "checkpoint"}
+HARMLESS = {"evidence", "tally", "checkpoint", "checker"}
 
 
 def load(path):

@@ -53,6 +53,17 @@ class Keys:
         self.statistics_rows = slice(layout.parameter_rows, layout.rows)
         self.statistics = self.parameters[self.statistics_rows]
 
+    def arrays(self) -> dict[str, Array]:
+        """Those of every key above, so that a new key cannot be left out of the seal."""
+        return {
+            f"key_{name}{number}_{limb}": array
+            for name, keys in vars(self).items()
+            for number, key in enumerate(keys if isinstance(keys, list) else [keys])
+            if isinstance(key, Key)
+            for limb, array in enumerate(key.arrays)
+            if array.size
+        }
+
 
 class DataSums:
     """A checksum of each row of the dataset, taken once, against which every batch is checked."""
@@ -64,6 +75,9 @@ class DataSums:
         }
         #: Goes into the state's fingerprint, so that replicas also vote on their data.
         self.digest = xxhash.xxh3_64_intdigest(self._sums["plain"].data)
+
+    def arrays(self) -> dict[str, Array]:
+        return {f"sums_{table}": sums for table, sums in self._sums.items()}
 
     def of(self, rows: Rows) -> Array:
         return self._sums[rows.table][rows.span]

@@ -5,7 +5,7 @@ It knows what the trainer writes and reads, and nothing of the checks.
 
 import json
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 
@@ -53,6 +53,17 @@ class _Fault:
     skip: int  #: writes or check values to let by
     reached: bool = False  #: its place has come, so it takes the next chance that it gets
     resting: _Resting | None = None
+    table: str = ""  #: it hits this key or table of the audit, and `buffer` only says when
+
+
+@dataclass(frozen=True, slots=True)
+class _Stuck:
+    """Cells of a key or table that keep going back to their wrong values."""
+
+    table: Array
+    at: Array
+    values: Array
+    line: dict[str, object]  #: what to print each time
 
 
 class Injector:
@@ -66,18 +77,27 @@ class Injector:
         self._step, self._rank, self._during = 0, 0, "train"
         self._work = "own"
         self._faults: list[_Fault] = []
+        self._stuck: list[_Stuck] = []
         self._replays = 0
         self._remembering = False
         self._before: dict[object, Array] = {}
         self._now: dict[object, Array] = {}
         self.part = 0  #: the micro-batch that is being computed
 
-    def attach(self, config: Config, buffers: Sequence[Buffer]) -> None:
+    def attach(
+        self, config: Config, buffers: Sequence[Buffer], tables: Mapping[str, Array]
+    ) -> None:
+        """`tables` are the audit's own keys and tables, which are written once."""
         self._config, self._buffers = config, {buffer.name: buffer for buffer in buffers}
+        self._tables = tables
 
     def begin_step(self, step: int, rank: int) -> None:
         self._step, self._rank, self._replays = step, rank, 0
         self._before, self._now = self._now, {}
+        for stuck in self._stuck:
+            if (stuck.table[stuck.at] != stuck.values).any():
+                self._emit(step=step, **stuck.line | {"during": "train"})
+                stuck.table[stuck.at] = stuck.values
         self._remembering = any(
             corruption.damage.op == "stale"
             and (self._due(corruption, step + 1) or corruption.replay_rate)
@@ -136,14 +156,17 @@ class Injector:
         part = self.part if known.stage in ("part", "gradient") else None
         place = name, part, tile.start, earlier
         for fault in list(self._faults):
-            rests = fault.corruption.when == "at_rest" and known.reads and not fault.evidence
+            rests = fault.corruption.when == "at_rest" and known.reads
+            rests = rests and not (fault.evidence or fault.table)
             # The state is at rest in the step that reads it, and not in the step that writes it.
             if fault.resting or earlier != bool(rests and known.stage == "update"):
                 continue
             if not fault.reached:
                 here = name == fault.buffer and part in (None, fault.part)
                 fault.reached = here and fault.depth * len(buffer) <= tile.start + len(values)
-            if fault.reached and not fault.evidence and name in fault.candidates:
+            if fault.reached and fault.table:
+                self._strike_table(fault)
+            elif fault.reached and not fault.evidence and name in fault.candidates:
                 if fault.skip:
                     fault.skip -= 1
                 elif rests:
@@ -219,6 +242,8 @@ class Injector:
         checked = [b for b in written if b.stage in ("cast", "part", "gradient", "update")]
         if self._config.audit == "off":
             checked = []
+        if corruption.output == "checker":
+            return self._draw_table(corruption, rng, checked, parts)
         # The rest of `evidence` goes to the checksum of the total, which only training takes.
         shares = {"any": 1 / 12, "evidence": 7 / 8 if "exchange" in stages else 1}
         evidence = rng.random() < shares.get(corruption.output, 0)
@@ -238,30 +263,51 @@ class Injector:
         )
         return _Fault(corruption, rng, {b.name for b in written}, name, part, depth, evidence, skip)
 
+    def _draw_table(
+        self,
+        corruption: Corruption,
+        rng: np.random.Generator,
+        written: Sequence[Buffer],
+        parts: Sequence[int],
+    ) -> _Fault | None:
+        """It strikes at the step's first write, or if at rest, then at a drawn one."""
+        names = [name for name in self._tables if corruption.buffer in (None, name)]
+        if not (names and written):
+            return None
+        table, at, part = rng.integers((len(names), len(written), len(parts))).tolist()
+        moment = written[at].name, parts[part], rng.random()
+        at_once = corruption.when == "written"
+        return _Fault(corruption, rng, set(), *moment, False, 0, at_once, table=names[table])
+
+    def _strike_table(self, fault: _Fault) -> None:
+        table = self._tables[fault.table]
+        right = table.copy()
+        if line := self._strike(fault, "checker", fault.table, table, fault.table):
+            at = np.flatnonzero(table != right)
+            self._stuck.append(_Stuck(table, at, table[at], line))
+
     def _strike(
         self, fault: _Fault, output: str, name: str, values: Array, place: object, start: int = 0
-    ) -> None:
-        """`values` begin `start` elements into what was written at `place`."""
+    ) -> dict[str, object] | None:
+        """`values` begin `start` elements into what was written at `place`.
+
+        Returns what it printed, or None if no bit could be changed.
+        """
         before = np.zeros(values.size, values.dtype)
         kept = self._before.get(place, before)[start : start + values.size]
         before[: len(kept)] = kept
         corruption = fault.corruption
         drawn = corruption.damage.draw(fault.rng, values, before)
         if drawn is None:
-            return
+            return None
         self._faults = [other for other in self._faults if other is not fault]
         record = self._record(corruption)
         self._fired.add(record)
-        self._emit(
-            step=self._step,
-            id=corruption.id,
-            output=output,
-            during=self._during,
-            buffer=name,
-            op=corruption.damage.op,
-            bits=drawn[1],
-        )
+        line: dict[str, object] = {"id": corruption.id, "output": output, "during": self._during}
+        line |= {"buffer": name, "op": corruption.damage.op, "bits": drawn[1]}
+        self._emit(step=self._step, **line)
         values[...] = drawn[0]
+        return line
 
     def _remember(self, place: object, values: Array) -> None:
         if self._remembering and self._during == "train":

@@ -4,11 +4,13 @@ import hashlib
 from collections.abc import Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 
+from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Claim
-from replayaudit.exact import ALL, Check, Kernels, Sketch, checksum
+from replayaudit.exact import ALL, Check, Kernels, Seal, Sketch, checksum
 from replayaudit.job import PRIME, Array, Gradient, Outcome, Update
 from standin.buffers import catalogue
 from standin.checks import (
@@ -21,7 +23,7 @@ from standin.checks import (
     WeightsCheck,
 )
 from standin.chip import Chip, IdleChip, allocate
-from standin.config import Config
+from standin.config import ANOMALIES, Config
 from standin.data import Batch, Dataset
 from standin.injector import FaultyKernels, Injector
 from standin.layout import Layout
@@ -37,6 +39,9 @@ class Model:
 
     A check that fails is run a second time over the stored buffers. If all of it then passes, the
     work was right and the fault was in the check's own arithmetic, so the second outcome stands.
+
+    The checks' keys and tables are verified after every use, and restored if they are damaged. The
+    chip's replays then fail, and so does its next gradient, for which it is named.
     """
 
     def __init__(self, config: Config, key: bytes, injector: Injector | None = None) -> None:
@@ -48,13 +53,19 @@ class Model:
         self._data = Dataset(config, 1 << input_exponent(config))
         self._keys = Keys(config, layout, key)
         self._sums = DataSums(self._data, self._keys.inputs[0])
+        tables = self._keys.arrays() | self._sums.arrays() if self._audited else {}
+        self._seal = Seal(tables)
+        occasional = {f"sums_{kind}" for kind in ANOMALIES}  # a resumed job may have other ones
+        self._sealed = digest(
+            *(d for name, d in self._seal.digests.items() if name not in occasional)
+        )
         self._state = initial_state(config, layout)
         self._network = Network(config, layout, self._data)
         self._chip = Chip(injector.wrote, injector.reading) if injector else Chip()
         self._idle = IdleChip()
         self._kernels = FaultyKernels(injector) if injector else Kernels()
         if injector:
-            injector.attach(config, catalogue(config))
+            injector.attach(config, catalogue(config), tables)
         self._used, self._gradient = self._buffer(), self._buffer()
         self._spare_exponents = self._state.exponents.copy()
         self._next: tuple[State, StateSketch] | None = None
@@ -83,18 +94,26 @@ class Model:
         return self._injector.exported(step, piece) if self._injector else piece
 
     def fingerprint(self) -> bytes:
-        return self._sketch_state().outcome(Check(Kernels()), self._sums).fingerprint
+        return (
+            self._seal.with_intact_keys(self._sketch_state)
+            .outcome(Check(Kernels()), self._sums)
+            .fingerprint
+        )
 
     def adopt(self) -> bytes:
         self.discard()
-        self._scales, self._accepted = None, self._sketch_state()
+        self._scales, self._accepted = None, self._seal.with_intact_keys(self._sketch_state)
+        if not self._seal.intact:
+            raise RuntimeError("this chip's memory does not keep the audit's keys; replace it")
         return self._accepted.outcome(Check(Kernels()), self._sums).fingerprint
 
     def assignment(self, step: int, rank: int) -> bytes:
         config = self._config
         shape = config.width, config.layers, config.rows, config.micro_batches, config.chips
-        data = config.model_seed, self._data.seed, config.anomalies.get(step), step, rank
-        described = repr((shape, sorted(config.features), data))
+        anomaly = config.anomalies.get(step)
+        data = config.model_seed, self._data.seed, anomaly, step, rank
+        tables = self._sealed, self._seal.digests.get(f"sums_{anomaly}")
+        described = repr((shape, sorted(config.features), data, tables))
         return hashlib.blake2b(described.encode(), digest_size=16).digest()
 
     def gradient(self, step: int, rank: int) -> Gradient:
@@ -105,13 +124,15 @@ class Model:
                 self._injector.inherited(name, buffer)
         self._cast()
         gradient = self._all_parts(step, rank, self._gradient)
+        self._seal.forget_damage()
         self._chip.reads(ALL, gradient.values)  # by the exchange
         return gradient
 
     def replay_part(self, step: int, rank: int, part: int) -> Outcome:
         self._cast_for_replay()
         with self._replaying(step, rank, "part", [part]):
-            return self._part(step, rank, part, None, ())
+            [outcome] = self._vouch([self._part(step, rank, part, None, ())])
+            return outcome
 
     def replay_gradient(self, step: int, rank: int) -> Gradient:
         self._cast_for_replay()
@@ -119,8 +140,8 @@ class Model:
             return self._all_parts(step, rank, self._buffer())
 
     def checksum(self, values: Array) -> int:
-        keys = self._keys
-        return self._stored(checksum(self._kernels, values, keys.parameters, keys.outputs))
+        take = partial(checksum, self._kernels, values, self._keys.parameters, self._keys.outputs)
+        return self._stored(self._seal.with_intact_keys(take))
 
     def add(self, step: int, pieces: Sequence[Array]) -> Array:
         with self._replaying(step, None, "hop", [0]):
@@ -148,6 +169,8 @@ class Model:
             stored = state.exponents.tolist(), spare.exponents.tolist()
             exponents = Exponents(*stored, expected.exponents())
             sketch, update = check.finish(self._accepted, self._sums, total, exponents)
+            if self._seal.restore():
+                update = replace(update, outcome=self._seal.fail_if_damaged(update.outcome))
             if update.outcome.checks != Claim.failed:
                 break
         self._state = replace(spare, weights=state.weights)
@@ -228,7 +251,15 @@ class Model:
         for outcome in *parts, self._weights_after_last_use():
             check.include(outcome)
         check.record(claimed)
-        return Gradient(into.reshape(-1), parts, check.outcome(claimed))
+        *parts, whole = self._vouch([*parts, check.outcome(claimed)])
+        return Gradient(into.reshape(-1), parts, whole)
+
+    def _vouch(self, outcomes: Sequence[Outcome]) -> list[Outcome]:
+        """Call it when work is done. Checks that may have used damaged keys prove nothing."""
+        self._seal.restore()
+        if self._seal.damage:
+            self._scales = None  # so that a replay projects the weights afresh
+        return [self._seal.fail_if_damaged(outcome) for outcome in outcomes]
 
     def _weights_after_last_use(self) -> Outcome:
         assert self._weights_check

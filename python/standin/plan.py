@@ -15,7 +15,7 @@ from standin.damage import OPS, PICKS, Damage
 OUTPUTS = (
     *("input", "activation", "nonlinearity", "weight_grad", "bias_grad", "grad_after_evidence"),
     *("reduction_sum", "reduced_grad", "optimizer_state", "weights", "evidence", "tally"),
-    *("checkpoint", "any"),
+    *("checkpoint", "checker", "any"),
 )
 
 WHENS = ("written", "at_rest")

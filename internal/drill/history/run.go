@@ -75,7 +75,7 @@ func (r Record) Point() Point { return Point{r.Attempt, r.Step} }
 
 // Taints tells whether an injection corrupted training itself.
 func (r Record) Taints() bool {
-	return r.During != "replay" && !slices.Contains([]string{"evidence", "tally", "checkpoint"}, r.Output)
+	return r.During != "replay" && !slices.Contains([]string{"evidence", "tally", "checkpoint", "checker"}, r.Output)
 }
 
 // Run returns the records of one run, which may be none.

@@ -158,7 +158,7 @@ func (s *Scenario) checkCorruption(p *problems, index int) {
 		}
 	}
 	p.oneOf("output", c.Output, "input", "activation", "nonlinearity", "weight_grad", "bias_grad", "grad_after_evidence",
-		"reduction_sum", "reduced_grad", "optimizer_state", "weights", "evidence", "tally", "checkpoint", "received", "sent", "any")
+		"reduction_sum", "reduced_grad", "optimizer_state", "weights", "evidence", "tally", "checkpoint", "checker", "received", "sent", "any")
 	p.oneOf("when", c.When, "written", "at_rest")
 	p.oneOf("op", c.Op, "flip", "stuck_at_1", "zero", "swap", "stale", "cancel")
 	p.oneOf("pick", c.Pick, "random", "smallest", "contiguous", "stride32", "fixed")

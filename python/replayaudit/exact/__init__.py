@@ -24,6 +24,7 @@ from replayaudit.exact.kernels import (
     Requantised,
     instruction_set,
 )
+from replayaudit.exact.seal import Seal
 
 __all__ = [
     "ALL",
@@ -41,6 +42,7 @@ __all__ = [
     "Relation",
     "Requantise",
     "Requantised",
+    "Seal",
     "Sketch",
     "checksum",
     "draw_key",

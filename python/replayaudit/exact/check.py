@@ -44,9 +44,6 @@ ALL = slice(0, 1 << 62)
 TILE_ELEMENTS = 1 << 16
 
 
-_ONE = Key(np.ones(1, np.int64))
-
-
 def draw_key(run_key: bytes, name: str, length: int) -> Key:
     """Keys of different names are independent. A matrix needs independent keys on its two sides."""
     stream = hashlib.shake_128(run_key + name.encode()).digest(8 * length)
@@ -69,8 +66,7 @@ def checksum(kernels: Kernels, values: Array, rows: Key, columns: Key) -> int:
         raise ValueError(f"a checksum takes up to {len(rows) * width} int32 values")
     total = kernels.sketch(Keyed(values[: whole * width].reshape(whole, width), rows, columns), ALL)
     if rest:
-        last = kernels.sketch(Keyed(values[None, -rest:], _ONE, columns), ALL)
-        total += last * rows.values.item(whole)
+        total += kernels.sketch(Keyed(values[None, -rest:], rows[whole : whole + 1], columns), ALL)
     return total % PRIME
 
 

@@ -80,10 +80,11 @@ class Key:
         wide = [values & 0x3FFFFF, values >> 22]
         doubled = values[: len(values) // 4 * 4].reshape(-1, 4).repeat(2, axis=0)
         narrow = [doubled & 0x7FFF, doubled >> 15 & 0x7FFF, doubled >> 30]
-        self._limbs = (
-            [_at(_on_a_line(limb, np.int32)) for limb in wide],
-            [_at(_on_a_line(limb, np.int16)) for limb in narrow],
-        )
+        wide = [_on_a_line(limb, np.int32) for limb in wide]
+        narrow = [_on_a_line(limb, np.int16) for limb in narrow]
+        #: Every array that a kernel reads as this key, for a `Seal`.
+        self.arrays = [values, *wide, *narrow]
+        self._limbs = [_at(limb) for limb in wide], [_at(limb) for limb in narrow]
         self.address = _at(values)
         self.native = _ffi.new("Key *", [self.address, *self._limbs])
 
