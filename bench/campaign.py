@@ -54,6 +54,17 @@ class Trial:
         return False
 
     @property
+    def to_be_named(self) -> set[str]:
+        """A key that is damaged after the last step's gradient has no claim left to fail."""
+        keys = [h for h in self.injected if h["output"] == "checker" and h["step"] < STEPS]
+        return {hit["chip"] for hit in self.in_training + keys}
+
+    def unchecked(self, step: int) -> bool:
+        """Under `continue`, a step is applied even if its checks ran with damaged keys."""
+        keys = (h for h in self.injected if h["output"] == "checker" and h["step"] <= step)
+        return self.policy == "continue" and any(keys)
+
+    @property
     def in_training(self) -> list[dict]:
         return [h for h in self.injected if h["during"] == "train" and h["output"] not in HARMLESS]
 
@@ -126,10 +137,13 @@ def problems(trial: Trial, service: str) -> list[str]:
     graded = ask(service, "Checkpoints", trial.run).get("checkpoints", [])
     clean = {(c["attempt"], c.get("step", 0)) for c in graded if c.get("grade") == "clean"}
     found = {
-        "missed": {hit["chip"] for hit in trial.in_training} - named,
+        "missed": trial.to_be_named - named,
         "innocent named": named - {hit["chip"] for hit in trial.injected},
         "tainted but clean": any(trial.tainted(*point) for point in clean),
-        "sound but not clean": any(not trial.tainted(*p) for p in trial.checkpoints - clean),
+        "sound but not clean": any(
+            not (trial.tainted(attempt, step) or trial.unchecked(step))
+            for attempt, step in trial.checkpoints - clean
+        ),
         "repair ended elsewhere": not trial.same_state,
     }
     return [name for name, happened in found.items() if happened]

@@ -4,6 +4,7 @@ import os
 import random
 import signal
 import socket
+import subprocess
 import sys
 
 import numpy as np
@@ -49,3 +50,10 @@ def test_a_flip_lands_in_a_live_array_of_the_child_and_never_in_a_freed_one():
     assert (after == expected).all()
     assert (7, 26) in shapes
     assert (7, 11) not in shapes
+
+
+def test_a_short_campaign_breaks_no_promise():
+    command = [sys.executable, "-m", "bitflip", "--flips", "100", "--lanes", "2", "--models", "2"]
+    ended = subprocess.run(command, capture_output=True, text=True)
+    assert ended.returncode == 0, ended.stdout + ended.stderr
+    assert "chips named" in ended.stdout, "no flip can have reached anything"

@@ -115,6 +115,21 @@ def test_certification_goes_on_after_a_flip_in_a_key(tmp_path, monkeypatch, serv
     assert set(service.grades("key").values()) == {"clean"}
 
 
+def test_a_key_that_no_seal_covers_does_not_halt_the_run(tmp_path, monkeypatch, service):
+    def swap_key(model):
+        """As if a pointer to it had been damaged. The chip's checks all still pass."""
+        keys = model._keys
+        values = keys.parameters.values.copy()
+        values[keys.statistics_rows] ^= 1 << 9
+        keys.parameters = checks.Key(values)
+        keys.statistics = keys.parameters[keys.statistics_rows]
+
+    damage_keys(monkeypatch, {2}, swap_key)
+    run = Run(tmp_path, id="unsealed", workers_per_host=1, replay_share=1)
+    assert {c.checks for h in run.hearings for c in h.claims if not c.replay} == {Claim.passed}
+    check_with_service(service, run, "unsealed", {"h2w0"})
+
+
 def test_two_hosts_with_the_same_damaged_key_do_not_outvote_the_third(
     tmp_path, monkeypatch, service
 ):

@@ -51,9 +51,14 @@ class ExactInquest(Inquest):
         reopened: Sequence[Claim],
         total: Array,
         claimed_checksum: int,
+        sum_is_right: bool,
     ) -> None:
         """Examines every gradient, sampled replay, hop and copy. Several may be wrong at once."""
-        mine = [*self._own_gradient(gradient), *self._own_hops(), *self._sample(gradient, sampled)]
+        mine = [
+            *self._own_gradient(gradient),
+            *self._own_hops(),
+            *self._sample(gradient, sampled, sum_is_right),
+        ]
         mine += [claim for claim in reopened if self._can_reopen(claim)]
         for claims in self._court.sittings(mine):
             self._hear(self._worth_hearing(claims))
@@ -111,13 +116,16 @@ class ExactInquest(Inquest):
             raise_alarm(crew, claims[-1])
         return claims
 
-    def _sample(self, gradient: Gradient, sampled: Sequence[Claim]) -> list[Claim]:
+    def _sample(
+        self, gradient: Gradient, sampled: Sequence[Claim], sum_is_right: bool
+    ) -> list[Claim]:
         crew, disputed = self._crew, []
         for replay in sampled:
             part = replay.work.part
             own = crew.claim(crew.gradient_work(crew.rank, part), gradient.parts[part])
             if gradient.whole.checks == Claim.failed:  # the check that failed may span the parts
                 own.checks = Claim.failed
+            own.result_unconfirmed = not sum_is_right
             crew.board.post(f"claim/{crew.step}/{part}", own.SerializeToString())
         for replay in sampled:
             raw = crew.board.fetch(replay.work.rank, f"claim/{crew.step}/{replay.work.part}")

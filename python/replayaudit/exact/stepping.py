@@ -87,7 +87,9 @@ class Stepper:
 
         state, inquest = self._set_aside(), self._open_inquest(reasons[0])
         if inquest:
-            inquest.into_gradients(gradient, sampled, reopened, draft.total, draft.claimed)
+            inquest.into_gradients(
+                gradient, sampled, reopened, draft.total, draft.claimed, draft.sum_is_right
+            )
             # Unless the hearings found the error, it was in a checksum, or is nobody's.
             if not inquest.finding.spoiled:
                 again = crew.tally.take(copy=draw(job.checksum(draft.total)))["copy"]
