@@ -21,7 +21,9 @@ _CHOICES = {
     "audit": ("off", "replay", "full"),
     "workload": ("standin", "llama"),
     "dtype": ("float32", "bfloat16", "float16"),
-    "parallel": ("ddp", "fsdp", "hsdp", "tp", "pp"),
+    "parallel": ("ddp", "fsdp", "hsdp", "tp", "pp", "fsdp+tp", "ep"),
+    "model": ("dense", "moe"),
+    "arithmetic": ("float", "float8"),
     "exchange": ("sockets", "torch"),
     "retention": ("honour_pin", "newest"),
     "on_named": ("continue", "repair", "replace_and_resume"),
@@ -56,8 +58,12 @@ class Config:
     rows: int = 16  #: in a micro-batch
     features: Sequence[str] = ()
     workload: str = "standin"
-    dtype: str = "float32"  #: of a Llama, like `parallel`
+    dtype: str = "float32"  #: of a Llama, like the next five
     parallel: str = "ddp"
+    model: str = "dense"
+    arithmetic: str = "float"
+    compile: bool = False
+    level: str | None = None  #: of the self-check; None leaves it to the library
     exchange: str = "sockets"
     audit: str = "full"
     replay_share: float | None = None  #: None leaves it to the library
@@ -84,7 +90,11 @@ class Config:
         for name in "id", "folder", "fleet":
             value = getattr(self, name)
             self._need(name, isinstance(value, str) and value != "", "a string that is not empty")
-        self._need("rescue", isinstance(self.rescue, bool), "true or false")
+        for name in "rescue", "compile":
+            self._need(name, isinstance(getattr(self, name), bool), "true or false")
+        self._need(
+            "model", self.parallel != "ep" or self.model == "moe", "moe, since parallel is ep"
+        )
         pace = self.max_steps_per_s
         self._need("max_steps_per_s", _within(pace, math.inf) and pace > 0, "more than 0")
         share = self.replay_share

@@ -7,15 +7,15 @@ import torch
 import torch.distributed as dist
 from torch import Tensor, nn
 from torch.distributed import pipelining
-from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
 from torch.distributed.fsdp import fully_shard
-from torch.distributed.tensor import DTensor, Replicate
-from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
+from torch.distributed.tensor import DTensor
 from torch.nn import functional
 from torch.nn.parallel import DistributedDataParallel
 
-from standin import llama
+from standin import llama, llama_float8
 from standin.config import Config
+from standin.llama_parallel import Stage, split_experts, split_tensors
 
 MAX_LENGTH = 512
 #: What each anomaly multiplies the loss by. A step whose loss overflows is skipped.
@@ -27,29 +27,49 @@ class LlamaJob:
         self._config, self._rank, chips = config, dist.get_rank(), config.chips
         parallel, dtype = config.parallel, getattr(torch, config.dtype)
         layers = max(config.layers, chips) if parallel == "pp" else config.layers
-        whole: Any = llama.model(config.width, layers, dtype, config.model_seed % 2**63)
+        experts = llama.EXPERTS * (config.model == "moe")
+        experts += -experts % chips * (parallel == "ep")
+        whole: Any = llama.model(config.width, layers, dtype, config.model_seed % 2**63, experts)
+        if config.arithmetic == "float8":
+            llama_float8.convert(whole.model.layers)
         for layer in whole.model.layers:
             layer.self_attn.attention_dropout = 0.1 * ("dropout" in config.features)
-        self.model: nn.Module = whole
+            if config.compile:  # With fixed shapes, a resumed job gets the same kernels and bits.
+                layer.compile(dynamic=False)
         self._scale = 1.0
-        if parallel == "ddp":
-            self.model = DistributedDataParallel(whole)
-        elif parallel == "tp":
-            _split_tensors(whole, chips)
-        elif parallel == "pp":
-            self.model = _Stage(whole, self._rank, chips)
-            stage = pipelining.PipelineStage(self.model, self._rank, chips, torch.device("cpu"))
-            self._schedule = pipelining.ScheduleGPipe(stage, config.micro_batches, self._loss)
-        else:
-            within = config.workers_per_host if config.workers_per_host > 1 else 2 - chips % 2
-            shape = (chips,) if parallel == "fsdp" else (chips // within, within)
-            mesh = init_device_mesh("cpu", shape, mesh_dim_names=("copy", "shard")[-len(shape) :])
-            for module in (*whole.model.layers, whole):
-                fully_shard(module, mesh=mesh)
+        #: Ranks that split one copy of the model between them have the same share of the data.
+        self._share = 0 if parallel in ("tp", "pp") else self._rank
+        self.model = self._spread(whole)
         eps = 1e-4 if dtype == torch.float16 else 1e-8
         self.optimizer = torch.optim.AdamW(self.model.parameters(), 1e-3, eps=eps)
-        self._share = 0 if parallel in ("tp", "pp") else self._rank
         torch.manual_seed((config.model_seed + self._share) % 2**63)
+
+    def _spread(self, whole: Any) -> nn.Module:
+        config, chips, parallel = self._config, self._config.chips, self._config.parallel
+        if parallel == "ddp":
+            return DistributedDataParallel(whole)
+        if parallel == "pp":
+            part = Stage(whole, self._rank, chips)
+            stage = pipelining.PipelineStage(part, self._rank, chips, torch.device("cpu"))
+            self._schedule = pipelining.ScheduleGPipe(stage, config.micro_batches, self._loss)
+            return part
+        within = config.workers_per_host if config.workers_per_host > 1 else 2 - chips % 2
+        if parallel == "hsdp":
+            mesh = _mesh(copy=chips // within, shard=within)
+        elif parallel == "fsdp+tp":
+            within = within if within > 1 else chips
+            both = _mesh(shard=chips // within, tensor=within)
+            split_tensors(whole, both["tensor"])
+            mesh, self._share = both["shard"], self._rank // within
+        else:
+            mesh = _mesh(shard=chips)
+        if parallel == "tp":
+            split_tensors(whole, mesh)
+        else:
+            experts = split_experts(whole, mesh) if parallel == "ep" else None
+            for module in (*whole.model.layers, whole):
+                fully_shard(module, mesh=mesh, ignored_params=experts)
+        return whole  # type: ignore[no-any-return]
 
     def batches(self, step: int) -> tuple[list[Tensor], float]:
         """This rank's micro-batches, and what to multiply the loss by."""
@@ -90,7 +110,7 @@ class LlamaJob:
 
     def _clip(self) -> None:
         parameters = list(self.model.parameters())
-        if self._config.parallel not in ("tp", "pp"):
+        if self._config.parallel not in ("tp", "pp", "fsdp+tp"):
             nn.utils.clip_grad_norm_(parameters, 1.0)
             return
         # PyTorch's own cannot mix whole tensors with split ones, or see other stages.
@@ -104,35 +124,5 @@ class LlamaJob:
         nn.utils.clip_grads_with_norm_(parameters, 1.0, total.sqrt(), foreach=False)
 
 
-def _split_tensors(model: Any, chips: int) -> None:
-    by_head = model.config.num_key_value_heads % chips == 0
-    whole = None if by_head else Replicate()  # then every chip attends with all heads
-    plan: dict[str, Any] = {
-        **{f"self_attn.{x}_proj": ColwiseParallel(output_layouts=whole) for x in "qkv"},
-        "self_attn.o_proj": RowwiseParallel(input_layouts=whole),
-        **{f"mlp.{x}_proj": ColwiseParallel(use_local_output=False) for x in ("gate", "up")},
-        "mlp.down_proj": RowwiseParallel(),
-    }
-    mesh = init_device_mesh("cpu", (chips,))
-    for layer in model.model.layers:
-        parallelize_module(layer, mesh, plan)
-
-
-class _Stage(nn.Module):
-    """Some of a Llama's own layers."""
-
-    def __init__(self, whole: Any, stage: int, stages: int) -> None:
-        super().__init__()
-        inner = whole.model
-        first, end = (len(inner.layers) * i // stages for i in (stage, stage + 1))
-        self.embed = inner.embed_tokens if stage == 0 else nn.Identity()
-        self.rotary = inner.rotary_emb
-        self.layers = nn.ModuleDict({str(i): inner.layers[i] for i in range(first, end)})
-        self.head = nn.Sequential(*[inner.norm, whole.lm_head] * (stage == stages - 1))
-
-    def forward(self, hidden: Tensor) -> Any:
-        hidden = self.embed(hidden)
-        positions = self.rotary(hidden, torch.arange(hidden.shape[1])[None])
-        for layer in self.layers.values():
-            hidden = layer(hidden, position_embeddings=positions)
-        return self.head(hidden)
+def _mesh(**sizes: int) -> DeviceMesh:
+    return init_device_mesh("cpu", tuple(sizes.values()), mesh_dim_names=tuple(sizes))

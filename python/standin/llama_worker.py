@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import json
+import os
 import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -33,6 +34,7 @@ class LlamaWorker(Seat):
         self._injector = TorchInjector(host.faults, self.chip.name, host.name, self._struck)
         self._at_work = False
         torch.set_num_threads(1)  # a chip is one core
+        os.environ.setdefault("TORCHINDUCTOR_COMPILE_THREADS", "1")
         torch.use_deterministic_algorithms(True)
 
     def run(self) -> int:
@@ -58,6 +60,7 @@ class LlamaWorker(Seat):
             trainer = _Unaudited(self, state, self._beneath)
         else:
             options = {**vars(self.settings()), "resume": self.host.resume}
+            options |= {"screen": config.level} if config.level else {}
             options |= {"screen": None} if config.audit == "replay" else {}
             trainer = Audit(
                 job.model,

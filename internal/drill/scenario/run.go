@@ -27,6 +27,10 @@ type Run struct {
 	Workload        string       `toml:"workload" json:"workload"`
 	Dtype           string       `toml:"dtype" json:"dtype"`
 	Parallel        string       `toml:"parallel" json:"parallel"`
+	Model           string       `toml:"model" json:"model"`
+	Arithmetic      string       `toml:"arithmetic" json:"arithmetic"`
+	Compile         bool         `toml:"compile" json:"compile"`
+	Level           string       `toml:"level" json:"level,omitempty"`
 	Exchange        string       `toml:"exchange" json:"exchange"`
 	Audit           string       `toml:"audit" json:"audit"`
 	ReplayShare     *float64     `toml:"replay_share" json:"replay_share,omitempty"`
@@ -131,6 +135,8 @@ func (r *Run) check(p *problems) {
 	setDefault(&r.OnWorkerLoss, "rejoin")
 	setDefault(&r.Dtype, "float32")
 	setDefault(&r.Parallel, "ddp")
+	setDefault(&r.Model, "dense")
+	setDefault(&r.Arithmetic, "float")
 	r.Pack = r.Pack && !r.UsesTorch() // torch.distributed needs a process for each chip.
 
 	p.require(runID.MatchString(r.ID), "id %q must be made of letters, digits, '.', '_' and '-'", r.ID)
@@ -157,7 +163,15 @@ func (r *Run) check(p *problems) {
 	}
 	p.oneOf("workload", r.Workload, "standin", "llama")
 	p.oneOf("dtype", r.Dtype, "float32", "bfloat16", "float16")
-	p.oneOf("parallel", r.Parallel, "ddp", "fsdp", "hsdp", "tp", "pp")
+	p.oneOf("parallel", r.Parallel, "ddp", "fsdp", "hsdp", "tp", "pp", "fsdp+tp", "ep")
+	p.oneOf("model", r.Model, "dense", "moe")
+	p.oneOf("arithmetic", r.Arithmetic, "float", "float8")
+	if r.Level != "" {
+		p.oneOf("level", r.Level, "products", "standard", "full")
+	}
+	p.require(r.Parallel != "ep" || r.Model == "moe", "parallel = \"ep\" spreads experts, so it needs model = \"moe\"")
+	p.require(r.Workload == "llama" || !r.Compile && r.Model == "dense" && r.Arithmetic == "float" && r.Level == "",
+		"compile, model, arithmetic and level go only with workload = \"llama\"")
 	p.oneOf("exchange", r.Exchange, "sockets", "torch")
 	p.oneOf("audit", r.Audit, "off", "replay", "full")
 	p.oneOf("accept", r.Accept, "clean", "screened", "sampled")
