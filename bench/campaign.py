@@ -25,11 +25,13 @@ os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 from standin.config import ANOMALIES, FEATURES
 from standin.damage import OPS, PICKS
-from standin.local import free_address, train
+from standin.local import Record, free_address, train
 from standin.plan import OUTPUTS
 
 HOSTS, CHIPS, STEPS = 4, 2, 6
 HARMLESS = ("evidence", "tally", "checkpoint", "checker")
+#: One of these accuses a link, and it takes a second to name a chip.
+MESSAGES = ("sent", "received")
 BIT_RANGES = [(0, 0), (1, 7), (8, 15), (16, 22), (23, 30), (31, 31)]
 
 
@@ -57,7 +59,10 @@ class Trial:
     def to_be_named(self) -> set[str]:
         """A key that is damaged after the last step's gradient has no claim left to fail."""
         keys = [h for h in self.injected if h["output"] == "checker" and h["step"] < STEPS]
-        return {hit["chip"] for hit in self.in_training + keys}
+        hits = [
+            h for h in self.in_training if h["output"] not in MESSAGES or len(self.injected) > 1
+        ]
+        return {hit["chip"] for hit in hits + keys}
 
     def unchecked(self, step: int) -> bool:
         """Under `continue`, a step is applied even if its checks ran with damaged keys."""
@@ -85,23 +90,30 @@ def draw_job(rng: random.Random, root: Path, run: str) -> dict:
     }
 
 
-def inject(root: Path, seed: int, number: int) -> Trial:
+def inject(root: Path, seed: int, outputs: list[str], number: int) -> Trial:
     rng = random.Random(f"{seed} {number}")
     job = draw_job(rng, root, f"trial-{number}")
     policy = rng.choice(["continue", "repair", "replace_and_resume"])
     job |= {"steps": STEPS, "checkpoint_every": 3, "checkpoint_keep": 0, "on_named": policy}
-    output = OUTPUTS[number % len(OUTPUTS)]
+    output = outputs[number % len(outputs)]
     fault = {
         "chips": [f"h{rng.randrange(HOSTS)}w{rng.randrange(CHIPS)}"],
         "output": output,
         "op": rng.choice(["flip"] * len(OPS) + list(OPS)),
-        "bits": [number // len(OUTPUTS) % 32],
+        "bits": [number // len(outputs) % 32],
         "elements": rng.choice([1, 1, 1, 2, 4, 32]),
         "pick": rng.choice(PICKS),
         "steps": [3 if output == "checkpoint" else rng.randint(2, STEPS)],
         "on_recompute": rng.choice(["correct", "identical", "different"]),
     }
+    if output in MESSAGES:
+        fault["steps"] = sorted(rng.sample(range(2, STEPS + 1), 2))
+        fault["peers"] = rng.choice([1, 1, 2, 3, 7]) if output == "sent" else 1
     record = train(job, root / "spools", [fault], seed=number)
+    if any(not stop["convicted"] for stop in record.of("stopped")) and output in MESSAGES:
+        rescue = Path(record.of("checkpoint")[-1]["path"])
+        resumed = train(job, root / "spools", [fault], seed=number, resume=rescue)
+        record = Record(resumed.codes, record.lines + resumed.lines)
     same_state = True
     if policy == "repair":
         plain = train(job | {"audit": "off", "folder": job["folder"] + "-off"}, root / "spools")
@@ -180,8 +192,11 @@ def start_service(stack: ExitStack, root: Path) -> str:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--injections", type=int, default=10_752)  # 24 of each output and bit
+    parser.add_argument(
+        "--injections", type=int, default=24 * 32 * len(OUTPUTS)
+    )  # 24 of each output and bit
     parser.add_argument("--healthy-worker-steps", type=int, default=1_000_000)
+    parser.add_argument("--outputs", nargs="+", choices=OUTPUTS, default=OUTPUTS)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     args = parser.parse_args()
@@ -189,7 +204,7 @@ def main() -> int:
         root = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         pool = stack.enter_context(multiprocessing.Pool(args.processes, pin_to_one_core))
         service = start_service(stack, root)
-        trials = pool.map(partial(inject, root, args.seed), range(args.injections), 8)
+        trials = pool.map(partial(inject, root, args.seed, args.outputs), range(args.injections), 8)
         jobs, steps = -(-args.healthy_worker_steps // (1000 * HOSTS * CHIPS)), 1000
         alarms = sum(pool.map(partial(stay_healthy, root, args.seed, steps), range(jobs), 1))
         deadline = time.monotonic() + 300

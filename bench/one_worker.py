@@ -57,9 +57,6 @@ class Echoes:
     def exchange(self, _step, gradient):
         return gradient.reshape(-1) * self.size
 
-    def trace(self) -> None:
-        return None
-
 
 def silence(*_) -> bytes:
     counts["fetches"] += 1

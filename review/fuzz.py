@@ -87,37 +87,6 @@ def breaking(waiting, faulty):
         yield watch
 
 
-class Copies:
-    """What each injection did to its chip's copy of the sum."""
-
-    def __init__(self):
-        self.struck, self.damaged = threading.local(), {}
-
-    def watch(self, line):
-        self.struck.line = line
-
-    def recording(self):
-        def hit(group, output, array, hit=Butterfly._hit):
-            before, self.struck.line = array.copy(), None
-            hit(group, output, array)
-            if output == "reduced_grad" and (line := self.struck.line):
-                copy = line["chip"], before, array.copy(), group.trace()[1]
-                self.damaged.setdefault(check.point(line), {})[group.rank] = copy
-
-        return mock.patch.object(Butterfly, "_hit", hit)
-
-    def has_faulty_sources(self, line):
-        """Whether each stretch that the chip damaged came from one that damaged the same."""
-        ranks = self.damaged[check.point(line)]
-        _, fed, after, stretches = next(c for c in ranks.values() if c[0] == line["chip"])
-        unexplained = fed != after
-        for each in stretches:
-            span = slice(each.start, each.stop)
-            if each.source in ranks and (ranks[each.source][2][span] != fed[span]).any():
-                unexplained[span] = False
-        return not unexplained.any()
-
-
 @functools.cache
 def fault_free(job):
     with tempfile.TemporaryDirectory() as folder:
@@ -125,25 +94,22 @@ def fault_free(job):
     return record.of("finished")[0]["sha256"]
 
 
-def may_go_unnamed(line, run, how, cuts, copies):
+def may_go_unnamed(line, run, how, cuts):
     """The limits in docs/promises.md, for one injection."""
     others = [o for o in run.tainting if o["step"] == line["step"] and o["chip"] != line["chip"]]
     redone = line["step"] > run.ancestry(max(run.attempts), STEPS).get(line["attempt"], 0)
     copy = line["output"] == "reduced_grad"
-    cut_short = cuts and redone and (copy or others or "audit" in how)
-    return cut_short or (copy and copies.has_faulty_sources(line))
+    return cuts and redone and (copy or others or "audit" in how)
 
 
 def findings(seed, folder, outbox, service):
     r, name = random.Random(seed), f"fuzz-{seed}"
     job, how, faults = drawn(r)
     cuts = sorted(r.randrange(r.choice([10, 60, 300])) for _ in range(r.choice([0, 1, 1, 2, 3])))
-    copies, faulty = Copies(), {chip for fault in faults for chip in fault["chips"]}
-    with breaking(list(cuts), faulty) as watch, copies.recording():
+    faulty = {chip for fault in faults for chip in fault["chips"]}
+    with breaking(list(cuts), faulty) as watch:
         keys = job | how | {"id": name, "folder": str(folder / "run")}
-        record = train(
-            keys, folder / "spools", faults, seed, watch=lambda x: (watch(x), copies.watch(x))
-        )
+        record = train(keys, folder / "spools", faults, seed, watch=watch)
     for path in sorted(folder.glob("spools/*/outbox/*.ev"), key=lambda path: path.name):
         path.rename(outbox / path.name)
     deadline = time.monotonic() + 10  # a record whose peers were cut off waits for good
@@ -159,7 +125,7 @@ def findings(seed, folder, outbox, service):
         history.append(answer | {"t": 1, "sent": 1, "body": json.loads(said.stdout or "{}")})
     run = check.Run(history, name)
     yield from run.safety()
-    due = {i["chip"] for i in run.tainting if not may_go_unnamed(i, run, how, cuts, copies)}
+    due = {i["chip"] for i in run.tainting if not may_go_unnamed(i, run, how, cuts)}
     yield from (found for found in run.culprits_named() if found.split()[1] in due)
     blurred = "audit" in how and any(line["output"] == "evidence" for line in run.injected)
     if not blurred:  # with no self-check, a wrong fingerprint looks like a wrong value

@@ -22,13 +22,13 @@ def drawn(r, plain=fuzz.drawn):
     return job, how, faults
 
 
-def may_go_unnamed(line, run, how, cuts, copies, plain=fuzz.may_go_unnamed):
+def may_go_unnamed(line, run, how, cuts, plain=fuzz.may_go_unnamed):
     """With no self-check, a wrong update hides behind its wrong checksum in a spoiled step."""
     step = [i for i in run.injected if check.point(i) == check.point(line)]
     misread = any(i["chip"] == line["chip"] and i.get("buffer") == "checksum" for i in step)
     spoiled = any(i in run.tainting and i["output"] not in UPDATE for i in step)
     hidden = "audit" in how and line["output"] in UPDATE and misread and spoiled
-    return hidden or plain(line, run, how, cuts, copies)
+    return hidden or plain(line, run, how, cuts)
 
 
 if __name__ == "__main__":

@@ -40,16 +40,19 @@ func (j *Judge) hearingSettled(h *pb.Hearing) bool {
 	}
 	// The ledger must get as far as a named chip's error before its evidence goes. Or a node that
 	// took over could find the other copies, and hold them against the chip after its repair.
-	if key.compare(j.recordedUpTo) > 0 && slices.ContainsFunc(h.Claims, func(c *pb.Claim) bool { return j.named[keyOfChip(c.Chip)] != nil }) {
+	if key.compare(j.recordedUpTo) > 0 && slices.ContainsFunc(chipsIn(h.Claims, h.Links), func(c *pb.Chip) bool { return j.named[keyOfChip(c)] != nil }) {
 		return false
 	}
 	// The work is spoiled whatever this hearing says, so it matters only if it would name someone.
-	ifClosed := merge(c, &pb.Case{Work: h.Work, Heard: h.Claims})
+	ifClosed := merge(c, &pb.Case{Work: h.Work, Heard: h.Claims, Links: h.Links})
 	return len(ifClosed.Heard) > 2*maxHearingClaims || len(j.try(ifClosed)) == 0
 }
 
 // try sets a case's outcome. It returns the verdicts, and the halt, that the ledger still lacks.
 func (j *Judge) try(c *pb.Case) (findings []*pb.Entry) {
+	if c.Work.Kind == pb.Work_message {
+		return j.tryLink(c)
+	}
 	b := newBench(c)
 	namedNow := map[chipKey]bool{}
 	barred := func(chip *pb.Chip) bool { return j.barred(chip) || namedNow[keyOfChip(chip)] }
@@ -172,18 +175,27 @@ func (j *Judge) proposeCases(p *proposal) {
 	}
 }
 
-// involves reports whether any of the verdicts is against a chip with a claim in the bundle's case.
+// involves reports whether any of the verdicts is against a chip that has a part in the bundle's case.
 func (j *Judge) involves(b *bundle, verdicts []*pb.Verdict) bool {
-	named := func(c *pb.Claim) bool {
+	named := func(c *pb.Chip) bool {
 		return slices.ContainsFunc(verdicts, func(v *pb.Verdict) bool {
-			return keyOfChip(c.Chip) == chipKey{v.Host, v.Chip, v.Serial} || v.Serial != "" && v.Serial == c.Chip.Serial
+			return keyOfChip(c) == chipKey{v.Host, v.Chip, v.Serial} || v.Serial != "" && v.Serial == c.Serial
 		})
 	}
 	c := j.docket.cases[keyOfWork(b.work)]
-	return slices.ContainsFunc(c.GetHeard(), named) || slices.ContainsFunc(c.GetUnheard(), named) ||
+	return slices.ContainsFunc(chipsIn(slices.Concat(c.GetHeard(), c.GetUnheard()), c.GetLinks()), named) ||
 		slices.ContainsFunc(b.records, func(r record) bool {
-			return r.GetClaim() != nil && named(r.GetClaim()) || slices.ContainsFunc(r.GetHearing().GetClaims(), named)
+			h := r.GetHearing()
+			return r.GetClaim() != nil && named(r.GetClaim().Chip) || slices.ContainsFunc(chipsIn(h.GetClaims(), h.GetLinks()), named)
 		})
+}
+
+func chipsIn(claims []*pb.Claim, links []*pb.Link) []*pb.Chip {
+	chips := endsOf(links)
+	for _, c := range claims {
+		chips = append(chips, c.Chip)
+	}
+	return chips
 }
 
 // proposeGivingUp makes room in a full inbox. Whatever goes is still with its agents, and comes
@@ -208,9 +220,9 @@ func (j *Judge) proposeGivingUp(p *proposal) {
 // spansHosts reports whether more than one host appears in the bundle.
 func (b *bundle) spansHosts() bool {
 	host := b.records[0].Sender.Host
-	foreign := func(c *pb.Claim) bool { return c.Chip.Host != host }
+	foreign := func(c *pb.Chip) bool { return c.Host != host }
 	return slices.ContainsFunc(b.records, func(r record) bool {
-		return r.Sender.Host != host || slices.ContainsFunc(r.GetHearing().GetClaims(), foreign)
+		return r.Sender.Host != host || slices.ContainsFunc(chipsIn(r.GetHearing().GetClaims(), r.GetHearing().GetLinks()), foreign)
 	})
 }
 

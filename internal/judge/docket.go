@@ -118,10 +118,13 @@ func (d *docket) swamped(p point) bool {
 func merge(old, news *pb.Case) *pb.Case {
 	c := &pb.Case{
 		Work: news.Work, Outcome: old.GetOutcome(), Reason: old.GetReason(),
-		ClosedBy: old.GetClosedBy(), Suspects: old.GetSuspects(),
+		ClosedBy: old.GetClosedBy(), Suspects: old.GetSuspects(), Links: old.GetLinks(),
 	}
 	if len(news.ClosedBy) > 0 {
 		c.ClosedBy, c.Suspects = news.ClosedBy, news.Suspects
+	}
+	if len(news.Links) > 0 {
+		c.Links = news.Links
 	}
 	seen := map[claimKey]bool{}
 	repeated := func(claim *pb.Claim) bool {

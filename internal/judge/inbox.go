@@ -41,7 +41,7 @@ type record struct {
 }
 
 func (r record) weight() int {
-	return 1 + len(r.GetHearing().GetClaims()) + len(r.GetHearing().GetSuspects())
+	return 1 + len(r.GetHearing().GetClaims()) + len(r.GetHearing().GetSuspects()) + len(r.GetHearing().GetLinks())
 }
 
 func (in *inbox) hold(ev *pb.Evidence) {
@@ -140,7 +140,7 @@ func (b *bundle) admit(hostsToClose int) (news *pb.Case, note string) {
 		}
 		senders[r.digest] = append(senders[r.digest], r.Sender.Host)
 		if news.ClosedBy == nil && len(senders[r.digest]) == hostsToClose {
-			news.Heard, news.Suspects, note = h.Claims, h.Suspects, h.Note
+			news.Heard, news.Suspects, news.Links, note = h.Claims, h.Suspects, h.Links, h.Note
 			news.ClosedBy = slices.Clone(senders[r.digest])
 		}
 	}

@@ -98,6 +98,10 @@ func digestOfHearing(h *pb.Hearing) digest {
 		parts = append(parts, "s"+string(d[:]))
 	}
 	slices.Sort(parts)
+	for _, l := range h.Links {
+		d := digestOf(l)
+		parts = append(parts, "l"+string(d[:]))
+	}
 	return sha256.Sum256([]byte(strings.Join(parts, "")))
 }
 

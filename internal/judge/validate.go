@@ -121,7 +121,7 @@ func validateHearing(h *pb.Hearing) error {
 			return fmt.Errorf("suspect: %w", err)
 		}
 	}
-	return nil
+	return validateLinks(h)
 }
 
 func validateReport(r *pb.Report) error {

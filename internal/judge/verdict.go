@@ -42,25 +42,41 @@ func Rederive(v *pb.Verdict) error {
 	if len(v.GetClaims()) <= len(v.GetWitnesses()) {
 		return errors.New("it lacks the claims of the accused and the witnesses")
 	}
-	if err := validateHearing(&pb.Hearing{Work: v.Claims[0].GetWork(), Claims: v.Claims}); err != nil {
+	if err := validateHearing(&pb.Hearing{Work: v.Claims[0].GetWork(), Claims: v.Claims, Links: v.Links}); err != nil {
 		return fmt.Errorf("its claims are malformed: %w", err)
 	}
-	c := &pb.Case{Unheard: v.Claims}
-	if len(v.ClosedBy) == 2 && v.ClosedBy[0] != v.ClosedBy[1] {
-		c = &pb.Case{Heard: v.Claims}
-	}
-	// Any other chip may have been barred at the time.
-	listed := v.Claims[1 : 1+len(v.Witnesses)]
-	witnesses := newBench(c).convict(0, func(chip *pb.Chip) bool {
-		return !slices.ContainsFunc(listed, func(w *pb.Claim) bool { return keyOfChip(w.Chip) == keyOfChip(chip) })
-	})
-	if witnesses == nil {
+	derived := rejudge(v)
+	if derived == nil {
 		return fmt.Errorf("its claims do not convict %s", v.Claims[0].Chip.Name)
 	}
-	derived := newVerdict(v.Run, v.Follows, v.Claims[0], witnesses, v.Claims, v.ClosedBy)
 	derived.Time = v.Time
 	if !proto.Equal(derived, v) {
 		return errors.New("its claims give a different verdict from the one that is stored")
+	}
+	return nil
+}
+
+// rejudge returns the verdict that the stored claims give, or nil.
+func rejudge(v *pb.Verdict) *pb.Verdict {
+	// Any other chip may have been barred at the time.
+	listed := v.Claims[1 : 1+len(v.Witnesses)]
+	barred := func(chip *pb.Chip) bool {
+		return !slices.ContainsFunc(listed, func(w *pb.Claim) bool { return keyOfChip(w.Chip) == keyOfChip(chip) })
+	}
+	closed := len(v.ClosedBy) == 2 && v.ClosedBy[0] != v.ClosedBy[1]
+	if len(v.Links) > 0 {
+		c := &pb.Case{Work: v.Claims[0].Work, Heard: v.Claims[1:], Links: v.Links, ClosedBy: v.ClosedBy}
+		if found := convictEnd(c, func(*pb.Chip) bool { return false }, barred); found != nil && closed {
+			return found.verdict(v.Run, v.Follows, c)
+		}
+		return nil
+	}
+	c := &pb.Case{Unheard: v.Claims}
+	if closed {
+		c = &pb.Case{Heard: v.Claims}
+	}
+	if witnesses := newBench(c).convict(0, barred); witnesses != nil {
+		return newVerdict(v.Run, v.Follows, v.Claims[0], witnesses, v.Claims, v.ClosedBy)
 	}
 	return nil
 }

@@ -69,13 +69,14 @@ func (j *Judge) Verdicts() []*pb.Verdict { return slices.Clip(j.verdicts) }
 // Named returns how many chips have been named, repaired or not.
 func (j *Judge) Named() int { return len(j.named) }
 
-// Cases returns the latest cases that were recorded with their claims, oldest first.
+// Cases returns the latest cases that were recorded with their claims, oldest first. It leaves out
+// an accused link once either end is named, as the other end is then no suspect.
 func (j *Judge) Cases() []*pb.Case {
 	cases := make([]*pb.Case, len(j.docket.order))
 	for i, key := range j.docket.order {
 		cases[i] = j.docket.cases[key]
 	}
-	return cases
+	return slices.DeleteFunc(cases, j.cleared)
 }
 
 // Checkpoints yields the latest checkpoints of every grade, newest first.

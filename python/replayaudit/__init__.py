@@ -3,7 +3,18 @@
 from replayaudit.evidence_pb2 import Chip, Claim, Lineage
 from replayaudit.exact.audit import Audit
 from replayaudit.folder import RunFolder
-from replayaudit.job import Copy, Gradient, Group, Hop, Job, Outcome, PeerLostError, Update
+from replayaudit.job import (
+    Gradient,
+    Group,
+    Hop,
+    Job,
+    Outcome,
+    PeerLostError,
+    Relays,
+    TracedGroup,
+    Transfer,
+    Update,
+)
 from replayaudit.settings import Settings
 from replayaudit.steward import StoppedError
 
@@ -11,7 +22,6 @@ __all__ = [
     "Audit",
     "Chip",
     "Claim",
-    "Copy",
     "Gradient",
     "Group",
     "Hop",
@@ -19,8 +29,11 @@ __all__ = [
     "Lineage",
     "Outcome",
     "PeerLostError",
+    "Relays",
     "RunFolder",
     "Settings",
     "StoppedError",
+    "TracedGroup",
+    "Transfer",
     "Update",
 ]

@@ -2,7 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 
 import numpy as np
@@ -97,7 +97,7 @@ class Court(ABC):
         return rulings
 
     def _meet(self, mine: Iterable[Claim], room: int = 1) -> Hearing:
-        merge = partial(_merge, limit_bytes=room * MAX_MEETING_BYTES)
+        merge = merge_up_to(room * MAX_MEETING_BYTES)
         item = Hearing(claims=mine).SerializeToString()
         return Hearing.FromString(self._crew.board.meet(item, merge))
 
@@ -176,6 +176,11 @@ def cases_of(claims: Iterable[Claim]) -> list[Hearing]:
 
 def _either(items: list[bytes]) -> bytes:
     return bytes(np.bitwise_or.reduce([np.frombuffer(item, np.uint8) for item in items]))
+
+
+def merge_up_to(limit_bytes: int) -> Callable[[list[bytes]], bytes]:
+    """Merges encoded hearings. The result has a note if some did not fit."""
+    return partial(_merge, limit_bytes=limit_bytes)
 
 
 def _merge(items: list[bytes], limit_bytes: int) -> bytes:

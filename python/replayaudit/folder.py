@@ -5,6 +5,7 @@ import logging
 import os
 import re
 import shutil
+from collections.abc import Sequence
 from pathlib import Path
 from urllib.parse import quote
 
@@ -12,7 +13,7 @@ from google.protobuf.message import DecodeError
 
 from replayaudit.checkpoint import read_lineage
 from replayaudit.digest import digest
-from replayaudit.evidence_pb2 import Claim, Feedback, Grade
+from replayaudit.evidence_pb2 import Claim, Feedback, Grade, Hearing, Link
 from replayaudit.files import write_file
 
 MAX_OPEN_CLAIMS = 1024
@@ -79,6 +80,22 @@ class RunFolder:
     def overflow_spool(self, host: str) -> Path:
         """Where a host's evidence goes when its own spool is full."""
         return self._spools / quote(host, safe="")
+
+    def keep_accused_links(self, links: Sequence[Link]) -> None:
+        """Saves them, so that a link's second fault names a chip even after a restart."""
+        body = Hearing(links=links).SerializeToString()
+        try:
+            write_file(self.path / "accused-links", digest(body) + body)
+        except OSError as error:
+            log.warning("a restart will forget which links are accused: %s", error)
+
+    def accused_links(self) -> list[Link]:
+        """None if the file is damaged, which costs one more fault before a naming."""
+        with contextlib.suppress(OSError):
+            raw = (self.path / "accused-links").read_bytes()
+            if raw[:16] == digest(raw[16:]):
+                return list(Hearing.FromString(raw[16:]).links)
+        return []
 
     def checkpoint_path(self, attempt: int, step: int) -> Path:
         return self.path / f"attempt-{attempt}-step-{step}"

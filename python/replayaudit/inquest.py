@@ -40,6 +40,7 @@ class Finding:
     convicted: dict[str, Chip] = field(default_factory=dict)  #: by serial
     spoiled: bool = False  #: this step's result is wrong, or may be
     unresolved: str = ""  #: why it cannot be said whose fault that is
+    damaged_link: str = ""  #: describes a link that spoiled it, which a repair can avoid
     witnesses_disagree: bool = False
 
 

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any, Protocol
+from typing import Any, Protocol, runtime_checkable
 
 from numpy.typing import NDArray
 
@@ -117,6 +117,35 @@ class Copy:
     stop: int
 
 
+@dataclass(frozen=True, slots=True)
+class Transfer:
+    """Messages that this worker sent and received at one time in the last exchange, by peer.
+
+    The arrays are the worker's own buffers, which must stay as they are until the next exchange.
+    """
+
+    sent: Mapping[int, Array]
+    received: Mapping[int, Array]
+    #: `replayaudit.digest.digest` of received messages, taken on arrival. With it, damage after
+    #: that is blamed on this chip at once, and not on the link. A hop's inputs need none.
+    fingerprints: Mapping[int, bytes]
+
+
+@dataclass(frozen=True, slots=True)
+class Relays:
+    """Detours that tell an accused link's ends apart. Each maps a suspect's rank to a relay's."""
+
+    outgoing: Mapping[int, int]  #: all that the suspect sends goes to its relay first
+    incoming: Mapping[int, int]  #: all that it receives comes from its relay
+
+    def path(self, sender: int, receiver: int) -> tuple[int, int, int, int]:
+        """The ranks that hold a message before and after each of three legs, which may be empty."""
+        first, last = self.outgoing.get(sender, sender), self.incoming.get(receiver, receiver)
+        if first == receiver or last == sender:
+            return sender, sender, receiver, receiver
+        return sender, first, last, receiver
+
+
 class PeerLostError(ConnectionError):
     """A peer died, fell silent past the deadline, or is in another phase."""
 
@@ -136,5 +165,16 @@ class Group(Protocol):
     def exchange(self, step: int, gradient: Array) -> Array:
         """Sums the gradients into a flat buffer of its own, leaving `gradient` as it is."""
 
-    def trace(self) -> tuple[Sequence[Hop], Sequence[Copy]] | None:
-        """This worker's part in the last exchange, or None if the exchange does not say."""
+
+@runtime_checkable
+class TracedGroup(Protocol):
+    """What a `Group` adds so that a wrong sum can be traced to a chip. Or all are suspects."""
+
+    def hops(self) -> Sequence[Hop]:
+        """The sums that this worker made in the last exchange."""
+
+    def transfers(self) -> Sequence[Transfer]:
+        """This worker's messages in the last exchange, in order. Relayed ones are among them."""
+
+    def reroute(self, relays: Relays) -> None:
+        """Sends the messages of later exchanges along `relays.path`. All ranks call it alike."""

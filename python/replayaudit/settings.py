@@ -30,6 +30,9 @@ class Settings:
     honour_pin: bool = True
     #: Also checkpoint on an alarm, so that no finished step is lost.
     rescue: bool = True
+    #: On how many hosts a chip must have damaged messages before it is named. With 2, the second
+    #: fault names it, but two faulty chips can now and then frame a third. With 3 they cannot.
+    links_to_name: int = 2
     #: How long to wait for a peer on the side channel. It must be well over a step.
     deadline_s: float = 300.0
 
@@ -40,5 +43,7 @@ class Settings:
             raise ValueError(f"replay_share {self.replay_share}: give a share from 0 to 1")
         if self.on_error not in ("stop", "continue", "repair"):
             raise ValueError(f"on_error {self.on_error!r}: give stop, continue or repair")
+        if self.links_to_name not in (2, 3):
+            raise ValueError(f"links_to_name {self.links_to_name}: give 2 or 3")
         if self.checkpoint_every < 1 or self.checkpoint_keep < 0:
             raise ValueError("checkpoint_every must be at least 1, and checkpoint_keep at least 0")

@@ -29,7 +29,8 @@ class StoppedError(RuntimeError):
         #: The chips that the workers found wrong. The service has the last word.
         self.convicted = sorted(chip.name for chip in finding.convicted.values())
         found = f"replays went against {', '.join(self.convicted)}" if self.convicted else ""
-        super().__init__(found or finding.unresolved or "the step could not be repaired")
+        reason = found or finding.unresolved or finding.damaged_link
+        super().__init__(reason or "the step could not be repaired")
 
 
 class Steward:

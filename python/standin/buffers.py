@@ -9,7 +9,7 @@ from standin.config import Config
 class Buffer:
     name: str
     output: str  #: what a scenario calls it
-    stage: str  #: cast, part, gradient, hop, exchange, update, undo or checkpoint
+    stage: str  #: cast, part, gradient, hop, exchange, message, update, undo or checkpoint
     typical: bool = True  #: if not, it only resembles its output, and only `any` draws it
     #: How often the trainer reads each value before it is overwritten. With 0, the buffer is read
     #: outside the model, just after it is written, so it is never at rest.
@@ -28,6 +28,8 @@ def catalogue(config: Config) -> list[Buffer]:
         Buffer("scales", "optimizer_state", "update", typical=False, reads=2),
         Buffer("checkpoint", "checkpoint", "checkpoint"),
     ]
+    if config.chips > 1:
+        found += [Buffer("sent", "sent", "message"), Buffer("received", "received", "message")]
     if config.audit != "off":
         found += [Buffer("tally", "tally", "exchange"), Buffer("checksum", "evidence", "exchange")]
         # Only an inquest or a rejoin reads it, and they hold it to the state's fingerprint.

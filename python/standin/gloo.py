@@ -5,11 +5,13 @@ import socket
 from collections.abc import Sequence
 from datetime import timedelta
 
+import torch
 import torch.distributed as dist
 
 from replayaudit.job import Array
 from replayaudit.torch.group import GlooGroup, peers
 from standin import links
+from standin.exchange import Exchange
 from standin.injector import Injector
 
 
@@ -28,15 +30,20 @@ def connect(coordinator: links.Address, rank: int, size: int) -> None:
         dist.init_process_group("gloo", store=store, rank=rank, world_size=size, timeout=timeout)
 
 
-class Gloo(GlooGroup):
+class Gloo(Exchange):
     """Has the methods of `Butterfly`, but can form only once."""
 
     def __init__(
-        self, coordinator: links.Address, rank: int, size: int, injector: Injector | None
+        self,
+        coordinator: links.Address,
+        rank: int,
+        size: int,
+        injector: Injector | None,
+        audited: bool,
     ) -> None:
+        super().__init__(rank, size, injector, audited)
         connect(coordinator, rank, size)
-        super().__init__(links.DEADLINE_S)
-        self._injector, self._step = injector, 0
+        self._group = GlooGroup(links.DEADLINE_S)
 
     def form(self) -> None:
         """It has formed already."""
@@ -44,18 +51,23 @@ class Gloo(GlooGroup):
     def close(self) -> None:
         dist.destroy_process_group()
 
+    def gather(self, item: bytes) -> Sequence[bytes]:
+        return self._group.gather(item)
+
     def tally(self, phase: int, words: Array) -> Array:
-        return self._hit("tally", super().tally(phase, words))
+        return self._hit("tally", self._group.tally(phase, words))
 
-    def exchange(self, step: int, gradient: Array) -> Array:
-        self._step = step
-        self._hit("grad_after_evidence", gradient.reshape(-1))
-        return self._hit("reduced_grad", super().exchange(step, gradient))
+    def _swap(self, phase: int, outgoing: dict[int, Array], incoming: dict[int, Array]) -> None:
+        """Point to point, as an all-reduce would hide who summed and who passed on what."""
+        with peers():
+            requests = [
+                start(torch.from_numpy(values), peer, self._group.raw)
+                for start, messages in ((dist.irecv, incoming), (dist.isend, outgoing))
+                for peer, values in messages.items()
+                if values.size
+            ]
+            for request in filter(None, requests):
+                request.wait()
 
-    def add(self, pieces: Sequence[Array]) -> Array:
-        return self._hit("reduction_sum", super().add(pieces))
-
-    def _hit(self, output: str, array: Array) -> Array:
-        if self._injector and self._step and array.size:
-            self._injector.hit(output, self._step, array)
-        return array
+    def _connect(self, peers: set[int]) -> None:
+        """Gloo connects every rank to every other."""

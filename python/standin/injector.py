@@ -3,11 +3,12 @@
 It knows what the trainer writes and reads, and nothing of the checks.
 """
 
+import copy
 import json
 import os
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.lib.array_utils import byte_bounds
@@ -71,7 +72,7 @@ class Injector:
         self, plan_path: str | os.PathLike[str], chip: str, host: str, emit: Callable[..., object]
     ) -> None:
         self._seed, self._corruptions = load_plan(plan_path, chip)
-        self._host, self._emit = host, emit
+        self._chip, self._host, self._emit = chip, host, emit
         np.seterr(all="ignore")  # Faulty hardware gives no warning when it makes a NaN.
         self._fired = Fired(plan_path, chip)
         self._step, self._rank, self._during = 0, 0, "train"
@@ -104,7 +105,7 @@ class Injector:
             for corruption in self._corruptions
         )
         due = [c for c in self._corruptions if "train" in c.during and self._due(c, step)]
-        stages = {"cast", "part", "gradient", "hop", "exchange", "update", "undo"}
+        stages = {"cast", "part", "gradient", "hop", "exchange", "message", "update", "undo"}
         every = self._config.checkpoint_every
         if every and step % every == 0:
             stages.add("checkpoint")
@@ -130,6 +131,37 @@ class Injector:
         """Offers a buffer that was written outside the model. It may be changed in place."""
         if step == self._step and output in self._buffers:
             self.wrote(output, array, ALL)
+
+    def messages(
+        self, output: str, by_peer: dict[int, Array], swap: int, peer_counts: Sequence[int]
+    ) -> dict[int, Array]:
+        """Offers the messages that are `sent` or `received` in one swap of the step's exchange.
+
+        `peer_counts` has their number for every swap. It returns them as they go on: those received
+        are changed in place, and those sent are copied first.
+        """
+        if not (self._faults or self._remembering):
+            return by_peer
+        offered, by_peer = by_peer, dict(by_peer)
+        for fault in [fault for fault in self._faults if fault.buffer == output]:
+            wanted = min(fault.corruption.peers if output == "sent" else 1, max(peer_counts))
+            # Every message is as likely as any other, in the swaps that have enough peers.
+            swaps = [i for i, n in enumerate(peer_counts) if n >= wanted for _ in range(n)]
+            if swap < swaps[int(fault.depth * len(swaps))]:
+                continue
+            peers = fault.rng.permutation([peer for peer in by_peer if by_peer[peer].size])
+            for peer in peers[:wanted].tolist():
+                if output == "sent":
+                    by_peer[peer] = by_peer[peer].copy()
+                alike = replace(fault, rng=copy.deepcopy(fault.rng))
+                if any(each is fault for each in self._faults):
+                    self._strike(fault, output, output, by_peer[peer], (output, swap, peer))
+                    fault.rng = alike.rng
+                elif drawn := self._damage(alike, by_peer[peer], (output, swap, peer)):
+                    by_peer[peer][...] = drawn[0]
+        for peer, values in offered.items():
+            self._remember((output, swap, peer), values)
+        return by_peer
 
     def exported(self, step: int, piece: Array) -> Array:
         """The copy of a slice of the state that goes into checkpoint `step`."""
@@ -257,6 +289,8 @@ class Injector:
         if not written:
             return None
         name = written[rng.integers(len(written))].name
+        if self._buffers[name].stage == "message":  # each chip has its own messages and peers
+            rng = np.random.default_rng(seeded(self._seed, corruption.id, where, again, self._chip))
         part, depth = parts[int(rng.random() * len(parts))], rng.random()
         skip = int(
             rng.integers(_CHECK_VALUES if evidence else _TALLY_WRITES if name == "tally" else 1)
@@ -286,18 +320,20 @@ class Injector:
             at = np.flatnonzero(table != right)
             self._stuck.append(_Stuck(table, at, table[at], line))
 
-    def _strike(
-        self, fault: _Fault, output: str, name: str, values: Array, place: object, start: int = 0
-    ) -> dict[str, object] | None:
-        """`values` begin `start` elements into what was written at `place`.
-
-        Returns what it printed, or None if no bit could be changed.
-        """
+    def _damage(
+        self, fault: _Fault, values: Array, place: object, start: int = 0
+    ) -> tuple[Array, list[int]] | None:
+        """`values` begin `start` elements into what was written at `place`."""
         before = np.zeros(values.size, values.dtype)
         kept = self._before.get(place, before)[start : start + values.size]
         before[: len(kept)] = kept
-        corruption = fault.corruption
-        drawn = corruption.damage.draw(fault.rng, values, before)
+        return fault.corruption.damage.draw(fault.rng, values, before)
+
+    def _strike(
+        self, fault: _Fault, output: str, name: str, values: Array, place: object, start: int = 0
+    ) -> dict[str, object] | None:
+        """Returns what it printed, or None if no bit could be changed."""
+        corruption, drawn = fault.corruption, self._damage(fault, values, place, start)
         if drawn is None:
             return None
         self._faults = [other for other in self._faults if other is not fault]

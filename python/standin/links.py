@@ -31,9 +31,19 @@ class Links:
 
     def __init__(self, sockets: dict[int, socket.socket]) -> None:
         self._sockets = sockets
-        for each in sockets.values():
-            each.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            each.setblocking(False)
+        self._configure()
+
+    @property
+    def peers(self) -> set[int]:
+        return set(self._sockets)
+
+    def add(self, rank: int, listener: socket.socket, addresses: Mapping[int, Address]) -> None:
+        """Connects to more peers, which make the same call."""
+        try:
+            _link_up(self._sockets, rank, listener, addresses, None)
+        except (OSError, struct.error) as error:
+            raise PeerLostError(f"a relay could not be reached: {error}") from error
+        self._configure()
 
     def swap(
         self, phase: int, outgoing: Mapping[int, memoryview], incoming: Mapping[int, memoryview]
@@ -68,6 +78,11 @@ class Links:
     def close(self) -> None:
         for each in self._sockets.values():
             each.close()
+
+    def _configure(self) -> None:
+        for each in self._sockets.values():
+            each.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            each.setblocking(False)
 
     def _wait(
         self, sending: Mapping[int, object], receiving: Mapping[int, object]
@@ -121,30 +136,47 @@ def connect(
     sockets: dict[int, socket.socket] = {}
     try:
         with contextlib.ExitStack() as stack:
-            listener = socket.create_server((own_address(coordinator), 0), backlog=size)
+            listener = listen(coordinator, size)
             mine, line = stack.enter_context(listener).getsockname(), None
             if rank == 0:  # its callers are all in the backlog once this returns
                 addresses = _coordinate(coordinator, run, size, mine, neighbours)
             else:
                 addresses, line = _register(coordinator, run, rank, mine)
                 stack.enter_context(line)
-            listener.settimeout(HANDSHAKE_S)
-            for peer, (host, port) in zip(neighbours(rank), addresses, strict=True):
-                if peer < rank:
-                    sockets[peer] = dial((host, port), HANDSHAKE_S)
-                    sockets[peer].sendall(_RANK.pack(rank))
-            while len(sockets) < len(addresses):
-                if line:
-                    _await_caller(listener, line)
-                caller, _ = listener.accept()
-                caller.settimeout(HANDSHAKE_S)
-                sockets[_RANK.unpack(caller.recv(_RANK.size))[0]] = caller
+            theirs = dict(zip(neighbours(rank), addresses, strict=True))
+            _link_up(sockets, rank, listener, theirs, line)
             if line:
                 line.sendall(_LINKED)
     except (OSError, struct.error, json.JSONDecodeError) as error:
         Links(sockets).close()
         raise PeerLostError(f"the group did not form: {error}") from error
     return Links(sockets)
+
+
+def listen(coordinator: Address, backlog: int) -> socket.socket:
+    """A new port for peers to call."""
+    return socket.create_server((own_address(coordinator), 0), backlog=backlog)
+
+
+def _link_up(
+    sockets: dict[int, socket.socket],
+    rank: int,
+    listener: socket.socket,
+    addresses: Mapping[int, Address],
+    line: socket.socket | None,
+) -> None:
+    """Calls the lower ranks, and waits for the higher ones to call."""
+    listener.settimeout(HANDSHAKE_S)
+    for peer, (host, port) in addresses.items():
+        if peer < rank:
+            sockets[peer] = dial((host, port), HANDSHAKE_S)
+            sockets[peer].sendall(_RANK.pack(rank))
+    while addresses.keys() - sockets.keys():
+        if line:
+            _await_caller(listener, line)
+        caller, _ = listener.accept()
+        caller.settimeout(HANDSHAKE_S)
+        sockets[_RANK.unpack(caller.recv(_RANK.size))[0]] = caller
 
 
 def _await_caller(listener: socket.socket, line: socket.socket) -> None:

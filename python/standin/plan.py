@@ -15,7 +15,7 @@ from standin.damage import OPS, PICKS, Damage
 OUTPUTS = (
     *("input", "activation", "nonlinearity", "weight_grad", "bias_grad", "grad_after_evidence"),
     *("reduction_sum", "reduced_grad", "optimizer_state", "weights", "evidence", "tally"),
-    *("checkpoint", "checker", "any"),
+    *("checkpoint", "received", "sent", "checker", "any"),
 )
 
 WHENS = ("written", "at_rest")
@@ -33,6 +33,7 @@ class Corruption:
     buffer: str | None  #: narrows `output` to one name in buffers.py
     when: str  #: one of WHENS
     damage: Damage
+    peers: int  #: how many receivers get a damaged message that is `sent`
     steps: Collection[int]
     onset: int | None
     until: int | None
@@ -110,6 +111,7 @@ def _corruption(index: int, keys: dict[str, Any]) -> Corruption:
         buffer=keys.get("buffer"),
         when=choice("when", "written", WHENS),
         damage=Damage(op, list(bits), max(1, int(keys.get("elements") or 1)), pick),
+        peers=max(1, int(keys.get("peers") or 1)),
         steps=frozenset(keys.get("steps") or ()),
         onset=keys.get("onset") or None,
         until=keys.get("until") or None,

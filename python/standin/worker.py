@@ -102,6 +102,7 @@ class Seat:
             checkpoint_keep=config.checkpoint_keep,
             honour_pin=config.retention == "honour_pin",
             rescue=config.rescue,
+            links_to_name=config.links_to_name,
         )
 
 
@@ -113,13 +114,16 @@ class Worker(Seat):
         name, faults = self.chip.name, host.faults
         injector = Injector(faults, name, host.name, self.injected) if faults else None
         self._model = Model(config, RunFolder(config.folder).key(), injector)
+        audited = config.audit != "off"
         self._group: Butterfly | Gloo
         if config.exchange == "torch":
             from standin import gloo  # PyTorch is optional
 
-            self._group = gloo.Gloo(host.coordinator, self.rank, config.chips, injector)
+            self._group = gloo.Gloo(host.coordinator, self.rank, config.chips, injector, audited)
         else:
-            self._group = Butterfly(host.coordinator, config.id, self.rank, config.chips, injector)
+            self._group = Butterfly(
+                host.coordinator, config.id, self.rank, config.chips, injector, audited
+            )
         self._trainer: Audit | Unaudited
         if config.audit == "off":
             self._trainer = Unaudited(self._model, config, host.resume, self.tell)

@@ -8,6 +8,7 @@ const CASES_SHOWN = 50;
 const WORK = {
   micro_batch: "micro-batch",
   gradient: "gradient",
+  message: "message in the exchange",
   hop: "sum in the exchange",
   copy: "copy of the exchanged sum",
   update: "update",

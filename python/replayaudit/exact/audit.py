@@ -119,7 +119,7 @@ class Audit:
         holds = joining.holding(self._origin, held) if intact else None
         parts = group, board, self._spool, chip, settings, self._observer
         formed, holders = joining.form_crew(*parts, held, holds, job.assignment(1, 0))
-        crew = ExactCrew.of(formed, job)
+        crew = ExactCrew.of(formed, job, settings.links_to_name)
         share_state(crew, holders)
         crew.named.update(crew.lineage.convicted)
         crew.note_replay_share(self._sampling.share)

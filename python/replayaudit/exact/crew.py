@@ -8,6 +8,7 @@ import numpy as np
 from replayaudit.crew import Crew
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Lineage, Work
+from replayaudit.exact.links import AccusedLinks
 from replayaudit.job import Array, Job, PeerLostError
 from replayaudit.joining import Holding
 
@@ -15,10 +16,12 @@ from replayaudit.joining import Holding
 @dataclass(slots=True, kw_only=True)
 class ExactCrew(Crew):
     job: Job
+    links: AccusedLinks
 
     @classmethod
-    def of(cls, crew: Crew, job: Job) -> "ExactCrew":
-        return cls(job=job, **{each.name: getattr(crew, each.name) for each in fields(crew)})
+    def of(cls, crew: Crew, job: Job, links_to_name: int) -> "ExactCrew":
+        shared = {each.name: getattr(crew, each.name) for each in fields(crew)}
+        return cls(job=job, links=AccusedLinks.load(crew, links_to_name), **shared)
 
     def gradient_work(self, rank: int, part: int | None = None) -> Work:
         """One micro-batch of `rank` in this step, or all of them."""

@@ -1,4 +1,4 @@
-"""The inquest of an exact job: which gradients, hops, copies and updates are in dispute?"""
+"""The inquest of an exact job: which gradients, hops, copies, links and updates are in dispute?"""
 
 from collections.abc import Callable, Sequence
 
@@ -8,6 +8,7 @@ from replayaudit.court import announce_replay
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
 from replayaudit.exact.crew import ExactCrew
+from replayaudit.exact.messages import Messages
 from replayaudit.exact.replaying import ExactCourt, hop_outcome
 from replayaudit.inquest import (
     MAX_DISSENTERS,
@@ -17,8 +18,8 @@ from replayaudit.inquest import (
     majority_of,
     raise_alarm,
 )
-from replayaudit.job import PRIME, Array, Gradient, Outcome
-from replayaudit.ruling import Ruling
+from replayaudit.job import PRIME, Array, Gradient, Hop, Outcome, TracedGroup
+from replayaudit.ruling import Ruling, rule
 
 
 def own_alarm(crew: ExactCrew, gradient: Gradient) -> Claim:
@@ -42,7 +43,6 @@ class ExactInquest(Inquest):
         self.reference = 0
         self._wrong_gradients: set[int] = set()  # by rank
         self._whole_rulings: dict[int, Ruling] = {}
-        self._dissenters: list[Chip] = []
 
     def into_gradients(
         self,
@@ -53,16 +53,24 @@ class ExactInquest(Inquest):
         claimed_checksum: int,
         sum_is_right: bool,
     ) -> None:
-        """Examines every gradient, sampled replay, hop and copy. Several may be wrong at once."""
-        mine = [
+        """Examines every gradient, sampled replay, hop, copy and link. Several may be wrong."""
+        crew, group = self._crew, self._crew.group
+        transfers = group.transfers() if isinstance(group, TracedGroup) else []
+        messages = Messages(crew, [] if sum_is_right else transfers)
+        in_total = [each for each in messages.changed if np.may_share_memory(each.values, total)]
+        own = [
             *self._own_gradient(gradient),
             *self._own_hops(),
-            *self._sample(gradient, sampled, sum_is_right),
+            *self._own_relaying(messages, total),
         ]
+        mine = [*own, *self._sample(gradient, sampled, sum_is_right)]
         mine += [claim for claim in reopened if self._can_reopen(claim)]
         for claims in self._court.sittings(mine):
             self._hear(self._worth_hearing(claims))
-        self._copies(total, claimed_checksum, reopened)
+        self._copies(total, claimed_checksum, reopened, changed=bool(in_total))
+        if not sum_is_right:
+            for case in messages.accuse_links(own_fault=bool(own or messages.changed)):
+                self._record_link(case)
 
     def preserve(self, gradient: Gradient) -> None:
         """For an exchange that broke off: raises the alarms that its tally would have led to."""
@@ -74,8 +82,8 @@ class ExactInquest(Inquest):
         self._vote(mine, self._panel(mine)[0])
 
     def blame_exchange(self) -> None:
-        note = "the exchanged sum is wrong, and no hop or copy can be singled out"
-        self._record_untraced(note, self._dissenters)
+        note = "the exchanged sum is wrong, and no hop, copy or link can be singled out"
+        self._record_untraced(note, [])
 
     def right_gradient(self, own: Gradient) -> tuple[Array, int] | None:
         """This rank's gradient and checksum: its witnesses' if its own was wrong.
@@ -141,8 +149,7 @@ class ExactInquest(Inquest):
     def _own_hops(self) -> list[Claim]:
         """A hop answers only for what it received, so a chip that was fed a bad value is safe."""
         crew, claims = self._crew, []
-        hops, _ = crew.group.trace() or ([], [])
-        for part, hop in enumerate(hops):
+        for part, hop in enumerate(self._hops()):
             outcome = hop_outcome(crew, hop.received, hop.sent)
             if outcome.checks == Claim.failed:
                 inputs = self._court.offer_hop(part, hop.received)
@@ -150,46 +157,69 @@ class ExactInquest(Inquest):
                 raise_alarm(crew, claims[-1])
         return claims
 
+    def _own_relaying(self, messages: Messages, total: Array) -> list[Claim]:
+        """A message that changed while this worker relayed it is a wrong hop with one input."""
+        crew, claims = self._crew, []
+        relayed = (each for each in messages.changed if not np.may_share_memory(each.values, total))
+        for part, arrival in enumerate(relayed, len(self._hops())):
+            received = [np.frombuffer(messages.resent(arrival), total.dtype)]
+            work = crew.work(Work.hop, self._court.offer_hop(part, received), crew.rank, part)
+            claims.append(crew.claim(work, hop_outcome(crew, received, arrival.values)))
+        return [claim for claim in claims if claim.checks == Claim.failed]
+
+    def _hops(self) -> Sequence[Hop]:
+        group = self._crew.group
+        return group.hops() if isinstance(group, TracedGroup) else []
+
+    def _record_link(self, case: Hearing) -> None:
+        """Closes the case of a damaged message, and adds it to the finding."""
+        crew, finding, link = self._crew, self.finding, case.links[0]
+        finding.spoiled = True
+        finding.damaged_link = (
+            f"a message from {link.sender.name} reached {link.receiver.name} damaged"
+        )
+        if crew.roster.host_count < 3:
+            finding.unresolved = case.note = "too few hosts to be witnesses"
+        if any(is_old_news(crew, [end]) for end in (link.sender, link.receiver)):
+            return
+        if chip := crew.links.blamed(crew, case):
+            arrived = Claim(work=case.work, chip=chip, fingerprint=link.arrived)
+            ruling = rule([arrived, *case.claims], crew.named)
+            if arrived in ruling.convicted and ruling.right[0].fingerprint == link.sent:
+                finding.convicted[chip.serial] = chip
+        self._court.close(case)
+
     def _can_reopen(self, claim: Claim) -> bool:
         """The rank whose work it was brings it up, if it has just had the same inputs again."""
         crew, work = self._crew, claim.work
         if work.rank != crew.rank or work.kind != Work.hop:
             return work.rank == crew.rank and work.inputs == crew.gradient_work(work.rank).inputs
-        hops, _ = crew.group.trace() or ([], [])
-        again = hops[work.part : work.part + 1]
+        again = self._hops()[work.part : work.part + 1]
         return any(self._court.offer_hop(work.part, h.received).hex() == work.inputs for h in again)
 
-    def _copies(self, total: Array, claimed_checksum: int, reopened: Sequence[Claim]) -> None:
+    def _copies(
+        self, total: Array, claimed_checksum: int, reopened: Sequence[Claim], changed: bool
+    ) -> None:
+        """A chip answers for its copy of the total only if part of it `changed` after arriving."""
         crew = self._crew
-        crew.board.post(f"total/{crew.step}", total)
         work = crew.work(Work.copy, digest(crew.lineage.state, claimed_checksum))
         checksum = crew.job.checksum(total)
         mine = crew.claim(work, Outcome(digest(total), checksum, Claim.unchecked))
         self._vote_again(mine, crew.roster.spread, reopened)
         panel, majority = self._panel(mine)
+        # A chip that passes its copy on can mislead most of the panel, but not the checksum.
+        if right := [c for c in panel if int(c.result, 16) == claimed_checksum % PRIME]:
+            majority = majority_of(right)
         dissents = mine.fingerprint != majority.fingerprint
         # A failed copy can be convicted in a later job, so one host's word must not make it one.
         outvoted = dissents and len(set(hosts_behind(majority, panel))) > 1
-        if outvoted and checksum != claimed_checksum % PRIME and self._damaged_own_copy(total):
+        if outvoted and checksum != claimed_checksum % PRIME and changed:
             mine.checks = Claim.failed
             raise_alarm(crew, mine)
         dissenters = self._court.collect([mine] if dissents else [])
-        self._dissenters = [claim.chip for claim in dissenters]
         if accused := [claim for claim in dissenters if claim.checks == Claim.failed]:
             witnesses = [claim for claim in panel if claim.fingerprint == majority.fingerprint]
             self._hear_replicas([*accused[:MAX_DISSENTERS], *witnesses])
-
-    def _damaged_own_copy(self, total: Array) -> bool:
-        """Whether some stretch differs from the majority's although its source's does not."""
-        crew, size = self._crew, total.itemsize
-        _, copies = crew.group.trace() or ([], [])
-        for copy in copies:
-            stretch = (f"total/{crew.step}", copy.start * size, copy.stop * size)
-            right = crew.board.fetch(self.reference, *stretch)
-            mine = total[copy.start : copy.stop].tobytes()
-            if mine != right and crew.board.fetch(copy.source, *stretch) == right:
-                return True
-        return False
 
     def _panel(self, mine: Claim) -> tuple[list[Claim], Claim]:
         """The panel's claims, and the majority's among them."""

@@ -52,6 +52,7 @@ class Stepper:
         """A sound step waits for its peers once, at the tally, when all its work is done."""
         crew, job, step = self.crew, self.crew.job, self.crew.step
         crew.board.turn_page()
+        crew.links.arrange_relays(crew)
         gradient = job.gradient(step, crew.rank)
         whole, failed = gradient.whole, gradient.whole.checks == Claim.failed
         crew.spool.note(f"{crew.lineage.attempt} {step} {crew.rank} {whole.fingerprint.hex()}\n")

@@ -1,0 +1,155 @@
+package judge
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// A message that left as one thing and arrived as another accuses a link. Its hearing carries that
+// link first, and then the other accused links around it. So a case needs no earlier record: it does
+// not matter in what order hearings arrive, whether the first was lost, or which node saw it.
+
+// role is one end of a link.
+type role int
+
+const (
+	sender role = iota
+	receiver
+)
+
+func (r role) other() role { return 1 - r }
+
+func (r role) of(l *pb.Link) *pb.Chip { return [...]*pb.Chip{l.Sender, l.Receiver}[r] }
+
+// relayChosen says when the far end was chosen as this end's relay. It is nil if it was not.
+func (r role) relayChosen(l *pb.Link) *pb.Point {
+	return [...]*pb.Point{l.ReceiverChosen, l.SenderChosen}[r]
+}
+
+// farHosts counts the hosts at the other end of a chip's links in one role.
+func (r role) farHosts(chip *pb.Chip, links []*pb.Link) int {
+	hosts := map[string]bool{}
+	for _, l := range links {
+		if keyOfChip(r.of(l)) == keyOfChip(chip) {
+			hosts[r.other().of(l).Host] = true
+		}
+	}
+	return len(hosts)
+}
+
+// firstAccusation returns the newest earlier link that, with links[0], singles out this end of
+// links[0], or nil. The far end of links[0] must be a relay that was chosen after that link was
+// accused, and on another host than that link's far end. Both far ends must be accused on fewer
+// hosts than this end is, or they might be the faulty ones.
+func (r role) firstAccusation(links []*pb.Link) (first *pb.Link) {
+	second := links[0]
+	chip, relay, chosen := r.of(second), r.other().of(second), r.relayChosen(second)
+	spread := r.farHosts(chip, links)
+	against := func(l *pb.Link) bool {
+		return keyOfChip(r.of(l)) == keyOfChip(chip) && spread > r.other().farHosts(r.other().of(l), links)
+	}
+	if chosen == nil || pointOf(chosen).compare(pointOf(second.At)) >= 0 || relay.Host == chip.Host || !against(second) {
+		return nil
+	}
+	for _, l := range links[1:] {
+		newer := first == nil || pointOf(l.At).compare(pointOf(first.At)) > 0
+		if newer && pointOf(l.At).compare(pointOf(chosen)) <= 0 && r.other().of(l).Host != relay.Host && against(l) {
+			first = l
+		}
+	}
+	return first
+}
+
+// linkConviction is what convicts one end of a link.
+type linkConviction struct {
+	// accused is the claim that the end is held to: what arrived.
+	accused   *pb.Claim
+	witnesses []*pb.Claim
+	first     *pb.Link
+	// links leaves out those that another named chip explains.
+	links []*pb.Link
+}
+
+// convictEnd applies the link rule to a closed case. It returns nil if neither end can be named.
+func convictEnd(c *pb.Case, named, barred func(*pb.Chip) bool) *linkConviction {
+	for _, r := range []role{sender, receiver} {
+		link := c.Links[0]
+		chip := r.of(link)
+		explains := func(end *pb.Chip) bool { return keyOfChip(end) != keyOfChip(chip) && named(end) }
+		links := slices.DeleteFunc(slices.Clone(c.Links), func(l *pb.Link) bool { return explains(l.Sender) || explains(l.Receiver) })
+		if len(links) == 0 || links[0] != link {
+			continue
+		}
+		accused := &pb.Claim{Work: c.Work, Chip: chip, Fingerprint: link.Arrived}
+		first, witnesses := r.firstAccusation(links), newBench(c).outvote(accused, c.Heard, barred)
+		if first != nil && witnesses != nil && witnesses[0].Fingerprint == link.Sent {
+			return &linkConviction{accused, witnesses, first, links}
+		}
+	}
+	return nil
+}
+
+// tryLink is try for a message.
+func (j *Judge) tryLink(c *pb.Case) (findings []*pb.Entry) {
+	if len(c.Links) == 0 {
+		return nil // Its hearing is still to come.
+	}
+	found := convictEnd(c, j.barred, j.barred)
+	if found == nil {
+		if link := c.Links[0]; c.Outcome == pb.Case_open {
+			c.Outcome, c.Reason = pb.Case_unresolved, fmt.Sprintf(
+				"a message from %s reached %s damaged; it takes a fault on another link to tell which is faulty",
+				link.Sender.Name, link.Receiver.Name)
+		}
+		return nil
+	}
+	c.Outcome, c.Reason = pb.Case_convicted, ""
+	// After a repair, both faults must be new.
+	firstFault := &pb.Claim{Chip: found.accused.Chip, Work: &pb.Work{Attempt: found.first.At.Attempt, Step: found.first.At.Step}}
+	if follows, ok := j.mayName(firstFault); ok {
+		findings = append(findings, &pb.Entry{Body: &pb.Entry_Verdict{Verdict: found.verdict(j.run, follows, c)}})
+	}
+	return findings
+}
+
+func (found *linkConviction) verdict(run, follows string, c *pb.Case) *pb.Verdict {
+	v := newVerdict(run, follows, found.accused, found.witnesses, c.Heard, c.ClosedBy)
+	v.Links = found.links
+	return v
+}
+
+// cleared reports whether a case is about a link, one end of which this run has named.
+func (j *Judge) cleared(c *pb.Case) bool {
+	return c.Outcome == pb.Case_unresolved && len(c.Links) > 0 && slices.ContainsFunc(endsOf(c.Links[:1]), func(end *pb.Chip) bool {
+		n := j.named[keyOfChip(end)]
+		return n != nil && (!n.repaired || pointOf(c.Work).compare(j.lastBeforeRepair(n)) <= 0)
+	})
+}
+
+func endsOf(links []*pb.Link) (ends []*pb.Chip) {
+	for _, l := range links {
+		ends = append(ends, l.Sender, l.Receiver)
+	}
+	return ends
+}
+
+func validateLinks(h *pb.Hearing) error {
+	if (h.Work.Kind == pb.Work_message) != (len(h.Links) > 0) || len(h.Links) > maxHearingClaims {
+		return fmt.Errorf("the hearing of a message, and no other, must have 1 to %d links", maxHearingClaims)
+	}
+	for i, l := range h.Links {
+		if l.Sent == "" || l.Arrived == "" || l.Sent == l.Arrived || l.At.GetAttempt() == 0 {
+			return errors.New("a link needs an attempt, and two fingerprints that differ")
+		}
+		if i == 0 && (pointOf(l.At) != pointOf(h.Work) || l.Sent != h.Work.Inputs) {
+			return errors.New("a hearing's first link must be that of its work")
+		}
+		if err := errors.Join(validateChip(l.Sender), validateChip(l.Receiver), short("a fingerprint", l.Sent, l.Arrived)); err != nil {
+			return fmt.Errorf("link: %w", err)
+		}
+	}
+	return nil
+}

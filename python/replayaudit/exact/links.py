@@ -1,0 +1,197 @@
+"""Links that damaged a message of the exchange, and how their ends are told apart.
+
+When a message leaves as one thing and arrives as another, either the sender or the receiver is
+faulty, and that one message cannot say which. So each end gets a relay on another host: all that
+the sender sends, and all that the receiver receives, then passes through its relay. The next fault
+of the faulty end falls on the link to its relay, and names it. See docs/protocol.md.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable, Sequence
+
+from replayaudit.crew import Crew
+from replayaudit.digest import draw
+from replayaudit.evidence_pb2 import Chip, Hearing, Link, Point
+from replayaudit.job import Relays, TracedGroup
+
+#: A relay slows every exchange. A fault that stays away for this long is rarer than we promise
+#: to name, so its link is forgotten.
+REMEMBERED_STEPS = 20_000
+MAX_LINKS = 4096
+#: The judge takes no more in one hearing.
+MAX_HEARD_LINKS = 512
+CANDIDATES = 64
+
+SENDER, RECEIVER = range(2)
+
+
+def _end(link: Link, role: int) -> Chip:
+    return link.receiver if role == RECEIVER else link.sender
+
+
+def _order(point: Point) -> tuple[int, int]:
+    return point.attempt, point.step
+
+
+def _far_hosts(links: Iterable[Link]) -> dict[tuple[str, int], set[str]]:
+    """For each serial and role, the hosts at the other end of its links."""
+    hosts = defaultdict(set)
+    for link in links:
+        for role in SENDER, RECEIVER:
+            hosts[_end(link, role).serial, role].add(_end(link, 1 - role).host)
+    return hosts
+
+
+def singled_out(links: Sequence[Link], named: Collection[str], hosts: int = 2) -> Chip | None:
+    """The end of `links[0]` that is to blame, if the links show it. The judge has the same rule.
+
+    The far end must be a relay that was chosen after an earlier link of the chip, to yet another
+    host, was accused. Both far ends must be accused on fewer hosts than the chip is, or they might
+    be the faulty ones. A link to a named chip is explained, and counts against nobody else.
+    `hosts` is on how many the chip must be accused. The judge asks for two.
+    """
+    link = links[0]
+    for role, field in (SENDER, "receiver_chosen"), (RECEIVER, "sender_chosen"):
+        chip, relay = _end(link, role), _end(link, 1 - role)
+        unexplained = [
+            each
+            for each in links
+            if all(end == chip or end.serial not in named for end in (each.sender, each.receiver))
+        ]
+        far = _far_hosts(unexplained)
+        against = [
+            each
+            for each in unexplained
+            if _end(each, role) == chip
+            and len(far[chip.serial, role]) >= hosts
+            and len(far[chip.serial, role]) > len(far[_end(each, 1 - role).serial, 1 - role])
+        ]
+        chosen = _order(getattr(link, field))
+        if relay.host != chip.host and link in against and chosen < _order(link.at):
+            earlier = (each for each in against if _order(each.at) <= chosen)
+            if any(_end(each, 1 - role).host != relay.host for each in earlier):
+                return chip
+    return None
+
+
+class AccusedLinks:
+    """The same on every worker, which all make the same calls. The run's folder keeps them."""
+
+    def __init__(self, links: Iterable[Link], links_to_name: int) -> None:
+        self._links_to_name = links_to_name
+        self._links = list(links)  # oldest first
+        self._relays = Relays({}, {})
+        self._chosen = Point()
+        # Relays are chosen again when a chip is named, or from this step on.
+        self._named_count = self._choose_at_step = 0
+
+    @classmethod
+    def load(cls, crew: Crew, links_to_name: int) -> "AccusedLinks":
+        saved = Hearing(links=crew.folder.accused_links() if crew.rank == 0 else [])
+        links = Hearing.FromString(crew.board.meet(saved.SerializeToString())).links
+        return cls(links, min(links_to_name, max(2, crew.roster.host_count - 1)))
+
+    def arrange_relays(self, crew: Crew) -> None:
+        """Call it before each exchange. It does nothing unless something has changed."""
+        if crew.step < self._choose_at_step and len(crew.named) == self._named_count:
+            return
+        self._keep(crew, [x for x in self._links if crew.step <= x.at.step + REMEMBERED_STEPS])
+        oldest = min((link.at.step for link in self._links), default=crew.step)
+        self._named_count, self._choose_at_step = len(crew.named), oldest + REMEMBERED_STEPS + 1
+        self._relays = self._choose_relays(crew)
+        self._chosen = Point(attempt=crew.lineage.attempt, step=crew.lineage.step)
+        if isinstance(crew.group, TracedGroup):
+            crew.group.reroute(self._relays)
+
+    def link(self, crew: Crew, sender: int, sent: bytes, arrived: bytes) -> Link:
+        """The record of a message that has just reached this worker damaged."""
+        relays = self._relays
+        return Link(
+            at=Point(attempt=crew.lineage.attempt, step=crew.step),
+            sender=crew.roster.chips[sender],
+            receiver=crew.chip,
+            sent=sent.hex(),
+            arrived=arrived.hex(),
+            receiver_chosen=self._chosen if relays.outgoing.get(sender) == crew.rank else None,
+            sender_chosen=self._chosen if relays.incoming.get(crew.rank) == sender else None,
+        )
+
+    def accuse(self, crew: Crew, links: Sequence[Link]) -> None:
+        """Keeps each link's newest record, and of a named chip's older links only a few."""
+        newest: dict[tuple[str, str], Link] = {}
+        counts: Counter[str] = Counter()
+        for link in reversed(links):
+            newest.setdefault((link.sender.serial, link.receiver.serial), link)
+        for link in reversed(self._links):
+            pair = link.sender.serial, link.receiver.serial
+            counts.update(serial for serial in pair if serial in crew.named)
+            if all(counts[serial] <= 2 for serial in pair):
+                newest.setdefault(pair, link)
+        self._keep(crew, list(reversed(newest.values()))[-MAX_LINKS:])
+        self._choose_at_step = 0
+
+    def around(self, link: Link) -> list[Link]:
+        """`link`, and all others that bear on its ends. If those are too many, none."""
+        near = [link]
+        for _ in range(2):
+            ends = {(_end(x, role).serial, role) for x in near for role in (SENDER, RECEIVER)}
+            near = [
+                each
+                for each in self._links
+                if (each.sender.serial, SENDER) in ends or (each.receiver.serial, RECEIVER) in ends
+            ]
+        others = [each for each in near if each != link]
+        return [link, *others] if len(others) < MAX_HEARD_LINKS else [link]
+
+    def blamed(self, crew: Crew, case: Hearing) -> Chip | None:
+        """The end of a case's link that witnesses should be called against, if either."""
+        return singled_out(case.links, crew.named, self._links_to_name)
+
+    def _keep(self, crew: Crew, links: list[Link]) -> None:
+        if crew.rank == 0 and links != self._links:
+            crew.folder.keep_accused_links(links)
+        self._links = links
+
+    def _suspects(self, named: Collection[str]) -> list[tuple[str, int]]:
+        """Serial and role of the end of each link that is the likelier to be faulty, or of both."""
+        far = _far_hosts(
+            x
+            for x in self._links
+            if x.sender.serial not in named and x.receiver.serial not in named
+        )
+        suspects = []
+        for link in self._links:
+            ends = [(_end(link, role).serial, role) for role in (SENDER, RECEIVER)]
+            # A named chip that stays in the job keeps a relay, in case the service missed its case.
+            most = max(len(far[end]) for end in ends)
+            likelier = [end for end in ends if len(far[end]) == most]
+            suspects += [end for end in ends if end[0] in named] or likelier
+        return list(dict.fromkeys(suspects))
+
+    def _choose_relays(self, crew: Crew) -> Relays:
+        """Prefers chips that nothing speaks against, as a faulty relay could frame its suspect."""
+        roster, chosen = crew.roster, (dict[int, int](), dict[int, int]())
+        if not self._links or roster.host_count < 3:  # it takes three hosts to name a chip
+            return Relays(*chosen)
+        far, load = _far_hosts(self._links), Counter[int]()
+        accused_hosts = {end.host for x in self._links for end in (x.sender, x.receiver)}
+        stride = max(1, roster.host_count // CANDIDATES)
+        for serial, role in self._suspects(crew.named):
+            if (suspect := roster.rank_of.get(serial)) is None:
+                continue
+            start = draw(serial, role, crew.lineage.digest)
+            places = range(start, start + min(CANDIDATES, len(roster.spread)) * stride, stride)
+            objections = {
+                rank: (
+                    chip.serial in crew.named,
+                    chip.host in far[serial, role],
+                    len(far[chip.serial, 1 - role]),
+                    chip.host in accused_hosts,
+                    load[rank],
+                )
+                for rank in (roster.spread[place % len(roster.spread)] for place in places)
+                if (chip := roster.chips[rank]).host != roster.chips[suspect].host
+            }
+            relay = chosen[role][suspect] = min(objections, key=objections.__getitem__)
+            load[relay] += 1
+        return Relays(*chosen)

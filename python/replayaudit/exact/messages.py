@@ -1,0 +1,135 @@
+"""The messages of the last exchange, as this worker sent and received them.
+
+Only an inquest into a wrong sum looks at them. It compares each at the two ends of its link.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+from replayaudit.court import CANDIDATES, MAX_MEETING_BYTES, WITNESSES, announce_replay, merge_up_to
+from replayaudit.digest import digest, draw
+from replayaudit.evidence_pb2 import Claim, Hearing, Link, Work
+from replayaudit.exact.crew import ExactCrew
+from replayaudit.job import Array, Transfer
+
+#: Accused links that get a case of their own in one step, beside those that may name a chip.
+MAX_CASES = 64
+
+_DIGEST_BYTES = 16
+
+
+@dataclass(frozen=True, slots=True)
+class Arrival:
+    sender: int
+    number: int  #: among the messages from that sender, from 0
+    values: Array
+    fingerprint: bytes  #: the earliest that this worker took
+    changed: bool  #: its values differ from that by now, which is no fault of the link
+
+
+class Messages:
+    """Fingerprints them at once. Check their buffers afterwards, so that no change is missed."""
+
+    def __init__(self, crew: ExactCrew, transfers: Sequence[Transfer]) -> None:
+        self._crew = crew
+        self._sent: dict[int, list[bytes]] = defaultdict(list)
+        self._received: dict[int, list[Arrival]] = defaultdict(list)
+        for transfer in transfers:
+            for peer, values in transfer.sent.items():
+                crew.board.post(self._key(peer, len(self._sent[peer])), values)
+                self._sent[peer].append(digest(values))
+            for peer, values in transfer.received.items():
+                now, earlier = digest(values), self._received[peer]
+                first = transfer.fingerprints.get(peer, now)
+                earlier.append(Arrival(peer, len(earlier), values, first, first != now))
+
+    @property
+    def changed(self) -> list[Arrival]:
+        """Those that this worker has damaged since they arrived."""
+        return [each for arrivals in self._received.values() for each in arrivals if each.changed]
+
+    def resent(self, arrival: Arrival) -> bytes:
+        """The sender's copy of a message."""
+        return self._crew.board.fetch(arrival.sender, self._key(self._crew.rank, arrival.number))
+
+    def accuse_links(self, own_fault: bool) -> list[Hearing]:
+        """Returns a case for each link that damaged a message. Every worker gets the same.
+
+        A worker that has found a fault in its own buffers says so with `own_fault`. Its word on
+        what it sent and received is then worth nothing, and is held against no peer.
+        """
+        crew = self._crew
+        mine = Hearing(links=self._damaged(own_fault)).SerializeToString()
+        found = Hearing.FromString(crew.board.meet(mine, merge_up_to(MAX_MEETING_BYTES)))
+        if not found.links:
+            return []
+        crew.links.accuse(crew, found.links)
+        on_relays = [self._case(link) for link in found.links if _is_on_relay(link)]
+        others = [link for link in found.links if not _is_on_relay(link)]
+        # If some went unheard, a relay's other links may be among them, so none may name a chip.
+        if telling := [c for c in on_relays if not found.note and crew.links.blamed(crew, c)]:
+            self._replay(telling)
+        return on_relays + [self._case(link) for link in others[:MAX_CASES]]
+
+    def _damaged(self, own_fault: bool) -> list[Link]:
+        crew, links = self._crew, []
+        for peer, fingerprints in self._sent.items():
+            crew.board.post(self._key(peer, "all"), b"" if own_fault else b"".join(fingerprints))
+        for peer, arrivals in {} if own_fault else self._received.items():
+            sent = self._fingerprints(peer, crew.rank)
+            pairs = zip(sent, (each.fingerprint for each in arrivals), strict=False)
+            if wrong := next((pair for pair in pairs if pair[0] != pair[1]), None):
+                links.append(crew.links.link(crew, peer, *wrong))
+        return links
+
+    def _case(self, link: Link) -> Hearing:
+        crew, ends = self._crew, [link.sender, link.receiver]
+        sender, receiver = (crew.roster.rank_of[end.serial] for end in ends)
+        work = crew.work(Work.message, bytes.fromhex(link.sent), sender, receiver)
+        return Hearing(work=work, links=crew.links.around(link), suspects=ends)
+
+    def _replay(self, cases: Sequence[Hearing]) -> None:
+        """Witnesses have the sender send the message again, and claim what reached them."""
+        crew, mine = self._crew, []
+        for case in cases:
+            if crew.rank in self._witnesses(case.links[0]):
+                work, ends = case.work, case.suspects
+                crew.tell("replay_started", of=ends[0].name)
+                number = self._fingerprints(work.rank, work.part).index(bytes.fromhex(work.inputs))
+                found = digest(crew.board.fetch(work.rank, self._key(work.part, number))).hex()
+                mine.append(Claim(work=work, chip=crew.chip, replay=True, fingerprint=found))
+                announce_replay(crew, work, ends)
+        item = Hearing(claims=mine).SerializeToString()
+        claims = Hearing.FromString(crew.board.meet(item)).claims
+        for case in cases:
+            case.claims.extend(claim for claim in claims if claim.work == case.work)
+
+    def _witnesses(self, link: Link) -> list[int]:
+        """One from each of a few hosts. The link's own hosts serve only if others are few."""
+        roster, named = self._crew.roster, self._crew.named
+        start, ends = draw(link.sent), (link.sender, link.receiver)
+
+        def objections(rank: int) -> tuple[bool, ...]:
+            chip = roster.chips[rank]
+            return chip.serial in named, any(chip.host == end.host for end in ends), chip in ends
+
+        def drawn() -> Iterator[int]:
+            for place in range(start, start + min(CANDIDATES, len(roster.spread))):
+                yield roster.spread[place % len(roster.spread)]
+
+        by_host: dict[str, int] = {}
+        for rank in sorted(drawn(), key=objections):
+            by_host.setdefault(roster.chips[rank].host, rank)
+        return list(by_host.values())[:WITNESSES]
+
+    def _fingerprints(self, sender: int, receiver: int) -> list[bytes]:
+        raw = self._crew.board.fetch(sender, self._key(receiver, "all"))
+        return [raw[at : at + _DIGEST_BYTES] for at in range(0, len(raw), _DIGEST_BYTES)]
+
+    def _key(self, receiver: int, number: int | str) -> str:
+        return f"message/{self._crew.step}/{receiver}/{number}"
+
+
+def _is_on_relay(link: Link) -> bool:
+    return link.HasField("receiver_chosen") or link.HasField("sender_chosen")

@@ -1,0 +1,210 @@
+"""Faults in the messages between chips: a link is accused, and its next fault names one end."""
+
+import json
+import random
+from pathlib import Path
+
+import numpy as np
+import pytest
+from test_audit import Run, fault
+from test_exchange import on_all
+
+from replayaudit import Relays
+from replayaudit.evidence_pb2 import Work
+from replayaudit.exact import links
+from standin.exchange import Butterfly
+from standin.worker import FINISHED, STOPPED
+
+NAMES = iter(range(1 << 30))
+
+
+def judged(tmp_path, service, *faults, **job):
+    """Runs a job to its end, resuming whenever it stops. Returns it, and whom the judge named."""
+    job, resume = {"id": f"links-{next(NAMES)}", "steps": 12, **job}, None
+    for _ in range(5):
+        run = Run(tmp_path, *faults, resume=resume, **job)
+        if run.record.codes != {STOPPED} or run.record.of("stopped")[0]["convicted"]:
+            break
+        resume = Path(run.record.of("checkpoint")[-1]["path"])
+    service.catch_up(run.spools)
+    run.name = job["id"]
+    return run, service.named(job["id"])
+
+
+def accused(run):
+    heard = (h for h in run.hearings if h.work.kind == Work.message)
+    return {(h.work.step, h.links[0].sender.name, h.links[0].receiver.name) for h in heard}
+
+
+@pytest.fixture(scope="module")
+def fault_free(tmp_path_factory):
+    return Run(tmp_path_factory.mktemp("off"), audit="off", steps=12).sha256
+
+
+def damage_in_transit(monkeypatch, chooses):
+    """Goes around the injector. `chooses(group, outgoing, incoming)` gives two lists of peers."""
+    swap = Butterfly._swap
+
+    def faulty(group, phase, outgoing, incoming):
+        gradients = any(each.dtype == np.int32 for each in (outgoing | incoming).values())
+        to, of = chooses(group, outgoing, incoming) if gradients else ((), ())
+        swap(group, phase, outgoing | {peer: outgoing[peer] ^ 512 for peer in to}, incoming)
+        for peer in of:
+            incoming[peer][3] ^= 1
+
+    monkeypatch.setattr(Butterfly, "_swap", faulty)
+
+
+def test_a_sender_that_damages_three_peers_is_named_and_they_are_not(
+    tmp_path, service, monkeypatch
+):
+    def three_copies_of_its_sum(group, outgoing, _):
+        one_sum = len({id(each) for each in outgoing.values()}) == 1
+        return list(outgoing)[: 3 * (one_sum and group.rank == 5 and group._step in (6, 9))], ()
+
+    damage_in_transit(monkeypatch, three_copies_of_its_sum)
+    job = {"hosts": 8, "workers_per_host": 1, "on_named": "continue"}
+    assert judged(tmp_path, service, **job)[1] == [("h5w0", 9)]
+
+
+def test_a_bad_receive_buffer_is_named(tmp_path, service, monkeypatch):
+    struck = set()
+
+    def first_arrival(group, _, incoming):
+        due = group.rank == 5 and group._step in (6, 9) and group._step not in struck and incoming
+        return (), [struck.add(group._step) or min(incoming)] if due else ()
+
+    damage_in_transit(monkeypatch, first_arrival)
+    assert judged(tmp_path, service, on_named="continue")[1] == [("h2w1", 9)]
+
+
+@pytest.mark.parametrize("policy", ["continue", "repair", "replace_and_resume"])
+@pytest.mark.parametrize(("output", "peers"), [("received", 1), ("sent", 1), ("sent", 7)])
+def test_the_second_fault_names_the_chip(tmp_path, service, fault_free, output, peers, policy):
+    twice = fault(output, steps=[6, 9], peers=peers)
+    run, named = judged(tmp_path, service, twice, on_named=policy)
+    assert named == [("h2w1", 9)]
+    assert len(accused(run)) == peers + 1
+    clean = [name for name, grade in service.grades(run.name).items() if grade == "clean"]
+    newest = max(int(name.rpartition("-")[2]) for name in clean)
+    assert newest == {"continue": 5, "repair": 12, "replace_and_resume": 8}[policy]
+    assert policy != "repair" or run.sha256 == fault_free
+    assert "suspect" not in service.command("status", run.name).stdout
+
+
+@pytest.mark.parametrize("output", ["received", "sent"])
+def test_one_fault_names_nobody_and_lists_both_ends(tmp_path, service, fault_free, output):
+    run, named = judged(tmp_path, service, fault(output), on_named="repair")
+    [(_, *ends)] = accused(run)
+    [case] = json.loads(service.command("status", run.name, "--json").stdout)["runs"][0][
+        "unresolved"
+    ]
+    assert not named
+    assert "h2w1" in ends == [chip["name"] for chip in case["suspects"]]
+    assert run.sha256 == fault_free
+
+
+@pytest.mark.parametrize("output", ["received", "sent"])
+@pytest.mark.parametrize(("hosts", "chips"), [(3, 1), (3, 8), (16, 1)])
+def test_it_is_named_in_jobs_of_every_shape(tmp_path, service, output, hosts, chips):
+    job = {"hosts": hosts, "workers_per_host": chips, "steps": 4, "on_named": "repair"}
+    run, named = judged(tmp_path, service, fault(output, ["h1w0"], steps=[2, 3]), **job)
+    assert named == [("h1w0", 3)]
+    assert run.record.codes == {FINISHED}
+
+
+def test_with_three_links_two_bad_senders_never_frame_a_receiver(tmp_path, service, monkeypatch):
+    """The second of them is the worst that it could be: the relay that rank 0 is given."""
+    senders, reroute = [3], Butterfly.reroute
+
+    def watch(group, relays):
+        if 0 in relays.incoming and group.rank == relays.incoming[0] and len(senders) == 1:
+            senders.append(group.rank)
+        reroute(group, relays)
+
+    def to_lowest_rank(group, outgoing, _):
+        due = group.rank in senders and group._step % 4 == (3, 1)[senders.index(group.rank)]
+        return [min(outgoing)] if due and outgoing else (), ()
+
+    monkeypatch.setattr(Butterfly, "reroute", watch)
+    damage_in_transit(monkeypatch, to_lowest_rank)
+    job = {"hosts": 8, "workers_per_host": 1, "steps": 20, "links_to_name": 3}
+    run, named = judged(tmp_path, service, on_named="repair", **job)
+    assert accused(run) >= {(3, "h3w0", "h0w0"), (5, f"h{senders[1]}w0", "h0w0")}
+    assert {chip for chip, _ in named} == {f"h{rank}w0" for rank in senders}
+
+
+def test_a_second_link_that_was_not_chosen_names_nobody(tmp_path, service, monkeypatch):
+    def to_lowest_rank(group, outgoing, _):
+        due = group.rank in (3, 5) and group._step in (3, 7, 11)
+        return [min(outgoing)] if due and outgoing else (), ()
+
+    damage_in_transit(monkeypatch, to_lowest_rank)
+    run, named = judged(tmp_path, service, hosts=8, workers_per_host=1, on_named="repair")
+    assert accused(run) >= {(3, "h3w0", "h0w0"), (3, "h5w0", "h0w0")}
+    assert {chip for chip, _ in named} == {"h3w0", "h5w0"}
+
+
+@pytest.mark.parametrize("output", ["received", "sent"])
+def test_every_chip_of_a_bad_host_is_named(tmp_path, service, output):
+    both = fault(output, ["h2w0", "h2w1"], steps=[3, 5, 7, 9])
+    _, named = judged(tmp_path, service, both, on_named="repair")
+    assert {chip for chip, _ in named} == {"h2w0", "h2w1"}
+
+
+def test_a_relay_that_damages_what_it_holds_is_named_and_frames_nobody(
+    tmp_path, service, monkeypatch
+):
+    swap, held, relay = Butterfly._swap, {}, []
+
+    def faulty(group, phase, outgoing, incoming):
+        if group._step == 9 and group.rank != 5 and not relay:
+            for values in outgoing.values():
+                if any(
+                    values is each for each in held.get(group.rank, [])
+                ):  # it came from rank 5, and is passed on
+                    relay.append(f"h{group.rank // 2}w{group.rank % 2}")
+                    values[0] ^= 4
+        if group._step == 9 and 5 in incoming:
+            held.setdefault(group.rank, []).append(incoming[5])
+        swap(group, phase, outgoing, incoming)
+
+    monkeypatch.setattr(Butterfly, "_swap", faulty)
+    _, named = judged(tmp_path, service, fault("sent"), on_named="repair")
+    assert named == [(relay[0], 9)]
+
+
+def test_a_copy_that_is_damaged_after_arriving_is_named_beside_a_source_that_is_wrong_too(tmp_path):
+    both = [fault("reduced_grad", [chip], elements=200, id=chip) for chip in ("h0w0", "h2w1")]
+    assert Run(tmp_path, *both, on_named="continue").convicted == {"h0w0", "h2w1"}
+
+
+def test_a_link_is_forgotten_when_its_fault_stays_away(tmp_path, service, monkeypatch):
+    monkeypatch.setattr(links, "REMEMBERED_STEPS", 3)
+    run, named = judged(tmp_path, service, fault("sent", steps=[3, 7]), on_named="repair")
+    assert not named
+    assert [len(h.links) for h in run.hearings] == [1] * len(run.hearings)
+
+
+@pytest.mark.parametrize("size", [3, 12, 18])
+def test_relays_change_no_sum_and_are_the_only_peers_of_their_suspects(size):
+    rng = random.Random(size)
+    gradients = np.random.default_rng(size).integers(-(2**20), 2**20, (size, 1001), np.int32)
+
+    def drawn():
+        return {
+            rank: rng.choice([r for r in range(size) if r != rank])
+            for rank in rng.sample(range(size), 3)
+        }
+
+    routes = [*(Relays(drawn(), drawn()) for _ in range(5)), Relays({0: 2}, {1: 2})]
+
+    def work(group):
+        for relays in routes:
+            group.reroute(relays)
+            assert (group.exchange(1, gradients[group.rank]) == gradients.sum(0)).all()
+        transfers = group.transfers()
+        return {p for t in transfers for p in t.sent}, {p for t in transfers for p in t.received}
+
+    peers = on_all(size, work)
+    assert peers[0][0] == peers[1][1] == {2}
