@@ -1,7 +1,7 @@
 PYTHON ?= python3
 export PATH := $(CURDIR)/.venv/bin:$(PATH)
 
-NATIVE := go.mod go.sum $(wildcard python/*/*.[ch] python/*/*/*.[ch]) \
+NATIVE := go.mod go.sum $(shell find python -name '*.[ch]') \
 	$(shell find cmd internal -type f -not -name '*_test.go' -not -path '*/testdata/*')
 
 .PHONY: all torch test lint test-python test-go demo proto lock clean

@@ -1,0 +1,1 @@
+"""Checks each call of a training step while it runs."""

@@ -1,0 +1,233 @@
+"""Does matrix products, and holds them to checksums before they are rounded.
+
+`multiply` is called from inside a dispatch mode, in place of the operator. The product itself
+reaches the modes beneath, and the check's own arithmetic does not. docs/products.md has the method.
+"""
+
+import functools
+import os
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
+
+import torch
+from torch import Tensor
+
+from replayaudit.torch.check.products import native, plain, sums
+from replayaudit.torch.check.products.terms import (
+    NARROW,
+    OPERATORS,
+    Terms,
+    arithmetic,
+    aten,
+    terms_of,
+)
+
+__all__ = ["Product", "arithmetic", "check_only", "multiply"]
+
+#: A product with fewer operations than this, or with a shorter side, is cheaper to do again.
+_LEAST_ARITHMETIC, _SHORTEST_SIDE = 1 << 21, 16
+#: Up to this inner size, no sum of an int8 product overflows 32 bits.
+_LONGEST_EXACT = 1 << 16
+_DIGEST = (1 << 63) - 1
+_PLAIN_TYPES = (Tensor, torch.nn.Parameter)
+_overlaps = torch._C._is_alias_of  # type: ignore[attr-defined]
+_unwatched = torch._C._DisableTorchDispatch
+
+#: An int on a CPU, and elsewhere a 0-d int64 tensor that is still on the device.
+Number = int | Tensor
+
+
+class Product(NamedTuple):
+    #: What the operator would have returned.
+    result: Tensor
+    #: Returns (wrong, evidence). `wrong` covers `result` as it is in memory at that call, which
+    #: must come before the operands change. `evidence` is a 63-bit digest of the unrounded sums,
+    #: or 0 if the result is all that there was.
+    check: Callable[[], tuple[Number, Number]]
+    #: The error that can hide, as a share of a typical value.
+    tolerance: float | Tensor = 0.0
+
+
+def multiply(
+    func: Any, args: Sequence[Any], kwargs: dict[str, Any], *, wide: bool
+) -> Product | None:
+    """Does `func` and prepares its check, or returns None if the caller must run it twice.
+
+    A 16-bit result is checked on its float32 sums if those round to the job's own bits, or if
+    `wide` allows the bits to change. Otherwise it is checked as it is, far less tightly.
+    """
+    if func not in OPERATORS:
+        return None
+    for each in (*args, *kwargs.values()):
+        if isinstance(each, Tensor) and (type(each) not in _PLAIN_TYPES or not _is_dense(each)):
+            return None
+    packet = OPERATORS[func][0]
+    if packet is aten._int_mm:
+        return _exact(func, args, kwargs)
+    if packet is aten._grouped_mm:
+        return _grouped(*args, wide=wide, **kwargs)
+    if arithmetic(func, args) < _LEAST_ARITHMETIC or not (terms := terms_of(func, args, kwargs)):
+        return None
+    out = kwargs.get("out")
+    if min(terms.a.shape[-2], *terms.b.shape[-2:]) < _SHORTEST_SIDE or not _fits(out, terms):
+        return None
+    if terms.dtype not in NARROW or (terms.row_scales is not None and terms.bias is not None):
+        wide = False
+    else:
+        wide = wide or sums.keeps_bits(func, args, kwargs, terms)
+    if not wide and _drops_bits(terms):
+        return None
+    return (_on_cpu if terms.a.is_cpu else _on_device)(func, args, kwargs, terms, wide)
+
+
+def check_only(func: Any, args: Sequence[Any], kwargs: dict[str, Any], result: Tensor) -> bool:
+    """Whether `result` is right for this `_int_mm`, whichever chip computed it.
+
+    Every call draws its own key. One wrong element never passes, and any wrong result passes with
+    a probability of at most 2^-32.
+    """
+    a, b = args
+    if OPERATORS[func][0] is not aten._int_mm or a.shape[1] > _LONGEST_EXACT:
+        raise ValueError(f"only _int_mm, up to an inner size of {_LONGEST_EXACT}, checks exactly")
+    fits = result.shape == (len(a), b.shape[1]) and result.dtype == torch.int32
+    return fits and not _inexact(a, b, result)
+
+
+def _is_dense(tensor: Tensor) -> bool:
+    return tensor.layout == torch.strided and not tensor.is_meta and not tensor.is_nested
+
+
+def _fits(out: Tensor | None, terms: Terms) -> bool:
+    """Whether `out` can be written row by row, and leaves the terms as they were."""
+    if out is None:
+        return True
+    laid_out = out.shape == terms.shape and out.dtype == terms.dtype and out.stride(-1) == 1
+    inputs = (each for each in (terms.a, terms.b, terms.bias) if each is not None)
+    return laid_out and not any(_overlaps(out, each) for each in inputs)
+
+
+def _drops_bits(terms: Terms) -> bool:
+    """Whether the job lets this kernel work less precisely than the limits assume."""
+    if terms.a.is_cpu:
+        precision = torch._C._get_fp32_precision_getter("mkldnn", "matmul")
+        return terms.a.dtype not in NARROW and precision not in ("none", "ieee")
+    name = {torch.bfloat16: "bf16", torch.float16: "fp16"}.get(terms.dtype)
+    setting = f"allow_{name}_reduced_precision_reduction"
+    return bool(name and getattr(torch.backends.cuda.matmul, setting))
+
+
+def _on_cpu(
+    func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Terms, wide: bool
+) -> Product | None:
+    if wide:
+        with _unwatched():
+            result = kwargs["out"] if "out" in kwargs else native.empty(terms.shape, terms.dtype)
+            result.data_ptr()  # As in any kernel, a copy-on-write tensor gets its own memory.
+            panels = sums.panels(terms)
+        outcomes = []
+        for top, panel in panels:
+            with _unwatched():
+                unrounded = native.buffer("sums", panel.shape)
+            sums.unrounded(func, args, panel, unrounded)
+            with _unwatched():
+                part = result if panel is terms else result[top : top + len(unrounded)]
+                outcomes.append(native.check(panel, unrounded, part, top))
+        wrong, undecided, evidence, stored, _ = map(sum, zip(*outcomes, strict=True))
+        tolerance = outcomes[0].tolerance
+    else:
+        result = func(*args, **kwargs)
+        with _unwatched():
+            wrong, undecided, evidence, stored, tolerance = native.check(terms, result, result)
+    if undecided and not wrong:
+        return None
+
+    def check() -> tuple[int, int]:
+        changed = (native.stored_hash(result) - stored) % (1 << 64)
+        return int(bool(wrong or changed)), evidence & _DIGEST
+
+    return Product(result, check, tolerance)
+
+
+def _on_device(
+    func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Terms, wide: bool
+) -> Product:
+    if wide:
+        with _unwatched():
+            unrounded = terms.a.new_empty(terms.shape, dtype=torch.float32)
+        sums.unrounded(func, args, terms, unrounded)
+        with _unwatched():
+            out = kwargs.get("out")
+            result = unrounded.to(terms.dtype) if out is None else out.copy_(unrounded)
+    else:
+        result = unrounded = func(*args, **kwargs)
+    with _unwatched():
+        tolerance = result.new_zeros((), dtype=torch.float64)
+
+    def check() -> tuple[Tensor, Tensor]:
+        with _unwatched():
+            wrong, evidence, found = plain.check(terms, unrounded, result)
+            tolerance.copy_(found)
+        return wrong, evidence
+
+    return Product(result, check, tolerance)
+
+
+def _grouped(
+    a: Tensor, b: Tensor, offs: Tensor | None = None, *others: Any, wide: bool, **named: Any
+) -> Product | None:
+    """On a CPU a grouped product is an `mm` for each group, in PyTorch as here."""
+    usual = not named and others in ((), (None, a.dtype)) and a.dtype == b.dtype
+    if not (usual and a.is_cpu and b.shape[-1] * b.dtype.itemsize % 16 == 0):
+        return None  # PyTorch pads other widths, and on a device the offsets are not at hand.
+    if offs is None or a.dim() + b.dim() > 5:
+        return multiply(aten.bmm.default, (a, b), {}, wide=wide) if offs is None else None
+    with _unwatched():
+        ends, shape = offs.tolist(), (a.shape[-2], b.shape[-1])
+        if any(each.dim() == 3 and len(each) != len(ends) for each in (a, b)):
+            return None
+        parts = list(enumerate(map(slice, [0, *ends], ends)))
+        result = a.new_empty((len(ends), *shape) if a.dim() == b.dim() else shape)
+        if b.dim() == 3:
+            groups = [(a[rows], b[i], result[rows]) for i, rows in parts]
+        elif a.dim() == 3:
+            groups = [(a[i], b[:, columns], result[:, columns]) for i, columns in parts]
+        else:
+            groups = [(a[:, inner], b[inner], result[i]) for i, inner in parts]
+    products = [
+        multiply(aten.mm.out, (x, y), {"out": out}, wide=wide)
+        or Product(aten.mm.out(x, y, out=out), functools.partial(_again, x, y, out))
+        for x, y, out in groups
+    ]
+
+    def check() -> tuple[int, int]:
+        found = [product.check() for product in products]
+        evidence = sum(int(each) * (2 * i + 1) for i, (_, each) in enumerate(found))
+        return int(any(wrong for wrong, _ in found)), evidence & _DIGEST
+
+    return Product(result, check, max((float(each.tolerance) for each in products), default=0))
+
+
+def _again(a: Tensor, b: Tensor, result: Tensor) -> tuple[int, int]:
+    with _unwatched():
+        second = result.new_empty_strided(result.shape, result.stride())
+    aten.mm.out(a, b, out=second)
+    with _unwatched():
+        return int(native.stored_hash(second) != native.stored_hash(result)), 0
+
+
+def _exact(func: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> Product | None:
+    a, b = args
+    if a.shape[-1] > _LONGEST_EXACT:
+        return None
+    result = func(*args, **kwargs)
+    return Product(result, lambda: (_inexact(a, b, result), 0))
+
+
+def _inexact(a: Tensor, b: Tensor, result: Tensor) -> Number:
+    """Freivalds' test modulo 2^64, with a fresh key of odd numbers."""
+    with _unwatched():
+        words = bytearray(os.urandom(8 * b.shape[1] + 8))
+        key = torch.frombuffer(words, dtype=torch.int64)[1:].to(a.device, non_blocking=True) | 1
+        project = native.project if a.is_cpu else plain.project
+        wrong = (project(a, project(b, key)) != project(result, key)).any()
+        return int(wrong) if a.is_cpu else wrong.long()

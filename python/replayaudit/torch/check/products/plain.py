@@ -1,0 +1,87 @@
+"""The checksums of checksums.c in tensor operators, for any device. Nothing here waits for one.
+
+There is no second stage, since choosing what to look at again would wait. The limit is looser.
+"""
+
+import math
+
+import torch
+from torch import Tensor
+
+from replayaudit.torch.check.products.native import ROUNDING, UNIT, checksums_in
+from replayaudit.torch.check.products.terms import Terms
+
+_ODD = 0x9E3779B97F4A7C15 - (1 << 64)
+_TINY = torch.finfo(torch.float32).tiny
+
+
+def check(terms: Terms, sums: Tensor, result: Tensor) -> tuple[Tensor, Tensor, Tensor]:
+    """Whether `sums` or their rounding in `result` are wrong, the evidence, and the tolerance."""
+    inner, columns = terms.b.shape[-2:]
+    width = checksums_in(columns)
+    place = _mixed(torch.arange(1, columns + 1, device=sums.device))
+    weights = (1 + (place & 0xFF).float() / 1024) * ((place >> 8 & 1) * 2 - 1)
+
+    def fold(matrix: Tensor) -> tuple[Tensor, Tensor]:
+        tiles = torch.nn.functional.pad(matrix.float() * weights, (0, -columns % width))
+        tiles = torch.unflatten(tiles, -1, (-1, width))
+        return tiles.sum(-2).double(), tiles.square().sum(-2).double() + _TINY * columns
+
+    a, b = terms.a.double() * terms.alpha, terms.b.float()
+    if terms.row_scales is not None and terms.column_scales is not None:
+        a, b = a * terms.row_scales, b * terms.column_scales
+    (found, squares), (folded, b_squares) = fold(sums), fold(b)
+    expected = a @ folded  # in float64, which no setting of the job makes less precise
+    a_squares, b_squares = a.square().sum(-1, keepdim=True), b_squares.sum(-2, keepdim=True)
+    reach = a_squares * b_squares
+    added: Tensor | float = 0.0
+    if terms.bias is not None:
+        bias, added = fold(terms.bias.expand(sums.shape).float() * terms.beta)
+        expected = expected + bias
+    # No right checksum is larger than its operands allow, so a wild value cannot loosen its limit.
+    reach_squared = 2 * (reach + added)
+    size = (squares.minimum(reach_squared) + added + reach / inner).sqrt()
+    # Kernels may take denormal operands and sums for zero.
+    flushed = _TINY * inner * columns * (2 + a_squares.sqrt() + b_squares.sqrt())
+    flushed += 2.0**-24 * columns / width * (sums.dtype == torch.float16)
+    limit = size * _relative_limit(terms, sums) + flushed
+    may_overflow = ~(reach_squared.sqrt() < min(torch.finfo(sums.dtype).max, 1e19))
+    fails = ~((found - expected).abs() <= limit) & ~(may_overflow & ~(found + limit).isfinite())
+    wrong, evidence = fails.any(), place[0] * 0
+    if result is not sums:
+        rounded = _bits(sums.to(result.dtype)) != _bits(result)
+        wrong, evidence = wrong | rounded.any(), _digest(sums)
+    return wrong.long(), evidence, (limit * (columns / width / squares).sqrt()).nanmedian()
+
+
+def project(matrix: Tensor, key: Tensor) -> Tensor:
+    """An integer matrix times an int64 vector, modulo 2^64."""
+    return torch.cat([(rows * key).sum(1) for rows in matrix.split(1024)])
+
+
+def _relative_limit(terms: Terms, sums: Tensor) -> float:
+    inner, on_cpu = terms.a.shape[-1], terms.a.is_cpu
+    limit = 8 * UNIT * math.sqrt(inner + 64) + 4 * ROUNDING[sums.dtype]
+    if not on_cpu:
+        # Tensor cores cut off where a CPU rounds, so their errors add up. For float8 they keep only
+        # about 14 bits.
+        limit += inner * UNIT / 4 + math.sqrt(inner) * 2.0**-13 * (terms.row_scales is not None)
+    if terms.a.dtype == torch.float32:
+        backend = torch.backends.mkldnn if on_cpu else torch.backends.cuda
+        limit += 8 * {"tf32": 2.0**-10, "bf16": 2.0**-8}.get(backend.matmul.fp32_precision, 0)
+    return limit
+
+
+def _bits(values: Tensor) -> Tensor:
+    return values.view(torch.int16 if values.dtype.itemsize == 2 else torch.int32)
+
+
+def _mixed(words: Tensor) -> Tensor:
+    words = words * _ODD
+    return (words ^ words >> 29) * _ODD >> 8
+
+
+def _digest(sums: Tensor) -> Tensor:
+    rows = _bits(sums).flatten(0, -2)
+    keys = _mixed(torch.arange(1, sum(rows.shape) + 1, device=sums.device)) | 1
+    return (project(rows, keys[len(rows) :]) * keys[: len(rows)]).sum() & (1 << 63) - 1

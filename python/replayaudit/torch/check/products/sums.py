@@ -1,0 +1,133 @@
+"""Gets the float32 sums of a 16-bit product, and finds out whether they round to the job's bits."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from replayaudit.torch.check.products import native, onednn
+from replayaudit.torch.check.products.terms import OPERATORS, Terms, aten, terms_of
+
+#: The probe repeats so many rows and columns. A prime lines up with no kernel's blocks.
+_PERIOD = 67
+_MOST_PROBES = 1 << 16
+_probed: dict[Any, bool] = {}
+
+
+def _product(a: Tensor, b: Tensor, dtype: torch.dtype, *, out: Tensor) -> Tensor:
+    shape = (*a.shape[:-1], b.shape[-1])
+    fits = a.dtype == b.dtype and b.shape[:-1] == (*a.shape[:-2], a.shape[-1])
+    if not fits or out.dtype != dtype or dtype != torch.float32:
+        raise RuntimeError("on a CPU, out_dtype needs matching operands and a float32 output")
+    if out.shape != shape:
+        out.resize_(shape)
+    onednn.matmul(a, b, out)
+    return out
+
+
+def _product_and_bias(
+    bias: Tensor, *args: Any, beta: float = 1, alpha: float = 1, out: Tensor
+) -> Tensor:
+    _product(*args, out=out)
+    if alpha != 1:
+        out.mul_(alpha)
+    return out.add_(bias, alpha=beta) if beta else out
+
+
+# PyTorch has these overloads for CUDA only. As operators they pass through every dispatch mode.
+_kernels = torch.library.Library("aten", "IMPL")
+for _name in "mm", "bmm", "addmm", "baddbmm":
+    if not torch._C._dispatch_has_kernel_for_dispatch_key(f"aten::{_name}.dtype_out", "CPU"):
+        _kernel = _product_and_bias if "add" in _name else _product
+        _kernels.impl(f"{_name}.dtype_out", _kernel, "CPU")
+
+
+def unrounded(func: Any, args: Sequence[Any], terms: Terms, out: Tensor) -> None:
+    """Does the product into a float32 `out`, by another overload of the same operator."""
+    packet, a, b = OPERATORS[func][0], terms.a, terms.b
+    if packet is aten._scaled_mm:
+        packet.out(*args[:4], None, None, torch.float32, *args[7:], out=out)
+    elif packet in (aten.mm, aten.bmm):
+        packet.dtype_out(a, b, torch.float32, out=out)
+    else:
+        bias = args[0] if terms.bias is None else terms.bias
+        packet.dtype_out(bias, a, b, torch.float32, beta=terms.beta, alpha=terms.alpha, out=out)
+
+
+def panels(terms: Terms) -> list[tuple[int, Terms]]:
+    """Cuts a large product on a CPU into runs of rows, so that its sums need little memory."""
+    rows, columns = terms.shape[-2:]
+    whole = terms.a.dim() > 2 or terms.row_scales is not None or not terms.a.is_cpu
+    if whole or rows * columns <= native.MOST_KEPT:
+        return [(0, terms)]
+    height = 1 << max(native.MOST_KEPT // columns, 256).bit_length() - 1
+    return [(top, terms.rows(slice(top, top + height))) for top in range(0, rows, height)]
+
+
+def keeps_bits(func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Terms) -> bool:
+    """Whether the unrounded sums of this call round to what `func` itself gives.
+
+    Kernels choose their order of additions by shape, layout and threads, and not by the values. So
+    each such case is tried once, on fixed values: every healthy chip of one kind decides alike.
+    """
+    if terms.alpha != 1 or terms.beta not in (0, 1):
+        return False  # A fused multiply-add would change too few results for a probe to see.
+    given = [_form(each) for each in (*args, *kwargs.values())]
+    key = func, torch.get_num_threads(), torch._C._get_mkldnn_enabled(), terms.a.device, *given
+    if (known := _probed.get(key)) is None:
+        if len(_probed) >= _MOST_PROBES:
+            _probed.clear()
+        with torch._C._DisableTorchDispatch():
+            known = _probed[key] = _probe(func, args, kwargs)
+    return known
+
+
+def _form(value: Any) -> Any:
+    return (value.shape, value.stride(), value.dtype) if isinstance(value, Tensor) else value
+
+
+def _probe(func: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> bool:
+    """Half of these sums cancel, which leaves only rounding errors, and those show the order."""
+    first, generator = OPERATORS[func][1], torch.Generator().manual_seed(0)
+
+    def draw(*shape: int) -> Tensor:
+        sizes = 2.0 ** torch.randint(-2, 6, shape, generator=generator, device="cpu")
+        return torch.randn(shape, generator=generator, device="cpu") * sizes
+
+    inner = args[first].shape[-1]
+    a, b, half = draw(_PERIOD, inner), draw(inner, _PERIOD), inner // 2
+    a[:, half:] = 0
+    a[:, inner - half :] = -a[:, :half].flip(1)
+    b[inner - half :, ::2] = b[:half, ::2].flip(0)
+    others = draw(_PERIOD, _PERIOD).relu() + draw(_PERIOD, _PERIOD) / 1024  # large and small
+    patterns = {first: a, first + 1: b}
+    args = [
+        _filled(each, patterns.get(i, others)) if isinstance(each, Tensor) else each
+        for i, each in enumerate(args)
+    ]
+    if "out" in kwargs:
+        kwargs = kwargs | {"out": _filled(kwargs["out"], others)}
+    own, terms = func(*args, **kwargs), terms_of(func, args, kwargs)
+    assert terms
+    for top, panel in panels(terms):
+        sums = own.new_empty(panel.shape, dtype=torch.float32)
+        unrounded(func, args, panel, sums)
+        if not torch.equal(sums.to(own.dtype), own.narrow(-2, top, sums.shape[-2])):
+            return False
+    return True
+
+
+def _filled(like: Tensor, pattern: Tensor) -> Tensor:
+    """A new tensor laid out like this one, with the pattern repeated over its last two sides."""
+    tensor = like.new_empty_strided(like.shape, like.stride())
+    sides = [n if stride else 1 for n, stride in zip(like.shape, like.stride(), strict=True)]
+    matrix = torch.atleast_2d(tensor.as_strided(sides, like.stride()))
+    pattern = pattern.to(like.device, like.dtype)
+    if matrix.stride(-1) != 1:
+        matrix, pattern = matrix.mT, pattern.mT
+    rows, columns = matrix.shape[-2:]
+    band = pattern.repeat(1, -(-columns // pattern.shape[1]))[:, :columns]
+    for top in range(0, rows, len(band)):
+        matrix[..., top : top + len(band), :] = band[: rows - top]
+    return tensor

@@ -1,0 +1,248 @@
+"""Products keep the job's bits, pass when they are right, and fail when one bit is not."""
+
+import math
+import random
+
+import pytest
+import torch
+from torch.utils._python_dispatch import TorchDispatchMode
+
+from replayaudit.torch.check import products
+from replayaudit.torch.check.products import check_only, multiply, native, sums
+
+aten = torch.ops.aten
+BF16, F16, F32, F8 = torch.bfloat16, torch.float16, torch.float32, torch.float8_e4m3fn
+M, K, N = 150, 300, 200
+
+
+@pytest.fixture(autouse=True)
+def seeded_on_two_threads():
+    threads = torch.get_num_threads()
+    torch.set_num_threads(2)
+    torch.manual_seed(0)
+    yield
+    torch.set_num_threads(threads)
+
+
+@pytest.fixture(params=["c", "plain"])
+def path(request, monkeypatch):
+    """The C of a CPU, or the tensor operators that other devices use."""
+    if request.param == "plain":
+        monkeypatch.setattr(products, "_on_cpu", products._on_device)
+    return request.param
+
+
+def bits(tensor):
+    return tensor.view({2: torch.int16, 4: torch.int32}[tensor.element_size()])
+
+
+def flip(tensor, place, bit):
+    words = bits(tensor)
+    words[place] ^= torch.tensor(1 << bit).to(words.dtype)
+
+
+class Faulty(TorchDispatchMode):
+    """Damages the first product beneath it, and lists every operator that it sees."""
+
+    def __init__(self, damage=lambda result: None):
+        super().__init__()
+        self.damage, self.seen = damage, []
+
+    def __torch_dispatch__(self, func, types, args=(), kwargs=None):
+        result = func(*args, **(kwargs or {}))
+        if not self.seen:
+            self.damage(result)
+        self.seen.append(func.overloadpacket)
+        return result
+
+
+def matrix(*shape, dtype=BF16, layout="rows"):
+    values = torch.randn(shape).to(dtype)
+    if layout == "columns":
+        return values.mT.contiguous().mT
+    return values.repeat_interleave(2, -1)[..., ::2] if layout == "gaps" else values
+
+
+def call(name, dtype=BF16, left="rows", right="rows"):
+    def new(*shape, layout="rows"):
+        return matrix(*shape, dtype=dtype, layout=layout)
+
+    batch = (3,) if name.startswith("b") else ()
+    a, b = new(*batch, M, K, layout=left), new(*batch, K, N, layout=right)
+    ends = torch.tensor([96, 96, 104, 200], dtype=torch.int32)
+    a8, b8 = matrix(M, 304, dtype=F8), matrix(304, 208, dtype=F8, layout="columns")
+    one, each = (torch.tensor(0.37),) * 2, (torch.rand(M, 1), torch.rand(1, 208))
+    grouped, scaled = aten._grouped_mm.default, aten._scaled_mm.default
+    return {
+        "mm": (aten.mm.default, (a, b), {}),
+        "mm.out": (aten.mm.out, (a, b), {"out": new(M, N + 8)[:, :N]}),
+        "addmm": (aten.addmm.default, (new(N), a, b), {}),
+        "addmm.out": (aten.addmm.out, (new(M, N), a, b), {"out": new(M, N)}),
+        "bmm": (aten.bmm.default, (a, b), {}),
+        "baddbmm": (aten.baddbmm.default, (new(M, 1), a, b), {"alpha": 0.3, "beta": 2}),
+        "baddbmm, beta 0": (aten.baddbmm.default, (new(1) * math.nan, a, b), {"beta": 0}),
+        "grouped rows": (grouped, (new(200, 304), new(4, 304, N), ends), {}),
+        "grouped columns": (grouped, (new(4, M, 304), new(304, N), ends), {}),
+        "grouped inner": (grouped, (new(M, 200), new(200, N), ends), {}),
+        "float8": (scaled, (a8, b8, *one, None, None, dtype), {}),
+        "float8 by rows": (scaled, (a8, b8, *each, None, None, dtype), {}),
+        "float8 and bias": (scaled, (a8, b8, *one, new(208), None, dtype), {}),
+    }[name]
+
+
+CALLS = ["mm", "mm.out", "addmm", "addmm.out", "bmm", "baddbmm", "baddbmm, beta 0", "float8"]
+CALLS += ["float8 by rows", "float8 and bias", "grouped rows", "grouped columns", "grouped inner"]
+
+
+@pytest.mark.parametrize("dtype", [BF16, F16, F32])
+@pytest.mark.parametrize("name", CALLS)
+def test_a_product_keeps_its_bits_and_a_fault_is_caught(name, dtype, path):
+    func, args, kwargs = call(name, dtype, right="columns")
+    own = func(*args, **kwargs).clone()
+    with Faulty() as beneath:
+        product = multiply(func, args, kwargs, wide=False)
+        wrong, _ = product.check()
+    assert not wrong
+    assert set(beneath.seen) == {aten.mm if "grouped" in name else func.overloadpacket}
+    assert torch.equal(bits(product.result), bits(own))
+    assert product.result is kwargs.get("out", product.result)
+    for wide in False, True:
+        assert not multiply(func, args, kwargs, wide=wide).check()[0]
+        with Faulty(lambda result: result[..., 5, 7].add_(40)):
+            assert multiply(func, args, kwargs, wide=wide).check()[0]
+
+
+@pytest.mark.parametrize("left", ["rows", "columns", "gaps"])
+@pytest.mark.parametrize("right", ["rows", "columns", "gaps"])
+@pytest.mark.parametrize("isa", native._WORK)
+def test_every_layout_on_every_instruction_set(left, right, isa, monkeypatch):
+    monkeypatch.setattr(native, "_FOLD", native._WORK[isa][0])
+    monkeypatch.setattr(native, "_CHECK", native._WORK[isa][1])
+    func, args, kwargs = call("mm", BF16, left, right)
+    assert torch.equal(multiply(func, args, kwargs, wide=False).result, func(*args))
+    assert not multiply(func, args, kwargs, wide=True).check()[0]
+    with Faulty(lambda result: result[-1, -1].add_(0.002)):
+        assert multiply(func, args, kwargs, wide=True).check()[0]
+
+
+@pytest.mark.parametrize("name", ["mm", "addmm", "float8"])
+def test_99_in_100_flips_that_change_the_result_are_caught(name):
+    func, args, kwargs = call(name)
+    right, draw = multiply(func, args, kwargs, wide=True), random.Random(0).randrange
+    changed = caught = 0
+    for _ in range(400):
+        with Faulty(lambda result: flip(result, (draw(M), draw(N)), draw(32))):
+            product = multiply(func, args, kwargs, wide=True)
+        wrong, evidence = product.check()
+        assert evidence != right.check()[1]
+        if not torch.equal(bits(product.result), bits(right.result)):
+            changed, caught = changed + 1, caught + wrong
+    assert changed > 180 and caught >= 0.99 * changed
+
+
+@pytest.mark.parametrize("dtype", [BF16, F16])
+def test_any_flip_of_the_rounded_result_is_caught(dtype, path):
+    product = multiply(*call("mm", dtype), wide=True)
+    for bit in range(16):
+        flip(product.result, (M - 1, N - 1 - bit), bit)
+        assert product.check()[0]
+        flip(product.result, (M - 1, N - 1 - bit), bit)
+        assert not product.check()[0]
+
+
+@pytest.mark.parametrize("value", [1e6, 1e25, 3e38, math.inf, math.nan])
+@pytest.mark.parametrize("dtype", [BF16, F32])
+def test_wild_values_do_not_hide_themselves_or_each_other(value, dtype, path):
+    func, args, kwargs = call("mm", dtype)
+    for other in 39, 71, 103:  # in the same checksum as column 7
+        with Faulty(
+            lambda result, other=other: result[5].index_fill_(0, torch.tensor([7, other]), value)
+        ):
+            assert multiply(func, args, kwargs, wide=True).check()[0]
+
+
+ODD = {
+    "inf": lambda a, b: a[3, 4].fill_(math.inf),
+    "nan": lambda a, b: b[3, 4].fill_(math.nan),
+    "zeros": lambda a, b: (a[::2].zero_(), b[:, :100].zero_()),
+    "denormals": lambda a, b: (a.mul_(1e-39), b.mul_(1e4)),
+    "tiny": lambda a, b: (a.mul_(1e-20), b.mul_(1e-19)),
+    "small": lambda a, b: (a.mul_(1e-4), b.mul_(1e-4)),
+    "spikes": lambda a, b: (a[:, 0].fill_(1e4), b[0, ::3].fill_(1e4), b[9].mul_(1e4)),
+    "huge": lambda a, b: (a.mul_(1e19), b.mul_(3e18)),
+    "constant": lambda a, b: (a.fill_(0.1), b.fill_(0.7)),
+    "positive": lambda a, b: (a.abs_(), b.abs_()),
+    "cancelling": lambda a, b: (a.abs_()[:, K // 2 :].neg_(), b.add_(100)),
+}
+
+
+@pytest.mark.parametrize("odd", ODD)
+@pytest.mark.parametrize("dtype", [BF16, F16, F32])
+def test_odd_but_right_values_raise_no_alarm(odd, dtype, path):
+    func, args, kwargs = call("mm", dtype)
+    ODD[odd](*args)
+    for wide in True, False:
+        product = multiply(func, args, kwargs, wide=wide)
+        assert product is None or not product.check()[0]
+    if product and path == "c":
+        assert torch.equal(bits(product.result), bits(func(*args)))
+    assert product or odd not in ("zeros", "positive")
+
+
+def test_panels_and_threads_change_neither_result_nor_evidence(monkeypatch):
+    args = matrix(4200, dtype=BF16), matrix(600, 64), matrix(64, 4200)
+    whole = multiply(aten.addmm.default, args, {}, wide=True)
+    monkeypatch.setattr(native, "MOST_KEPT", 1 << 20)
+    torch.set_num_threads(3)
+    with Faulty() as beneath:
+        cut = multiply(aten.addmm.default, args, {}, wide=True)
+    assert beneath.seen == [aten.addmm] * 3
+    assert torch.equal(cut.result, whole.result) and cut.check() == whole.check()
+    assert not cut.check()[0]
+
+
+def test_a_kernel_that_adds_in_another_order_is_not_used_unasked(monkeypatch):
+    def backwards(a, b, out):
+        torch.mm(a.float().flip(1), b.float().flip(0), out=out)
+
+    monkeypatch.setattr(sums.onednn, "matmul", backwards)
+    monkeypatch.setattr(sums, "_probed", {})
+    assert multiply(*call("mm"), wide=False).tolerance > 1e-2
+    assert multiply(*call("mm"), wide=True).tolerance < 1e-4
+
+
+def test_operands_are_only_read():
+    func, args, kwargs = call("addmm")
+    copies = tuple(each._lazy_clone() for each in args)
+    multiply(func, copies, kwargs, wide=True).check()
+    assert all(map(torch._C._is_cow_tensor, copies)) or not hasattr(args[0], "const_data_ptr")
+
+
+def test_calls_without_a_checksum_are_left_to_the_caller():
+    a, b, c = matrix(M, K), matrix(K, N), matrix(M, N)
+    assert not multiply(aten.add.Tensor, (a, a), {}, wide=True)
+    assert not multiply(aten.mm.default, (a[:4], b), {}, wide=True)
+    assert not multiply(aten.mm.default, (a, a), {}, wide=True)
+    assert not multiply(aten.mm.default, (a.double(), b.double()), {}, wide=True)
+    assert not multiply(aten.addmm.out, (c, a, b), {"out": c}, wide=True)
+    assert products.arithmetic(aten.addmm.default, (c, a, b)) == 2 * M * K * N
+    assert products.arithmetic(aten.add.Tensor, (a, a)) == 0
+
+
+@pytest.mark.parametrize("layout", ["rows", "columns", "gaps"])
+def test_integer_products_are_checked_exactly(layout):
+    a, b = (matrix(*shape, dtype=torch.int8, layout=layout) for shape in ((M, K), (K, N)))
+    args = a.random_(-128, 128), b.random_(-128, 128)
+    result = (a.long() @ b.long()).int()
+    key = torch.randint(-(1 << 62), 1 << 62, (K,))
+    assert torch.equal(native.project(a, key), products.plain.project(a, key))
+    assert check_only(aten._int_mm.default, args, {}, result)
+    assert not check_only(aten._int_mm.default, args, {}, result[1:])
+    for bit in range(32):
+        wrong = result.clone()
+        flip(wrong, (bit, slice(3, 3 + 1 + bit % 2)), bit)
+        assert not check_only(aten._int_mm.default, args, {}, wrong)
+    product = multiply(aten._int_mm.default, (a.contiguous(), b.contiguous()), {}, wide=False)
+    assert not product.check()[0]
+    flip(product.result, (0, 0), 0)
+    assert product.check()[0]
