@@ -38,8 +38,8 @@ class Update:
 
     outcome: Outcome  #: its fingerprint is what `Job.adopt` would return for the next state
     total_checksum: int  #: of the summed gradient, best taken while the update has it in cache
-    #: Empty, unless the state that the update read was not the accepted one. It is then a
-    #: fingerprint of what was read, which is evidence even if the next state came out right.
+    #: Empty, unless the old state, or the weights as used, changed while the step was using them.
+    #: It then goes into the update's claim: it is evidence even if the next state came out right.
     damage: bytes = b""
 
 

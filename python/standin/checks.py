@@ -15,10 +15,12 @@ from typing import NamedTuple
 import numpy as np
 import xxhash
 
+from replayaudit.evidence_pb2 import Claim
 from replayaudit.exact import (
     ALL,
     Check,
     Key,
+    LastLook,
     Operand,
     Reader,
     Relation,
@@ -126,11 +128,10 @@ class WeightsCheck:
         check.record(*scales.shifts(), *_words(scales.wanted))
         self.outcome = check.outcome(0)
 
-    def after_last_use(self, check: Check) -> Outcome:
-        """Reads the weights as used again, when all of a gradient's micro-batches are done."""
-        for weights in self.weights:
-            check.again(weights).read(ALL)
-        return check.outcome(0)
+    def last_looks(self) -> list[LastLook]:
+        """The weights as used serve a whole step, until the update overwrites them."""
+        passed = self.outcome.checks != Claim.failed  # If not, there is an alarm already.
+        return [LastLook(self._check.kernels, weights) for weights in self.weights if passed]
 
 
 class PartCheck:
@@ -251,12 +252,17 @@ class UpdateCheck:
     replica replays the whole update, so checking it here again only costs time.
     """
 
-    def __init__(self, check: Check, keys: Keys) -> None:
-        self._check, self._keys = check, keys
+    def __init__(self, check: Check, keys: Keys, used: Sequence[LastLook]) -> None:
+        """`used` has each layer's weights as used, if the next momentum is to overwrite them."""
+        self._check, self._keys, self._used = check, keys, used
         self._weights: list[Sketch] = []
         self._momentum: list[Sketch] = []
         self._old_momentum: list[Sketch] = []
         self._total: list[Sketch] = []
+
+    def before_descent(self, layer: int, bias: bool) -> Readers:
+        """These must be shown each tile before the kernel writes it."""
+        return () if bias else self._used[layer : layer + 1]
 
     def descent(self, layer: int, bias: bool, op: Descent) -> Readers:
         assert op.next_momentum is not None, "the old momentum must outlast its use"
@@ -279,7 +285,8 @@ class UpdateCheck:
         check.require(exponents.next == exponents.expected)
         # The decay of the momentum and the clamps on the exponents can hide a change to either.
         as_read = replace(accepted, momentum=_sum(self._old_momentum), exponents=exponents.old)
-        damage = b"" if as_read == accepted else as_read.outcome(check, data).fingerprint
+        intact = as_read == accepted and not any(look.changed for look in self._used)
+        damage = b"" if intact else as_read.outcome(check, data).fingerprint
         check.failed |= bool(damage)
         return after, Update(after.outcome(check, data), _sum(self._total), damage)
 

@@ -153,6 +153,7 @@ class Model:
 
     def update(self, step: int, total: Array) -> Update:
         total, state = total.reshape(self._gradient.shape), self._state
+        used = self._weights_check.last_looks() if self._scales and self._weights_check else []
         self._scales = None
         scales = Scales(self._config, state.exponents.tolist())
         self.loss = scales.loss(self._network.statistics(total).tolist())
@@ -160,9 +161,9 @@ class Model:
             self._network.descend(self._chip, None, total, state, None)
             return Update(_NO_OUTCOME, 0)
         # The two large buffers are dead by now, so keeping the old state takes no memory.
-        spare = State(self._used, self._network.part.view(np.int32), self._spare_exponents)
+        spare = State(self._network.part.view(np.int32), self._used, self._spare_exponents)
         for chip in self._chip, self._idle:
-            check = UpdateCheck(self._check(), self._keys)
+            check = UpdateCheck(self._check(), self._keys, used)
             self._network.descend(chip, check, total, state, spare)
             accepted = Scales(self._config, self._accepted.exponents)
             expected = accepted.adapted(self._network.statistics(total).tolist())
@@ -248,7 +249,7 @@ class Model:
             claimed = self.checksum(into)
         check = self._check()
         check.failed = claimed != expected
-        for outcome in *parts, self._weights_after_last_use():
+        for outcome in parts:
             check.include(outcome)
         check.record(claimed)
         *parts, whole = self._vouch([*parts, check.outcome(claimed)])
@@ -260,15 +261,6 @@ class Model:
         if self._seal.damage:
             self._scales = None  # so that a replay projects the weights afresh
         return [self._seal.fail_if_damaged(outcome) for outcome in outcomes]
-
-    def _weights_after_last_use(self) -> Outcome:
-        assert self._weights_check
-        for _look in range(2):
-            outcome = self._weights_check.after_last_use(self._check())
-            if outcome.checks != Claim.failed:
-                return outcome
-        self._scales = None  # so that a replay rounds the weights afresh
-        return outcome
 
     def _part(
         self, step: int, rank: int, part: int, into: Array | None, more: Sequence[Sketch]

@@ -157,8 +157,11 @@ class Network:
             op = Descent(*buffers, cap, up, down, decay, limit, *kept)
             kind = "bias" if bias else "weights"
             names = f"{kind}{layer}", f"{kind}_momentum{layer}"
+            before = check.before_descent(layer, bias) if check else ()
             readers = check.descent(layer, bias, op) if check else ()
             for tile in _tiles(gradient, readers):
+                for reader in before:
+                    reader.read(tile)
                 chip.descend(names, op, tile)
                 for reader in readers:
                     reader.read(tile)

@@ -3,6 +3,7 @@
 from replayaudit.exact.check import (
     ALL,
     Check,
+    LastLook,
     Operand,
     Reader,
     Relation,
@@ -36,6 +37,7 @@ __all__ = [
     "Kernels",
     "Key",
     "Keyed",
+    "LastLook",
     "Operand",
     "Projections",
     "Reader",

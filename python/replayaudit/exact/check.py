@@ -78,12 +78,13 @@ class Reader(Protocol):
 class Sketch(Keyed):
     """`rows @ matrix @ columns` modulo the prime: one number that any error changes."""
 
-    __slots__ = ("_check", "malformed", "row_key", "value")
+    __slots__ = ("_check", "by_tile", "malformed", "row_key", "value")
 
     def __init__(self, check: "Check", matrix: Array, rows: Key, columns: Key) -> None:
         super().__init__(matrix, rows, columns)
         self._check, self.row_key = check, rows
         self.value, self.malformed = 0, False
+        self.by_tile: dict[int, int] = {}  #: each tile's share of `value`, by its first row
 
     def read(self, tile: slice) -> None:
         self._add(self._check.kernels.sketch(self, tile), tile)
@@ -92,6 +93,7 @@ class Sketch(Keyed):
         if found & MALFORMED:
             self.malformed = True
             self._check.reject(self.matrix[tile])
+        self.by_tile[tile.start] = found
         self.value = (self.value + found) % PRIME
 
 
@@ -136,8 +138,26 @@ class Relation:
         if energy < 0:
             self._check.reject(source.matrix[tile], result.matrix[tile])
         self.energy += energy
-        source.value = (source.value + of_source) % PRIME
-        result.value = (result.value + of_result) % PRIME
+        source._add(of_source, tile)
+        result._add(of_result, tile)
+
+
+class LastLook:
+    """Holds a buffer to an earlier reading, tile by tile, just before each is overwritten.
+
+    That costs less than `Check.again`, as the write would have to fetch the tile anyway. The tiles
+    must be those of the earlier reading. One that was seen already is taken to be overwritten.
+    """
+
+    def __init__(self, kernels: Kernels, first: Sketch) -> None:
+        self._kernels, self._first, self._unread = kernels, first, dict(first.by_tile)
+        self.changed = False
+
+    def read(self, tile: slice) -> None:
+        if (expected := self._unread.pop(tile.start, None)) is not None:
+            # This is the only chance to tell a changed tile from a slip in its sketch.
+            looks = (self._kernels.sketch(self._first, tile) for _ in range(2))
+            self.changed |= expected not in looks
 
 
 class Check:
