@@ -90,7 +90,8 @@ def draw_job(rng: random.Random, root: Path, run: str) -> dict:
     }
 
 
-def inject(root: Path, seed: int, outputs: list[str], number: int) -> Trial:
+def inject(root: Path, seed: int, outputs: list[str], written: int, number: int) -> Trial:
+    """The first `written` trials strike a buffer as it is written, and later ones at rest."""
     rng = random.Random(f"{seed} {number}")
     job = draw_job(rng, root, f"trial-{number}")
     policy = rng.choice(["continue", "repair", "replace_and_resume"])
@@ -99,6 +100,7 @@ def inject(root: Path, seed: int, outputs: list[str], number: int) -> Trial:
     fault = {
         "chips": [f"h{rng.randrange(HOSTS)}w{rng.randrange(CHIPS)}"],
         "output": output,
+        "when": "written" if number < written else "at_rest",
         "op": rng.choice(["flip"] * len(OPS) + list(OPS)),
         "bits": [number // len(outputs) % 32],
         "elements": rng.choice([1, 1, 1, 2, 4, 32]),
@@ -167,8 +169,10 @@ def print_table(results: list[tuple[Trial, list[str]]]) -> None:
         bit, op = trial.fault["bits"][0], trial.fault["op"]
         span = next(span for span in BIT_RANGES if span[0] <= bit <= span[1])
         column = span if op in ("flip", "stuck_at_1") else op
+        if trial.fault["when"] == "at_rest":
+            column = "at rest"
         cells[trial.fault["output"]].update([(column, "all"), (column, bool(found))])
-    columns = [*BIT_RANGES, *(op for op in OPS if op not in ("flip", "stuck_at_1"))]
+    columns = [*BIT_RANGES, *(op for op in OPS if op not in ("flip", "stuck_at_1")), "at rest"]
     titles = [f"bit {a}" if a == b else f"bits {a}-{b}" for a, b in BIT_RANGES]
     print("Injections that were handled rightly, of those made:\n")
     print("|", " | ".join(["output", *titles, *columns[len(titles) :]]), "|")
@@ -192,9 +196,9 @@ def start_service(stack: ExitStack, root: Path) -> str:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument(
-        "--injections", type=int, default=24 * 32 * len(OUTPUTS)
-    )  # 24 of each output and bit
+    each_once = 32 * len(OUTPUTS)  # every output and bit
+    parser.add_argument("--injections", type=int, default=24 * each_once, help="as written")
+    parser.add_argument("--at-rest", type=int, default=8 * each_once, help="further injections")
     parser.add_argument("--healthy-worker-steps", type=int, default=1_000_000)
     parser.add_argument("--outputs", nargs="+", choices=OUTPUTS, default=OUTPUTS)
     parser.add_argument("--seed", type=int, default=1)
@@ -204,7 +208,8 @@ def main() -> int:
         root = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         pool = stack.enter_context(multiprocessing.Pool(args.processes, pin_to_one_core))
         service = start_service(stack, root)
-        trials = pool.map(partial(inject, root, args.seed, args.outputs), range(args.injections), 8)
+        trial = partial(inject, root, args.seed, args.outputs, args.injections)
+        trials = pool.map(trial, range(args.injections + args.at_rest), 8)
         jobs, steps = -(-args.healthy_worker_steps // (1000 * HOSTS * CHIPS)), 1000
         alarms = sum(pool.map(partial(stay_healthy, root, args.seed, steps), range(jobs), 1))
         deadline = time.monotonic() + 300
