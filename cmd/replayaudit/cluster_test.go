@@ -76,7 +76,8 @@ type cluster struct {
 	service   string // the flag, with a space before it
 
 	peerAddresses []string
-	secrets       string // the folder of credentials, if there is TLS
+	secrets       string                 // the folder of credentials, if there is TLS
+	jobs          map[string]fixture.Job // by name
 }
 
 func startCluster(t testing.TB, size int, flags ...string) *cluster {
@@ -91,7 +92,7 @@ func startSecureCluster(t testing.TB, size int) *cluster {
 
 func launch(t testing.TB, size int, secrets string, flags ...string) *cluster {
 	addresses := freeAddresses(t, 2*size)
-	c := &cluster{t: t, dir: t.TempDir(), nodes: make([]*exec.Cmd, size), peerAddresses: addresses[size:], secrets: secrets}
+	c := &cluster{t: t, dir: t.TempDir(), nodes: make([]*exec.Cmd, size), peerAddresses: addresses[size:], secrets: secrets, jobs: map[string]fixture.Job{}}
 	as := func(holder string, number int) string {
 		if secrets == "" {
 			return "--credential="
@@ -148,8 +149,29 @@ func (c *cluster) leader(node int) (leader int) {
 	return leader
 }
 
+// job returns the run of that name that the hosts are members of.
+func (c *cluster) job(name string) fixture.Job {
+	if _, begun := c.jobs[name]; !begun {
+		c.jobs[name] = fixture.NewJob(c.t, name, filepath.Join(c.dir, "checkpoints", name))
+	}
+	return c.jobs[name]
+}
+
+// enrol returns once h0 to h2 are recorded as members. After a report that takes a second, so each
+// sends a claim, about a step that the run will not reach.
+func (c *cluster) enrol(run string) {
+	for _, e := range fixture.Inquest(run, 1<<30, 2) {
+		e.GetClaim().Replay, e.GetClaim().Fingerprint = true, "right"
+		c.write(e)
+	}
+	c.drain()
+}
+
 func (c *cluster) write(evidence ...*pb.Evidence) {
 	for _, e := range evidence {
+		if e.Membership == nil {
+			c.job(e.Run).Own(e)
+		}
 		fixture.Spool(c.t, c.spool(e.Sender.Host), e)
 	}
 }

@@ -28,6 +28,7 @@ func TestOnlyAHostCanSpeakForItself(t *testing.T) {
 	c := startSecureCluster(t, 3)
 	as := func(holder string) string { return " --credential=" + filepath.Join(c.secrets, holder) }
 	c.certify("run", 10, pb.Grade_clean)
+	c.enrol("run")
 	verify := "ledger verify" + c.service + as("operator-ana")
 	before := expect(t, verify, 0)
 
@@ -41,13 +42,13 @@ func TestOnlyAHostCanSpeakForItself(t *testing.T) {
 	}
 
 	// h2's alarm and two replays: all that it takes to name h2.
-	framing := &api.SubmitRequest{Run: "run"}
-	for _, e := range fixture.Inquest("run", 11, 2) {
+	framing := &api.SubmitRequest{Run: c.job("run").Run, Membership: c.job("run").Membership}
+	for _, e := range c.job("run").Own(fixture.Inquest("run", 11, 2)...) {
 		record, err := proto.Marshal(e)
 		fixture.Must(t, err)
 		framing.Records = append(framing.Records, record)
 	}
-	huge := &api.SubmitRequest{Run: "run", Records: [][]byte{framing.Records[0], make([]byte, api.MaxMessageBytes)}}
+	huge := &api.SubmitRequest{Run: framing.Run, Membership: framing.Membership, Records: [][]byte{framing.Records[0], make([]byte, api.MaxMessageBytes)}}
 	for name, try := range map[string]struct {
 		config  *tls.Config
 		request *api.SubmitRequest
@@ -71,7 +72,7 @@ func TestOnlyAHostCanSpeakForItself(t *testing.T) {
 	expect(t, "ledger verify"+c.service+as("reader-bo"), exitUsage, "role operator")
 	expect(t, "verdicts run --timeout 1s"+c.service, exitUnreachable, "--credential")
 	expect(t, "serve --data "+t.TempDir()+as("host-h0"), exitUsage, "role node")
-	if after := expect(t, verify, 0); after != before || !strings.Contains(after, "1") {
+	if after := expect(t, verify, 0); after != before || !strings.Contains(after, "0 namings") {
 		t.Errorf("the ledger changed from\n%sto\n%s", before, after)
 	}
 	health, err := dial(anonymous).Get("https://" + c.addresses[0] + "/healthz")

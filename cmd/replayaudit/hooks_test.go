@@ -104,10 +104,11 @@ func TestAChipStaysNamedUntilItsRepairIsRecorded(t *testing.T) {
 	as := func(holder string) string { return c.service + " --credential=" + filepath.Join(c.secrets, holder) }
 	barredInNextRun := func() []string {
 		c.certify("next", 10, pb.Grade_clean)
+		c.enrol("next")
 		var feedback *pb.Feedback
 		host := client.NodeAs(c.load(t, "host-h0"), c.addresses[0])
 		fixture.Eventually(t, "there is feedback", func() bool {
-			response, _ := host.Submit(t.Context(), &api.SubmitRequest{Run: "next"})
+			response, _ := host.Submit(t.Context(), &api.SubmitRequest{Run: c.job("next").Run, Membership: c.job("next").Membership})
 			feedback = response.GetFeedback()
 			return feedback != nil
 		})

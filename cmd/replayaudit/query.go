@@ -5,9 +5,12 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -30,10 +33,15 @@ const (
 )
 
 const exitCodesHelp = `
-  2  bad usage
+  2  bad usage, or several runs have that name
   3  no node of the service answered
   4  the service does not know the run
   5  the answer was printed, but is stale: no node could reach a majority`
+
+const runHelp = `
+
+RUN is the run's name, its full name NAME@ID, or its folder (any path with a slash in it).
+Scripts should give the folder, because another job may take the same name.`
 
 func serviceAddresses(cmd *cobra.Command) func() string {
 	service := cmd.Flags().String("service", "", "the service's nodes, as HOST:PORT,... (default $REPLAYAUDIT_SERVICE, or "+defaultAddress+")")
@@ -55,7 +63,10 @@ type query struct {
 
 func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args []string) error) {
 	q, service := &query{}, serviceFlag(cmd)
-	cmd.Long += exitCodesHelp
+	takesRun := strings.Contains(cmd.Use, "RUN")
+	if cmd.Long += exitCodesHelp; takesRun {
+		cmd.Long += runHelp
+	}
 	cmd.Flags().BoolVar(&q.json, "json", false, "print the API's JSON")
 	cmd.Flags().DurationVar(&q.timeout, "timeout", 5*time.Second, "how long to wait for an answer that is up to date")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
@@ -63,9 +74,24 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 			return err
 		}
 		q.out, q.err = cmd.OutOrStdout(), cmd.ErrOrStderr()
+		if takesRun && len(args) > 0 && strings.Contains(args[0], "/") {
+			if args[0], err = q.runIn(cmd.Context(), args[0]); err != nil {
+				return err
+			}
+		}
 		return run(cmd.Context(), q, args)
 	}
 	root.AddCommand(cmd)
+}
+
+func (q *query) runIn(ctx context.Context, folder string) (string, error) {
+	run, err := client.RunIn(folder, func(request *api.StatusRequest) (*api.StatusResponse, error) {
+		return ask(ctx, q, apiconnect.AuditClient.Status, request)
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", exitError{exitUnknownRun, fmt.Errorf("no run has begun in %s: %w", folder, err)}
+	}
+	return run, err
 }
 
 // ask keeps trying until the timeout, so that a script rides out an election.
@@ -85,7 +111,7 @@ func ask[Request, Response any](ctx context.Context, q *query,
 			stale = response
 		case code == connect.CodeNotFound:
 			return nil, exitError{exitUnknownRun, fmt.Errorf("%s; 'replayaudit status' lists the runs", client.Message(err))}
-		case code == connect.CodeInvalidArgument, code == connect.CodePermissionDenied:
+		case code == connect.CodeInvalidArgument, code == connect.CodePermissionDenied, code == connect.CodeFailedPrecondition:
 			return nil, exitError{exitUsage, fmt.Errorf("%s", client.Message(err))}
 		case failure == nil || ctx.Err() == nil:
 			failure = err

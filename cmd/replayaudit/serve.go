@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -41,6 +42,8 @@ Start a node with the same flags every time, whatever state its disk is in.`,
 	flags.DurationVar(&config.SilentAfter, "silent-after", server.DefaultSilentAfter, "how long a run that has not ended may go unheard before that counts as trouble")
 	flags.BoolVar(&logJSON, "log-json", false, "log one JSON object a line")
 	flags.BoolVar(&insecure, "insecure", false, "listen beyond loopback without TLS")
+	flags.BoolVar(&config.AcceptBareNames, "accept-old-workers", false,
+		"during an upgrade, take evidence for runs that have no identity; any host can then tamper with those runs")
 	hooks := hookFlags(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("data"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
@@ -58,6 +61,9 @@ Start a node with the same flags every time, whatever state its disk is in.`,
 			slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, nil)))
 		}
 		node.Dir, node.QuotaBytes, config.Log = ledgerDir(data), int64(quotaGiB*(1<<30)), slog.Default()
+		if err := own.KeepRevocationsIn(filepath.Join(data, "revoked.json")); err != nil {
+			slog.Warn("this node will accept revoked credentials until it has read the ledger", "error", err)
+		}
 		listener, err := net.Listen("tcp", listen)
 		if err != nil {
 			return fmt.Errorf("%w; choose another address with --listen", err)

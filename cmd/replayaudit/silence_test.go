@@ -139,7 +139,7 @@ func TestALateTaintWithdrawsACheckpointAndRaisesTheAlarm(t *testing.T) {
 	c.write(late)
 	c.drain()
 	fixture.Eventually(t, "retention is told to keep the older checkpoint, and all after it", func() bool {
-		feedback, _ := os.ReadFile(filepath.Join(c.spool("h3"), "runs", "run.json"))
+		feedback, _ := os.ReadFile(filepath.Join(c.spool("h3"), "runs", c.job("run").Run+".json"))
 		return strings.Contains(string(feedback), good.Path) && !strings.Contains(string(feedback), "step-30")
 	})
 	c.restartAll()

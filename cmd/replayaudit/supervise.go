@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/supervisor"
 )
 
@@ -36,6 +37,7 @@ Exit codes:
 	}
 	service, accept, flags := serviceFlag(cmd), acceptFlag(cmd), cmd.Flags()
 	flags.StringSliceVar(&config.Hosts, "hosts", nil, "the hosts that the job may use, spares last, named as their workers name them")
+	flags.StringVar(&config.Folder, "folder", "", "the run's folder, so that no other job with the same name is taken for this one")
 	flags.IntVar(&config.Need, "need", 0, "how many of them it runs on")
 	flags.IntVar(&config.RemovalsPerHour, "removals-per-hour", 4, "give up rather than leave out more hosts than this in an hour")
 	flags.DurationVar(&config.Grace, "grace", 30*time.Second, "how long the job gets to stop by itself after a naming, and again after SIGTERM")
@@ -48,11 +50,16 @@ Exit codes:
 			return errors.New("--need must be at least 1, and --hosts must list at least that many hosts, each once")
 		}
 		config.Run, config.Command, config.Log = args[0], args[1:], slog.Default()
+		if config.Folder != "" {
+			if config.Folder, err = filepath.Abs(config.Folder); err != nil {
+				return err
+			}
+		}
 		if config.Service, err = service(); err != nil {
 			return err
 		}
-		if config.Accept, err = accept(); err != nil || api.CheckRun(config.Run) != nil {
-			return cmp.Or(err, api.CheckRun(config.Run))
+		if config.Accept, err = accept(); err != nil || identity.CheckRun(config.Run) != nil {
+			return cmp.Or(err, identity.CheckRun(config.Run))
 		}
 		if err := supervisor.Run(cmd.Context(), config); err != nil {
 			return exitError{exitFinding, err}

@@ -16,9 +16,11 @@ import (
 	"time"
 
 	"github.com/fsnotify/fsnotify"
+	"google.golang.org/protobuf/proto"
 
-	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
 const (
@@ -187,7 +189,7 @@ func (a *agent) resumeFeedback(ctx context.Context) {
 	entries, _ := os.ReadDir(a.spool.runs)
 	for _, entry := range entries {
 		run, ok := strings.CutSuffix(entry.Name(), ".json")
-		if info, err := entry.Info(); ok && err == nil && api.CheckRun(run) == nil && time.Since(info.ModTime()) < activeFor {
+		if info, err := entry.Info(); ok && err == nil && identity.CheckRun(run) == nil && time.Since(info.ModTime()) < activeFor {
 			a.shipperOf(ctx, run)
 		}
 	}
@@ -204,7 +206,13 @@ func (a *agent) dispatch(ctx context.Context, names []string) (busy bool) {
 			busy = true
 			if s := a.shipperOf(ctx, run); s != nil {
 				a.known.Store(name, nil)
-				s.add(name, crowdOf(body))
+				var e pb.Evidence
+				_ = proto.Unmarshal(body, &e) // It was decoded when it was read.
+				if s.membership.Load() == nil && identity.CheckMember(run, e.Membership) == nil {
+					s.membership.Store(e.Membership)
+					a.spool.writeMembership(run, e.Membership)
+				}
+				s.add(name, crowd(e.GetReport().GetHosts()))
 			}
 		}
 	}
@@ -227,6 +235,7 @@ func (a *agent) shipperOf(ctx context.Context, run string) *shipper {
 	if a.shippers[run] == nil && len(a.shippers) < maxRuns {
 		ctx, stop := context.WithCancel(ctx)
 		s := &shipper{agent: a, spool: a.spool, run: run, stop: stop, wake: make(chan struct{}, 1), addedAt: time.Now()}
+		s.membership.Store(a.spool.readMembership(run))
 		a.shippers[run] = s
 		a.running.Go(func() { s.ship(ctx) })
 	}

@@ -3,10 +3,6 @@ package agent
 import (
 	"math/rand/v2"
 	"time"
-
-	"google.golang.org/protobuf/proto"
-
-	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
 // All hosts of a job write the same report in the same instant, and the service needs three.
@@ -27,12 +23,6 @@ const (
 
 // crowd is how many hosts send a record: all of the job's for a report, and as good as none otherwise.
 type crowd uint32
-
-func crowdOf(record []byte) crowd {
-	var e pb.Evidence
-	_ = proto.Unmarshal(record, &e) // It was decoded when it was read.
-	return crowd(e.GetReport().GetHosts())
-}
 
 // turn draws how long this host lets the others go first.
 func (c crowd) turn() time.Duration {

@@ -37,10 +37,11 @@ type Memory struct {
 }
 
 // NewMemory returns an agent that has yet to Ship.
-func NewMemory(run, id string, service *client.Client, onFeedback func(*pb.Feedback)) *Memory {
+func NewMemory(run string, membership *pb.Membership, id string, service *client.Client, onFeedback func(*pb.Feedback)) *Memory {
 	m := &Memory{onFeedback: onFeedback, records: map[string][][]byte{}}
 	a := &agent{Config: Config{Service: service, Log: slog.New(slog.DiscardHandler)}, id: id}
 	m.shipper = &shipper{agent: a, spool: m, run: run, wake: make(chan struct{}, 1), addedAt: time.Now()}
+	m.shipper.membership.Store(membership)
 	return m
 }
 

@@ -47,6 +47,8 @@ type shipper struct {
 	wake  chan struct{}
 	// behind is set while there are records that the service may not have.
 	behind atomic.Bool
+	// membership comes from the run's records, and goes with every call.
+	membership atomic.Pointer[pb.Membership]
 
 	mu      sync.Mutex
 	records []*record // oldest first
@@ -114,7 +116,7 @@ func (s *shipper) ship(ctx context.Context) {
 		var pause time.Duration
 		if err != nil {
 			if failures++; failures == 1 {
-				s.Log.Warn("cannot reach the service; evidence stays in the spool", "run", s.run, "error", client.Message(err))
+				s.Log.Warn("the service is away or refuses this host; evidence stays in the spool", "run", s.run, "error", client.Message(err))
 			}
 			pause = min(time.Duration(failures)*50*time.Millisecond, urgentPause)
 			if overloaded(err) {
@@ -193,6 +195,7 @@ func overloaded(err error) bool {
 func (s *shipper) submit(ctx context.Context) error {
 	request := &api.SubmitRequest{Run: s.run, Agent: s.id, SetAside: s.spool.asideCount(), Checked: s.checkFiles(ctx), NamedVersion: s.namedVersion}
 	batch, bytes := s.fill(request)
+	request.Membership = s.membership.Load()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+time.Duration(bytes)*time.Second/slowestBytesPerS)
 	defer cancel()
 	response, err := client.Call(ctx, s.Service, apiconnect.AuditClient.Submit, request)

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -52,7 +53,7 @@ func decode(data []byte) (run string, body []byte, err error) {
 	}
 	var e pb.Evidence
 	if err = proto.Unmarshal(body, &e); err == nil {
-		err = api.CheckRun(e.Run)
+		err = identity.CheckRun(e.Run)
 	}
 	if err != nil {
 		return "", nil, fmt.Errorf("%w: %w", errCorrupt, err)
@@ -75,7 +76,7 @@ func openSpool(dir string, log *slog.Logger) (*spool, error) {
 	s := &spool{outbox: filepath.Join(dir, "outbox"), runs: filepath.Join(dir, "runs"), aside: filepath.Join(dir, "set-aside"), log: log}
 	s.overflowLinks = filepath.Join(dir, "overflow")
 	for _, folder := range []string{s.outbox, s.runs, s.aside} {
-		if err := os.MkdirAll(folder, 0o777); err != nil {
+		if err := os.MkdirAll(folder, 0o770); err != nil {
 			return nil, err
 		}
 	}
@@ -169,6 +170,24 @@ func (s *spool) countSetAside() int {
 	entries, _ := os.ReadDir(s.aside)
 	s.setAsideCount.Store(uint32(len(entries)))
 	return len(entries)
+}
+
+// writeMembership lets an agent that restarts call the service before the run's next record. If it
+// fails, that agent waits for the record.
+func (s *spool) writeMembership(run string, m *pb.Membership) {
+	if data, err := proto.Marshal(m); err == nil {
+		_ = os.WriteFile(filepath.Join(s.runs, run+".membership"), data, 0o600)
+	}
+}
+
+// readMembership returns nil unless the spool has the run's membership intact.
+func (s *spool) readMembership(run string) *pb.Membership {
+	m := &pb.Membership{}
+	data, err := os.ReadFile(filepath.Join(s.runs, run+".membership"))
+	if err != nil || proto.Unmarshal(data, m) != nil || identity.CheckMember(run, m) != nil {
+		return nil
+	}
+	return m
 }
 
 // writeFeedback is not synced: after a power cut the agent fetches it again.

@@ -75,7 +75,7 @@ func (x Receipt_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Receipt_Outcome.Descriptor instead.
 func (Receipt_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{2, 0}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{4, 0}
 }
 
 type SubmitRequest struct {
@@ -90,7 +90,11 @@ type SubmitRequest struct {
 	// How many files this agent's spool holds that were corrupt or rejected.
 	SetAside uint32 `protobuf:"varint,5,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// From the last response that had feedback.
-	NamedVersion  string `protobuf:"bytes,6,opt,name=named_version,json=namedVersion,proto3" json:"named_version,omitempty"`
+	NamedVersion string `protobuf:"bytes,6,opt,name=named_version,json=namedVersion,proto3" json:"named_version,omitempty"`
+	// From the run's records. Without it the answer is `permission_denied`.
+	Membership *pb.Membership `protobuf:"bytes,40,opt,name=membership,proto3" json:"membership,omitempty"`
+	// The name in the caller's credential. The node that takes the call sets it, for the one that judges.
+	Host          string `protobuf:"bytes,41,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +171,137 @@ func (x *SubmitRequest) GetNamedVersion() string {
 	return ""
 }
 
+func (x *SubmitRequest) GetMembership() *pb.Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+func (x *SubmitRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+// Members is an entry of a stream `members/RUN`.
+type Members struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Folder string                 `protobuf:"bytes,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	// Hosts that have shown a credential and their membership. Empty if the service has no TLS.
+	Hosts         []string `protobuf:"bytes,2,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Members) Reset() {
+	*x = Members{}
+	mi := &file_replayaudit_api_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Members) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Members) ProtoMessage() {}
+
+func (x *Members) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Members.ProtoReflect.Descriptor instead.
+func (*Members) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Members) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+func (x *Members) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+// Namesake is one of several runs with the same name.
+type Namesake struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// NAME@ID, or NAME for a run from before there were identities.
+	Run    string `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Folder string `protobuf:"bytes,2,opt,name=folder,proto3" json:"folder,omitempty"`
+	// Two hosts stand behind something in its stream.
+	Confirmed     bool `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Namesake) Reset() {
+	*x = Namesake{}
+	mi := &file_replayaudit_api_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Namesake) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Namesake) ProtoMessage() {}
+
+func (x *Namesake) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Namesake.ProtoReflect.Descriptor instead.
+func (*Namesake) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Namesake) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *Namesake) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+func (x *Namesake) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
 type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each record, in order.
@@ -185,7 +320,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[1]
+	mi := &file_replayaudit_api_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +332,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[1]
+	mi := &file_replayaudit_api_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +345,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{1}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SubmitResponse) GetReceipts() []*Receipt {
@@ -258,7 +393,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_replayaudit_api_proto_msgTypes[2]
+	mi := &file_replayaudit_api_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +405,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[2]
+	mi := &file_replayaudit_api_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +418,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{2}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Receipt) GetOutcome() Receipt_Outcome {
@@ -313,7 +448,7 @@ type FileCheck struct {
 
 func (x *FileCheck) Reset() {
 	*x = FileCheck{}
-	mi := &file_replayaudit_api_proto_msgTypes[3]
+	mi := &file_replayaudit_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +460,7 @@ func (x *FileCheck) String() string {
 func (*FileCheck) ProtoMessage() {}
 
 func (x *FileCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[3]
+	mi := &file_replayaudit_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +473,7 @@ func (x *FileCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileCheck.ProtoReflect.Descriptor instead.
 func (*FileCheck) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{3}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FileCheck) GetId() string {
@@ -370,7 +505,7 @@ type NewestCleanRequest struct {
 
 func (x *NewestCleanRequest) Reset() {
 	*x = NewestCleanRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[4]
+	mi := &file_replayaudit_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +517,7 @@ func (x *NewestCleanRequest) String() string {
 func (*NewestCleanRequest) ProtoMessage() {}
 
 func (x *NewestCleanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[4]
+	mi := &file_replayaudit_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +530,7 @@ func (x *NewestCleanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewestCleanRequest.ProtoReflect.Descriptor instead.
 func (*NewestCleanRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{4}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NewestCleanRequest) GetRun() string {
@@ -457,7 +592,7 @@ type NewestCleanResponse struct {
 
 func (x *NewestCleanResponse) Reset() {
 	*x = NewestCleanResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[5]
+	mi := &file_replayaudit_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +604,7 @@ func (x *NewestCleanResponse) String() string {
 func (*NewestCleanResponse) ProtoMessage() {}
 
 func (x *NewestCleanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[5]
+	mi := &file_replayaudit_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +617,7 @@ func (x *NewestCleanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewestCleanResponse.ProtoReflect.Descriptor instead.
 func (*NewestCleanResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{5}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NewestCleanResponse) GetAttempt() uint32 {
@@ -602,7 +737,7 @@ type CheckpointStatus struct {
 
 func (x *CheckpointStatus) Reset() {
 	*x = CheckpointStatus{}
-	mi := &file_replayaudit_api_proto_msgTypes[6]
+	mi := &file_replayaudit_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +749,7 @@ func (x *CheckpointStatus) String() string {
 func (*CheckpointStatus) ProtoMessage() {}
 
 func (x *CheckpointStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[6]
+	mi := &file_replayaudit_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +762,7 @@ func (x *CheckpointStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointStatus.ProtoReflect.Descriptor instead.
 func (*CheckpointStatus) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{6}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CheckpointStatus) GetAttempt() uint32 {
@@ -733,7 +868,7 @@ type VerdictsRequest struct {
 
 func (x *VerdictsRequest) Reset() {
 	*x = VerdictsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[7]
+	mi := &file_replayaudit_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +880,7 @@ func (x *VerdictsRequest) String() string {
 func (*VerdictsRequest) ProtoMessage() {}
 
 func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[7]
+	mi := &file_replayaudit_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +893,7 @@ func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsRequest.ProtoReflect.Descriptor instead.
 func (*VerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{7}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VerdictsRequest) GetRun() string {
@@ -794,7 +929,7 @@ type VerdictsResponse struct {
 
 func (x *VerdictsResponse) Reset() {
 	*x = VerdictsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[8]
+	mi := &file_replayaudit_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +941,7 @@ func (x *VerdictsResponse) String() string {
 func (*VerdictsResponse) ProtoMessage() {}
 
 func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[8]
+	mi := &file_replayaudit_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +954,7 @@ func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsResponse.ProtoReflect.Descriptor instead.
 func (*VerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{8}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VerdictsResponse) GetStale() bool {
@@ -864,14 +999,16 @@ type Verdict struct {
 	// By the clock of the node that wrote it.
 	Time *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=time,proto3" json:"time,omitempty"`
 	// An operator has since recorded a repair. Not set in a Watch.
-	Repaired      bool `protobuf:"varint,14,opt,name=repaired,proto3" json:"repaired,omitempty"`
+	Repaired bool `protobuf:"varint,14,opt,name=repaired,proto3" json:"repaired,omitempty"`
+	// NAME@ID. `run` is the name alone.
+	RunFullName   string `protobuf:"bytes,40,opt,name=run_full_name,json=runFullName,proto3" json:"run_full_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_replayaudit_api_proto_msgTypes[9]
+	mi := &file_replayaudit_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +1020,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[9]
+	mi := &file_replayaudit_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +1033,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{9}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Verdict) GetId() string {
@@ -997,6 +1134,13 @@ func (x *Verdict) GetRepaired() bool {
 	return false
 }
 
+func (x *Verdict) GetRunFullName() string {
+	if x != nil {
+		return x.RunFullName
+	}
+	return ""
+}
+
 type Witness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
@@ -1008,7 +1152,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_replayaudit_api_proto_msgTypes[10]
+	mi := &file_replayaudit_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1164,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[10]
+	mi := &file_replayaudit_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1177,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{10}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Witness) GetHost() string {
@@ -1069,7 +1213,7 @@ type CheckpointsRequest struct {
 
 func (x *CheckpointsRequest) Reset() {
 	*x = CheckpointsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[11]
+	mi := &file_replayaudit_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1225,7 @@ func (x *CheckpointsRequest) String() string {
 func (*CheckpointsRequest) ProtoMessage() {}
 
 func (x *CheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[11]
+	mi := &file_replayaudit_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1238,7 @@ func (x *CheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{11}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckpointsRequest) GetRun() string {
@@ -1129,7 +1273,7 @@ type CheckpointsResponse struct {
 
 func (x *CheckpointsResponse) Reset() {
 	*x = CheckpointsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[12]
+	mi := &file_replayaudit_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1285,7 @@ func (x *CheckpointsResponse) String() string {
 func (*CheckpointsResponse) ProtoMessage() {}
 
 func (x *CheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[12]
+	mi := &file_replayaudit_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1298,7 @@ func (x *CheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{12}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckpointsResponse) GetStale() bool {
@@ -1190,7 +1334,7 @@ type MachineRequest struct {
 
 func (x *MachineRequest) Reset() {
 	*x = MachineRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[13]
+	mi := &file_replayaudit_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1346,7 @@ func (x *MachineRequest) String() string {
 func (*MachineRequest) ProtoMessage() {}
 
 func (x *MachineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[13]
+	mi := &file_replayaudit_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1359,7 @@ func (x *MachineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineRequest.ProtoReflect.Descriptor instead.
 func (*MachineRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{13}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MachineRequest) GetMachine() string {
@@ -1247,7 +1391,7 @@ type MachineResponse struct {
 
 func (x *MachineResponse) Reset() {
 	*x = MachineResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[14]
+	mi := &file_replayaudit_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1403,7 @@ func (x *MachineResponse) String() string {
 func (*MachineResponse) ProtoMessage() {}
 
 func (x *MachineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[14]
+	mi := &file_replayaudit_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1416,7 @@ func (x *MachineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineResponse.ProtoReflect.Descriptor instead.
 func (*MachineResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{14}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MachineResponse) GetStale() bool {
@@ -1318,7 +1462,7 @@ type RepairRequest struct {
 
 func (x *RepairRequest) Reset() {
 	*x = RepairRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[15]
+	mi := &file_replayaudit_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1474,7 @@ func (x *RepairRequest) String() string {
 func (*RepairRequest) ProtoMessage() {}
 
 func (x *RepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[15]
+	mi := &file_replayaudit_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1487,7 @@ func (x *RepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
 func (*RepairRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{15}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RepairRequest) GetMachine() string {
@@ -1382,7 +1526,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_replayaudit_api_proto_msgTypes[16]
+	mi := &file_replayaudit_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1538,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[16]
+	mi := &file_replayaudit_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1551,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{16}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Repair) GetMachine() string {
@@ -1458,7 +1602,7 @@ type LiftHaltRequest struct {
 
 func (x *LiftHaltRequest) Reset() {
 	*x = LiftHaltRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[17]
+	mi := &file_replayaudit_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1614,7 @@ func (x *LiftHaltRequest) String() string {
 func (*LiftHaltRequest) ProtoMessage() {}
 
 func (x *LiftHaltRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[17]
+	mi := &file_replayaudit_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1627,7 @@ func (x *LiftHaltRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftHaltRequest.ProtoReflect.Descriptor instead.
 func (*LiftHaltRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{17}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LiftHaltRequest) GetRun() string {
@@ -1522,7 +1666,7 @@ type LiftedHalt struct {
 
 func (x *LiftedHalt) Reset() {
 	*x = LiftedHalt{}
-	mi := &file_replayaudit_api_proto_msgTypes[18]
+	mi := &file_replayaudit_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1678,7 @@ func (x *LiftedHalt) String() string {
 func (*LiftedHalt) ProtoMessage() {}
 
 func (x *LiftedHalt) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[18]
+	mi := &file_replayaudit_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1691,7 @@ func (x *LiftedHalt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftedHalt.ProtoReflect.Descriptor instead.
 func (*LiftedHalt) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{18}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LiftedHalt) GetHalt() string {
@@ -1585,6 +1729,280 @@ func (x *LiftedHalt) GetTime() *timestamppb.Timestamp {
 	return nil
 }
 
+type RevokeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// ROLE-NAME, such as host-h2. All of its credentials are refused, except `keep`.
+	Holder string `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	// The SHA-256, in hexadecimal, of the one certificate that stays good. It replaces any earlier one.
+	Keep string `protobuf:"bytes,2,opt,name=keep,proto3" json:"keep,omitempty"`
+	// Why, in at most 1,024 bytes.
+	Note          string `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeRequest) Reset() {
+	*x = RevokeRequest{}
+	mi := &file_replayaudit_api_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeRequest) ProtoMessage() {}
+
+func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
+func (*RevokeRequest) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RevokeRequest) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *RevokeRequest) GetKeep() string {
+	if x != nil {
+		return x.Keep
+	}
+	return ""
+}
+
+func (x *RevokeRequest) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+type RevokeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Nodes that did not answer. They refuse the credential once they have caught up.
+	Unconfirmed   []string `protobuf:"bytes,1,rep,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeResponse) Reset() {
+	*x = RevokeResponse{}
+	mi := &file_replayaudit_api_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeResponse) ProtoMessage() {}
+
+func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
+func (*RevokeResponse) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RevokeResponse) GetUnconfirmed() []string {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return nil
+}
+
+// Revocation is an entry of the ledger's stream `revocations`.
+type Revocation struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Holder string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	Keep   string                 `protobuf:"bytes,2,opt,name=keep,proto3" json:"keep,omitempty"`
+	Note   string                 `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`
+	// The name in the operator's credential.
+	Operator      string                 `protobuf:"bytes,4,opt,name=operator,proto3" json:"operator,omitempty"`
+	Time          *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocation) Reset() {
+	*x = Revocation{}
+	mi := &file_replayaudit_api_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocation) ProtoMessage() {}
+
+func (x *Revocation) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Revocation) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *Revocation) GetKeep() string {
+	if x != nil {
+		return x.Keep
+	}
+	return ""
+}
+
+func (x *Revocation) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+func (x *Revocation) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *Revocation) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+type RevocationsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevocationsRequest) Reset() {
+	*x = RevocationsRequest{}
+	mi := &file_replayaudit_api_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevocationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevocationsRequest) ProtoMessage() {}
+
+func (x *RevocationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevocationsRequest.ProtoReflect.Descriptor instead.
+func (*RevocationsRequest) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{24}
+}
+
+type RevocationsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stale         bool                   `protobuf:"varint,1,opt,name=stale,proto3" json:"stale,omitempty"`
+	Revocations   []*Revocation          `protobuf:"bytes,2,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevocationsResponse) Reset() {
+	*x = RevocationsResponse{}
+	mi := &file_replayaudit_api_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevocationsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevocationsResponse) ProtoMessage() {}
+
+func (x *RevocationsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevocationsResponse.ProtoReflect.Descriptor instead.
+func (*RevocationsResponse) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *RevocationsResponse) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+func (x *RevocationsResponse) GetRevocations() []*Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
 // Delivery is an entry of a stream `sent/HOOK`: a verdict is about to go to that hook, or has gone.
 type Delivery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1598,7 +2016,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_replayaudit_api_proto_msgTypes[19]
+	mi := &file_replayaudit_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +2028,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[19]
+	mi := &file_replayaudit_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +2041,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{19}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Delivery) GetVerdict() string {
@@ -1663,7 +2081,7 @@ type EndRequest struct {
 
 func (x *EndRequest) Reset() {
 	*x = EndRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[20]
+	mi := &file_replayaudit_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +2093,7 @@ func (x *EndRequest) String() string {
 func (*EndRequest) ProtoMessage() {}
 
 func (x *EndRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[20]
+	mi := &file_replayaudit_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +2106,7 @@ func (x *EndRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRequest.ProtoReflect.Descriptor instead.
 func (*EndRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{20}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EndRequest) GetRun() string {
@@ -1709,7 +2127,7 @@ type EndResponse struct {
 
 func (x *EndResponse) Reset() {
 	*x = EndResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[21]
+	mi := &file_replayaudit_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +2139,7 @@ func (x *EndResponse) String() string {
 func (*EndResponse) ProtoMessage() {}
 
 func (x *EndResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[21]
+	mi := &file_replayaudit_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +2152,7 @@ func (x *EndResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndResponse.ProtoReflect.Descriptor instead.
 func (*EndResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{21}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EndResponse) GetStale() bool {
@@ -1764,7 +2182,7 @@ type HostsRequest struct {
 
 func (x *HostsRequest) Reset() {
 	*x = HostsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[22]
+	mi := &file_replayaudit_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +2194,7 @@ func (x *HostsRequest) String() string {
 func (*HostsRequest) ProtoMessage() {}
 
 func (x *HostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[22]
+	mi := &file_replayaudit_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +2207,7 @@ func (x *HostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostsRequest.ProtoReflect.Descriptor instead.
 func (*HostsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{22}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HostsRequest) GetRun() string {
@@ -1826,7 +2244,7 @@ type HostsResponse struct {
 
 func (x *HostsResponse) Reset() {
 	*x = HostsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[23]
+	mi := &file_replayaudit_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +2256,7 @@ func (x *HostsResponse) String() string {
 func (*HostsResponse) ProtoMessage() {}
 
 func (x *HostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[23]
+	mi := &file_replayaudit_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +2269,7 @@ func (x *HostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostsResponse.ProtoReflect.Descriptor instead.
 func (*HostsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{23}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HostsResponse) GetStale() bool {
@@ -1893,7 +2311,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_replayaudit_api_proto_msgTypes[24]
+	mi := &file_replayaudit_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +2323,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[24]
+	mi := &file_replayaudit_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +2336,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{24}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Host) GetName() string {
@@ -1980,7 +2398,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[25]
+	mi := &file_replayaudit_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2410,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[25]
+	mi := &file_replayaudit_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2423,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{25}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StatusRequest) GetRun() string {
@@ -2035,7 +2453,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[26]
+	mi := &file_replayaudit_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2465,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[26]
+	mi := &file_replayaudit_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2478,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{26}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StatusResponse) GetStale() bool {
@@ -2130,7 +2548,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_replayaudit_api_proto_msgTypes[27]
+	mi := &file_replayaudit_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2560,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[27]
+	mi := &file_replayaudit_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2573,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{27}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Member) GetName() string {
@@ -2174,7 +2592,11 @@ func (x *Member) GetPeerAddress() string {
 
 type RunStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// The shortest way to ask for it: its name, or its full name if the name may mean another run.
+	Run string `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// NAME@ID; or NAME@ for a run from before there were identities.
+	FullName string `protobuf:"bytes,40,opt,name=full_name,json=fullName,proto3" json:"full_name,omitempty"`
+	Folder   string `protobuf:"bytes,41,opt,name=folder,proto3" json:"folder,omitempty"`
 	// The newest step that was reported.
 	Attempt uint32 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Step    uint32 `protobuf:"varint,3,opt,name=step,proto3" json:"step,omitempty"`
@@ -2216,7 +2638,7 @@ type RunStatus struct {
 
 func (x *RunStatus) Reset() {
 	*x = RunStatus{}
-	mi := &file_replayaudit_api_proto_msgTypes[28]
+	mi := &file_replayaudit_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2650,7 @@ func (x *RunStatus) String() string {
 func (*RunStatus) ProtoMessage() {}
 
 func (x *RunStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[28]
+	mi := &file_replayaudit_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,12 +2663,26 @@ func (x *RunStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunStatus.ProtoReflect.Descriptor instead.
 func (*RunStatus) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{28}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RunStatus) GetRun() string {
 	if x != nil {
 		return x.Run
+	}
+	return ""
+}
+
+func (x *RunStatus) GetFullName() string {
+	if x != nil {
+		return x.FullName
+	}
+	return ""
+}
+
+func (x *RunStatus) GetFolder() string {
+	if x != nil {
+		return x.Folder
 	}
 	return ""
 }
@@ -2411,7 +2847,7 @@ type Case struct {
 
 func (x *Case) Reset() {
 	*x = Case{}
-	mi := &file_replayaudit_api_proto_msgTypes[29]
+	mi := &file_replayaudit_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2859,7 @@ func (x *Case) String() string {
 func (*Case) ProtoMessage() {}
 
 func (x *Case) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[29]
+	mi := &file_replayaudit_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2872,7 @@ func (x *Case) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Case.ProtoReflect.Descriptor instead.
 func (*Case) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{29}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Case) GetWork() *pb.Work {
@@ -2478,7 +2914,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[30]
+	mi := &file_replayaudit_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2926,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[30]
+	mi := &file_replayaudit_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2939,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{30}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WatchRequest) GetRun() string {
@@ -2539,7 +2975,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[31]
+	mi := &file_replayaudit_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2987,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[31]
+	mi := &file_replayaudit_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +3000,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{31}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WatchResponse) GetCursor() uint32 {
@@ -2671,14 +3107,25 @@ var File_replayaudit_api_proto protoreflect.FileDescriptor
 
 const file_replayaudit_api_proto_rawDesc = "" +
 	"\n" +
-	"\x15replayaudit/api.proto\x12\x0freplayaudit.api\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\x1a\x18replayaudit/ledger.proto\"\xc9\x01\n" +
+	"\x15replayaudit/api.proto\x12\x0freplayaudit.api\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\x1a\x18replayaudit/ledger.proto\"\x96\x02\n" +
 	"\rSubmitRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12\x14\n" +
 	"\x05agent\x18\x03 \x01(\tR\x05agent\x124\n" +
 	"\achecked\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\achecked\x12\x1b\n" +
 	"\tset_aside\x18\x05 \x01(\rR\bsetAside\x12#\n" +
-	"\rnamed_version\x18\x06 \x01(\tR\fnamedVersion\"\xe3\x01\n" +
+	"\rnamed_version\x18\x06 \x01(\tR\fnamedVersion\x127\n" +
+	"\n" +
+	"membership\x18( \x01(\v2\x17.replayaudit.MembershipR\n" +
+	"membership\x12\x12\n" +
+	"\x04host\x18) \x01(\tR\x04host\"7\n" +
+	"\aMembers\x12\x16\n" +
+	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x14\n" +
+	"\x05hosts\x18\x02 \x03(\tR\x05hosts\"R\n" +
+	"\bNamesake\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
+	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x1c\n" +
+	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\"\xe3\x01\n" +
 	"\x0eSubmitResponse\x124\n" +
 	"\breceipts\x18\x01 \x03(\v2\x18.replayaudit.api.ReceiptR\breceipts\x121\n" +
 	"\bfeedback\x18\x02 \x01(\v2\x15.replayaudit.FeedbackR\bfeedback\x12\x14\n" +
@@ -2741,7 +3188,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x10VerdictsResponse\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x124\n" +
 	"\bverdicts\x18\x02 \x03(\v2\x18.replayaudit.api.VerdictR\bverdicts\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xa9\x03\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xcd\x03\n" +
 	"\aVerdict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x12\n" +
@@ -2757,7 +3204,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x06replay\x18\v \x01(\bR\x06replay\x121\n" +
 	"\x06checks\x18\f \x01(\x0e2\x19.replayaudit.Claim.ChecksR\x06checks\x12.\n" +
 	"\x04time\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1a\n" +
-	"\brepaired\x18\x0e \x01(\bR\brepaired\"S\n" +
+	"\brepaired\x18\x0e \x01(\bR\brepaired\x12\"\n" +
+	"\rrun_full_name\x18( \x01(\tR\vrunFullName\"S\n" +
 	"\aWitness\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04chip\x18\x02 \x01(\tR\x04chip\x12 \n" +
@@ -2799,7 +3247,24 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04note\x18\x03 \x01(\tR\x04note\x12\x1a\n" +
 	"\boperator\x18\x04 \x01(\tR\boperator\x12.\n" +
-	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"|\n" +
+	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"O\n" +
+	"\rRevokeRequest\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x12\n" +
+	"\x04keep\x18\x02 \x01(\tR\x04keep\x12\x12\n" +
+	"\x04note\x18\x03 \x01(\tR\x04note\"2\n" +
+	"\x0eRevokeResponse\x12 \n" +
+	"\vunconfirmed\x18\x01 \x03(\tR\vunconfirmed\"\x98\x01\n" +
+	"\n" +
+	"Revocation\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x12\n" +
+	"\x04keep\x18\x02 \x01(\tR\x04keep\x12\x12\n" +
+	"\x04note\x18\x03 \x01(\tR\x04note\x12\x1a\n" +
+	"\boperator\x18\x04 \x01(\tR\boperator\x12.\n" +
+	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\x14\n" +
+	"\x12RevocationsRequest\"j\n" +
+	"\x13RevocationsResponse\x12\x14\n" +
+	"\x05stale\x18\x01 \x01(\bR\x05stale\x12=\n" +
+	"\vrevocations\x18\x02 \x03(\v2\x1b.replayaudit.api.RevocationR\vrevocations\"|\n" +
 	"\bDelivery\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x12\n" +
@@ -2841,9 +3306,11 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"ledger_mib\x18\b \x01(\x01R\tledgerMib\"?\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xc2\x06\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xf7\x06\n" +
 	"\tRunStatus\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\tR\x03run\x12\x18\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
+	"\tfull_name\x18( \x01(\tR\bfullName\x12\x16\n" +
+	"\x06folder\x18) \x01(\tR\x06folder\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x03 \x01(\rR\x04step\x12\x14\n" +
 	"\x05hosts\x18\x04 \x01(\rR\x05hosts\x12\x14\n" +
@@ -2890,7 +3357,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\bdisputed\x18\n" +
 	" \x01(\v2!.replayaudit.api.CheckpointStatusH\x00R\bdisputed\x123\n" +
 	"\bactivity\x18\v \x01(\v2\x15.replayaudit.ActivityH\x00R\bactivityB\a\n" +
-	"\x05event2\xf9\x06\n" +
+	"\x05event2\xa3\b\n" +
 	"\x05Audit\x12I\n" +
 	"\x06Submit\x12\x1e.replayaudit.api.SubmitRequest\x1a\x1f.replayaudit.api.SubmitResponse\x12]\n" +
 	"\vNewestClean\x12#.replayaudit.api.NewestCleanRequest\x1a$.replayaudit.api.NewestCleanResponse\"\x03\x90\x02\x01\x12T\n" +
@@ -2899,7 +3366,9 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\aMachine\x12\x1f.replayaudit.api.MachineRequest\x1a .replayaudit.api.MachineResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\x06Repair\x12\x1e.replayaudit.api.RepairRequest\x1a .replayaudit.api.MachineResponse\x12I\n" +
 	"\bLiftHalt\x12 .replayaudit.api.LiftHaltRequest\x1a\x1b.replayaudit.api.LiftedHalt\x12@\n" +
-	"\x03End\x12\x1b.replayaudit.api.EndRequest\x1a\x1c.replayaudit.api.EndResponse\x12K\n" +
+	"\x03End\x12\x1b.replayaudit.api.EndRequest\x1a\x1c.replayaudit.api.EndResponse\x12I\n" +
+	"\x06Revoke\x12\x1e.replayaudit.api.RevokeRequest\x1a\x1f.replayaudit.api.RevokeResponse\x12]\n" +
+	"\vRevocations\x12#.replayaudit.api.RevocationsRequest\x1a$.replayaudit.api.RevocationsResponse\"\x03\x90\x02\x01\x12K\n" +
 	"\x05Hosts\x12\x1d.replayaudit.api.HostsRequest\x1a\x1e.replayaudit.api.HostsResponse\"\x03\x90\x02\x01\x12N\n" +
 	"\x06Status\x12\x1e.replayaudit.api.StatusRequest\x1a\x1f.replayaudit.api.StatusResponse\"\x03\x90\x02\x01\x12H\n" +
 	"\x05Watch\x12\x1d.replayaudit.api.WatchRequest\x1a\x1e.replayaudit.api.WatchResponse0\x01B1Z/github.com/replayaudit/replayaudit/internal/apib\x06proto3"
@@ -2917,128 +3386,143 @@ func file_replayaudit_api_proto_rawDescGZIP() []byte {
 }
 
 var file_replayaudit_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replayaudit_api_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_replayaudit_api_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_replayaudit_api_proto_goTypes = []any{
 	(Receipt_Outcome)(0),          // 0: replayaudit.api.Receipt.Outcome
 	(*SubmitRequest)(nil),         // 1: replayaudit.api.SubmitRequest
-	(*SubmitResponse)(nil),        // 2: replayaudit.api.SubmitResponse
-	(*Receipt)(nil),               // 3: replayaudit.api.Receipt
-	(*FileCheck)(nil),             // 4: replayaudit.api.FileCheck
-	(*NewestCleanRequest)(nil),    // 5: replayaudit.api.NewestCleanRequest
-	(*NewestCleanResponse)(nil),   // 6: replayaudit.api.NewestCleanResponse
-	(*CheckpointStatus)(nil),      // 7: replayaudit.api.CheckpointStatus
-	(*VerdictsRequest)(nil),       // 8: replayaudit.api.VerdictsRequest
-	(*VerdictsResponse)(nil),      // 9: replayaudit.api.VerdictsResponse
-	(*Verdict)(nil),               // 10: replayaudit.api.Verdict
-	(*Witness)(nil),               // 11: replayaudit.api.Witness
-	(*CheckpointsRequest)(nil),    // 12: replayaudit.api.CheckpointsRequest
-	(*CheckpointsResponse)(nil),   // 13: replayaudit.api.CheckpointsResponse
-	(*MachineRequest)(nil),        // 14: replayaudit.api.MachineRequest
-	(*MachineResponse)(nil),       // 15: replayaudit.api.MachineResponse
-	(*RepairRequest)(nil),         // 16: replayaudit.api.RepairRequest
-	(*Repair)(nil),                // 17: replayaudit.api.Repair
-	(*LiftHaltRequest)(nil),       // 18: replayaudit.api.LiftHaltRequest
-	(*LiftedHalt)(nil),            // 19: replayaudit.api.LiftedHalt
-	(*Delivery)(nil),              // 20: replayaudit.api.Delivery
-	(*EndRequest)(nil),            // 21: replayaudit.api.EndRequest
-	(*EndResponse)(nil),           // 22: replayaudit.api.EndResponse
-	(*HostsRequest)(nil),          // 23: replayaudit.api.HostsRequest
-	(*HostsResponse)(nil),         // 24: replayaudit.api.HostsResponse
-	(*Host)(nil),                  // 25: replayaudit.api.Host
-	(*StatusRequest)(nil),         // 26: replayaudit.api.StatusRequest
-	(*StatusResponse)(nil),        // 27: replayaudit.api.StatusResponse
-	(*Member)(nil),                // 28: replayaudit.api.Member
-	(*RunStatus)(nil),             // 29: replayaudit.api.RunStatus
-	(*Case)(nil),                  // 30: replayaudit.api.Case
-	(*WatchRequest)(nil),          // 31: replayaudit.api.WatchRequest
-	(*WatchResponse)(nil),         // 32: replayaudit.api.WatchResponse
-	(*pb.Feedback)(nil),           // 33: replayaudit.Feedback
-	(*pb.Checkpoint)(nil),         // 34: replayaudit.Checkpoint
-	(pb.Grade)(0),                 // 35: replayaudit.Grade
-	(*pb.File)(nil),               // 36: replayaudit.File
-	(*timestamppb.Timestamp)(nil), // 37: google.protobuf.Timestamp
-	(*pb.Screening)(nil),          // 38: replayaudit.Screening
-	(*pb.Point)(nil),              // 39: replayaudit.Point
-	(*pb.Work)(nil),               // 40: replayaudit.Work
-	(pb.Claim_Checks)(0),          // 41: replayaudit.Claim.Checks
-	(*pb.Activity)(nil),           // 42: replayaudit.Activity
-	(*pb.Chip)(nil),               // 43: replayaudit.Chip
+	(*Members)(nil),               // 2: replayaudit.api.Members
+	(*Namesake)(nil),              // 3: replayaudit.api.Namesake
+	(*SubmitResponse)(nil),        // 4: replayaudit.api.SubmitResponse
+	(*Receipt)(nil),               // 5: replayaudit.api.Receipt
+	(*FileCheck)(nil),             // 6: replayaudit.api.FileCheck
+	(*NewestCleanRequest)(nil),    // 7: replayaudit.api.NewestCleanRequest
+	(*NewestCleanResponse)(nil),   // 8: replayaudit.api.NewestCleanResponse
+	(*CheckpointStatus)(nil),      // 9: replayaudit.api.CheckpointStatus
+	(*VerdictsRequest)(nil),       // 10: replayaudit.api.VerdictsRequest
+	(*VerdictsResponse)(nil),      // 11: replayaudit.api.VerdictsResponse
+	(*Verdict)(nil),               // 12: replayaudit.api.Verdict
+	(*Witness)(nil),               // 13: replayaudit.api.Witness
+	(*CheckpointsRequest)(nil),    // 14: replayaudit.api.CheckpointsRequest
+	(*CheckpointsResponse)(nil),   // 15: replayaudit.api.CheckpointsResponse
+	(*MachineRequest)(nil),        // 16: replayaudit.api.MachineRequest
+	(*MachineResponse)(nil),       // 17: replayaudit.api.MachineResponse
+	(*RepairRequest)(nil),         // 18: replayaudit.api.RepairRequest
+	(*Repair)(nil),                // 19: replayaudit.api.Repair
+	(*LiftHaltRequest)(nil),       // 20: replayaudit.api.LiftHaltRequest
+	(*LiftedHalt)(nil),            // 21: replayaudit.api.LiftedHalt
+	(*RevokeRequest)(nil),         // 22: replayaudit.api.RevokeRequest
+	(*RevokeResponse)(nil),        // 23: replayaudit.api.RevokeResponse
+	(*Revocation)(nil),            // 24: replayaudit.api.Revocation
+	(*RevocationsRequest)(nil),    // 25: replayaudit.api.RevocationsRequest
+	(*RevocationsResponse)(nil),   // 26: replayaudit.api.RevocationsResponse
+	(*Delivery)(nil),              // 27: replayaudit.api.Delivery
+	(*EndRequest)(nil),            // 28: replayaudit.api.EndRequest
+	(*EndResponse)(nil),           // 29: replayaudit.api.EndResponse
+	(*HostsRequest)(nil),          // 30: replayaudit.api.HostsRequest
+	(*HostsResponse)(nil),         // 31: replayaudit.api.HostsResponse
+	(*Host)(nil),                  // 32: replayaudit.api.Host
+	(*StatusRequest)(nil),         // 33: replayaudit.api.StatusRequest
+	(*StatusResponse)(nil),        // 34: replayaudit.api.StatusResponse
+	(*Member)(nil),                // 35: replayaudit.api.Member
+	(*RunStatus)(nil),             // 36: replayaudit.api.RunStatus
+	(*Case)(nil),                  // 37: replayaudit.api.Case
+	(*WatchRequest)(nil),          // 38: replayaudit.api.WatchRequest
+	(*WatchResponse)(nil),         // 39: replayaudit.api.WatchResponse
+	(*pb.Membership)(nil),         // 40: replayaudit.Membership
+	(*pb.Feedback)(nil),           // 41: replayaudit.Feedback
+	(*pb.Checkpoint)(nil),         // 42: replayaudit.Checkpoint
+	(pb.Grade)(0),                 // 43: replayaudit.Grade
+	(*pb.File)(nil),               // 44: replayaudit.File
+	(*timestamppb.Timestamp)(nil), // 45: google.protobuf.Timestamp
+	(*pb.Screening)(nil),          // 46: replayaudit.Screening
+	(*pb.Point)(nil),              // 47: replayaudit.Point
+	(*pb.Work)(nil),               // 48: replayaudit.Work
+	(pb.Claim_Checks)(0),          // 49: replayaudit.Claim.Checks
+	(*pb.Activity)(nil),           // 50: replayaudit.Activity
+	(*pb.Chip)(nil),               // 51: replayaudit.Chip
 }
 var file_replayaudit_api_proto_depIdxs = []int32{
-	4,  // 0: replayaudit.api.SubmitRequest.checked:type_name -> replayaudit.api.FileCheck
-	3,  // 1: replayaudit.api.SubmitResponse.receipts:type_name -> replayaudit.api.Receipt
-	33, // 2: replayaudit.api.SubmitResponse.feedback:type_name -> replayaudit.Feedback
-	34, // 3: replayaudit.api.SubmitResponse.check:type_name -> replayaudit.Checkpoint
-	0,  // 4: replayaudit.api.Receipt.outcome:type_name -> replayaudit.api.Receipt.Outcome
-	35, // 5: replayaudit.api.NewestCleanRequest.accept:type_name -> replayaudit.Grade
-	4,  // 6: replayaudit.api.NewestCleanRequest.unusable:type_name -> replayaudit.api.FileCheck
-	35, // 7: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
-	7,  // 8: replayaudit.api.NewestCleanResponse.lost:type_name -> replayaudit.api.CheckpointStatus
-	36, // 9: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
-	37, // 10: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
-	38, // 11: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
-	35, // 12: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
-	37, // 13: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
-	39, // 14: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
-	38, // 15: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
-	10, // 16: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
-	11, // 17: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
-	40, // 18: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
-	41, // 19: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
-	37, // 20: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
-	7,  // 21: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
-	10, // 22: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
-	17, // 23: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
-	37, // 24: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
-	37, // 25: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
-	37, // 26: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
-	42, // 27: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
-	25, // 28: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
-	28, // 29: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
-	29, // 30: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
-	7,  // 31: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
-	30, // 32: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
-	30, // 33: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
-	19, // 34: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
-	39, // 35: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
-	7,  // 36: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
-	35, // 37: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
-	7,  // 38: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
-	42, // 39: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
-	40, // 40: replayaudit.api.Case.work:type_name -> replayaudit.Work
-	43, // 41: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
-	10, // 42: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
-	7,  // 43: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	30, // 44: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
-	7,  // 45: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
-	42, // 46: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
-	1,  // 47: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
-	5,  // 48: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
-	8,  // 49: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
-	12, // 50: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
-	14, // 51: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
-	16, // 52: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
-	18, // 53: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
-	21, // 54: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
-	23, // 55: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
-	26, // 56: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
-	31, // 57: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
-	2,  // 58: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
-	6,  // 59: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
-	9,  // 60: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
-	13, // 61: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
-	15, // 62: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
-	15, // 63: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
-	19, // 64: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
-	22, // 65: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
-	24, // 66: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
-	27, // 67: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
-	32, // 68: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
-	58, // [58:69] is the sub-list for method output_type
-	47, // [47:58] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	6,  // 0: replayaudit.api.SubmitRequest.checked:type_name -> replayaudit.api.FileCheck
+	40, // 1: replayaudit.api.SubmitRequest.membership:type_name -> replayaudit.Membership
+	5,  // 2: replayaudit.api.SubmitResponse.receipts:type_name -> replayaudit.api.Receipt
+	41, // 3: replayaudit.api.SubmitResponse.feedback:type_name -> replayaudit.Feedback
+	42, // 4: replayaudit.api.SubmitResponse.check:type_name -> replayaudit.Checkpoint
+	0,  // 5: replayaudit.api.Receipt.outcome:type_name -> replayaudit.api.Receipt.Outcome
+	43, // 6: replayaudit.api.NewestCleanRequest.accept:type_name -> replayaudit.Grade
+	6,  // 7: replayaudit.api.NewestCleanRequest.unusable:type_name -> replayaudit.api.FileCheck
+	43, // 8: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
+	9,  // 9: replayaudit.api.NewestCleanResponse.lost:type_name -> replayaudit.api.CheckpointStatus
+	44, // 10: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
+	45, // 11: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
+	46, // 12: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
+	43, // 13: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
+	45, // 14: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
+	47, // 15: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
+	46, // 16: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
+	12, // 17: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
+	13, // 18: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
+	48, // 19: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
+	49, // 20: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
+	45, // 21: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
+	9,  // 22: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
+	12, // 23: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
+	19, // 24: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
+	45, // 25: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
+	45, // 26: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
+	45, // 27: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
+	24, // 28: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
+	45, // 29: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
+	50, // 30: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
+	32, // 31: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
+	35, // 32: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
+	36, // 33: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
+	9,  // 34: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
+	37, // 35: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
+	37, // 36: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
+	21, // 37: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
+	47, // 38: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
+	9,  // 39: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
+	43, // 40: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
+	9,  // 41: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
+	50, // 42: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
+	48, // 43: replayaudit.api.Case.work:type_name -> replayaudit.Work
+	51, // 44: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
+	12, // 45: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
+	9,  // 46: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	37, // 47: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
+	9,  // 48: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
+	50, // 49: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
+	1,  // 50: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
+	7,  // 51: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
+	10, // 52: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
+	14, // 53: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
+	16, // 54: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
+	18, // 55: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
+	20, // 56: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
+	28, // 57: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
+	22, // 58: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
+	25, // 59: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
+	30, // 60: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
+	33, // 61: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
+	38, // 62: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
+	4,  // 63: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
+	8,  // 64: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
+	11, // 65: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
+	15, // 66: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
+	17, // 67: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
+	17, // 68: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
+	21, // 69: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
+	29, // 70: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
+	23, // 71: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
+	26, // 72: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
+	31, // 73: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
+	34, // 74: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
+	39, // 75: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
+	63, // [63:76] is the sub-list for method output_type
+	50, // [50:63] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_api_proto_init() }
@@ -3046,7 +3530,7 @@ func file_replayaudit_api_proto_init() {
 	if File_replayaudit_api_proto != nil {
 		return
 	}
-	file_replayaudit_api_proto_msgTypes[31].OneofWrappers = []any{
+	file_replayaudit_api_proto_msgTypes[38].OneofWrappers = []any{
 		(*WatchResponse_Verdict)(nil),
 		(*WatchResponse_Checkpoint)(nil),
 		(*WatchResponse_Unresolved)(nil),
@@ -3059,7 +3543,7 @@ func file_replayaudit_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_api_proto_rawDesc), len(file_replayaudit_api_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

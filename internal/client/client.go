@@ -107,6 +107,11 @@ func Call[Request, Response any](ctx context.Context, c *Client,
 			case r.err == nil, code == connect.CodeNotFound, code == connect.CodeInvalidArgument, code == connect.CodePermissionDenied:
 				c.Prefer(r.node)
 				return r.response, r.err
+			case code == connect.CodeFailedPrecondition:
+				if exact := disambiguate(request, r.err); exact != nil {
+					return Call(ctx, c, method, exact)
+				}
+				return nil, r.err
 			case code == connect.CodeResourceExhausted:
 				// All nodes lead to the same judge. To ask the others now would multiply its load.
 				c.Prefer((r.node + 1) % len(c.nodes))

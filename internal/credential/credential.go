@@ -21,7 +21,7 @@ const (
 	Node     Role = "node"     // serves, and talks to other nodes
 	Host     Role = "host"     // submits the evidence of the one host that it names
 	Reader   Role = "reader"   // only reads
-	Operator Role = "operator" // also changes the cluster, takes backups and records repairs
+	Operator Role = "operator" // also changes the cluster, takes backups, records repairs and revokes credentials
 )
 
 // Roles lists them all.
@@ -50,6 +50,7 @@ type Credential struct {
 	Dir       string
 	pair      tls.Certificate
 	authority *x509.CertPool
+	revoked   revocations
 }
 
 // Load reads a credential's folder. It returns nil for the empty string.
@@ -58,6 +59,7 @@ func Load(dir string) (*Credential, error) {
 		return nil, nil
 	}
 	c := &Credential{Dir: dir, authority: x509.NewCertPool()}
+	c.revoked.callers = map[net.Conn]*x509.Certificate{}
 	authority, err := os.ReadFile(filepath.Join(dir, AuthorityFile))
 	if err == nil {
 		c.pair, err = tls.LoadX509KeyPair(filepath.Join(dir, CertificateFile), filepath.Join(dir, KeyFile))
@@ -128,6 +130,10 @@ func (c *Credential) Require(allowed func(path string) []Role, next http.Handler
 			return
 		}
 		caller := identityOf(r.TLS.VerifiedChains[0][0])
+		if c.isRevoked(r.TLS.VerifiedChains[0][0]) {
+			refuse(w, http.StatusForbidden, "permission_denied", fmt.Sprintf("this credential of %s has been revoked; 'replayaudit revoke' says why", caller))
+			return
+		}
 		if !slices.Contains(roles, caller.Role) {
 			refuse(w, http.StatusForbidden, "permission_denied", fmt.Sprintf("this takes a credential of role %s, not %s", roles[0], caller.Role))
 			return

@@ -57,7 +57,7 @@ func (a *Authority) Issue(holder Identity, life time.Duration) (string, error) {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		template.DNSNames = []string{NodeName, holder.Name} // the second is for browsers
 	}
-	dir := filepath.Join(a.dir, fmt.Sprintf("%s-%s", holder.Role, holder.Name))
+	dir := filepath.Join(a.dir, holder.String())
 	if _, err := os.Stat(dir); err == nil {
 		return "", fmt.Errorf("%s exists; remove it to issue it again", dir)
 	}

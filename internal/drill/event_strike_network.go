@@ -6,11 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/drill/network"
 	"github.com/replayaudit/replayaudit/internal/drill/process"
+	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
 func (e *event) networkRule(v victims) network.Rule {
@@ -67,9 +70,14 @@ func (e *event) redeliver(ctx context.Context, v victims) error {
 		}
 		e.draws.Shuffle(len(records), func(a, b int) { records[a], records[b] = records[b], records[a] })
 		for batch := range slices.Chunk(records, 32) {
+			var first pb.Evidence
+			if err := proto.Unmarshal(batch[0], &first); err != nil {
+				return err
+			}
+			request := &api.SubmitRequest{Run: first.Run, Membership: first.Membership, Records: batch}
 			limited, cancel := context.WithTimeout(ctx, turnPatience)
 			for {
-				_, err = client.Call(limited, service, apiconnect.AuditClient.Submit, &api.SubmitRequest{Run: j.ID, Records: batch})
+				_, err = client.Call(limited, service, apiconnect.AuditClient.Submit, request)
 				if err == nil || !process.Sleep(limited, pollPeriod) {
 					break
 				}

@@ -98,7 +98,7 @@ func (j *Judge) review(b *bundle, hasCredit bool) (entries []*pb.Entry, summary 
 	key := keyOfWork(b.work)
 	old := j.docket.cases[key]
 	hostsToClose := 2
-	if j.Progress().Hosts == 1 && !b.spansHosts() {
+	if !j.Confirmed() && j.Progress().Hosts == 1 && !b.spansHosts() {
 		hostsToClose = 1
 	}
 	news, note := b.admit(hostsToClose)

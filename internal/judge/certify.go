@@ -70,11 +70,11 @@ func (j *Judge) reportSettled(r *pb.Report) bool {
 
 func (j *Judge) holdReport(ev *pb.Evidence) {
 	held, r := &j.reports, ev.GetReport()
-	if addsFacts(r, j.facts) && addsFacts(r, held.facts) {
+	if j.facts == nil && held.facts == nil {
 		held.facts = &pb.Facts{Hosts: r.Hosts, Chips: r.Chips}
-		if r.Lineage.NotDeterministic {
-			held.facts.NotDeterministicAttempt = r.Lineage.Attempt
-		}
+	}
+	if r.Lineage.NotDeterministic && addsFacts(r, j.facts) && addsFacts(r, held.facts) && j.secondsNotDeterministic(ev) {
+		held.facts = &pb.Facts{Hosts: r.Hosts, Chips: r.Chips, NotDeterministicAttempt: r.Lineage.Attempt}
 	}
 	j.holdObjection(ev)
 	if r.Checkpoint == nil {

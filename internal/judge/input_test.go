@@ -19,7 +19,7 @@ func TestMalformedRecordsAreRefused(t *testing.T) {
 		from   *pb.Evidence
 		damage func(*pb.Evidence)
 	}{
-		{"run name", claim, func(ev *pb.Evidence) { ev.Run = "../up" }},
+		{"run's name", claim, func(ev *pb.Evidence) { ev.Run = "../up" }},
 		{"came to the judge of", claim, func(ev *pb.Evidence) { ev.Run = "other" }},
 		{"sender: a chip needs", claim, func(ev *pb.Evidence) { ev.Sender = nil }},
 		{"holds no claim", claim, func(ev *pb.Evidence) { ev.Body = nil }},

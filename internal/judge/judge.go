@@ -43,6 +43,8 @@ type Judge struct {
 	halts        halts
 	facts        *pb.Facts
 
+	corroboration corroboration
+
 	// Held.
 	inbox     inbox
 	reports   reports
@@ -62,6 +64,7 @@ func New(run string, namedElsewhere func(serial string) bool) *Judge {
 		standing:       map[string]*naming{},
 		namedSerials:   map[string]bool{},
 		docket:         newDocket(),
+		corroboration:  corroboration{notDeterministic: newRecent[uint32, string](maxAncestors)},
 		shelf:          shelf{byKey: map[checkpointKey]*Checkpoint{}},
 		inbox:          inbox{byWork: map[workKey]*bundle{}},
 		reports:        reports{senders: newRecent[digest, []string](maxUnmatchedReports), firstRelay: newRecent[relayKey, string](maxRelays)},
@@ -76,6 +79,9 @@ func (j *Judge) Submit(ev *pb.Evidence) error {
 	}
 	if ev.Run != j.run {
 		return errOtherRun(ev.Run, j.run)
+	}
+	if j.corroboration.note(ev); !j.Heeds(ev) {
+		return nil
 	}
 	j.notice(ev)
 	switch {
@@ -102,7 +108,7 @@ func (j *Judge) recorded(ev *pb.Evidence) bool {
 	case *pb.Evidence_Hearing:
 		return j.hearingSettled(body.Hearing)
 	default:
-		return j.reportSettled(ev.GetReport())
+		return j.alone(ev) || j.reportSettled(ev.GetReport())
 	}
 }
 
@@ -128,6 +134,7 @@ func (j *Judge) Propose() []*pb.Entry {
 func (j *Judge) Apply(e *pb.Entry) {
 	j.applied++
 	defer j.disputeDescendants(e)
+	j.corroboration.apply(e)
 	switch body := e.Body.(type) {
 	case *pb.Entry_Verdict:
 		v := proto.CloneOf(body.Verdict)

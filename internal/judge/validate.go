@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"math"
 	"path"
-	"regexp"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -23,19 +23,14 @@ const (
 	maxAncestors     = 64
 )
 
-var runPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
-
-// ValidRun reports whether a run may have this name.
-func ValidRun(name string) bool { return runPattern.MatchString(name) }
-
 func errOtherRun(got, want string) error {
 	return fmt.Errorf("a record of run %q came to the judge of run %q", got, want)
 }
 
 // Validate says what is wrong with a record, if anything.
 func Validate(ev *pb.Evidence) error {
-	if !ValidRun(ev.GetRun()) {
-		return fmt.Errorf("run name %.140q must match %s", ev.GetRun(), runPattern)
+	if err := identity.CheckRun(ev.GetRun()); err != nil {
+		return err
 	}
 	if size := proto.Size(ev); size > maxRecordBytes {
 		return fmt.Errorf("the record has %d bytes, and the limit is %d", size, maxRecordBytes)

@@ -72,7 +72,7 @@ func Open(ctx context.Context, cfg Config) (*Ledger, error) {
 	l.routePeerPort()
 	server := &http.Server{
 		Handler: cfg.Credential.Require(peerRoles, l.mux), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
-		ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
+		ConnState: cfg.Credential.Track, ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
 	}
 	if cfg.PeerListen != "" {
 		listener, err := net.Listen("tcp", cfg.PeerListen)

@@ -148,7 +148,7 @@ func (x Work_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Work_Kind.Descriptor instead.
 func (Work_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{2, 0}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type Claim_Checks int32
@@ -201,13 +201,13 @@ func (x Claim_Checks) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Claim_Checks.Descriptor instead.
 func (Claim_Checks) EnumDescriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{3, 0}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{4, 0}
 }
 
 // Evidence is one record of a spool. Records may arrive late, twice, or out of order.
 type Evidence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Matches [A-Za-z0-9][A-Za-z0-9._-]{0,127}.
+	// NAME@ID. The name matches [A-Za-z0-9][A-Za-z0-9._-]{0,127}, and the ID comes from `membership`.
 	Run string `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	// The chip whose worker spooled this record.
 	Sender *Chip `protobuf:"bytes,2,opt,name=sender,proto3" json:"sender,omitempty"`
@@ -220,7 +220,9 @@ type Evidence struct {
 	// Records that the sender has had to drop so far, because its spool or disk was full.
 	Dropped uint32 `protobuf:"varint,6,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	// With a report from a job of three hosts: the other hosts that showed the sender the same one.
-	RelayedFor    []string `protobuf:"bytes,7,rep,name=relayed_for,json=relayedFor,proto3" json:"relayed_for,omitempty"`
+	RelayedFor []string `protobuf:"bytes,7,rep,name=relayed_for,json=relayedFor,proto3" json:"relayed_for,omitempty"`
+	// For the agent, which shows it to the service. It never goes into the ledger.
+	Membership    *Membership `protobuf:"bytes,40,opt,name=membership,proto3" json:"membership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +319,13 @@ func (x *Evidence) GetRelayedFor() []string {
 	return nil
 }
 
+func (x *Evidence) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
 type isEvidence_Body interface {
 	isEvidence_Body()
 }
@@ -340,6 +349,62 @@ func (*Evidence_Hearing) isEvidence_Body() {}
 
 func (*Evidence_Report) isEvidence_Body() {}
 
+// Membership shows that a host takes part in a run. The run's ID is the first 12 bytes, in
+// hexadecimal, of SHA-256(name, NUL, folder, NUL, token).
+type Membership struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absolute path of the run's folder.
+	Folder string `protobuf:"bytes,1,opt,name=folder,proto3" json:"folder,omitempty"`
+	// Derived from a secret in that folder.
+	Token         []byte `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Membership) Reset() {
+	*x = Membership{}
+	mi := &file_replayaudit_evidence_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Membership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Membership) ProtoMessage() {}
+
+func (x *Membership) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_evidence_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Membership.ProtoReflect.Descriptor instead.
+func (*Membership) Descriptor() ([]byte, []int) {
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Membership) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+func (x *Membership) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
 type Chip struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The machine's name in this run. Two witnesses are independent if their hosts differ.
@@ -354,7 +419,7 @@ type Chip struct {
 
 func (x *Chip) Reset() {
 	*x = Chip{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[1]
+	mi := &file_replayaudit_evidence_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +431,7 @@ func (x *Chip) String() string {
 func (*Chip) ProtoMessage() {}
 
 func (x *Chip) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[1]
+	mi := &file_replayaudit_evidence_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +444,7 @@ func (x *Chip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chip.ProtoReflect.Descriptor instead.
 func (*Chip) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{1}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Chip) GetHost() string {
@@ -419,7 +484,7 @@ type Work struct {
 
 func (x *Work) Reset() {
 	*x = Work{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[2]
+	mi := &file_replayaudit_evidence_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +496,7 @@ func (x *Work) String() string {
 func (*Work) ProtoMessage() {}
 
 func (x *Work) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[2]
+	mi := &file_replayaudit_evidence_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +509,7 @@ func (x *Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Work.ProtoReflect.Descriptor instead.
 func (*Work) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{2}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Work) GetAttempt() uint32 {
@@ -511,7 +576,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[3]
+	mi := &file_replayaudit_evidence_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +588,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[3]
+	mi := &file_replayaudit_evidence_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +601,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{3}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Claim) GetWork() *Work {
@@ -607,7 +672,7 @@ type Hearing struct {
 
 func (x *Hearing) Reset() {
 	*x = Hearing{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[4]
+	mi := &file_replayaudit_evidence_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +684,7 @@ func (x *Hearing) String() string {
 func (*Hearing) ProtoMessage() {}
 
 func (x *Hearing) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[4]
+	mi := &file_replayaudit_evidence_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +697,7 @@ func (x *Hearing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hearing.ProtoReflect.Descriptor instead.
 func (*Hearing) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{4}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Hearing) GetWork() *Work {
@@ -689,7 +754,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[5]
+	mi := &file_replayaudit_evidence_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +766,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[5]
+	mi := &file_replayaudit_evidence_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +779,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{5}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Link) GetAt() *Point {
@@ -786,7 +851,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[6]
+	mi := &file_replayaudit_evidence_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +863,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[6]
+	mi := &file_replayaudit_evidence_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +876,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{6}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Report) GetLineage() *Lineage {
@@ -888,7 +953,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[7]
+	mi := &file_replayaudit_evidence_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +965,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[7]
+	mi := &file_replayaudit_evidence_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +978,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{7}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Lineage) GetAttempt() uint32 {
@@ -1007,7 +1072,7 @@ type Screening struct {
 
 func (x *Screening) Reset() {
 	*x = Screening{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[8]
+	mi := &file_replayaudit_evidence_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1084,7 @@ func (x *Screening) String() string {
 func (*Screening) ProtoMessage() {}
 
 func (x *Screening) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[8]
+	mi := &file_replayaudit_evidence_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1097,7 @@ func (x *Screening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Screening.ProtoReflect.Descriptor instead.
 func (*Screening) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{8}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Screening) GetCoverage() float64 {
@@ -1059,7 +1124,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[9]
+	mi := &file_replayaudit_evidence_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1136,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[9]
+	mi := &file_replayaudit_evidence_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1149,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{9}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Point) GetAttempt() uint32 {
@@ -1114,7 +1179,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[10]
+	mi := &file_replayaudit_evidence_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1191,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[10]
+	mi := &file_replayaudit_evidence_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1204,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{10}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Checkpoint) GetPath() string {
@@ -1181,7 +1246,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[11]
+	mi := &file_replayaudit_evidence_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1258,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[11]
+	mi := &file_replayaudit_evidence_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1271,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{11}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *File) GetName() string {
@@ -1266,7 +1331,7 @@ type Feedback struct {
 
 func (x *Feedback) Reset() {
 	*x = Feedback{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[12]
+	mi := &file_replayaudit_evidence_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1343,7 @@ func (x *Feedback) String() string {
 func (*Feedback) ProtoMessage() {}
 
 func (x *Feedback) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[12]
+	mi := &file_replayaudit_evidence_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1356,7 @@ func (x *Feedback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feedback.ProtoReflect.Descriptor instead.
 func (*Feedback) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{12}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Feedback) GetPinned() []string {
@@ -1319,7 +1384,7 @@ var File_replayaudit_evidence_proto protoreflect.FileDescriptor
 
 const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1areplayaudit/evidence.proto\x12\vreplayaudit\"\x97\x02\n" +
+	"\x1areplayaudit/evidence.proto\x12\vreplayaudit\"\xd0\x02\n" +
 	"\bEvidence\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12)\n" +
 	"\x06sender\x18\x02 \x01(\v2\x11.replayaudit.ChipR\x06sender\x12*\n" +
@@ -1328,8 +1393,15 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x06report\x18\x05 \x01(\v2\x13.replayaudit.ReportH\x00R\x06report\x12\x18\n" +
 	"\adropped\x18\x06 \x01(\rR\adropped\x12\x1f\n" +
 	"\vrelayed_for\x18\a \x03(\tR\n" +
-	"relayedForB\x06\n" +
-	"\x04body\"F\n" +
+	"relayedFor\x127\n" +
+	"\n" +
+	"membership\x18( \x01(\v2\x17.replayaudit.MembershipR\n" +
+	"membershipB\x06\n" +
+	"\x04body\":\n" +
+	"\n" +
+	"Membership\x12\x16\n" +
+	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\fR\x05token\"F\n" +
 	"\x04Chip\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1447,56 +1519,58 @@ func file_replayaudit_evidence_proto_rawDescGZIP() []byte {
 }
 
 var file_replayaudit_evidence_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_replayaudit_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_replayaudit_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_replayaudit_evidence_proto_goTypes = []any{
 	(Grade)(0),         // 0: replayaudit.Grade
 	(Work_Kind)(0),     // 1: replayaudit.Work.Kind
 	(Claim_Checks)(0),  // 2: replayaudit.Claim.Checks
 	(*Evidence)(nil),   // 3: replayaudit.Evidence
-	(*Chip)(nil),       // 4: replayaudit.Chip
-	(*Work)(nil),       // 5: replayaudit.Work
-	(*Claim)(nil),      // 6: replayaudit.Claim
-	(*Hearing)(nil),    // 7: replayaudit.Hearing
-	(*Link)(nil),       // 8: replayaudit.Link
-	(*Report)(nil),     // 9: replayaudit.Report
-	(*Lineage)(nil),    // 10: replayaudit.Lineage
-	(*Screening)(nil),  // 11: replayaudit.Screening
-	(*Point)(nil),      // 12: replayaudit.Point
-	(*Checkpoint)(nil), // 13: replayaudit.Checkpoint
-	(*File)(nil),       // 14: replayaudit.File
-	(*Feedback)(nil),   // 15: replayaudit.Feedback
+	(*Membership)(nil), // 4: replayaudit.Membership
+	(*Chip)(nil),       // 5: replayaudit.Chip
+	(*Work)(nil),       // 6: replayaudit.Work
+	(*Claim)(nil),      // 7: replayaudit.Claim
+	(*Hearing)(nil),    // 8: replayaudit.Hearing
+	(*Link)(nil),       // 9: replayaudit.Link
+	(*Report)(nil),     // 10: replayaudit.Report
+	(*Lineage)(nil),    // 11: replayaudit.Lineage
+	(*Screening)(nil),  // 12: replayaudit.Screening
+	(*Point)(nil),      // 13: replayaudit.Point
+	(*Checkpoint)(nil), // 14: replayaudit.Checkpoint
+	(*File)(nil),       // 15: replayaudit.File
+	(*Feedback)(nil),   // 16: replayaudit.Feedback
 }
 var file_replayaudit_evidence_proto_depIdxs = []int32{
-	4,  // 0: replayaudit.Evidence.sender:type_name -> replayaudit.Chip
-	6,  // 1: replayaudit.Evidence.claim:type_name -> replayaudit.Claim
-	7,  // 2: replayaudit.Evidence.hearing:type_name -> replayaudit.Hearing
-	9,  // 3: replayaudit.Evidence.report:type_name -> replayaudit.Report
-	1,  // 4: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
-	5,  // 5: replayaudit.Claim.work:type_name -> replayaudit.Work
-	4,  // 6: replayaudit.Claim.chip:type_name -> replayaudit.Chip
-	2,  // 7: replayaudit.Claim.checks:type_name -> replayaudit.Claim.Checks
-	5,  // 8: replayaudit.Hearing.work:type_name -> replayaudit.Work
-	6,  // 9: replayaudit.Hearing.claims:type_name -> replayaudit.Claim
-	4,  // 10: replayaudit.Hearing.suspects:type_name -> replayaudit.Chip
-	8,  // 11: replayaudit.Hearing.links:type_name -> replayaudit.Link
-	12, // 12: replayaudit.Link.at:type_name -> replayaudit.Point
-	4,  // 13: replayaudit.Link.sender:type_name -> replayaudit.Chip
-	4,  // 14: replayaudit.Link.receiver:type_name -> replayaudit.Chip
-	12, // 15: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
-	12, // 16: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
-	10, // 17: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
-	13, // 18: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
-	0,  // 19: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
-	12, // 20: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
-	12, // 21: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
-	11, // 22: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
-	14, // 23: replayaudit.Checkpoint.files:type_name -> replayaudit.File
-	12, // 24: replayaudit.Feedback.certified:type_name -> replayaudit.Point
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	5,  // 0: replayaudit.Evidence.sender:type_name -> replayaudit.Chip
+	7,  // 1: replayaudit.Evidence.claim:type_name -> replayaudit.Claim
+	8,  // 2: replayaudit.Evidence.hearing:type_name -> replayaudit.Hearing
+	10, // 3: replayaudit.Evidence.report:type_name -> replayaudit.Report
+	4,  // 4: replayaudit.Evidence.membership:type_name -> replayaudit.Membership
+	1,  // 5: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
+	6,  // 6: replayaudit.Claim.work:type_name -> replayaudit.Work
+	5,  // 7: replayaudit.Claim.chip:type_name -> replayaudit.Chip
+	2,  // 8: replayaudit.Claim.checks:type_name -> replayaudit.Claim.Checks
+	6,  // 9: replayaudit.Hearing.work:type_name -> replayaudit.Work
+	7,  // 10: replayaudit.Hearing.claims:type_name -> replayaudit.Claim
+	5,  // 11: replayaudit.Hearing.suspects:type_name -> replayaudit.Chip
+	9,  // 12: replayaudit.Hearing.links:type_name -> replayaudit.Link
+	13, // 13: replayaudit.Link.at:type_name -> replayaudit.Point
+	5,  // 14: replayaudit.Link.sender:type_name -> replayaudit.Chip
+	5,  // 15: replayaudit.Link.receiver:type_name -> replayaudit.Chip
+	13, // 16: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
+	13, // 17: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
+	11, // 18: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
+	14, // 19: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
+	0,  // 20: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
+	13, // 21: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
+	13, // 22: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
+	12, // 23: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
+	15, // 24: replayaudit.Checkpoint.files:type_name -> replayaudit.File
+	13, // 25: replayaudit.Feedback.certified:type_name -> replayaudit.Point
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_evidence_proto_init() }
@@ -1515,7 +1589,7 @@ func file_replayaudit_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_evidence_proto_rawDesc), len(file_replayaudit_evidence_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"connectrpc.com/connect"
@@ -10,6 +11,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/credential"
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -20,10 +22,28 @@ func rolesFor(path string) []credential.Role {
 		return nil
 	case apiconnect.AuditSubmitProcedure:
 		return []credential.Role{credential.Host}
-	case "/ledger/backup", apiconnect.AuditRepairProcedure, apiconnect.AuditLiftHaltProcedure, apiconnect.AuditEndProcedure:
+	case "/ledger/backup", apiconnect.AuditRepairProcedure, apiconnect.AuditLiftHaltProcedure, apiconnect.AuditEndProcedure,
+		apiconnect.AuditRevokeProcedure:
 		return []credential.Role{credential.Operator}
 	}
 	return credential.Roles
+}
+
+// checkMember refuses a host that is not in the run, whatever it sends.
+func (s *server) checkMember(request *api.SubmitRequest) error {
+	err := identity.CheckRun(request.Run)
+	switch {
+	case err != nil:
+		return invalid(err)
+	case identity.HasID(request.Run):
+		err = identity.CheckMember(request.Run, request.Membership)
+	case s.Credential != nil && !s.AcceptBareNames:
+		err = errors.New("the run has no identity; upgrade the library, or start the nodes with --accept-old-workers")
+	}
+	if err != nil {
+		return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("this host is not a member of run %s: %w", request.Run, err))
+	}
+	return nil
 }
 
 // checkSender keeps one host from posing as two witnesses. It refuses the request and not the record,

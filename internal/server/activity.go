@@ -131,7 +131,7 @@ func (h *heartbeats) next(recorded *pb.Activity, reached *pb.Point, since, now t
 func (r *run) hearHeartbeats(evidence map[*api.Receipt]*pb.Evidence) {
 	for receipt, e := range evidence {
 		report := e.GetReport()
-		if report == nil || receipt.Outcome != api.Receipt_settled {
+		if report == nil || receipt.Outcome != api.Receipt_settled || !r.heeds(e) {
 			continue
 		}
 		r.heartbeats.hear(e.Sender.Host, report, time.Now())
@@ -139,6 +139,12 @@ func (r *run) hearHeartbeats(evidence map[*api.Receipt]*pb.Evidence) {
 			receipt.Outcome = api.Receipt_held
 		}
 	}
+}
+
+func (r *run) heeds(e *pb.Evidence) bool {
+	r.entries.RLock()
+	defer r.entries.RUnlock()
+	return r.judge.Heeds(e)
 }
 
 // isOver reports whether the ledger needs no more word of an attempt's end.

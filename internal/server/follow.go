@@ -67,6 +67,16 @@ func (s *server) catchUp(ctx context.Context) error {
 			group.Go(func() error { return s.recordedRun(name).entries.readUpTo(ctx, grown.Head) })
 		} else if name, ok := strings.CutPrefix(grown.Name, filesPrefix); ok {
 			group.Go(func() error { return s.recordedRun(name).files.checks.readUpTo(ctx, grown.Head) })
+		} else if name, ok := strings.CutPrefix(grown.Name, membersPrefix); ok {
+			group.Go(func() error { return s.recordedRun(name).members.readUpTo(ctx, grown.Head) })
+		} else if grown.Name == revocationsStream {
+			group.Go(func() error {
+				err := s.revocations.readUpTo(ctx, grown.Head)
+				if err == nil {
+					s.enforceRevocations()
+				}
+				return err
+			})
 		} else if grown.Name == repairsStream {
 			group.Go(func() error { return s.repairs.readUpTo(ctx, grown.Head) })
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/credential"
 	"github.com/replayaudit/replayaudit/internal/ledger"
 )
 
@@ -58,9 +59,11 @@ func (s *server) setLeader(peer ledger.Peer) {
 
 // Submit brings evidence to the leader, wherever that is.
 func (s *server) Submit(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
-	if err := cmp.Or(checkSender(ctx, request), s.mustBeCaughtUp()); err != nil {
+	if err := cmp.Or(s.checkMember(request), checkSender(ctx, request), s.mustBeCaughtUp()); err != nil {
 		return nil, err
 	}
+	caller, _ := credential.Caller(ctx)
+	request.Host = caller.Name
 	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
 	defer cancel()
 	for pause := retryPause; ; pause = min(2*pause, time.Second) {

@@ -16,6 +16,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/credential"
+	"github.com/replayaudit/replayaudit/internal/identity"
 )
 
 const (
@@ -35,16 +36,16 @@ type machines struct {
 	// These cover the verdicts that no repair has answered. Readers keep the slices, so they are
 	// appended to or replaced, and never changed.
 	standing []*api.Verdict
-	named    map[string]bool // by serial
-	serials  []string        // the keys of named
-	version  string          // of serials; empty while there are none
+	named    map[string][]string // their hosts, by serial
+	serials  []string            // the keys of named
+	version  string              // of serials; empty while there are none
 }
 
 func (m *machines) add(v *api.Verdict) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.byName == nil {
-		m.byName, m.named = map[string][]*api.Verdict{}, map[string]bool{}
+		m.byName, m.named = map[string][]*api.Verdict{}, map[string][]string{}
 	}
 	for name := range map[string]bool{v.Host: true, v.Chip: true, v.Serial: true} {
 		m.byName[name] = append(m.byName[name], v)
@@ -57,10 +58,13 @@ func (m *machines) stand(v *api.Verdict) {
 		return
 	}
 	m.standing = append(m.standing, v)
-	if v.Serial != "" && !m.named[v.Serial] {
-		m.named[v.Serial], m.serials = true, append(m.serials, v.Serial)
-		m.version = strconv.FormatUint(xxh3.HashString(m.version+" "+v.Serial), 36)
+	if v.Serial == "" || slices.Contains(m.named[v.Serial], v.Host) {
+		return
 	}
+	if m.named[v.Serial] = append(m.named[v.Serial], v.Host); len(m.named[v.Serial]) == 1 {
+		m.serials = append(m.serials, v.Serial)
+	}
+	m.version = strconv.FormatUint(xxh3.HashString(m.version+" "+v.Serial), 36)
 }
 
 func (m *machines) repair(r *api.Repair) {
@@ -73,13 +77,13 @@ func (m *machines) repair(r *api.Repair) {
 		m.repaired[id] = r
 	}
 	before := m.standing
-	m.standing, m.serials, m.version, m.named = nil, nil, "", map[string]bool{}
+	m.standing, m.serials, m.version, m.named = nil, nil, "", map[string][]string{}
 	for _, v := range before {
 		m.stand(v)
 	}
 }
 
-func (m *machines) isNamed(serial string) bool {
+func (m *machines) hostsNamedWith(serial string) []string {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return m.named[serial]
@@ -121,9 +125,11 @@ func (m *machines) markRepaired(verdicts []*api.Verdict) []*api.Verdict {
 func (m *machines) record(machine, run string) *api.MachineResponse {
 	record := &api.MachineResponse{}
 	m.mu.RLock()
-	verdicts := slices.DeleteFunc(slices.Clone(m.byName[machine]), func(v *api.Verdict) bool { return run != "" && v.Run != run })
+	verdicts := slices.DeleteFunc(slices.Clone(m.byName[machine]), func(v *api.Verdict) bool { return run != "" && v.RunFullName != run })
 	// Nodes read different runs' streams in different orders, but must give the same answer.
-	slices.SortStableFunc(verdicts, func(a, b *api.Verdict) int { return cmp.Compare(a.Run, b.Run) })
+	slices.SortStableFunc(verdicts, func(a, b *api.Verdict) int {
+		return cmp.Or(cmp.Compare(a.Run, b.Run), cmp.Compare(a.RunFullName, b.RunFullName))
+	})
 	for _, v := range verdicts {
 		if r := m.repaired[v.Id]; r == nil {
 			record.Named = true
@@ -161,7 +167,13 @@ func (s *server) Machine(ctx context.Context, request *api.MachineRequest) (*api
 	if err != nil {
 		return nil, err
 	}
-	record := s.machines.record(request.Machine, request.Run)
+	run := request.Run
+	if r, err := s.resolve(run); err != nil {
+		return nil, err
+	} else if r != nil {
+		run = identity.Exact(r.name)
+	}
+	record := s.machines.record(request.Machine, run)
 	record.Stale = stale
 	return record, nil
 }

@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/judge"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
@@ -27,7 +28,7 @@ const (
 
 // run is what this node knows of one run. Runs share no lock and no queue.
 type run struct {
-	name string
+	name string // NAME@ID
 	// epoch tells agents when the judge that held their records is gone.
 	epoch     string
 	createdAt time.Time
@@ -45,13 +46,16 @@ type run struct {
 	queuedBytes atomic.Int64
 	files       files
 	heartbeats  heartbeats
+	members     members
 }
 
 func (s *server) newRun(name string) *run {
 	r := &run{
-		name: name, epoch: rand.Text(), createdAt: time.Now(), judge: judge.New(name, s.machines.isNamed),
+		name: name, epoch: rand.Text(), createdAt: time.Now(),
 		setAside: map[string]uint32{}, committing: make(chan struct{}, 1),
 	}
+	r.judge = judge.New(name, func(serial string) bool { return r.members.bars(serial, &s.machines) })
+	r.members.init(s, name)
 	r.entries.ledger, r.entries.name = s.ledger, runPrefix+name
 	r.entries.apply = func(entry *pb.Entry) {
 		r.judge.Apply(entry)
@@ -59,11 +63,12 @@ func (s *server) newRun(name string) *run {
 		for _, v := range r.judge.Verdicts()[len(r.verdicts):] {
 			verdict := showVerdict(v, v.Time)
 			r.verdicts = append(r.verdicts, verdict)
-			s.machines.add(verdict)
+			r.members.publish(verdict, &s.machines)
 		}
 	}
 	r.files.init(s, r)
 	s.runs[name] = r
+	s.namesakes[identity.Name(name)] = append(s.namesakes[identity.Name(name)], r)
 	return r
 }
 
@@ -98,7 +103,7 @@ func (s *server) runForEvidence(name string) (*run, error) {
 	unrecorded := 0
 	for _, r := range s.runs {
 		if !r.recorded && time.Since(r.createdAt) > forgetAfter {
-			delete(s.runs, r.name)
+			s.forget(r)
 		} else if !r.recorded {
 			unrecorded++
 		}
@@ -109,16 +114,24 @@ func (s *server) runForEvidence(name string) (*run, error) {
 	return s.newRun(name), nil
 }
 
+func (s *server) forget(r *run) {
+	delete(s.runs, r.name)
+	name := identity.Name(r.name)
+	if s.namesakes[name] = slices.DeleteFunc(s.namesakes[name], func(other *run) bool { return other == r }); len(s.namesakes[name]) == 0 {
+		delete(s.namesakes, name)
+	}
+}
+
 // runForReading returns a run that the ledger knows, after the barrier.
 func (s *server) runForReading(ctx context.Context, name string) (r *run, stale bool, err error) {
-	if err := api.CheckRun(name); err != nil {
-		return nil, false, invalid(err)
+	if err := checkAsked(name); err != nil {
+		return nil, false, err
 	}
 	if stale, err = s.barrier(ctx); err != nil {
 		return nil, false, err
 	}
-	if r = s.findRun(name); r != nil && r.entries.end().Seq > 0 {
-		return r, stale, nil
+	if r, err = s.resolve(name); r != nil || err != nil {
+		return r, stale, err
 	}
 	if stale {
 		return nil, false, unavailable("this node does not know run %q, but may be out of date: %s", name, s.problem())

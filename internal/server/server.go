@@ -19,6 +19,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
@@ -35,6 +36,8 @@ type Config struct {
 	NoFileChecks bool
 	// Credential turns on TLS and roles.
 	Credential *credential.Credential
+	// AcceptBareNames takes evidence for runs that have no identity, as a node without TLS always does.
+	AcceptBareNames bool
 	// Hooks are told of every verdict by the node that judges.
 	Hooks []hook.Hook
 	// SilentAfter is how long a run may go unheard before it counts as silent. Zero means the default.
@@ -46,29 +49,34 @@ type server struct {
 	Config
 	ledger *ledger.Ledger
 	// alive ends when the node stops. Work that outlasts a request runs under it.
-	alive    context.Context
-	leader   atomic.Pointer[leader]
-	followed atomic.Pointer[followed]
-	lagging  chan struct{}
-	watchers atomic.Int32
-	machines machines
-	couriers []*courier
-	repairs  stream[*api.Repair]
-	lanes    lanes
-	decoder  decoder
+	alive       context.Context
+	leader      atomic.Pointer[leader]
+	followed    atomic.Pointer[followed]
+	lagging     chan struct{}
+	watchers    atomic.Int32
+	machines    machines
+	couriers    []*courier
+	repairs     stream[*api.Repair]
+	revocations revocations
+	looks       singleflight.Group // at runs' folders
+	lanes       lanes
+	decoder     decoder
 
-	mu   sync.RWMutex
-	runs map[string]*run
+	mu        sync.RWMutex
+	runs      map[string]*run   // by full name
+	namesakes map[string][]*run // the same, by name
 }
 
 // Serve answers on listener until ctx ends. The caller closes the ledger afterwards.
 func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	config.SilentAfter = cmp.Or(config.SilentAfter, DefaultSilentAfter)
-	s := &server{Config: config, ledger: l, alive: ctx, lagging: make(chan struct{}, 1), runs: map[string]*run{}}
+	s := &server{Config: config, ledger: l, alive: ctx, lagging: make(chan struct{}, 1), runs: map[string]*run{}, namesakes: map[string][]*run{}}
 	s.followed.Store(&followed{replaced: make(chan struct{})})
 	s.setLeader(ledger.Peer{})
 	s.repairs.ledger, s.repairs.name, s.repairs.apply = l, repairsStream, s.machines.repair
+	s.revocations.ledger, s.revocations.name = l, revocationsStream
+	s.revocations.apply = func(r *api.Revocation) { s.revocations.all = append(s.revocations.all, r) }
 
 	options := connect.WithHandlerOptions(
 		connect.WithCodec(api.JSONCodec("json")), connect.WithCodec(api.JSONCodec("json; charset=utf-8")),
@@ -76,6 +84,7 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	l.Handle(apiconnect.AuditSubmitProcedure, connect.NewUnaryHandlerSimple(apiconnect.AuditSubmitProcedure, s.submitHere, options))
 	l.Handle(apiconnect.AuditStatusProcedure, connect.NewUnaryHandlerSimple(apiconnect.AuditStatusProcedure, s.statusHere, options))
 	l.Handle(apiconnect.AuditHostsProcedure, connect.NewUnaryHandlerSimple(apiconnect.AuditHostsProcedure, s.hostsHere, options))
+	l.Handle("GET /readyz", http.HandlerFunc(s.readyz))
 
 	mux := http.NewServeMux()
 	path, handler := apiconnect.NewAuditHandler(s, options)
@@ -86,11 +95,15 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	dashboard.Register(mux)
 	mux.Handle("GET /metrics", s.metricsHandler())
 	mux.Handle("/ledger/", l.AdminHandler())
+	connections := newConnections()
 	web := &http.Server{
 		Handler: s.Credential.Require(rolesFor, mux), Protocols: new(http.Protocols), MaxHeaderBytes: 64 << 10,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute,
-		ConnState: newConnections().track,
-		ErrorLog:  slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			s.Credential.Track(conn, state)
+			connections.track(conn, state)
+		},
+		ErrorLog: slog.NewLogLogger(s.Log.Handler(), slog.LevelWarn),
 	}
 	web.Protocols.SetHTTP1(true)
 	web.Protocols.SetHTTP2(true)

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -13,7 +14,7 @@ import (
 
 func showVerdict(v *pb.Verdict, time *timestamppb.Timestamp) *api.Verdict {
 	shown := &api.Verdict{
-		Id: v.Id, Run: v.Run, Attempt: v.Attempt, Step: v.Step, Host: v.Host, Chip: v.Chip, Serial: v.Serial,
+		Id: v.Id, Run: identity.Name(v.Run), RunFullName: identity.Exact(v.Run), Attempt: v.Attempt, Step: v.Step, Host: v.Host, Chip: v.Chip, Serial: v.Serial,
 		Claimed: v.Claimed, Time: time,
 	}
 	if len(v.Claims) > 0 {

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -50,8 +51,14 @@ func (s *server) statusHere(ctx context.Context, request *api.StatusRequest) (*a
 		return nil, err
 	}
 	response := s.nodeStatus(stale)
+	labels := s.labels(runs)
 	for _, r := range runs {
+		if labels[r.name] == "" && request.Run == "" {
+			continue
+		}
 		status := r.status()
+		status.FullName, status.Folder = identity.Exact(r.name), r.describe().Folder
+		status.Run = cmp.Or(labels[r.name], status.FullName)
 		status.Resume, status.Lost = r.bestResume(ctx)
 		response.Runs = append(response.Runs, status)
 	}

@@ -10,16 +10,18 @@ import (
 	"github.com/replayaudit/replayaudit/internal/ledger"
 )
 
-// Each run has two streams: the judge's entries, and what was found on looking at its checkpoints.
+// Each run has three streams: the judge's entries, its members, and what was found on looking at its checkpoints.
 const (
-	runPrefix   = "run/"
-	filesPrefix = "files/"
+	runPrefix     = "run/"
+	membersPrefix = "members/"
+	filesPrefix   = "files/"
 )
 
-// All runs share a stream of repairs, and one for each hook of the verdicts that it was told.
+// All runs share a stream of repairs, one of revoked credentials, and one for each hook of the verdicts that it was told.
 const (
-	repairsStream = "repairs"
-	sentPrefix    = "sent/"
+	repairsStream     = "repairs"
+	revocationsStream = "revocations"
+	sentPrefix        = "sent/"
 )
 
 // stream applies each entry of one ledger stream to some state in memory, in order and once,

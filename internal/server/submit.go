@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/ledger"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
@@ -27,7 +28,7 @@ const (
 
 // submitHere judges evidence on this node. It never forwards, so requests cannot go in circles.
 func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
-	if err := api.CheckRun(request.Run); err != nil {
+	if err := identity.CheckRun(request.Run); err != nil {
 		return nil, invalid(err)
 	}
 	if len(request.Records) > api.MaxRecords || len(request.Agent) > maxAgentNameBytes {
@@ -65,6 +66,15 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 		if r, err = s.runForEvidence(request.Run); err != nil {
 			return nil, err
 		}
+	}
+	if r != nil {
+		if err := r.members.enrol(ctx, l, request, hasClaim(evidence)); errors.Is(err, ledger.ErrFull) {
+			return nil, connect.NewError(connect.CodeResourceExhausted, err)
+		} else if err != nil {
+			return nil, unavailable("the run's members cannot be recorded: %w", err)
+		}
+	}
+	if len(evidence) > 0 {
 		s.passOnRepairs(r)
 		r.hear(response.Receipts, evidence)
 		// Settled records need not wait for an append that is under way for others.
@@ -82,11 +92,20 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 		response.Feedback, response.Check = s.feedback(l, r, request)
 	}
 	if response.Feedback != nil {
-		if response.Feedback.Named, response.NamedVersion = s.machines.namedSerials(); response.NamedVersion == request.NamedVersion {
+		if response.Feedback.Named, response.NamedVersion = r.members.barredSerials(&s.machines); response.NamedVersion == request.NamedVersion {
 			response.Feedback.Named = nil
 		}
 	}
 	return response, nil
+}
+
+func hasClaim(evidence map[*api.Receipt]*pb.Evidence) bool {
+	for _, e := range evidence {
+		if e.GetClaim() != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // errTooMuchWaits sends an agent away for a while. Its records stay in its spool.

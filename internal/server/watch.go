@@ -22,8 +22,8 @@ const (
 // Watch implements the API. Each watcher reads the ledger at its own pace, so a slow one costs a
 // page of memory and delays nobody.
 func (s *server) Watch(ctx context.Context, request *api.WatchRequest, out *connect.ServerStream[api.WatchResponse]) error {
-	if err := api.CheckRun(request.Run); err != nil {
-		return invalid(err)
+	if err := checkAsked(request.Run); err != nil {
+		return err
 	}
 	defer s.watchers.Add(-1)
 	if s.watchers.Add(1) > maxWatchers {
@@ -34,9 +34,17 @@ func (s *server) Watch(ctx context.Context, request *api.WatchRequest, out *conn
 	}
 	beat := time.NewTimer(0)
 	defer beat.Stop()
+	var watched *run
 	for cursor := request.After; ; {
 		followed := s.followed.Load()
-		if r := s.findRun(request.Run); r != nil && r.entries.end().Seq > uint64(cursor) {
+		r, err := s.resolve(request.Run)
+		if err != nil {
+			return err
+		}
+		if watched != nil && r != watched {
+			cursor = 0 // The name has gone to another run.
+		}
+		if watched = r; r != nil && r.entries.end().Seq > uint64(cursor) {
 			// If the ledger cannot be read now, the next beat says that this node is stale.
 			page, _ := r.entries.read(ctx, uint64(cursor)+1, watchPageEntries)
 			for _, stored := range page {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"slices"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -36,7 +39,7 @@ func ask[Request, Response any](ctx context.Context, c Config,
 			return response, nil
 		case code == connect.CodeNotFound:
 			return new(Response), nil
-		case code == connect.CodeInvalidArgument, code == connect.CodePermissionDenied:
+		case code == connect.CodeInvalidArgument, code == connect.CodePermissionDenied, code == connect.CodeFailedPrecondition:
 			return nil, err
 		case tries%triesPerLog == 1:
 			c.Log.Warn("waiting for the service to be up to date", "error", err)
@@ -47,8 +50,41 @@ func ask[Request, Response any](ctx context.Context, c Config,
 	}
 }
 
+// findRun returns what to ask the service for. It is empty if the run has yet to begin, or must begin
+// again because its folder was deleted.
+func (c Config) findRun(ctx context.Context) (string, error) {
+	status := func(request *api.StatusRequest) (*api.StatusResponse, error) {
+		return ask(ctx, c, apiconnect.AuditClient.Status, request)
+	}
+	if c.Folder != "" {
+		run, err := client.RunIn(c.Folder, status)
+		if !errors.Is(err, fs.ErrNotExist) {
+			return run, err
+		}
+		// A folder from before runs had identities has no label.
+		old, err := status(&api.StatusRequest{Run: identity.Exact(c.Run)})
+		if _, missing := os.Stat(c.Folder); err != nil || missing != nil || len(old.Runs) == 0 || old.Runs[0].Folder != c.Folder {
+			return "", err
+		}
+		return old.Runs[0].FullName, nil
+	}
+	named, err := status(&api.StatusRequest{Run: c.Run})
+	if err != nil || len(named.Runs) == 0 {
+		return "", err
+	}
+	run, seen := named.Runs[0].FullName, identity.Look(named.Runs[0].Folder)
+	if begunAgain := identity.Name(seen.Run) == c.Run && seen.Run != run && run != identity.Exact(c.Run); begunAgain || seen.Deleted {
+		return "", nil
+	}
+	return run, nil
+}
+
 func (c Config) verdicts(ctx context.Context) ([]*api.Verdict, error) {
-	all, err := client.AllVerdicts(ctx, c.Run, func(ctx context.Context, page *api.VerdictsRequest) (*api.VerdictsResponse, error) {
+	run, err := c.findRun(ctx)
+	if run == "" {
+		return nil, err
+	}
+	all, err := client.AllVerdicts(ctx, run, func(ctx context.Context, page *api.VerdictsRequest) (*api.VerdictsResponse, error) {
 		return ask(ctx, c, apiconnect.AuditClient.Verdicts, page)
 	})
 	return all.GetVerdicts(), err
@@ -67,7 +103,11 @@ func (c Config) namedAmong(ctx context.Context, hosts []string) (string, error) 
 
 // status is nil for a run that the ledger does not know yet.
 func (c Config) status(ctx context.Context) (*api.RunStatus, error) {
-	status, err := ask(ctx, c, apiconnect.AuditClient.Status, &api.StatusRequest{Run: c.Run})
+	run, err := c.findRun(ctx)
+	if run == "" {
+		return nil, err
+	}
+	status, err := ask(ctx, c, apiconnect.AuditClient.Status, &api.StatusRequest{Run: run})
 	if err != nil || len(status.Runs) == 0 {
 		return nil, err
 	}
@@ -97,6 +137,10 @@ func (c Config) loneSuspects(ctx context.Context) (map[string]*api.Case, error) 
 //
 // A lone suspect is not named and may be healthy, so it is passed over only while a spare is left.
 func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
+	verdicts, err := c.verdicts(ctx)
+	if err != nil {
+		return nil, err
+	}
 	suspects, err := c.loneSuspects(ctx)
 	if err != nil {
 		return nil, err
@@ -107,7 +151,7 @@ func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if record.Named || slices.ContainsFunc(record.Verdicts, func(v *api.Verdict) bool { return v.Run == c.Run }) {
+		if record.Named || slices.ContainsFunc(verdicts, func(v *api.Verdict) bool { return v.Host == host }) {
 			continue
 		}
 		if suspects[host] != nil {
@@ -134,16 +178,20 @@ func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
 // resumePoint goes back to step 0 only if nothing was ever certified. Throwing away a run's work is
 // for a person to decide.
 func (c Config) resumePoint(ctx context.Context) (string, error) {
+	run, err := c.findRun(ctx)
+	if run == "" {
+		return "", err
+	}
 	newest := func(request *api.NewestCleanRequest) (*api.NewestCleanResponse, error) {
 		return ask(ctx, c, apiconnect.AuditClient.NewestClean, request)
 	}
-	answer, _, err := client.Resume(c.Run, c.Accept, newest)
+	answer, _, err := client.Resume(run, c.Accept, newest)
 	if err != nil || answer.Available {
 		return answer.GetPath(), err
 	}
-	lowest, err := newest(&api.NewestCleanRequest{Run: c.Run, Accept: pb.Grade_sampled})
+	lowest, err := newest(&api.NewestCleanRequest{Run: run, Accept: pb.Grade_sampled})
 	if err != nil || lowest.Path == "" {
 		return "", err
 	}
-	return "", fmt.Errorf("there is nowhere to resume from: %s; see 'replayaudit checkpoints %s', and --accept", answer.Problem, c.Run)
+	return "", fmt.Errorf("there is nowhere to resume from: %s; see 'replayaudit checkpoints %s', --accept, and --folder if this is a new run", answer.Problem, c.Run)
 }

@@ -23,7 +23,9 @@ const (
 
 // Config describes a supervised run.
 type Config struct {
-	Run     string
+	Run string
+	// Folder is the run's folder. If it is given, another job with the same name cannot be taken for this one.
+	Folder  string
 	Service *client.Client
 	// Command starts the whole job, and ends when the job does.
 	Command []string

@@ -3,27 +3,28 @@
 It runs over the hosts' ordinary network, away from the chips and the job's collectives. Posting
 costs a dictionary entry, so a sound step pays nothing. Inquests are held here, which lets
 witnesses work at their own pace, and keeps a damaged tally from deciding who meets whom.
+Only those who know the run's secret can ask or answer; see `channel`.
 """
 
 import contextlib
-import hmac
 import socket
 import struct
 import sys
 import threading
 from collections.abc import Callable, Sequence
 
+from replayaudit.channel import Address, BadMessageError, Channel
 from replayaudit.digest import raw_bytes
 from replayaudit.job import Array, PeerLostError
 
 FAN_OUT = 8
 MAX_CONNECTIONS = 64
+#: A reply that arrives damaged is asked for again, this many times in all.
+MAX_TRIES = 3
 
-_REQUEST = struct.Struct("<16s96sqq")  # secret, key, first byte, end or -1
-_LENGTH = struct.Struct("<Q")
+_REQUEST = struct.Struct("<96sqq")  # key, first byte, end or -1
 _IP_BIND_ADDRESS_NO_PORT = 24
 
-Address = tuple[str, int]
 Post = bytes | Array | Callable[[], bytes]
 
 
@@ -36,7 +37,7 @@ class Board:
         self._changed = threading.Condition()
         self._closed = False
         self._served: set[socket.socket] = set()
-        self._dialled: dict[int, socket.socket] = {}
+        self._dialled: dict[int, tuple[socket.socket, Channel]] = {}
         self._meetings = 0
         self._listener = socket.create_server((listen_host, 0), backlog=1024)
         self.address: Address = self._listener.getsockname()[:2]
@@ -74,13 +75,13 @@ class Board:
     def fetch(self, rank: int, key: str, start: int = 0, stop: int = -1) -> bytes:
         """Waits until `rank` has posted `key`, and returns those bytes of it."""
         try:
-            if rank not in self._dialled:
-                if len(self._dialled) >= MAX_CONNECTIONS:
-                    self._dialled.pop(next(iter(self._dialled))).close()
-                self._dialled[rank] = dial(self._peers[rank], self._deadline_s)
-            peer = self._dialled[rank]
-            peer.sendall(_REQUEST.pack(self._secret, key.encode(), start, stop))
-            return _reply(peer)
+            request = _REQUEST.pack(key.encode(), start, stop)
+            for _ in range(MAX_TRIES - 1):
+                try:
+                    return self._ask(rank, request)
+                except BadMessageError:
+                    self._dialled.pop(rank)[0].close()
+            return self._ask(rank, request)
         except OSError as error:
             raise PeerLostError(f"rank {rank} did not give {key}: {error}") from error
 
@@ -88,11 +89,12 @@ class Board:
         """Fetches `key` from all children at once. Any thread may call it."""
         try:
             with contextlib.ExitStack() as stack:
-                dialled = (dial(self._peers[child], self._deadline_s) for child in self._children)
-                peers = list(map(stack.enter_context, dialled))
-                for peer in peers:
-                    peer.sendall(_REQUEST.pack(self._secret, key.encode(), 0, -1))
-                return list(map(_reply, peers))
+                channels = []
+                for peer, channel in map(self._connect, self._children):
+                    stack.enter_context(peer)
+                    channel.send(_REQUEST.pack(key.encode(), 0, -1))
+                    channels.append(channel)
+                return [channel.receive() for channel in channels]
         except OSError as error:
             raise PeerLostError(f"a rank below {self.rank} did not give {key}: {error}") from error
 
@@ -119,11 +121,28 @@ class Board:
         with self._changed:
             self._closed = True
             self._changed.notify_all()
-            sockets = [self._listener, *self._served, *self._dialled.values()]
+            sockets = [self._listener, *self._served, *(s for s, _ in self._dialled.values())]
         for each in sockets:
             with contextlib.suppress(OSError):
                 each.shutdown(socket.SHUT_RDWR)
             each.close()
+
+    def _ask(self, rank: int, request: bytes) -> bytes:
+        if rank not in self._dialled:
+            if len(self._dialled) >= MAX_CONNECTIONS:
+                self._dialled.pop(next(iter(self._dialled)))[0].close()
+            self._dialled[rank] = self._connect(rank)
+        _, channel = self._dialled[rank]
+        channel.send(request)
+        return channel.receive()
+
+    def _connect(self, rank: int) -> tuple[socket.socket, Channel]:
+        peer = dial(self._peers[rank], self._deadline_s)
+        try:
+            return peer, Channel(peer, self._secret, self._peers[rank], dialled=True)
+        except OSError:
+            peer.close()
+            raise
 
     def _accept(self) -> None:
         with contextlib.suppress(OSError):
@@ -135,15 +154,13 @@ class Board:
         with self._changed:
             self._served.add(peer)
         with peer, contextlib.suppress(OSError):
-            peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            peer.settimeout(self._deadline_s)  # a stranger may not hold a thread for good
+            channel = Channel(peer, self._secret, self.address, dialled=False)
             while not self._closed:
-                secret, key, start, stop = _REQUEST.unpack(_receive(peer, _REQUEST.size))
-                if not hmac.compare_digest(secret, self._secret):
-                    break
+                key, start, stop = _REQUEST.unpack(channel.receive())
+                peer.settimeout(None)
                 value = self._await(key.rstrip(b"\0").decode(errors="replace"))
-                wanted = value[start:] if stop < 0 else value[start:stop]
-                peer.sendall(_LENGTH.pack(len(wanted)))
-                peer.sendall(wanted)
+                channel.send(value[start:] if stop < 0 else value[start:stop])
         with self._changed:
             self._served.discard(peer)
 
@@ -172,17 +189,3 @@ def dial(address: Address, timeout_s: float) -> socket.socket:
         peer.close()
         raise
     return peer
-
-
-def _reply(peer: socket.socket) -> bytes:
-    return _receive(peer, *_LENGTH.unpack(_receive(peer, _LENGTH.size)))
-
-
-def _receive(peer: socket.socket, size_bytes: int) -> bytes:
-    chunks = []
-    while size_bytes > 0:
-        chunks.append(peer.recv(min(size_bytes, 1 << 20)))
-        if not chunks[-1]:
-            raise ConnectionResetError("the peer hung up")
-        size_bytes -= len(chunks[-1])
-    return b"".join(chunks)

@@ -21,7 +21,7 @@ screened: Grade
 clean: Grade
 
 class Evidence(_message.Message):
-    __slots__ = ("run", "sender", "claim", "hearing", "report", "dropped", "relayed_for")
+    __slots__ = ("run", "sender", "claim", "hearing", "report", "dropped", "relayed_for", "membership")
     RUN_FIELD_NUMBER: _ClassVar[int]
     SENDER_FIELD_NUMBER: _ClassVar[int]
     CLAIM_FIELD_NUMBER: _ClassVar[int]
@@ -29,6 +29,7 @@ class Evidence(_message.Message):
     REPORT_FIELD_NUMBER: _ClassVar[int]
     DROPPED_FIELD_NUMBER: _ClassVar[int]
     RELAYED_FOR_FIELD_NUMBER: _ClassVar[int]
+    MEMBERSHIP_FIELD_NUMBER: _ClassVar[int]
     run: str
     sender: Chip
     claim: Claim
@@ -36,7 +37,16 @@ class Evidence(_message.Message):
     report: Report
     dropped: int
     relayed_for: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, run: _Optional[str] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., hearing: _Optional[_Union[Hearing, _Mapping]] = ..., report: _Optional[_Union[Report, _Mapping]] = ..., dropped: _Optional[int] = ..., relayed_for: _Optional[_Iterable[str]] = ...) -> None: ...
+    membership: Membership
+    def __init__(self, run: _Optional[str] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., hearing: _Optional[_Union[Hearing, _Mapping]] = ..., report: _Optional[_Union[Report, _Mapping]] = ..., dropped: _Optional[int] = ..., relayed_for: _Optional[_Iterable[str]] = ..., membership: _Optional[_Union[Membership, _Mapping]] = ...) -> None: ...
+
+class Membership(_message.Message):
+    __slots__ = ("folder", "token")
+    FOLDER_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    folder: str
+    token: bytes
+    def __init__(self, folder: _Optional[str] = ..., token: _Optional[bytes] = ...) -> None: ...
 
 class Chip(_message.Message):
     __slots__ = ("host", "name", "serial")

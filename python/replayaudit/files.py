@@ -5,12 +5,16 @@ from pathlib import Path
 
 
 def write_file(
-    path: Path, *chunks: bytes | memoryview, sync: bool = True, replace: bool = True
+    path: Path,
+    *chunks: bytes | memoryview,
+    sync: bool = True,
+    replace: bool = True,
+    mode: int = 0o666,
 ) -> None:
     """Writes `path` atomically. Unless `replace`, raises FileExistsError if it is there."""
     draft = path.with_name(f"{path.stem}.{os.urandom(4).hex()}.tmp")
     try:
-        with open(draft, "wb") as file:
+        with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
             file.writelines(chunks)
             if sync:
                 file.flush()

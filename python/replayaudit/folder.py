@@ -1,6 +1,9 @@
 """The run's folder, on storage that every host sees. It holds what must outlive the workers."""
 
 import contextlib
+import hashlib
+import hmac
+import json
 import logging
 import os
 import re
@@ -13,10 +16,11 @@ from google.protobuf.message import DecodeError
 
 from replayaudit.checkpoint import read_lineage
 from replayaudit.digest import digest
-from replayaudit.evidence_pb2 import Claim, Feedback, Grade, Hearing, Link
+from replayaudit.evidence_pb2 import Claim, Feedback, Grade, Hearing, Lineage, Link, Membership
 from replayaudit.files import write_file
 
 MAX_OPEN_CLAIMS = 1024
+_ID_DIGITS = 24
 
 log = logging.getLogger("replayaudit")
 
@@ -30,12 +34,31 @@ class RunFolder:
             each.mkdir(parents=True, exist_ok=True)
 
     def key(self) -> bytes:
-        """The run's random key, made by whoever asks first. Checks and samples come from it."""
-        path = self.path / "key"
-        if not path.exists():
-            with contextlib.suppress(FileExistsError):
-                write_file(path, os.urandom(16), replace=False)
-        return path.read_bytes()
+        """The run's random key. Checks and samples come from it, so it is not kept secret."""
+        return self._random_file("key", 16)
+
+    def secret(self) -> bytes:
+        """Whoever can read this is a member of the run, so only the job's own user may."""
+        return self._random_file("secret", 32, mode=0o600)
+
+    def identify(self, name: str) -> tuple[str, Membership]:
+        """Returns the run's full name, NAME@ID, and the proof that this host is one of its members.
+
+        The ID comes from the name, the folder's path and its secret. So a folder that was deleted
+        and made again, or a copy of one, is another run. The folder gets a label with the full
+        name, from which commands can tell whose it is.
+        """
+        label, folder, old = self.path / "run.json", str(self.path), {}
+        with contextlib.suppress(OSError, ValueError, KeyError, TypeError):
+            old = json.loads(label.read_bytes())
+            if self.path.samefile(old["folder"]):  # the same folder by another path
+                folder = old["folder"]
+        token = hmac.digest(self.secret(), f"service\0{name}\0{folder}".encode(), "sha256")
+        run_id = hashlib.sha256(f"{name}\0{folder}\0".encode() + token).hexdigest()[:_ID_DIGITS]
+        new = {"run": f"{name}@{run_id}", "folder": folder}
+        if new != old:
+            write_file(label, json.dumps(new).encode())
+        return new["run"], Membership(folder=folder, token=token)
 
     def new_attempt(self, data_order: str = "") -> int:
         """A number that no attempt of this run has had, however often the job has died."""
@@ -105,33 +128,67 @@ class RunFolder:
         names = (re.fullmatch(r"attempt-(\d+)-step-(\d+)", name) for name in os.listdir(self.path))
         return sorted((int(name[1]), int(name[2])) for name in names if name)
 
-    def prune(self, keep: int, feedback: Feedback | None) -> None:
-        """Deletes all but the newest `keep` checkpoints, sparing any that may be the resume point.
+    def prune(self, keep: int, feedback: Feedback | None, lineage: Lineage) -> None:
+        """Deletes all but the newest `keep` checkpoints, sparing any that may be a resume point.
 
         Those are the pinned ones, and all newer ones whose certificate may be on its way. So old
         feedback only spares more. A pinned one may be lost before the feedback says so, so the two
         newest that are not tainted stay too. With no feedback at all the job is blind.
+
+        Even a blind job spares `unrelated_checkpoints`: its own can never stand in for them.
         """
         points = self.checkpoints()
-        doomed = points[:-keep]
+        spared = {*points[-keep:], *self.unrelated_checkpoints(lineage)}
         if feedback is not None:
             untainted = [p for p in points if not _is_tainted(self.checkpoint_path(*p))]
-            spared = {*untainted[-2:], *(p for p in untainted if not self._outdated(p, feedback))}
+            spared |= {*untainted[-2:], *(p for p in untainted if not self._outdated(p, feedback))}
             spared |= {p for p in points if str(self.checkpoint_path(*p)) in feedback.pinned}
-            doomed = [point for point in doomed if point not in spared]
-        for point in doomed:
-            shutil.rmtree(self.checkpoint_path(*point), ignore_errors=True)
+        for point in points:
+            if point not in spared:
+                shutil.rmtree(self.checkpoint_path(*point), ignore_errors=True)
+
+    def unrelated_checkpoints(self, lineage: Lineage) -> list[tuple[int, int]]:
+        """Untainted work from another start at step 0, as a job finds that was not told to resume.
+
+        A checkpoint is related to a lineage if the two have an attempt in common.
+        """
+        attempts = _attempts_of(lineage)
+
+        def unrelated(path: Path) -> bool:
+            try:
+                other = read_lineage(path)
+            except ValueError as error:  # without a manifest it was never finished
+                return not isinstance(error.__cause__, FileNotFoundError)
+            return other.grade != Grade.tainted and attempts.isdisjoint(_attempts_of(other))
+
+        others = ((a, step) for a, step in self.checkpoints() if step > 0 and a not in attempts)
+        return [point for point in others if unrelated(self.checkpoint_path(*point))]
+
+    def _random_file(self, name: str, size_bytes: int, mode: int = 0o666) -> bytes:
+        """Random bytes that stay with the folder, made by whoever asks first."""
+        path = self.path / name
+        if not path.exists():
+            with contextlib.suppress(FileExistsError):
+                write_file(path, os.urandom(size_bytes), replace=False, mode=mode)
+        return path.read_bytes()
 
     def _taken(self) -> list[int]:
         return [int(name) for name in os.listdir(self._attempts) if name.isdigit()]
 
     def _outdated(self, point: tuple[int, int], feedback: Feedback) -> bool:
+        """After a rollback, that takes a newer certified checkpoint that has also got as far."""
+        newest = feedback.certified
         about_this_folder = any(Path(each).parent == self.path for each in feedback.pinned)
-        return about_this_folder and point < (feedback.certified.attempt, feedback.certified.step)
+        overtaken = point < (newest.attempt, newest.step) and point[1] <= newest.step
+        return about_this_folder and overtaken
 
     def _claim_path(self, claim: Claim) -> Path:
         name = digest(claim.SerializeToString(deterministic=True)).hex()
         return self._open / f"{claim.work.attempt:08d}-{name}.claim"
+
+
+def _attempts_of(lineage: Lineage) -> set[int]:
+    return {lineage.attempt, *(ancestor.attempt for ancestor in lineage.ancestors)}
 
 
 def _is_tainted(path: Path) -> bool:

@@ -99,6 +99,14 @@ def begin_attempt(crew: Crew) -> None:
         lineage.ancestors.append(Point(attempt=before, step=lineage.step))
         del lineage.ancestors[:-MAX_ANCESTORS]
     lineage.attempt = attempt
+    if not before and crew.rank == 0 and (earlier := crew.folder.unrelated_checkpoints(lineage)):
+        log.warning(
+            "this job starts at step 0, though its folder has checkpoints of earlier training, up "
+            "to %s. They are never deleted, but `replayaudit resume` will now give this job's. To "
+            "go on from one, stop the job and resume from a path that `replayaudit checkpoints` "
+            "lists",
+            crew.folder.checkpoint_path(*earlier[-1]),
+        )
     crew.tell("attempt", from_attempt=before, from_step=lineage.step)
 
 

@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from replayaudit.board import Address
+from replayaudit.channel import Address
 from replayaudit.evidence_pb2 import Chip
 
 MAX_DECODED = 4096

@@ -8,7 +8,7 @@ from typing import Literal
 
 @dataclass(frozen=True, kw_only=True)
 class Settings:
-    #: The run's name at the service. It stays across restarts; a new folder needs a new name.
+    #: The run's name. A run is its name and its folder: keep both across restarts.
     run: str
     #: Where checkpoints go. Every host must see it.
     folder: Path

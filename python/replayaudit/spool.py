@@ -22,8 +22,19 @@ from pathlib import Path
 from google.protobuf import json_format
 
 from replayaudit.digest import digest
-from replayaudit.evidence_pb2 import Chip, Claim, Evidence, Feedback, Grade, Hearing, Report
+from replayaudit.evidence_pb2 import (
+    Chip,
+    Claim,
+    Evidence,
+    Feedback,
+    Grade,
+    Hearing,
+    Membership,
+    Report,
+)
 from replayaudit.files import write_file
+from replayaudit.folder import RunFolder
+from replayaudit.settings import Settings
 
 MAX_RECORDS = 20_000
 #: Reports stop short of the limit. A later report replaces a lost one, but not a lost claim.
@@ -43,7 +54,10 @@ def find_command() -> str:
 
 
 class Spool:
-    def __init__(self, folder: Path, run: str, chip: Chip, service: str) -> None:
+    def __init__(
+        self, folder: Path, run: str, chip: Chip, service: str, membership: Membership | None = None
+    ) -> None:
+        self._membership = membership
         self._folder, self._run, self._chip, self._service = folder, run, chip, service
         self._claim_log = folder / "claims" / f"{run}.{chip.name.replace('/', '_')}.log"
         self._last_progress: Path | None = None
@@ -55,9 +69,15 @@ class Spool:
         self._waiting: deque[tuple[Evidence, int]] = deque()
         self._retry_at_s = 0.0
         self._dropped = 0
-        for name in ("outbox", "claims"):
+        for name in ("outbox", "claims"):  # private, since records hold the proof of membership
             with contextlib.suppress(OSError):  # every write reports it
-                (folder / name).mkdir(parents=True, exist_ok=True)
+                (folder / name).mkdir(0o770, parents=True, exist_ok=True)
+
+    @classmethod
+    def of(cls, settings: Settings, chip: Chip) -> "Spool":
+        """A worker's spool. Its records carry the run's identity, from the run's folder."""
+        run, membership = RunFolder(settings.folder).identify(settings.run)
+        return cls(settings.spool, run, chip, settings.service, membership)
 
     def overflow_to(self, folder: Path) -> None:
         """Sets the second spool, and tells the agent where it is while there is room to do so."""
@@ -175,7 +195,7 @@ class Spool:
     def _store_overflow(self, evidence: Evidence, max_records: int, sync: bool) -> Path:
         if not self._overflow:
             raise OSError("there is no second spool")
-        (self._overflow / "outbox").mkdir(parents=True, exist_ok=True)
+        (self._overflow / "outbox").mkdir(0o700, parents=True, exist_ok=True)
         path = self._store(self._overflow, evidence, max_records, sync)
         self._overflowed = True
         self._signal_overflow(self._overflow)
@@ -192,7 +212,7 @@ class Spool:
             os.utime(link, follow_symlinks=False)
 
     def _store(self, folder: Path, evidence: Evidence, max_records: int, sync: bool) -> Path:
-        evidence.MergeFrom(Evidence(run=self._run, sender=self._chip))
+        evidence.MergeFrom(Evidence(run=self._run, sender=self._chip, membership=self._membership))
         evidence.dropped = self._dropped
         body = evidence.SerializeToString()
         path = folder / "outbox" / f"{time.time_ns():020d}-{os.urandom(6).hex()}.ev"

@@ -102,7 +102,7 @@ class Steward:
             feedback = crew.spool.feedback() if may_be_pinned else None
             if feedback and self.spared:
                 feedback.pinned.extend(map(str, crew.folder.path.glob(self.spared)))
-            crew.folder.prune(settings.checkpoint_keep, feedback)
+            crew.folder.prune(settings.checkpoint_keep, feedback, crew.lineage)
         return True
 
     def end_window(self) -> None:

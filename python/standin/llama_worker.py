@@ -12,7 +12,7 @@ from typing import Any
 import torch
 import torch.distributed as dist
 
-from replayaudit import PeerLostError, RunFolder, StoppedError
+from replayaudit import Lineage, PeerLostError, RunFolder, StoppedError
 from replayaudit.torch import Audit
 from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.prints import host_bytes, local
@@ -172,4 +172,4 @@ class _Unaudited:
         dist.barrier()
         seat.tell("checkpoint", {"step": self._done, "path": str(path), "rescue": False})
         if seat.rank == 0 and seat.config.checkpoint_keep:
-            self._folder.prune(seat.config.checkpoint_keep, None)
+            self._folder.prune(seat.config.checkpoint_keep, None, Lineage(attempt=attempt))

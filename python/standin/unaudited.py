@@ -16,12 +16,14 @@ class Unaudited:
         self._job, self._config, self._observer = job, config, observer
         self._folder = RunFolder(config.folder)
         loaded = checkpoint.load(resume, job) if resume else Lineage()
-        self.lineage = Lineage(attempt=loaded.attempt, step=loaded.step)
+        self.lineage = Lineage(attempt=loaded.attempt, step=loaded.step, ancestors=loaded.ancestors)
 
     def join(self, group: Group) -> None:
         self._group, lineage = group, self.lineage
         before = lineage.attempt or None
         number = str(self._folder.new_attempt()) if group.rank == 0 else ""
+        if before:
+            lineage.ancestors.add(attempt=before, step=lineage.step)
         lineage.attempt = int(group.gather(number.encode())[0])
         self._tell("attempt", step=lineage.step + 1, from_attempt=before, from_step=lineage.step)
         if not before:
@@ -50,7 +52,7 @@ class Unaudited:
         group.gather(b"")
         self._tell("checkpoint", step=lineage.step, path=str(path), rescue=False)
         if group.rank == 0 and self._config.checkpoint_keep:
-            self._folder.prune(self._config.checkpoint_keep, None)
+            self._folder.prune(self._config.checkpoint_keep, None, lineage)
 
     def _tell(self, kind: str, **fields: object) -> None:
         self._observer(kind, {"attempt": self.lineage.attempt, **fields})

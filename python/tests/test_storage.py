@@ -124,5 +124,5 @@ def test_retention_spares_what_may_be_the_resume_point(tmp_path, pinned, kept):
         pinned=[str(folder.checkpoint_path(1, step)) for step in pinned],
         certified=Point(attempt=1, step=pinned[-1]),
     )
-    folder.prune(2, Feedback() if pinned == [] else feedback)
+    folder.prune(2, Feedback() if pinned == [] else feedback, Lineage(attempt=1))
     assert [step for step in range(1, 9) if folder.checkpoint_path(1, step).exists()] == kept

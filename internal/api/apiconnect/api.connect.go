@@ -52,6 +52,10 @@ const (
 	AuditLiftHaltProcedure = "/replayaudit.api.Audit/LiftHalt"
 	// AuditEndProcedure is the fully-qualified name of the Audit's End RPC.
 	AuditEndProcedure = "/replayaudit.api.Audit/End"
+	// AuditRevokeProcedure is the fully-qualified name of the Audit's Revoke RPC.
+	AuditRevokeProcedure = "/replayaudit.api.Audit/Revoke"
+	// AuditRevocationsProcedure is the fully-qualified name of the Audit's Revocations RPC.
+	AuditRevocationsProcedure = "/replayaudit.api.Audit/Revocations"
 	// AuditHostsProcedure is the fully-qualified name of the Audit's Hosts RPC.
 	AuditHostsProcedure = "/replayaudit.api.Audit/Hosts"
 	// AuditStatusProcedure is the fully-qualified name of the Audit's Status RPC.
@@ -79,6 +83,10 @@ type AuditClient interface {
 	// For operators: records that a silent run is over, which ends the alarm. A run that is not
 	// silent is left as it is.
 	End(context.Context, *api.EndRequest) (*api.EndResponse, error)
+	// For operators: shuts out the holder of a credential. It returns once the nodes have been told.
+	Revoke(context.Context, *api.RevokeRequest) (*api.RevokeResponse, error)
+	// Every revocation, oldest first.
+	Revocations(context.Context, *api.RevocationsRequest) (*api.RevocationsResponse, error)
 	// A run's hosts, the troubled ones first.
 	Hosts(context.Context, *api.HostsRequest) (*api.HostsResponse, error)
 	// The runs, and the ledger's health.
@@ -150,6 +158,19 @@ func NewAuditClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(auditMethods.ByName("End")),
 			connect.WithClientOptions(opts...),
 		),
+		revoke: connect.NewClient[api.RevokeRequest, api.RevokeResponse](
+			httpClient,
+			baseURL+AuditRevokeProcedure,
+			connect.WithSchema(auditMethods.ByName("Revoke")),
+			connect.WithClientOptions(opts...),
+		),
+		revocations: connect.NewClient[api.RevocationsRequest, api.RevocationsResponse](
+			httpClient,
+			baseURL+AuditRevocationsProcedure,
+			connect.WithSchema(auditMethods.ByName("Revocations")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		hosts: connect.NewClient[api.HostsRequest, api.HostsResponse](
 			httpClient,
 			baseURL+AuditHostsProcedure,
@@ -183,6 +204,8 @@ type auditClient struct {
 	repair      *connect.Client[api.RepairRequest, api.MachineResponse]
 	liftHalt    *connect.Client[api.LiftHaltRequest, api.LiftedHalt]
 	end         *connect.Client[api.EndRequest, api.EndResponse]
+	revoke      *connect.Client[api.RevokeRequest, api.RevokeResponse]
+	revocations *connect.Client[api.RevocationsRequest, api.RevocationsResponse]
 	hosts       *connect.Client[api.HostsRequest, api.HostsResponse]
 	status      *connect.Client[api.StatusRequest, api.StatusResponse]
 	watch       *connect.Client[api.WatchRequest, api.WatchResponse]
@@ -260,6 +283,24 @@ func (c *auditClient) End(ctx context.Context, req *api.EndRequest) (*api.EndRes
 	return nil, err
 }
 
+// Revoke calls replayaudit.api.Audit.Revoke.
+func (c *auditClient) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.RevokeResponse, error) {
+	response, err := c.revoke.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Revocations calls replayaudit.api.Audit.Revocations.
+func (c *auditClient) Revocations(ctx context.Context, req *api.RevocationsRequest) (*api.RevocationsResponse, error) {
+	response, err := c.revocations.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Hosts calls replayaudit.api.Audit.Hosts.
 func (c *auditClient) Hosts(ctx context.Context, req *api.HostsRequest) (*api.HostsResponse, error) {
 	response, err := c.hosts.CallUnary(ctx, connect.NewRequest(req))
@@ -302,6 +343,10 @@ type AuditHandler interface {
 	// For operators: records that a silent run is over, which ends the alarm. A run that is not
 	// silent is left as it is.
 	End(context.Context, *api.EndRequest) (*api.EndResponse, error)
+	// For operators: shuts out the holder of a credential. It returns once the nodes have been told.
+	Revoke(context.Context, *api.RevokeRequest) (*api.RevokeResponse, error)
+	// Every revocation, oldest first.
+	Revocations(context.Context, *api.RevocationsRequest) (*api.RevocationsResponse, error)
 	// A run's hosts, the troubled ones first.
 	Hosts(context.Context, *api.HostsRequest) (*api.HostsResponse, error)
 	// The runs, and the ledger's health.
@@ -369,6 +414,19 @@ func NewAuditHandler(svc AuditHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(auditMethods.ByName("End")),
 		connect.WithHandlerOptions(opts...),
 	)
+	auditRevokeHandler := connect.NewUnaryHandlerSimple(
+		AuditRevokeProcedure,
+		svc.Revoke,
+		connect.WithSchema(auditMethods.ByName("Revoke")),
+		connect.WithHandlerOptions(opts...),
+	)
+	auditRevocationsHandler := connect.NewUnaryHandlerSimple(
+		AuditRevocationsProcedure,
+		svc.Revocations,
+		connect.WithSchema(auditMethods.ByName("Revocations")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	auditHostsHandler := connect.NewUnaryHandlerSimple(
 		AuditHostsProcedure,
 		svc.Hosts,
@@ -407,6 +465,10 @@ func NewAuditHandler(svc AuditHandler, opts ...connect.HandlerOption) (string, h
 			auditLiftHaltHandler.ServeHTTP(w, r)
 		case AuditEndProcedure:
 			auditEndHandler.ServeHTTP(w, r)
+		case AuditRevokeProcedure:
+			auditRevokeHandler.ServeHTTP(w, r)
+		case AuditRevocationsProcedure:
+			auditRevocationsHandler.ServeHTTP(w, r)
 		case AuditHostsProcedure:
 			auditHostsHandler.ServeHTTP(w, r)
 		case AuditStatusProcedure:
@@ -452,6 +514,14 @@ func (UnimplementedAuditHandler) LiftHalt(context.Context, *api.LiftHaltRequest)
 
 func (UnimplementedAuditHandler) End(context.Context, *api.EndRequest) (*api.EndResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("replayaudit.api.Audit.End is not implemented"))
+}
+
+func (UnimplementedAuditHandler) Revoke(context.Context, *api.RevokeRequest) (*api.RevokeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("replayaudit.api.Audit.Revoke is not implemented"))
+}
+
+func (UnimplementedAuditHandler) Revocations(context.Context, *api.RevocationsRequest) (*api.RevocationsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("replayaudit.api.Audit.Revocations is not implemented"))
 }
 
 func (UnimplementedAuditHandler) Hosts(context.Context, *api.HostsRequest) (*api.HostsResponse, error) {

@@ -70,7 +70,7 @@ func (u *Uplink) Submit(ctx context.Context, name string, node apiconnect.AuditC
 		return nil, errLost
 	}
 	all, dropped := request.Records, make([]bool, len(request.Records))
-	request = &api.SubmitRequest{Run: request.Run, Agent: request.Agent, Checked: request.Checked, SetAside: request.SetAside}
+	request = &api.SubmitRequest{Run: request.Run, Agent: request.Agent, Checked: request.Checked, SetAside: request.SetAside, Membership: request.Membership}
 	for i, record := range all {
 		if dropped[i] = matches(record, there.drops); !dropped[i] {
 			request.Records = append(request.Records, record)

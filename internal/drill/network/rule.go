@@ -3,6 +3,7 @@ package network
 import (
 	"time"
 
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -29,7 +30,7 @@ type Selection struct {
 // Has tells whether r is picked.
 func (s *Selection) Has(r *pb.Evidence) bool {
 	step := int(max(r.GetClaim().GetWork().GetStep(), r.GetHearing().GetWork().GetStep(), r.GetReport().GetLineage().GetStep()))
-	return s.Runs[r.Run] && step >= s.FromStep && (s.ToStep == 0 || step <= s.ToStep) && (s.Chips[""] || s.Chips[r.GetSender().GetName()])
+	return s.Runs[identity.Name(r.Run)] && step >= s.FromStep && (s.ToStep == 0 || step <= s.ToStep) && (s.Chips[""] || s.Chips[r.GetSender().GetName()])
 }
 
 // Fault returns what the rule describes.

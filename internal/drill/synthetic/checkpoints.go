@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -20,6 +21,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/drill/history"
 	"github.com/replayaudit/replayaudit/internal/drill/process"
 	"github.com/replayaudit/replayaudit/internal/drill/scenario"
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -83,6 +85,12 @@ func (j *Job) save(write bool) (*pb.Checkpoint, error) {
 	return c, err
 }
 
+// label says whose the folder is, as the library does.
+func (j *Job) label() error {
+	data, err := json.Marshal(identity.Label{Run: j.fullName, Folder: j.folder})
+	return cmp.Or(err, os.MkdirAll(j.folder, 0o755), os.WriteFile(filepath.Join(j.folder, identity.LabelFile), data, 0o644))
+}
+
 func load(path string) (*pb.Lineage, error) {
 	data, err := os.ReadFile(filepath.Join(path, manifest))
 	l := &pb.Lineage{}
@@ -114,7 +122,7 @@ func (j *Job) Preload(ctx context.Context, slots []int, service *client.Client) 
 	j.lineage, j.attempts, j.rescuedStep = j.startLineage(), 1, -windowSteps
 	j.lineage.Attempt, lines = 1, []history.Record{{Kind: "attempt", Attempt: 1}}
 	every, keep := j.checkpointEvery(), cmp.Or(j.checkpointsKept(), 4)
-	request := &api.SubmitRequest{Run: j.ID}
+	request := &api.SubmitRequest{Run: j.fullName, Membership: j.membership}
 	for step := 0; step <= j.StartStep; step += every {
 		j.advance(step, false)
 		c, err := j.save(step+keep*every > j.StartStep)
@@ -124,7 +132,7 @@ func (j *Job) Preload(ctx context.Context, slots []int, service *client.Client) 
 		lines = append(lines, history.Record{Kind: "checkpoint", Attempt: 1, Step: step, Path: c.Path})
 		for _, host := range slots[:min(reporters, len(slots))] {
 			e := j.report(c)
-			e.Sender = chip{host: host}.of(j.ID)
+			e.Run, e.Sender = j.fullName, chip{host: host}.of(j.ID)
 			request.Records = append(request.Records, encode(e))
 		}
 		if len(lines)%perCall == 0 || step+every > j.StartStep {

@@ -101,7 +101,10 @@ func (f *Fleet) Start(ctx context.Context, command process.Command, nodes []Node
 		for host := range all {
 			all[host] = host
 		}
-		f.send(j.ID, all, order{Do: create, Nodes: nodes, Seed: seed, Credentials: f.Credentials})
+		if err := j.label(); err != nil {
+			return err
+		}
+		f.send(j.ID, all, order{Do: create, Nodes: nodes, Seed: seed, Credentials: f.Credentials, Folder: j.folder, Token: j.membership.Token})
 	}
 	for _, s := range f.shards {
 		s.send(order{Do: begin})
@@ -205,10 +208,10 @@ func (f *Fleet) Redeliver(which *network.Selection, from func(run string, host i
 	for _, i := range draws.Perm(len(all)) {
 		s := all[i]
 		hosts := slices.DeleteFunc(slices.Clone(s.hosts), func(host int) bool {
-			return !from(s.Run, host) || !which.Has(&pb.Evidence{Run: s.Run, Sender: chip{host, s.chip}.of(s.Run), Body: s.Body})
+			return !from(s.job.ID, host) || !which.Has(&pb.Evidence{Run: s.Run, Sender: chip{host, s.chip}.of(s.job.ID), Body: s.Body})
 		})
 		if len(hosts) > 0 {
-			f.send(s.Run, hosts, order{Do: spool, Chip: s.chip, Record: encode(s.Evidence)})
+			f.send(s.job.ID, hosts, order{Do: spool, Chip: s.chip, Record: encode(s.Evidence)})
 			err = nil
 		}
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/drill/network"
 	"github.com/replayaudit/replayaudit/internal/drill/process"
 	"github.com/replayaudit/replayaudit/internal/drill/scenario"
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -50,6 +51,8 @@ type order struct {
 	Nodes       []Node
 	Seed        int64
 	Credentials string
+	Folder      string // With Token, the hosts' membership.
+	Token       []byte
 
 	Chip          int
 	Record        []byte // An Evidence without its sender.
@@ -176,7 +179,8 @@ func (p *hosts) create(o *order, key hostKey) (err error) {
 	hangUp := service.Wrap(func(i int, node apiconnect.AuditClient) apiconnect.AuditClient {
 		return link{node, p, uplink, o.Nodes[i].Name}
 	})
-	p.all[key] = &host{hangUp: hangUp, Memory: agent.NewMemory(key.run, party, service, func(feedback *pb.Feedback) {
+	membership := &pb.Membership{Folder: o.Folder, Token: o.Token}
+	p.all[key] = &host{hangUp: hangUp, Memory: agent.NewMemory(identity.Run(key.run, membership), membership, party, service, func(feedback *pb.Feedback) {
 		if key.number == 0 {
 			p.update(func(s *status) { s.Feedback[key.run] = feedback })
 		}

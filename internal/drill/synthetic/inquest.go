@@ -135,7 +135,7 @@ func (j *Job) claim(h *hearing, c chip, replay bool) *pb.Claim {
 }
 
 func (j *Job) spoolClaim(c chip, claim *pb.Claim) {
-	j.spool([]int{c.host}, c.index, &pb.Evidence{Run: j.ID, Body: &pb.Evidence_Claim{Claim: claim}})
+	j.spool([]int{c.host}, c.index, &pb.Evidence{Body: &pb.Evidence_Claim{Claim: claim}})
 }
 
 // summon picks sound chips, each on a host of its own.
@@ -180,7 +180,7 @@ func (j *Job) hear(h *hearing) {
 	if len(h.witnesses) < 2 {
 		h.Note, h.Suspects = "too few hosts to be witnesses", []*pb.Chip{h.accused[0].of(j.ID)}
 	}
-	j.spool(j.slots[:min(relays, j.Hosts)], 0, &pb.Evidence{Run: j.ID, Body: &pb.Evidence_Hearing{Hearing: h.Hearing}})
+	j.spool(j.slots[:min(relays, j.Hosts)], 0, &pb.Evidence{Body: &pb.Evidence_Hearing{Hearing: h.Hearing}})
 }
 
 func (j *Job) respond(step int, spoiled, unresolved bool, convicted []string) (stillSpoiled, stopped bool, err error) {

@@ -9,6 +9,7 @@ package synthetic
 import (
 	"cmp"
 	"context"
+	cryptorand "crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -22,6 +23,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/drill/history"
 	"github.com/replayaudit/replayaudit/internal/drill/process"
 	"github.com/replayaudit/replayaudit/internal/drill/scenario"
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -40,11 +42,13 @@ type Job struct {
 	// Tell gets the lines that a trainer would print. The job's clock stands still meanwhile.
 	Tell func(line history.Record, convicted []string)
 
-	folder   string
-	fleet    *Fleet
-	faults   *faults
-	draws    *rand.Rand
-	feedback atomic.Pointer[pb.Feedback]
+	fullName   string
+	membership *pb.Membership
+	folder     string
+	fleet      *Fleet
+	faults     *faults
+	draws      *rand.Rand
+	feedback   atomic.Pointer[pb.Feedback]
 
 	slots  []int       // Host numbers.
 	slotOf map[int]int // By host number.
@@ -65,6 +69,8 @@ func NewJob(s *scenario.Scenario, run scenario.Run, folder string, fleet *Fleet)
 		Run: run, folder: folder, fleet: fleet, draws: s.Draws("witnesses " + run.ID),
 		faults: newFaults(s.Plan(run), s.Draws("injector "+run.ID).Uint64()),
 	}
+	j.membership = &pb.Membership{Folder: folder, Token: []byte(cryptorand.Text())}
+	j.fullName = identity.Run(run.ID, j.membership)
 	j.MicroBatches = cmp.Or(j.MicroBatches, 4)
 	fleet.add(j)
 	return j
@@ -216,7 +222,7 @@ func (j *Job) Finish() {
 func (j *Job) report(c *pb.Checkpoint) *pb.Evidence {
 	chips := uint32(j.Hosts * j.WorkersPerHost)
 	report := &pb.Report{Lineage: proto.CloneOf(j.lineage), Hosts: uint32(j.Hosts), Chips: chips, ChipsCounted: chips, Checkpoint: c}
-	return &pb.Evidence{Run: j.ID, Body: &pb.Evidence_Report{Report: report}}
+	return &pb.Evidence{Body: &pb.Evidence_Report{Report: report}}
 }
 
 func (j *Job) spoolReport(c *pb.Checkpoint) { j.spool(j.slots, 0, j.report(c)) }
@@ -230,6 +236,7 @@ func (j *Job) spoolEnd() {
 // spool has chip number `chip` of each host write the same record.
 func (j *Job) spool(hosts []int, chip int, e *pb.Evidence) {
 	if j.Audit != "off" {
+		e.Run, e.Membership = j.fullName, j.membership
 		j.fleet.spool(j, hosts, chip, e)
 	}
 }

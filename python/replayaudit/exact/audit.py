@@ -36,8 +36,9 @@ class Audit:
         observer: Observer = lambda _kind, _fields: None,
     ) -> None:
         self._job, self._chip, self._settings, self._observer = job, chip, settings, observer
-        self._key = RunFolder(settings.folder).key()
-        self._spool = Spool(settings.spool, settings.run, chip, settings.service)
+        folder = RunFolder(settings.folder)
+        self._key, self._secret = folder.key(), folder.secret()
+        self._spool = Spool.of(settings, chip)
         self._sampling = Sampling(
             self._key, job.micro_batches, settings.replay_share, settings.checkpoint_every
         )
@@ -113,7 +114,7 @@ class Audit:
         self.leave()
         self._spool.ensure_agent()
         job, chip, settings, held = self._job, self._chip, self._settings, self.lineage
-        self._board = board = Board(settings.listen_host, self._key, settings.deadline_s)
+        self._board = board = Board(settings.listen_host, self._secret, settings.deadline_s)
         job.discard()
         intact = job.adopt().hex() == held.state
         holds = joining.holding(self._origin, held) if intact else None

@@ -235,9 +235,9 @@ class Audit:
 
 
 def _form_crew(group: GlooGroup, chip: Chip, settings: TorchSettings, observer: Observer) -> Crew:
-    spool = Spool(settings.spool, settings.run, chip, settings.service)
+    spool = Spool.of(settings, chip)
     spool.ensure_agent()
-    board = Board(settings.listen_host, RunFolder(settings.folder).key(), settings.deadline_s)
+    board = Board(settings.listen_host, RunFolder(settings.folder).secret(), settings.deadline_s)
     lineage = Lineage(grade=Grade.screened if settings.screen else Grade.sampled)
     return joining.form_crew(group, board, spool, chip, settings, observer, lineage)[0]
 
@@ -256,7 +256,7 @@ def _recommendation(settings: TorchSettings) -> tuple[str, str]:
     how = "give resume=PATH, or resume=None to start again"
     if not settings.service:
         return "", f"{settings.folder} has checkpoints, but no service is set to choose one; {how}"
-    command = [find_command(), "resume", settings.run, "--accept", settings.accept]
+    command = [find_command(), "resume", str(settings.folder), "--accept", settings.accept]
     try:
         asked = subprocess.run([*command, "--service", settings.service], capture_output=True)
     except OSError as error:

@@ -1,0 +1,55 @@
+package client
+
+import (
+	"errors"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/identity"
+)
+
+// RunIn returns what to ask the service for, to get the run that a folder belongs to.
+//
+// If the job began before runs had identities, its checkpoints are those of a run without an ID,
+// until it has saved one under its new name.
+func RunIn(folder string, status func(*api.StatusRequest) (*api.StatusResponse, error)) (string, error) {
+	run, err := identity.ReadLabel(folder)
+	if err != nil {
+		return "", err
+	}
+	// If the service does not answer, it is safe to go by the label.
+	old, _ := status(&api.StatusRequest{Run: identity.Exact(identity.Name(run))})
+	if len(old.GetRuns()) == 0 || identity.Look(old.Runs[0].Folder).Run != run {
+		return run, nil
+	}
+	if own, _ := status(&api.StatusRequest{Run: run}); len(own.GetRuns()) > 0 && own.Runs[0].Resume != nil {
+		return run, nil
+	}
+	return old.Runs[0].FullName, nil
+}
+
+// disambiguate takes the service's refusal of a name that several runs share. If this machine's view
+// of their folders leaves only one, it returns the request again with that run's full name.
+func disambiguate[Request any](request *Request, refusal error) *Request {
+	var ambiguous *connect.Error
+	if !errors.As(refusal, &ambiguous) {
+		return nil
+	}
+	var namesakes []*api.Namesake
+	for _, detail := range ambiguous.Details() {
+		value, _ := detail.Value()
+		if n, ok := value.(*api.Namesake); ok {
+			namesakes = append(namesakes, n)
+		}
+	}
+	meant, _ := identity.Choose(namesakes, identity.Look)
+	if len(meant) != 1 {
+		return nil
+	}
+	exact := proto.Clone(any(request).(proto.Message)).ProtoReflect()
+	exact.Set(exact.Descriptor().Fields().ByName("run"), protoreflect.ValueOfString(identity.Exact(meant[0].Run)))
+	return any(exact.Interface()).(*Request)
+}

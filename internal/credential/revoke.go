@@ -1,0 +1,128 @@
+package credential
+
+import (
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// String gives the name of the holder's folder, such as host-h2.
+func (i Identity) String() string { return fmt.Sprintf("%s-%s", i.Role, i.Name) }
+
+// ParseIdentity reads what String wrote.
+func ParseIdentity(holder string) (Identity, error) {
+	role, name, _ := strings.Cut(holder, "-")
+	if !slices.Contains(Roles, Role(role)) || !validName.MatchString(name) {
+		return Identity{}, fmt.Errorf("%.80q is not a credential's holder; give ROLE-NAME, such as host-h2", holder)
+	}
+	return Identity{Role(role), name}, nil
+}
+
+// Fingerprint tells this credential from others of the same holder.
+func (c *Credential) Fingerprint() string { return fingerprint(c.pair.Leaf) }
+
+func fingerprint(certificate *x509.Certificate) string {
+	sum := sha256.Sum256(certificate.Raw)
+	return hex.EncodeToString(sum[:])
+}
+
+// revocations is whom a node refuses, and who is connected to it.
+type revocations struct {
+	mu sync.RWMutex
+	// kept has each revoked holder, with the fingerprint of the one credential that is still good, or "".
+	kept map[string]string
+	file string
+	// callers has the certificate, if any, of each connection that has made a request.
+	callers map[net.Conn]*x509.Certificate
+}
+
+func (r *revocations) refuses(certificate *x509.Certificate) bool {
+	if certificate == nil || len(r.kept) == 0 {
+		return false
+	}
+	kept, revoked := r.kept[identityOf(certificate).String()]
+	return revoked && kept != fingerprint(certificate)
+}
+
+func (c *Credential) isRevoked(certificate *x509.Certificate) bool {
+	c.revoked.mu.RLock()
+	defer c.revoked.mu.RUnlock()
+	return c.revoked.refuses(certificate)
+}
+
+// KeepRevocationsIn loads a node's own copy of the revocations, and keeps it up to date. The ledger
+// has the original, but a node that restarts must refuse callers before it can read that.
+func (c *Credential) KeepRevocationsIn(file string) error {
+	if c == nil {
+		return nil
+	}
+	c.revoked.file = file
+	data, err := os.ReadFile(file)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return json.Unmarshal(data, &c.revoked.kept)
+}
+
+// SetRevoked replaces the revoked holders, and hangs up on them. Each has the Fingerprint of the one
+// credential that is still good, or "". An error means only that the copy on disk is out of date.
+func (c *Credential) SetRevoked(kept map[string]string) error {
+	if c == nil {
+		return nil
+	}
+	r := &c.revoked
+	r.mu.Lock()
+	unchanged := maps.Equal(r.kept, kept)
+	r.kept = kept
+	for conn, certificate := range r.callers {
+		if r.refuses(certificate) {
+			conn.(*tls.Conn).NetConn().Close() // Closing the TLS connection would wait for the caller.
+		}
+	}
+	r.mu.Unlock()
+	if unchanged || r.file == "" {
+		return nil
+	}
+	data, err := json.Marshal(kept)
+	if err == nil {
+		err = os.WriteFile(r.file+".tmp", data, 0o600)
+	}
+	if err != nil {
+		return err
+	}
+	return os.Rename(r.file+".tmp", r.file)
+}
+
+// Track is for the ConnState of each http.Server that uses Require. It lets a revocation end calls
+// that are under way, such as a watch or raft's streams.
+func (c *Credential) Track(conn net.Conn, state http.ConnState) {
+	secure, ok := conn.(*tls.Conn)
+	if c == nil || !ok || state != http.StateActive && state != http.StateClosed {
+		return
+	}
+	r := &c.revoked
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if _, known := r.callers[conn]; state == http.StateClosed {
+		delete(r.callers, conn)
+	} else if !known {
+		r.callers[conn] = nil
+		if chains := secure.ConnectionState().VerifiedChains; len(chains) > 0 {
+			r.callers[conn] = chains[0][0]
+		}
+	}
+}

@@ -1,0 +1,167 @@
+package server
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/identity"
+)
+
+const (
+	// A large job's hosts all call within seconds, so they are recorded together.
+	enrolEvery       = time.Second
+	maxHostsPerEntry = 4096
+)
+
+// members is a run's folder, and the hosts that have shown both a credential and the run's token.
+//
+// Anyone can begin a run of their own, and two hosts can relay any claim in it. So a verdict reaches
+// beyond its run, to hooks and to the machine's record, only if the accused host is a member.
+type members struct {
+	stream[*api.Members]
+	// These are guarded by the stream.
+	folder string
+	hosts  map[string]bool
+	// unchecked says that hosts took part without credentials, so that any host counts as a member.
+	unchecked bool
+	withheld  []*api.Verdict // against hosts that are not members yet
+
+	appending chan struct{} // holds one token, so that one append at a time is in flight
+
+	mu        sync.Mutex
+	waiting   map[string]bool // hosts that have yet to be recorded
+	scheduled bool
+	named     namedSerials
+}
+
+// namedSerials is the named chips that are on a run's hosts, as of a version of all named chips and
+// a number of Members entries.
+type namedSerials struct {
+	ofVersion string
+	ofEntries uint64
+	serials   []string
+	version   string
+}
+
+func (m *members) init(s *server, run string) {
+	m.ledger, m.name = s.ledger, membersPrefix+run
+	m.hosts, m.waiting, m.appending = map[string]bool{}, map[string]bool{}, make(chan struct{}, 1)
+	m.unchecked = s.Credential == nil || !identity.HasID(run)
+	m.apply = func(entry *api.Members) {
+		m.folder, m.unchecked = entry.Folder, m.unchecked || len(entry.Hosts) == 0
+		for _, host := range entry.Hosts {
+			m.hosts[host] = true
+		}
+		m.release(&s.machines)
+	}
+}
+
+// publish puts a verdict on its machine's record, now or when its host turns out to be a member.
+func (m *members) publish(v *api.Verdict, to *machines) {
+	m.Lock()
+	defer m.Unlock()
+	if m.unchecked || m.hosts[v.Host] {
+		to.add(v)
+	} else {
+		m.withheld = append(m.withheld, v)
+	}
+}
+
+func (m *members) release(to *machines) {
+	m.withheld = slices.DeleteFunc(m.withheld, func(v *api.Verdict) bool {
+		isMember := m.unchecked || m.hosts[v.Host]
+		if isMember {
+			to.add(v)
+		}
+		return isMember
+	})
+}
+
+// bars reports whether a chip is no witness in this run. A host chooses the serials that it reports,
+// so a verdict of another run counts only if it is against a host of this one.
+func (m *members) bars(serial string, all *machines) bool {
+	hosts := all.hostsNamedWith(serial)
+	if len(hosts) == 0 {
+		return false
+	}
+	m.RLock()
+	defer m.RUnlock()
+	return m.unchecked || slices.ContainsFunc(hosts, func(host string) bool { return m.hosts[host] })
+}
+
+// barredSerials is what the run's workers are told of named chips.
+func (m *members) barredSerials(all *machines) (serials []string, version string) {
+	serials, version = all.namedSerials()
+	m.RLock()
+	unchecked, entries := m.unchecked, m.head.Seq
+	m.RUnlock()
+	if unchecked || version == "" {
+		return serials, version
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.named.ofVersion != version || m.named.ofEntries != entries {
+		serials = slices.DeleteFunc(slices.Clone(serials), func(serial string) bool { return !m.bars(serial, all) })
+		m.named = namedSerials{version, entries, serials, strconv.FormatUint(xxh3.HashString(strings.Join(serials, " ")), 36)}
+	}
+	return m.named.serials, m.named.version
+}
+
+// enrol records the run's folder and the calling host, unless the ledger has them. It waits for that
+// if the run is new or it is urgent. A host that is lost on the way is enrolled by its next call.
+func (m *members) enrol(ctx context.Context, l *leader, request *api.SubmitRequest, urgent bool) error {
+	if !identity.HasID(request.Run) {
+		return nil
+	}
+	m.RLock()
+	isNew, isKnown := m.head.Seq == 0, request.Host == "" || m.hosts[request.Host]
+	m.RUnlock()
+	if isKnown && !isNew {
+		return nil
+	}
+	folder := request.Membership.GetFolder()
+	m.mu.Lock()
+	if request.Host != "" {
+		m.waiting[request.Host] = true
+	}
+	if urgent = urgent || isNew; !urgent && !m.scheduled {
+		m.scheduled = true
+		time.AfterFunc(enrolEvery, func() { _ = m.record(l.reign, l, folder) })
+	}
+	m.mu.Unlock()
+	if urgent {
+		return m.record(ctx, l, folder)
+	}
+	return nil
+}
+
+// record appends the hosts that are waiting.
+func (m *members) record(ctx context.Context, l *leader, folder string) error {
+	m.mu.Lock()
+	m.scheduled = false
+	m.mu.Unlock()
+	select {
+	case m.appending <- struct{}{}:
+		defer func() { <-m.appending }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	m.mu.Lock()
+	m.RLock()
+	maps.DeleteFunc(m.waiting, func(host string, _ bool) bool { return m.hosts[host] })
+	hosts, after := slices.Sorted(maps.Keys(m.waiting)), m.head
+	m.RUnlock()
+	m.mu.Unlock()
+	if len(hosts) == 0 && after.Seq > 0 {
+		return nil
+	}
+	return m.append(l.reign, after, []*api.Members{{Folder: folder, Hosts: hosts[:min(len(hosts), maxHostsPerEntry)]}})
+}

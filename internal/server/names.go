@@ -1,0 +1,141 @@
+package server
+
+import (
+	"cmp"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/identity"
+)
+
+const (
+	// Storage may hang, so a folder that takes longer counts as one that this node cannot see.
+	lookTimeout        = 300 * time.Millisecond
+	maxNamesakesListed = 16
+)
+
+// checkAsked takes NAME, NAME@ID, or NAME@ for a run that has no ID.
+func checkAsked(run string) error {
+	if err := identity.CheckRun(strings.TrimSuffix(run, "@")); err != nil {
+		return invalid(err)
+	}
+	return nil
+}
+
+// resolve finds the run that a caller means. It is nil if the ledger has none.
+func (s *server) resolve(asked string) (*run, error) {
+	if identity.HasID(asked) {
+		if r := s.findRun(strings.TrimSuffix(asked, "@")); r != nil && r.entries.end().Seq > 0 {
+			return r, nil
+		}
+		return nil, nil
+	}
+	runs := s.runsNamed(asked)
+	switch len(runs) {
+	case 0:
+		return nil, nil
+	case 1:
+		return runs[0], nil
+	}
+	meant, _ := s.choose(runs)
+	if len(meant) > 1 {
+		return nil, errAmbiguous(asked, meant)
+	}
+	return s.findRun(meant[0].Run), nil
+}
+
+// runsNamed lists the runs of one name that the ledger knows.
+func (s *server) runsNamed(name string) []*run {
+	s.mu.RLock()
+	runs := slices.Clone(s.namesakes[name])
+	s.mu.RUnlock()
+	return slices.DeleteFunc(runs, func(r *run) bool { return r.entries.end().Seq == 0 })
+}
+
+func (s *server) choose(runs []*run) (meant, replaced []*api.Namesake) {
+	var namesakes []*api.Namesake
+	for _, r := range runs {
+		namesakes = append(namesakes, r.describe())
+	}
+	slices.SortFunc(namesakes, func(a, b *api.Namesake) int { return cmp.Compare(a.Run, b.Run) })
+	deadline := time.Now().Add(lookTimeout)
+	return identity.Choose(namesakes, func(folder string) identity.Sighting {
+		if s.NoFileChecks || time.Now().After(deadline) {
+			return identity.Sighting{}
+		}
+		select {
+		case seen := <-s.looks.DoChan(folder, func() (any, error) { return identity.Look(folder), nil }):
+			return seen.Val.(identity.Sighting)
+		case <-time.After(time.Until(deadline)):
+			return identity.Sighting{}
+		}
+	})
+}
+
+func (r *run) describe() *api.Namesake {
+	r.members.RLock()
+	n := &api.Namesake{Run: r.name, Folder: r.members.folder}
+	r.members.RUnlock()
+	r.entries.RLock()
+	defer r.entries.RUnlock()
+	n.Confirmed = r.judge.Confirmed()
+	if n.Folder == "" { // It has no ID, but its checkpoints show where it is.
+		for c := range r.judge.Checkpoints() {
+			n.Folder = path.Dir(c.Path)
+			break
+		}
+	}
+	return n
+}
+
+// errAmbiguous carries the runs too, since the caller may see folders that this node cannot.
+func errAmbiguous(name string, runs []*api.Namesake) error {
+	var list strings.Builder
+	for _, n := range runs[:min(len(runs), maxNamesakesListed)] {
+		fmt.Fprintf(&list, "\n  %s in %q", identity.Exact(n.Run), n.Folder)
+	}
+	err := connect.NewError(connect.CodeFailedPrecondition,
+		fmt.Errorf("%d runs are named %q; give the full name or the folder of the one that you mean:%s", len(runs), name, &list))
+	if len(runs) <= maxNamesakesListed {
+		for _, n := range runs {
+			detail, _ := connect.NewErrorDetail(n) // It fails only on text that is not UTF-8.
+			err.AddDetail(detail)
+		}
+	}
+	return err
+}
+
+// labels returns the shortest way to ask for each of some runs. It leaves out those whose folder was
+// deleted and whose name has gone to another run.
+func (s *server) labels(runs []*run) map[string]string {
+	labels, done := map[string]string{}, map[string]bool{}
+	for _, r := range runs {
+		name := identity.Name(r.name)
+		if done[name] {
+			continue
+		}
+		done[name] = true
+		namesakes := s.runsNamed(name)
+		if len(namesakes) == 1 {
+			labels[r.name] = name
+			continue
+		}
+		for _, each := range namesakes {
+			labels[each.name] = identity.Exact(each.name)
+		}
+		meant, replaced := s.choose(namesakes)
+		for _, n := range replaced {
+			delete(labels, n.Run)
+		}
+		if len(meant) == 1 {
+			labels[meant[0].Run] = name
+		}
+	}
+	return labels
+}

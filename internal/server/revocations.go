@@ -1,0 +1,120 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/credential"
+	"github.com/replayaudit/replayaudit/internal/ledger"
+)
+
+// revocations is the ledger's stream of revoked credentials.
+type revocations struct {
+	stream[*api.Revocation]
+	all []*api.Revocation // guarded by the stream; only ever appended to
+}
+
+func (r *revocations) list() []*api.Revocation {
+	r.RLock()
+	defer r.RUnlock()
+	return r.all
+}
+
+// enforceRevocations must have the whole stream in memory, since it replaces the node's copy on disk.
+func (s *server) enforceRevocations() {
+	kept := map[string]string{}
+	for _, r := range s.revocations.list() {
+		kept[r.Holder] = r.Keep
+	}
+	if err := s.Credential.SetRevoked(kept); err != nil {
+		s.Log.Warn("cannot save the revoked credentials; after a restart this node will accept them until it has read the ledger", "error", err)
+	}
+}
+
+// Revocations implements the API.
+func (s *server) Revocations(ctx context.Context, _ *api.RevocationsRequest) (*api.RevocationsResponse, error) {
+	stale, err := s.barrier(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &api.RevocationsResponse{Stale: stale, Revocations: s.revocations.list()}, nil
+}
+
+// Revoke implements the API. Any node appends the entry itself.
+func (s *server) Revoke(ctx context.Context, request *api.RevokeRequest) (*api.RevokeResponse, error) {
+	holder, err := credential.ParseIdentity(request.Holder)
+	caller, secure := credential.Caller(ctx)
+	nodes := s.ledger.Status().Members
+	switch {
+	case err != nil:
+		return nil, invalid(err)
+	case !secure:
+		return nil, invalid(errors.New("this service has no TLS, so it checks no credentials"))
+	case request.Note == "" || len(request.Note) > maxNoteBytes || len(request.Keep) > maxNoteBytes:
+		return nil, invalid(fmt.Errorf("give a note of 1 to %d bytes", maxNoteBytes))
+	case holder == caller && request.Keep == "":
+		return nil, invalid(errors.New("that would shut you out; use another operator's credential, or keep a new one of your own"))
+	case holder.Role == credential.Node && request.Keep == "" && slices.ContainsFunc(nodes, func(n ledger.Peer) bool { return n.Name == holder.Name }):
+		// Raft would go on sending it the ledger, and counting it towards a majority.
+		return nil, invalid(fmt.Errorf("%s is a node of the cluster; take it out first with 'replayaudit ledger remove'", holder.Name))
+	}
+	if stale, err := s.barrier(ctx); stale || err != nil {
+		return nil, unavailable("a revocation cannot be recorded now: %s", s.problem())
+	}
+	after := s.revocations.end()
+	entry := &api.Revocation{Holder: request.Holder, Keep: request.Keep, Note: request.Note, Operator: caller.Name, Time: timestamppb.Now()}
+	if !s.revocations.endsWith(entry) {
+		if err := s.revocations.append(ctx, after, []*api.Revocation{entry}); err != nil {
+			return nil, unavailable("the revocation may not have been recorded; try again: %s", client.Message(err))
+		}
+		s.Log.Warn("credential revoked", "holder", entry.Holder, "operator", entry.Operator, "note", entry.Note)
+	}
+	return &api.RevokeResponse{Unconfirmed: s.nodesBehind(ctx, nodes)}, nil
+}
+
+// endsWith reports whether an entry only repeats the last one about its holder.
+func (r *revocations) endsWith(entry *api.Revocation) bool {
+	for _, last := range slices.Backward(r.list()) {
+		if last.Holder == entry.Holder {
+			return last.Keep == entry.Keep
+		}
+	}
+	return false
+}
+
+// nodesBehind has every node catch up with the ledger, and returns those that did not say so in time.
+func (s *server) nodesBehind(ctx context.Context, nodes []ledger.Peer) []string {
+	ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
+	defer cancel()
+	caughtUp := func(node ledger.Peer) bool {
+		if node.Name == s.ledger.Status().Name {
+			stale, _ := s.barrier(ctx)
+			return !stale
+		}
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.ledger.PeerURL(node)+"/readyz", nil)
+		if err != nil {
+			return false
+		}
+		response, err := s.ledger.PeerClient().Do(request)
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	}
+	behind := make([]string, len(nodes))
+	var asking sync.WaitGroup
+	for i, node := range nodes {
+		asking.Go(func() {
+			if !caughtUp(node) {
+				behind[i] = node.Name
+			}
+		})
+	}
+	asking.Wait()
+	return slices.DeleteFunc(behind, func(name string) bool { return name == "" })
+}
