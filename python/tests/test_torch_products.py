@@ -91,11 +91,17 @@ def call(name, dtype=BF16, left="rows", right="rows"):
 
 
 CALLS = ["mm", "mm.out", "addmm", "addmm.out", "bmm", "baddbmm", "baddbmm, beta 0", "float8"]
-CALLS += ["float8 by rows", "float8 and bias", "grouped rows", "grouped columns", "grouped inner"]
+CALLS += ["float8 by rows", "float8 and bias"]
+#: Only a CPU has a checksum for these.
+GROUPED = ["grouped rows", "grouped columns", "grouped inner"]
 
 
 @pytest.mark.parametrize("dtype", [BF16, F16, F32])
-@pytest.mark.parametrize("name", CALLS)
+@pytest.mark.parametrize(
+    ("name", "path"),
+    [(name, "c") for name in CALLS + GROUPED] + [(name, "plain") for name in CALLS],
+    indirect=["path"],
+)
 def test_a_product_keeps_its_bits_and_a_fault_is_caught(name, dtype, path):
     func, args, kwargs = call(name, dtype, right="columns")
     own = func(*args, **kwargs).clone()
