@@ -71,6 +71,25 @@ func TestRederiveRefusesDoctoredVerdicts(t *testing.T) {
 	}
 }
 
+func TestRederiveRefusesDoctoredVerdictsOnLinks(t *testing.T) {
+	s := newSession(t)
+	s.send(relayed(parseLinks("h2w1 h3w0 1/9 receiver 1/5\nh2w1 h0w0 1/5", []string{"h0w0", "h1w0"}), "h0", "h1")...)
+	for name, doctor := range map[string]func(*pb.Verdict){
+		"the other end":               func(v *pb.Verdict) { v.Claims[0].Chip, v.Chip, v.Host = v.Links[0].Receiver, "h3w0", "h3" },
+		"no links":                    func(v *pb.Verdict) { v.Links = nil },
+		"one link":                    func(v *pb.Verdict) { v.Links = v.Links[:1] },
+		"two links to one host":       func(v *pb.Verdict) { v.Links[1].Receiver = chipNamed("h3w1") },
+		"a peer that was not chosen":  func(v *pb.Verdict) { v.Links[0].ReceiverChosen = nil },
+		"a claim that did not arrive": func(v *pb.Verdict) { v.Claimed, v.Claims[0].Fingerprint = "ODD", "ODD" },
+		"never closed":                func(v *pb.Verdict) { v.ClosedBy = nil },
+	} {
+		v := proto.CloneOf(s.judge.Verdicts()[0])
+		if doctor(v); Rederive(v) == nil {
+			t.Errorf("a verdict with %s passes", name)
+		}
+	}
+}
+
 // FuzzRecords decodes any bytes as records, and sends them into a run that has an open case and a
 // checkpoint that lacks one report. The first two come from whom they say, and the last from two
 // other hosts, so that the fuzzer need not guess a matching pair.

@@ -38,6 +38,7 @@ type dispute struct {
 	work     *pb.Work
 	claims   []*pb.Claim // every claim that a chip really made
 	hearings map[digest][]*pb.Evidence
+	link     *pb.Link // if the work is a message
 	// known says that the service has answered for it, so it may never act as if it had not heard.
 	known bool
 }
@@ -147,7 +148,9 @@ func (w *world) checkVerdict(v *pb.Verdict) {
 		hosts[witness.Host] = true
 	}
 	w.require(len(hosts) >= 3, "promise 1: %s is named without replays from two other hosts", v.Chip)
-	if !w.chipOf(v.Chip).faulty() {
+	if d.link != nil {
+		w.checkLinkVerdict(v, d)
+	} else if !w.chipOf(v.Chip).faulty() {
 		// No rule can save a chip if, in some hearing, all other hosts' sound replays were wrong.
 		alone := false
 		for _, copies := range d.hearings {

@@ -52,7 +52,7 @@ func some[T any](w *world, n int, from []T) []T {
 }
 
 // simulate runs one schedule, and returns the promise that broke, if any.
-func simulate(seed uint64, tally map[string]int, logf func(string, ...any)) (failure broken) {
+func simulate(play func(*world), seed uint64, tally map[string]int, logf func(string, ...any)) (failure broken) {
 	defer func() {
 		switch r := recover().(type) {
 		case nil:
@@ -62,7 +62,11 @@ func simulate(seed uint64, tally map[string]int, logf func(string, ...any)) (fai
 			panic(fmt.Sprintf("seed %d: %v", seed, r))
 		}
 	}()
-	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), truth: newTruth(), logf: logf, tally: tally}
+	play(&world{Rand: rand.New(rand.NewPCG(seed, 0)), truth: newTruth(), logf: logf, tally: tally})
+	return ""
+}
+
+func (w *world) playFaultyChips() {
 	w.buildJob()
 	w.buildService()
 	w.restart(nil)
@@ -80,12 +84,19 @@ func simulate(seed uint64, tally map[string]int, logf func(string, ...any)) (fai
 	last := w.save()
 	w.drain()
 	w.checkEnd(last)
-	return ""
 }
 
 func TestSimulation(t *testing.T) {
+	runSchedules(t, (*world).playFaultyChips,
+		"entry: verdict", "entry: summary", "entry: overwrite", "entry: halt", "append: fenced off", "append: cut short",
+		"case: harmless", "case: unresolved", "certificate: clean", "certificate: pending", "certificate: tainted",
+		"named again", "due: a naming", "due: clean after a harmless case", "job: case reopened", "judge alone tainted a checkpoint",
+	)
+}
+
+func runSchedules(t *testing.T, play func(*world), mustReach ...string) {
 	if *onlySeed != 0 {
-		if failure := simulate(*onlySeed, map[string]int{}, t.Logf); failure != "" {
+		if failure := simulate(play, *onlySeed, map[string]int{}, t.Logf); failure != "" {
 			t.Fatal(failure)
 		}
 		return
@@ -98,8 +109,8 @@ func TestSimulation(t *testing.T) {
 		wg.Go(func() {
 			tally := map[string]int{}
 			for seed := 1 + first; seed <= *schedules && !t.Failed(); seed += workers {
-				if failure := simulate(seed, tally, func(string, ...any) {}); failure != "" {
-					t.Errorf("%s\nreplay it: go test ./internal/judge -run TestSimulation -seed %d", failure, seed)
+				if failure := simulate(play, seed, tally, func(string, ...any) {}); failure != "" {
+					t.Errorf("%s\nreplay it: go test ./internal/judge -run '%s$' -seed %d", failure, t.Name(), seed)
 				}
 			}
 			mu.Lock()
@@ -117,11 +128,7 @@ func TestSimulation(t *testing.T) {
 		t.Logf("%9d %s", total[name], name)
 	}
 	// A simulation that never gets somewhere says nothing about it.
-	for _, name := range []string{
-		"entry: verdict", "entry: summary", "entry: overwrite", "entry: halt", "append: fenced off", "append: cut short",
-		"case: harmless", "case: unresolved", "certificate: clean", "certificate: pending", "certificate: tainted",
-		"named again", "due: a naming", "due: clean after a harmless case", "job: case reopened", "judge alone tainted a checkpoint",
-	} {
+	for _, name := range mustReach {
 		if total[name] == 0 {
 			t.Errorf("no schedule reached %q", name)
 		}
@@ -132,7 +139,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(50) {
 		var logs [2][]string
 		for i := range logs {
-			simulate(seed, map[string]int{}, func(format string, args ...any) { logs[i] = append(logs[i], fmt.Sprintf(format, args...)) })
+			simulate((*world).playFaultyChips, seed, map[string]int{}, func(format string, args ...any) { logs[i] = append(logs[i], fmt.Sprintf(format, args...)) })
 		}
 		if len(logs[0]) == 0 || !slices.Equal(logs[0], logs[1]) {
 			t.Fatalf("seed %d gave two different schedules", seed)

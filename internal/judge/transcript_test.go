@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -19,6 +20,9 @@ import (
 //	claims at=ATTEMPT/STEP [kind=]   each line is a claim that its own host sends:
 //	                                 CHIP trained|replayed FINGERPRINT[/RESULT] [CHECKS [unconfirmed]]
 //	hearing at= from=(HOST,…) [kind=] [suspects=] [note=]   the same lines, relayed by those hosts
+//	link from= [replays=(CHIP[:FINGERPRINT],…)]   the hearing of a message that left as SENT. Each line is a link:
+//	                                 SENDER RECEIVER ATTEMPT/STEP [sender|receiver ATTEMPT/STEP at which it was chosen as relay]
+//	suspects        the cases that status lists as unresolved
 //	report at= from= [grade=] [after=(ATTEMPT/STEP,…)] [path=] [hosts=] [counted=] [reader=] [torn] [erratic]
 //	       [bad=ATTEMPT/STEP] the first bad step   [unsaved] without a checkpoint
 //	failover        a new node takes over from the ledger
@@ -99,6 +103,23 @@ func (s *session) play(t *testing.T, d *datadriven.TestData) string {
 			h.Suspects = append(h.Suspects, chipNamed(name))
 		}
 		entries = s.send(relayed(h, args["from"]...)...)
+	case "link":
+		entries = s.send(relayed(parseLinks(d.Input, args["replays"]), args["from"]...)...)
+		for _, v := range s.judge.Verdicts() {
+			if err := Rederive(v); err != nil {
+				t.Error(err)
+			}
+		}
+	case "suspects":
+		var names []string
+		for _, c := range s.judge.Cases() {
+			for _, chip := range c.Suspects {
+				if c.Outcome == pb.Case_unresolved {
+					names = append(names, chip.Name)
+				}
+			}
+		}
+		return fmt.Sprint(names)
 	case "report":
 		r := reportAt(at)
 		r.Lineage.Grade, r.Lineage.NotDeterministic = pb.Grade(pb.Grade_value[arg("grade", "clean")]), d.HasArg("erratic")
@@ -219,6 +240,28 @@ func parseClaims(work *pb.Work, lines string) (claims []*pb.Claim) {
 		})
 	}
 	return claims
+}
+
+func parseLinks(lines string, replays []string) *pb.Hearing {
+	h := &pb.Hearing{}
+	for line := range strings.Lines(lines) {
+		f := append(strings.Fields(line), "")
+		l := &pb.Link{Sender: chipNamed(f[0]), Receiver: chipNamed(f[1]), At: parsePoint(f[2]), Sent: "SENT", Arrived: "ARRIVED"}
+		switch f[3] {
+		case "sender":
+			l.SenderChosen = parsePoint(f[4])
+		case "receiver":
+			l.ReceiverChosen = parsePoint(f[4])
+		}
+		h.Links = append(h.Links, l)
+	}
+	at := h.Links[0].At
+	h.Work, h.Suspects = &pb.Work{Attempt: at.Attempt, Step: at.Step, Kind: pb.Work_message, Inputs: "SENT"}, endsOf(h.Links[:1])
+	for _, replay := range replays {
+		name, fingerprint, _ := strings.Cut(replay, ":")
+		h.Claims = append(h.Claims, &pb.Claim{Work: h.Work, Chip: chipNamed(name), Replay: true, Fingerprint: cmp.Or(fingerprint, "SENT")})
+	}
+	return h
 }
 
 func ownClaims(claims []*pb.Claim) (records []*pb.Evidence) {

@@ -64,7 +64,7 @@ func rejudge(v *pb.Verdict) *pb.Verdict {
 		return !slices.ContainsFunc(listed, func(w *pb.Claim) bool { return keyOfChip(w.Chip) == keyOfChip(chip) })
 	}
 	closed := len(v.ClosedBy) == 2 && v.ClosedBy[0] != v.ClosedBy[1]
-	if len(v.Links) > 0 {
+	if v.Claims[0].Work.Kind == pb.Work_message {
 		c := &pb.Case{Work: v.Claims[0].Work, Heard: v.Claims[1:], Links: v.Links, ClosedBy: v.ClosedBy}
 		if found := convictEnd(c, func(*pb.Chip) bool { return false }, barred); found != nil && closed {
 			return found.verdict(v.Run, v.Follows, c)

@@ -48,7 +48,8 @@ func showCase(c *pb.Case) *api.Case {
 			listed[chip.Name], shown.Suspects = true, append(shown.Suspects, chip)
 		}
 	}
-	if len(c.Suspects) > 0 && !slices.ContainsFunc(c.Suspects, func(chip *pb.Chip) bool { return chip.Host != c.Suspects[0].Host }) {
+	// The ends of a link stay in the job even if they share a host, so that the next fault names one.
+	if len(c.Links) == 0 && len(c.Suspects) > 0 && !slices.ContainsFunc(c.Suspects, func(chip *pb.Chip) bool { return chip.Host != c.Suspects[0].Host }) {
 		shown.LoneSuspect = c.Suspects[0].Host
 	}
 	return shown

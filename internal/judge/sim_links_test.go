@@ -1,0 +1,143 @@
+package judge
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// TestSimulationOfLinks has chips damage messages. Its workers are careless: they pick any chip as a
+// relay or a witness, often use no relay, and list links in any order.
+func TestSimulationOfLinks(t *testing.T) {
+	runSchedules(t, (*world).playFaultyLinks, "entry: verdict", "case: unresolved", "named again", "due: a naming by links", "node: crashed")
+}
+
+func (w *world) playFaultyLinks() {
+	w.buildJob()
+	w.buildService()
+	w.restart(nil)
+	var accused []*pb.Link
+	for range 5 + w.IntN(25) {
+		accused = w.damageMessages(accused)
+		w.state.lineage.Step++
+		w.report(nil)
+		w.disturbJob()
+		w.stir()
+	}
+	w.drain()
+	faulty := slices.DeleteFunc(slices.Clone(w.chips), func(c *chip) bool { return !c.faulty() })
+	if len(faulty) == 1 && w.repairChance == 0 {
+		w.checkNamedByLinks(faulty[0], accused)
+	}
+	w.checkViews()
+}
+
+// damageMessages runs one step's exchange, and returns all links that have been accused so far.
+func (w *world) damageMessages(accused []*pb.Link) []*pb.Link {
+	l, before := w.state.lineage, len(accused)
+	for _, c := range w.chips {
+		if !c.faulty() || !w.chance(0.3) {
+			continue
+		}
+		sends := w.chance(0.5)
+		for _, peer := range some(w, pick(w, 1, 1, 3), w.chips) {
+			link := &pb.Link{At: &pb.Point{Attempt: l.Attempt, Step: l.Step + 1}, Sender: c.Chip, Receiver: peer.Chip, Sent: right, Arrived: fmt.Sprint(w.Uint32())}
+			if !sends {
+				link.Sender, link.Receiver = link.Receiver, link.Sender
+			}
+			// Either end may be the other's relay, chosen at any time before.
+			chosen := &pb.Point{Attempt: l.Attempt, Step: uint32(w.IntN(int(l.Step) + 1))}
+			link.SenderChosen, link.ReceiverChosen = pick(w, nil, chosen), pick(w, nil, chosen)
+			if peer != c {
+				accused = append(accused, link)
+			}
+		}
+	}
+	for i, link := range accused[before:] {
+		others := slices.DeleteFunc(some(w, len(accused), accused), func(other *pb.Link) bool { return other == link })
+		w.hearLink(append([]*pb.Link{link}, others...), i)
+	}
+	return accused
+}
+
+func (w *world) hearLink(links []*pb.Link, number int) {
+	link := links[0]
+	work := &pb.Work{Attempt: link.At.Attempt, Step: link.At.Step, Kind: pb.Work_message, Part: uint32(number), Inputs: link.Sent}
+	d := &dispute{work: work, link: link, hearings: map[digest][]*pb.Evidence{}}
+	h := &pb.Hearing{Work: work, Links: links, Suspects: endsOf(links[:1])}
+	for _, end := range h.Suspects {
+		d.claims = append(d.claims, &pb.Claim{Work: work, Chip: end, Fingerprint: link.Arrived})
+	}
+	for _, c := range some(w, pick(w, 0, 2, 4, 6), w.chips) {
+		h.Claims = append(h.Claims, w.claim(d, c, true, c.replayChance))
+	}
+	w.disputes = append(w.disputes, d)
+	for _, host := range some(w, 5, w.hosts) {
+		relayed := proto.CloneOf(h)
+		if host.chips[0].faulty() && w.chance(0.3) { // it makes up a link against the other end
+			made := proto.CloneOf(link)
+			made.At.Step, made.Sender, made.Arrived = 0, pick(w, w.chips...).Chip, fmt.Sprint(w.Uint32())
+			relayed.Links = append(relayed.Links, made)
+		}
+		ev := w.spool(host.chips[0], &pb.Evidence{Body: &pb.Evidence_Hearing{Hearing: relayed}})
+		key := digestOfHearing(relayed)
+		d.hearings[key], w.about[ev] = append(d.hearings[key], ev), d
+		w.stir()
+	}
+}
+
+// farEnd returns the other end of a link that a chip sent or received on, or nil.
+func farEnd(l *pb.Link, chip string, sent bool) (far *pb.Chip, chosen *pb.Point) {
+	switch {
+	case sent && l.Sender.Name == chip:
+		return l.Receiver, l.ReceiverChosen
+	case !sent && l.Receiver.Name == chip:
+		return l.Sender, l.SenderChosen
+	}
+	return nil, nil
+}
+
+// followsAnother reports whether a link of a chip goes to a host that was chosen after another link
+// of it, to another host, was accused.
+func followsAnother(second *pb.Link, chip string, all []*pb.Link) bool {
+	sent := second.Sender.Name == chip
+	relay, chosen := farEnd(second, chip, sent)
+	return chosen != nil && second.Sender.Host != second.Receiver.Host && slices.ContainsFunc(all, func(first *pb.Link) bool {
+		far, _ := farEnd(first, chip, sent)
+		return far != nil && far.Host != relay.Host && pointOf(first.At).compare(pointOf(chosen)) <= 0
+	})
+}
+
+func (w *world) checkLinkVerdict(v *pb.Verdict, d *dispute) {
+	var all []*pb.Link
+	for _, other := range w.disputes {
+		all = append(all, other.link)
+	}
+	w.require(followsAnother(d.link, v.Chip, all), "promise 1: %s is named without a second link to a host that was chosen later", v.Chip)
+	if !w.chipOf(v.Chip).faulty() {
+		// Two links are all that the rule asks for, so faulty chips on two hosts can frame a third.
+		hosts := map[string]bool{}
+		for _, c := range w.chips {
+			if c.faulty() {
+				hosts[c.Host] = true
+			}
+		}
+		w.require(len(hosts) > 1, "promise 1: the healthy %s is named for the messages of one faulty host", v.Chip)
+		w.tally["healthy chip named: its relay was a second faulty chip"]++
+	}
+}
+
+// checkNamedByLinks is for a job with one faulty chip.
+func (w *world) checkNamedByLinks(c *chip, all []*pb.Link) {
+	for _, d := range w.disputes {
+		healthy := func(claim *pb.Claim) bool { return claim.Chip.Name != c.Name }
+		if followsAnother(d.link, c.Name, all) && hostsWith(w.onlyHearing(d), c.Host, healthy) >= 2 {
+			w.tally["due: a naming by links"]++
+			w.require(w.namings[c.Name] != nil, "promise 3: %s was never named for %s", c.Name, pointOf(d.work))
+		}
+	}
+}
