@@ -212,7 +212,7 @@ def test_a_kernel_that_adds_in_another_order_is_not_used_unasked(monkeypatch):
         torch.mm(a.float().flip(1), b.float().flip(0), out=out)
 
     monkeypatch.setattr(sums.onednn, "matmul", backwards)
-    monkeypatch.setattr(sums, "_probed", {})
+    monkeypatch.setattr(products, "_methods", {})
     assert multiply(*call("mm"), wide=False).tolerance > 1e-2
     assert multiply(*call("mm"), wide=True).tolerance < 1e-4
 

@@ -7,13 +7,14 @@ reaches the modes beneath, and the check's own arithmetic does not. docs/product
 import functools
 import os
 from collections.abc import Callable, Sequence
-from typing import Any, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 import torch
 from torch import Tensor
 
 from replayaudit.torch.check.products import native, plain, sums
 from replayaudit.torch.check.products.terms import (
+    FLOATS,
     NARROW,
     OPERATORS,
     Terms,
@@ -35,6 +36,10 @@ _unwatched = torch._C._DisableTorchDispatch
 
 #: An int on a CPU, and elsewhere a 0-d int64 tensor that is still on the device.
 Number = int | Tensor
+#: A product is checked on its unrounded sums, or on its result, or by doing it again.
+Method = Literal["sums", "result", "again"]
+_methods: dict[Any, Method] = {}
+_MOST_CASES = 1 << 16
 
 
 class Product(NamedTuple):
@@ -58,26 +63,30 @@ def multiply(
     """
     if func not in OPERATORS:
         return None
+    packet, key = OPERATORS[func][0], [func, wide, *kwargs, *_settings()]
     for each in (*args, *kwargs.values()):
-        if isinstance(each, Tensor) and (type(each) not in _PLAIN_TYPES or not _is_dense(each)):
+        if not isinstance(each, Tensor):
+            key.append(each)
+        elif type(each) in _PLAIN_TYPES and each.layout is torch.strided and not each.is_nested:
+            key += each.shape, each.stride(), each.dtype, each.device
+        else:
             return None
-    packet = OPERATORS[func][0]
     if packet is aten._int_mm:
         return _exact(func, args, kwargs)
     if packet is aten._grouped_mm:
         return _grouped(*args, wide=wide, **kwargs)
-    if arithmetic(func, args) < _LEAST_ARITHMETIC or not (terms := terms_of(func, args, kwargs)):
+    if not (terms := terms_of(func, args, kwargs)):
         return None
+    if (method := _methods.get(case := tuple(key))) is None:
+        if len(_methods) >= _MOST_CASES:
+            _methods.clear()
+        method = _methods[case] = _choose(func, args, kwargs, terms, wide)
     out = kwargs.get("out")
-    if min(terms.a.shape[-2], *terms.b.shape[-2:]) < _SHORTEST_SIDE or not _fits(out, terms):
+    if method == "again" or (
+        out is not None and any(_overlaps(out, each) for each in args if isinstance(each, Tensor))
+    ):
         return None
-    if terms.dtype not in NARROW or (terms.row_scales is not None and terms.bias is not None):
-        wide = False
-    else:
-        wide = wide or sums.keeps_bits(func, args, kwargs, terms)
-    if not wide and _drops_bits(terms):
-        return None
-    return (_on_cpu if terms.a.is_cpu else _on_device)(func, args, kwargs, terms, wide)
+    return (_on_cpu if terms.a.is_cpu else _on_device)(func, args, kwargs, terms, method == "sums")
 
 
 def check_only(func: Any, args: Sequence[Any], kwargs: dict[str, Any], result: Tensor) -> bool:
@@ -93,24 +102,32 @@ def check_only(func: Any, args: Sequence[Any], kwargs: dict[str, Any], result: T
     return fits and not _inexact(a, b, result)
 
 
-def _is_dense(tensor: Tensor) -> bool:
-    return tensor.layout == torch.strided and not tensor.is_meta and not tensor.is_nested
+def _settings() -> tuple[object, ...]:
+    """What a kernel's arithmetic depends on, besides its arguments."""
+    precision = torch._C._get_fp32_precision_getter("mkldnn", "matmul")
+    return torch.get_num_threads(), torch._C._get_mkldnn_enabled(), precision
 
 
-def _fits(out: Tensor | None, terms: Terms) -> bool:
-    """Whether `out` can be written row by row, and leaves the terms as they were."""
-    if out is None:
-        return True
-    laid_out = out.shape == terms.shape and out.dtype == terms.dtype and out.stride(-1) == 1
-    inputs = (each for each in (terms.a, terms.b, terms.bias) if each is not None)
-    return laid_out and not any(_overlaps(out, each) for each in inputs)
+def _choose(
+    func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Terms, wide: bool
+) -> Method:
+    small = min(*terms.shape[-2:], terms.a.shape[-1]) < _SHORTEST_SIDE
+    if small or arithmetic(func, args) < _LEAST_ARITHMETIC or terms.a.is_meta:
+        return "again"
+    out = kwargs.get("out")
+    if out is not None and (out.shape, out.dtype, out.stride(-1)) != (terms.shape, terms.dtype, 1):
+        return "again"
+    # A float8 product takes its bias in the type of its result, so then it has no float32 form.
+    has_sums = terms.dtype in NARROW and (terms.row_scales is None or terms.bias is None)
+    if has_sums and (wide or sums.keeps_bits(func, args, kwargs, terms)):
+        return "sums"
+    return "again" if _drops_bits(terms) else "result"
 
 
 def _drops_bits(terms: Terms) -> bool:
     """Whether the job lets this kernel work less precisely than the limits assume."""
     if terms.a.is_cpu:
-        precision = torch._C._get_fp32_precision_getter("mkldnn", "matmul")
-        return terms.a.dtype not in NARROW and precision not in ("none", "ieee")
+        return terms.a.dtype not in NARROW and _settings()[-1] not in ("none", "ieee")
     name = {torch.bfloat16: "bf16", torch.float16: "fp16"}.get(terms.dtype)
     setting = f"allow_{name}_reduced_precision_reduction"
     return bool(name and getattr(torch.backends.cuda.matmul, setting))
@@ -120,32 +137,27 @@ def _on_cpu(
     func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Terms, wide: bool
 ) -> Product | None:
     if wide:
-        with _unwatched():
-            result = kwargs["out"] if "out" in kwargs else native.empty(terms.shape, terms.dtype)
-            result.data_ptr()  # As in any kernel, a copy-on-write tensor gets its own memory.
-            panels = sums.panels(terms)
-        outcomes = []
-        for top, panel in panels:
-            with _unwatched():
-                unrounded = native.buffer("sums", panel.shape)
+        result = kwargs["out"] if "out" in kwargs else native.empty(terms.shape, terms.dtype)
+        result.data_ptr()  # As in any kernel, a copy-on-write tensor gets its own memory.
+        checked = []
+        for top, panel, part in sums.panels(terms, result):
+            unrounded = native.buffer("sums", part.shape)
             sums.unrounded(func, args, panel, unrounded)
-            with _unwatched():
-                part = result if panel is terms else result[top : top + len(unrounded)]
-                outcomes.append(native.check(panel, unrounded, part, top))
-        wrong, undecided, evidence, stored, _ = map(sum, zip(*outcomes, strict=True))
-        tolerance = outcomes[0].tolerance
+            checked.append(native.Checksums(panel, unrounded, part, top))
     else:
         result = func(*args, **kwargs)
-        with _unwatched():
-            wrong, undecided, evidence, stored, tolerance = native.check(terms, result, result)
+        checked = [native.Checksums(terms, result, result)]
+    wrong = undecided = evidence = 0
+    for each in checked:
+        wrong, undecided = wrong + each.wrong, undecided + each.undecided
+        evidence = evidence + each.evidence & _DIGEST
     if undecided and not wrong:
         return None
 
     def check() -> tuple[int, int]:
-        changed = (native.stored_hash(result) - stored) % (1 << 64)
-        return int(bool(wrong or changed)), evidence & _DIGEST
+        return int(wrong > 0 or any(map(native.Checksums.changed, checked))), evidence
 
-    return Product(result, check, tolerance)
+    return Product(result, check, checked[0].tolerance)
 
 
 def _on_device(
@@ -176,7 +188,7 @@ def _grouped(
     a: Tensor, b: Tensor, offs: Tensor | None = None, *others: Any, wide: bool, **named: Any
 ) -> Product | None:
     """On a CPU a grouped product is an `mm` for each group, in PyTorch as here."""
-    usual = not named and others in ((), (None, a.dtype)) and a.dtype == b.dtype
+    usual = not named and others in ((), (None, a.dtype)) and a.dtype == b.dtype in FLOATS
     if not (usual and a.is_cpu and b.shape[-1] * b.dtype.itemsize % 16 == 0):
         return None  # PyTorch pads other widths, and on a device the offsets are not at hand.
     if offs is None or a.dim() + b.dim() > 5:
@@ -212,7 +224,7 @@ def _again(a: Tensor, b: Tensor, result: Tensor) -> tuple[int, int]:
         second = result.new_empty_strided(result.shape, result.stride())
     aten.mm.out(a, b, out=second)
     with _unwatched():
-        return int(native.stored_hash(second) != native.stored_hash(result)), 0
+        return int(not torch.equal(plain.bits(second), plain.bits(result))), 0
 
 
 def _exact(func: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> Product | None:

@@ -13,11 +13,12 @@
 #define PANEL 32    // checksums, whose sums stay in registers
 #define BAND 128    // rows of A, by
 #define DEPTH 256   // columns, are widened at a time and stay in the cache
-#define SPAN 2048   // values of a row of the result are handled at a time
+#define SPAN 512    // values of a row of the result are handled at a time
 #define UNIT 0x1p-24
 #define INLINE static inline __attribute__((always_inline))
 #define UNROLL _Pragma("GCC unroll 16")
 #define FOR(i, n) for (int64_t i = 0; i < (n); i++)
+#define LANES(n) _Pragma("GCC unroll 1") FOR(lane, n)  // a loop that becomes one or two vectors
 #define ADD(place, value) __atomic_fetch_add(&(place), value, __ATOMIC_RELAXED)
 
 enum { FLOAT32, BFLOAT16, FLOAT16, FLOAT8, INT8, UINT8, INT32 };
@@ -64,15 +65,18 @@ INLINE double element(Matrix x, int64_t z, int64_t i, int64_t j, double absent) 
 
 // Reads `n` values, `step` bytes apart, and prefetches those that lie `ahead` bytes further on.
 INLINE void widen(Matrix x, const char *from, int64_t step, int64_t n, int64_t ahead, float *restrict to) {
-    if (ahead && step <= 4) FOR(i, pieces(n * step, 64)) __builtin_prefetch(from + ahead + 64 * i, 0, 2);
-    if (x.kind == FLOAT32 && step == 4) FOR(i, n) to[i] = ((float *)from)[i];
-    else if (x.kind == BFLOAT16 && step == 2) FOR(i, n) to[i] = float_of((uint32_t)((uint16_t *)from)[i] << 16);
-    else FOR(i, n) to[i] = value(x, from + i * step);
+    int64_t whole = step == size_of(x) && x.kind <= BFLOAT16 ? n / 32 * 32 : 0;
+    for (int64_t i = 0; i < whole; i += 32) {
+        __builtin_prefetch(from + ahead + i * step, 0, 2), __builtin_prefetch(from + ahead + (i + 16) * step, 0, 2);
+        if (x.kind == FLOAT32) memcpy(to + i, from + 4 * i, 128);
+        else LANES(32) to[i + lane] = float_of((uint32_t)((uint16_t *)from)[i + lane] << 16);
+    }
+    for (int64_t i = whole; i < n; i++) to[i] = value(x, from + i * step);
 }
 
 INLINE float sum_of_squares(const float *x, int64_t n) {
     float lanes[16] = {0}, total = 0;
-    FOR(i, n / 16) _Pragma("GCC unroll 1") FOR(lane, 16) lanes[lane] += x[16 * i + lane] * x[16 * i + lane];
+    FOR(i, n / 16) LANES(16) lanes[lane] += x[16 * i + lane] * x[16 * i + lane];
     FOR(i, n % 16) lanes[i] += x[n - 1 - i] * x[n - 1 - i];
     UNROLL FOR(lane, 4) total += (lanes[lane] + lanes[lane + 4]) + (lanes[lane + 8] + lanes[lane + 12]);
     return total;
@@ -96,11 +100,10 @@ INLINE float *folded(Job *job, int64_t z, int64_t chunk) {
 
 // Adds `n` values to the checksums. Column j belongs to checksum j % width.
 INLINE void fold(const float *x, const float *weights, int64_t n, int64_t width, float *restrict sums, float *restrict squares) {
-    for (int64_t j = 0; j < n; j += width)
-        FOR(w, least(width, n - j)) {
-            float term = x[j + w] * weights[j + w];
-            sums[w] += term, squares[w] += term * term;
-        }
+    for (int64_t j = 0, w = 0; j < n; j += 16, w = w + 16 < width ? w + 16 : 0) {
+#define FOLD(lanes) LANES(lanes) { float term = x[j + lane] * weights[j + lane]; sums[w + lane] += term, squares[w + lane] += term * term; }
+        if (j + 16 <= n) FOLD(16) else FOLD(n - j)
+    }
 }
 
 INLINE void fold_b(Job *job, int64_t z, int64_t chunk) {
@@ -109,7 +112,7 @@ INLINE void fold_b(Job *job, int64_t z, int64_t chunk) {
     float *sums = folded(job, z, chunk), *squares = sums + DEPTH * width, *weights = job->scratch + n, line[SPAN];
     memset(sums, 0, 4 * depth * width), memset(squares, 0, 4 * width);
     if (b.across <= b.down) FOR(k, depth) for (int64_t j = 0; j < n; j += span) {
-        widen(b, at(b, z, top + k, j), b.across, least(span, n - j), 0, line);
+        widen(b, at(b, z, top + k, j), b.across, least(span, n - j), 4096, line);
         fold(line, weights + j, least(span, n - j), width, sums + k * width, squares);
     }
     else FOR(w, width) {
@@ -178,7 +181,7 @@ INLINE void check_row(Job *job, int64_t z, int64_t i, const float *expected, flo
         int64_t n = least(span, job->n - j);
         char *stored = at(result, z, i, j);
         if (result.values == c.values) hashes[1] += hash(stored, n * c.across, z, row, j);
-        widen(c, at(c, z, i, j), c.across, n, 0, line);
+        widen(c, at(c, z, i, j), c.across, n, 4096, line);
         fold(line, job->scratch + j, n, width, sums[0], squares[0]);
         if (result.values != c.values) {
             int odd = narrow(line, n, result.kind, (uint16_t *)stored);
@@ -235,7 +238,7 @@ INLINE void hash_band(Job *job, int64_t z, int64_t top) {
     uint64_t total = 0, span = SPAN / job->width * job->width;
     for (int64_t i = top; i < least(top + BAND, job->m); i++)
         for (int64_t j = 0; j < job->n; j += span)
-            total += hash(at(job->result, z, i, j), least(span, job->n - j) * size_of(job->result), z, i, j);
+            total += hash(at(job->result, z, i, j), least(span, job->n - j) * size_of(job->result), z, job->first_row + i, j);
     ADD(job->stored, total);
 }
 
@@ -252,7 +255,8 @@ INLINE void hash_band(Job *job, int64_t z, int64_t top) {
 INLINE void project_band(Job *job, int64_t top, int64_t height) {
     Matrix a = job->a;
     const uint64_t *key = (uint64_t *)job->b.values;
-    uint64_t to[SPAN] = {0};
+    uint64_t to[height];
+    memset(to, 0, sizeof to);
     int64_t inner = job->k;
     if (a.kind == INT8) { PROJECT(int8_t) } else if (a.kind == UINT8) { PROJECT(uint8_t) } else { PROJECT(int32_t) }
     memcpy(job->result.values + 8 * top, to, 8 * height);

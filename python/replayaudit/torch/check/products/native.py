@@ -7,7 +7,7 @@ import struct
 import threading
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import torch
 from torch import Tensor
@@ -32,11 +32,10 @@ _FOLD, _CHECK, _HASH, _PROJECT = _WORK[INSTRUCTION_SETS[-1]]
 _PARALLEL = getattr(ctypes.CDLL(torch._C.__file__), "GOMP_parallel", None)
 
 # These mirror `Job` and the kinds of `Matrix` in checksums.c.
-_JOB, _OUTCOME = struct.Struct("56x49q4d"), struct.Struct("2q2Qd")
-_Job = ctypes.c_char * _JOB.size
+_JOB, _Job, _STORED, _RESULT = struct.Struct("56q4d"), ctypes.c_uint64 * 60, 3, 7
 _KINDS = {torch.float32: 0, torch.bfloat16: 1, torch.float16: 2}
 _KINDS |= {torch.int8: 4, torch.uint8: 5, torch.int32: 6, torch.int64: 7}
-_FLOAT8, _ABSENT, _DEPTH = 3, (0,) * 6, 256
+_FLOAT8, _DEPTH = 3, 256
 
 # Taking a writable pointer would tell the audit that the script has borrowed the memory.
 _address = getattr(Tensor, "const_data_ptr", Tensor.data_ptr)
@@ -44,37 +43,30 @@ _empty_strided: Callable[..., Tensor] = torch._C._dynamo.guards._empty_strided_c
 _buffers = threading.local()
 
 
-class Outcome(NamedTuple):
-    wrong: int
-    undecided: int  #: the values are too odd for a checksum, so the product must be run twice
-    evidence: int
-    stored: int  #: what `stored_hash` must return
-    tolerance: float
-
-
-def check(terms: Terms, sums: Tensor, result: Tensor, first_row: int = 0) -> Outcome:
+class Checksums:
     """Holds `sums` to their terms and, if `result` is another tensor, rounds them into it.
 
     A large product may come in panels of rows, in order. They share the checksums of `b`.
     """
-    a, b = terms.a, terms.b
-    inner, columns = b.shape[-2:]
-    width = checksums_in(columns)
-    folded = math.prod(b.shape[:-2]) * -(-inner // _DEPTH) * (_DEPTH + 1) * width
-    scratch = buffer("checksums", (2 * columns + folded,))
-    rounding = ROUNDING[sums.dtype]
-    limit = 1.25 * UNIT * math.sqrt(inner + 64) + 1.75 * rounding
-    matrices = result, sums, a, b, terms.bias, terms.row_scales, terms.column_scales
-    rest = width, first_row, _address(scratch), terms.alpha, terms.beta, rounding, limit
-    work = job(matrices, result.shape, inner, *rest)
-    _run(work, None if first_row and scratch.numel() <= MOST_KEPT else _FOLD, _CHECK)
-    return Outcome(*_OUTCOME.unpack_from(work))
 
+    def __init__(self, terms: Terms, sums: Tensor, result: Tensor, first_row: int = 0) -> None:
+        a, b, _, bias, alpha, beta, row_scales, column_scales = terms
+        shape, inner = sums.shape, a.shape[-1]
+        width, size, limit = _sizes(shape, inner, sums.dtype)
+        scratch = buffer("checksums", (size,))
+        rest = width, first_row, _address(scratch), alpha, beta, ROUNDING[sums.dtype], limit
+        work = job((result, sums, a, b, bias, row_scales, column_scales), shape, inner, *rest)
+        _run(work, None if first_row and size <= MOST_KEPT else _FOLD, _CHECK)
+        self._work, self._result = work, result
+        #: `undecided` means that the values are too odd for a checksum to judge.
+        self.wrong, self.undecided, self.evidence, self._stored = work[:4]
+        self.tolerance: float = struct.unpack_from("d", work, 32)[0]
 
-def stored_hash(result: Tensor) -> int:
-    work = job((result,), result.shape, 0, checksums_in(result.shape[-1]))
-    _run(work, None, _HASH)
-    return int(_OUTCOME.unpack_from(work)[3])
+    def changed(self) -> bool:
+        """Whether the result is no longer what was checked."""
+        self._work[_STORED], self._work[_RESULT] = 0, _address(self._result)
+        _run(self._work, None, _HASH)
+        return bool(self._work[_STORED] != self._stored)
 
 
 def project(matrix: Tensor, key: Tensor) -> Tensor:
@@ -88,22 +80,38 @@ def project(matrix: Tensor, key: Tensor) -> Tensor:
 
 def checksums_in(columns: int) -> int:
     """How many checksums a row has. More of them tighten the limit, and cost more arithmetic."""
-    return min(512, 32 * (1 + max(columns - 1, 0) // 4096))
+    return min(512, 32 * -(-columns // 4096))
+
+
+@functools.lru_cache(4096)
+def _sizes(shape: tuple[int, ...], inner: int, dtype: torch.dtype) -> tuple[int, int, float]:
+    """The checksums in a row, the values in the scratch, and the limit of stage one."""
+    width = checksums_in(shape[-1])
+    folded = math.prod(shape[:-2]) * -(-inner // _DEPTH) * (_DEPTH + 1) * width
+    return (
+        width,
+        2 * shape[-1] + folded,
+        UNIT * (56 + math.sqrt(inner) / 2) + 1.75 * ROUNDING[dtype],
+    )
 
 
 def empty(shape: tuple[int, ...], dtype: torch.dtype) -> Tensor:
     """As a kernel allocates its result: `torch.empty` would fill it, in a deterministic job."""
-    return _empty_strided(shape, _strides(shape), dtype)
+    return _empty_strided(tuple(shape), _strides(shape), dtype)
 
 
 def buffer(name: str, shape: tuple[int, ...]) -> Tensor:
     """Room for float32 values, until this thread asks for the same name again."""
-    held: Tensor | None = getattr(_buffers, name, None)
-    if held is None or held.numel() < math.prod(shape):
-        held = empty(shape, torch.float32)
-        if held.numel() <= MOST_KEPT:
-            setattr(_buffers, name, held)
-    return held if held.shape == shape else held.as_strided(shape, _strides(shape))
+    views: dict[Any, Tensor] = vars(_buffers).setdefault(name, {})
+    if shape not in views:
+        if (values := math.prod(shape)) > MOST_KEPT:
+            return empty(shape, torch.float32)
+        with torch._C._DisableTorchDispatch():
+            if not views or len(views["all"]) < values or len(views) > 4096:
+                views.clear()
+                views["all"] = empty((values,), torch.float32)
+            views[shape] = views["all"][:values].view(shape)
+    return views[shape]
 
 
 @functools.lru_cache(4096)
@@ -112,15 +120,14 @@ def _strides(shape: tuple[int, ...]) -> tuple[int, ...]:
 
 
 def job(matrices: tuple[Tensor | None, ...], shape: tuple[int, ...], *rest: float) -> Any:
-    words = [word for each in matrices for word in (_ABSENT if each is None else _matrix(each))]
-    words += _ABSENT * (7 - len(matrices))
-    work = _Job()
-    _JOB.pack_into(work, 0, *words, *(1, *shape)[-3:], *rest, *(0,) * (8 - len(rest)))
-    return work
-
-
-def _matrix(tensor: Tensor) -> tuple[int, ...]:
-    return _address(tensor), *_layout(tensor.dtype, tensor.shape, tensor.stride())
+    """A `Job` of checksums.c. Its fields are given in their order, and those left out are 0."""
+    words = [0] * (_RESULT + 6 * 7)
+    for i, each in enumerate(matrices):
+        if each is not None:
+            at = _RESULT + 6 * i
+            words[at : at + 6] = _address(each), *_layout(each.dtype, each.shape, each.stride())
+    rest += (0,) * (8 - len(rest))
+    return _Job.from_buffer_copy(_JOB.pack(*words, *(1, *shape)[-3:], *rest))
 
 
 @functools.lru_cache(4096)
@@ -134,8 +141,9 @@ def _layout(dtype: torch.dtype, shape: tuple[int, ...], strides: tuple[int, ...]
 @functools.cache
 def _table(dtype: torch.dtype) -> Tensor:
     """The value of every bit pattern."""
-    patterns = torch.arange(1 << 8 * dtype.itemsize, device="cpu")
-    return patterns.to(torch.int16 if dtype.itemsize == 2 else torch.int8).view(dtype).float()
+    with torch._C._DisableTorchDispatch():
+        patterns = torch.arange(1 << 8 * dtype.itemsize, device="cpu")
+        return patterns.to(torch.int16 if dtype.itemsize == 2 else torch.int8).view(dtype).float()
 
 
 def _run(work: Any, first: Any, second: Any) -> None:

@@ -28,11 +28,18 @@ _SYMBOL = np.dtype([("name", "<u4"), ("kind", "<u4"), ("address", "<u8"), ("size
 
 def matmul(a: Tensor, b: Tensor, out: Tensor) -> None:
     if (api := _api()) and out.numel() and a.numel():
-        a, b = (x if 1 in x.stride()[-2:] else x.contiguous() for x in (a, b))
+        a, b = _packed(a), _packed(b)
         job = native.job((None, out, a, b), out.shape, a.shape[-1])
         if not native.library.matmul(job, *api, a.dim()):
             return
     torch.matmul(a.float(), b.float(), out=out)
+
+
+def _packed(x: Tensor) -> Tensor:
+    """As PyTorch does, copies an operand whose layout oneDNN has no fast kernel for."""
+    (rows, columns), (down, across) = x.shape[-2:], x.stride()[-2:]
+    fast = (across == 1 and down >= columns) or (down == 1 and across >= rows)
+    return x if fast and (x.dim() == 2 or x.mT.is_contiguous()) else x.contiguous()
 
 
 @functools.cache

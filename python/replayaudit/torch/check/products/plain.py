@@ -49,7 +49,7 @@ def check(terms: Terms, sums: Tensor, result: Tensor) -> tuple[Tensor, Tensor, T
     fails = ~((found - expected).abs() <= limit) & ~(may_overflow & ~(found + limit).isfinite())
     wrong, evidence = fails.any(), place[0] * 0
     if result is not sums:
-        rounded = _bits(sums.to(result.dtype)) != _bits(result)
+        rounded = bits(sums.to(result.dtype)) != bits(result)
         wrong, evidence = wrong | rounded.any(), _digest(sums)
     return wrong.long(), evidence, (limit * (columns / width / squares).sqrt()).nanmedian()
 
@@ -72,7 +72,7 @@ def _relative_limit(terms: Terms, sums: Tensor) -> float:
     return limit
 
 
-def _bits(values: Tensor) -> Tensor:
+def bits(values: Tensor) -> Tensor:
     return values.view(torch.int16 if values.dtype.itemsize == 2 else torch.int32)
 
 
@@ -82,6 +82,6 @@ def _mixed(words: Tensor) -> Tensor:
 
 
 def _digest(sums: Tensor) -> Tensor:
-    rows = _bits(sums).flatten(0, -2)
+    rows = bits(sums).flatten(0, -2)
     keys = _mixed(torch.arange(1, sum(rows.shape) + 1, device=sums.device)) | 1
     return (project(rows, keys[len(rows) :]) * keys[: len(rows)]).sum() & (1 << 63) - 1

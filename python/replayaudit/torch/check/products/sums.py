@@ -11,8 +11,6 @@ from replayaudit.torch.check.products.terms import OPERATORS, Terms, aten, terms
 
 #: The probe repeats so many rows and columns. A prime lines up with no kernel's blocks.
 _PERIOD = 67
-_MOST_PROBES = 1 << 16
-_probed: dict[Any, bool] = {}
 
 
 def _product(a: Tensor, b: Tensor, dtype: torch.dtype, *, out: Tensor) -> Tensor:
@@ -22,6 +20,7 @@ def _product(a: Tensor, b: Tensor, dtype: torch.dtype, *, out: Tensor) -> Tensor
         raise RuntimeError("on a CPU, out_dtype needs matching operands and a float32 output")
     if out.shape != shape:
         out.resize_(shape)
+    out.data_ptr()  # A copy-on-write tensor gets its own memory.
     onednn.matmul(a, b, out)
     return out
 
@@ -55,36 +54,29 @@ def unrounded(func: Any, args: Sequence[Any], terms: Terms, out: Tensor) -> None
         packet.dtype_out(bias, a, b, torch.float32, beta=terms.beta, alpha=terms.alpha, out=out)
 
 
-def panels(terms: Terms) -> list[tuple[int, Terms]]:
-    """Cuts a large product on a CPU into runs of rows, so that its sums need little memory."""
-    rows, columns = terms.shape[-2:]
-    whole = terms.a.dim() > 2 or terms.row_scales is not None or not terms.a.is_cpu
-    if whole or rows * columns <= native.MOST_KEPT:
-        return [(0, terms)]
-    height = 1 << max(native.MOST_KEPT // columns, 256).bit_length() - 1
-    return [(top, terms.rows(slice(top, top + height))) for top in range(0, rows, height)]
+def panels(terms: Terms, result: Tensor) -> list[tuple[int, Terms, Tensor]]:
+    """Cuts a large product on a CPU into runs of rows, so that its sums need little memory.
+
+    Gives the first row of each, its terms, and its part of the result.
+    """
+    small = result.numel() <= native.MOST_KEPT
+    if small or result.dim() > 2 or terms.row_scales is not None or not result.is_cpu:
+        return [(0, terms, result)]
+    height = 1 << max(native.MOST_KEPT // result.shape[1], 256).bit_length() - 1
+    parts = [slice(top, top + height) for top in range(0, len(result), height)]
+    with torch._C._DisableTorchDispatch():
+        return [(part.start, terms.rows(part), result[part]) for part in parts]
 
 
 def keeps_bits(func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Terms) -> bool:
     """Whether the unrounded sums of this call round to what `func` itself gives.
 
     Kernels choose their order of additions by shape, layout and threads, and not by the values. So
-    each such case is tried once, on fixed values: every healthy chip of one kind decides alike.
+    this tries the same call on fixed values, and every healthy chip of one kind decides alike.
     """
-    if terms.alpha != 1 or terms.beta not in (0, 1):
-        return False  # A fused multiply-add would change too few results for a probe to see.
-    given = [_form(each) for each in (*args, *kwargs.values())]
-    key = func, torch.get_num_threads(), torch._C._get_mkldnn_enabled(), terms.a.device, *given
-    if (known := _probed.get(key)) is None:
-        if len(_probed) >= _MOST_PROBES:
-            _probed.clear()
-        with torch._C._DisableTorchDispatch():
-            known = _probed[key] = _probe(func, args, kwargs)
-    return known
-
-
-def _form(value: Any) -> Any:
-    return (value.shape, value.stride(), value.dtype) if isinstance(value, Tensor) else value
+    # A fused multiply-add of alpha or beta would change too few results for a probe to see.
+    with torch._C._DisableTorchDispatch():
+        return terms.alpha == 1 and terms.beta in (0, 1) and _probe(func, args, kwargs)
 
 
 def _probe(func: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> bool:
@@ -110,10 +102,10 @@ def _probe(func: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> bool:
         kwargs = kwargs | {"out": _filled(kwargs["out"], others)}
     own, terms = func(*args, **kwargs), terms_of(func, args, kwargs)
     assert terms
-    for top, panel in panels(terms):
-        sums = own.new_empty(panel.shape, dtype=torch.float32)
+    for _, panel, part in panels(terms, own):
+        sums = torch.empty_like(part, dtype=torch.float32, memory_format=torch.contiguous_format)
         unrounded(func, args, panel, sums)
-        if not torch.equal(sums.to(own.dtype), own.narrow(-2, top, sums.shape[-2])):
+        if not torch.equal(sums.to(own.dtype), part):
             return False
     return True
 
