@@ -2,6 +2,7 @@
 
 import json
 import logging
+import zlib
 from dataclasses import replace
 from pathlib import Path
 
@@ -10,13 +11,15 @@ from replayaudit.crew import Crew, Observer
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Lineage, Point
 from replayaudit.folder import RunFolder
-from replayaudit.job import Group
+from replayaudit.job import Group, PeerLostError
 from replayaudit.roster import Roster, greeting
 from replayaudit.settings import Settings
 from replayaudit.spool import Spool
 from replayaudit.tally import Tally
 
 MAX_ANCESTORS = 64
+#: The CRC-32 of any bytes that end in their own CRC-32.
+_CRC_OF_INTACT = 0x2144DF1C
 
 log = logging.getLogger("replayaudit")
 
@@ -51,7 +54,7 @@ def form_crew(
     named = list(spool.feedback().named) if group.rank < 64 else []
     plan = digest(key, repr(shared), data).hex()[:16]
     terms = json.dumps([plan, holds, named], separators=(",", ":"))
-    roster = Roster(group.gather(greeting(chip, board.address, terms)))
+    roster = Roster(_gather_intact(group, greeting(chip, board.address, terms)))
     holders, everyones_named = _compare_terms(roster)
     if roster.host_count == 1 and group.rank == 0:
         log.warning("one host can raise alarms, but it takes two to certify and three to name")
@@ -68,6 +71,14 @@ def form_crew(
         named=everyones_named,
     )
     return crew, holders
+
+
+def _gather_intact(group: Group, item: bytes) -> list[bytes]:
+    """Greetings cross the job's own links. A damaged one could give a chip another's name."""
+    items = group.gather(item + zlib.crc32(item).to_bytes(4, "little"))
+    if any(zlib.crc32(each) != _CRC_OF_INTACT for each in items):
+        raise PeerLostError("a worker's greeting was damaged on its way")
+    return [each[:-4] for each in items]
 
 
 def _compare_terms(roster: Roster) -> tuple[dict[Holding, list[int]], set[str]]:

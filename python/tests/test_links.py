@@ -1,7 +1,9 @@
 """Faults in the messages between chips: a link is accused, and its next fault names one end."""
 
+import itertools
 import json
 import random
+import threading
 from pathlib import Path
 
 import numpy as np
@@ -10,12 +12,14 @@ from test_audit import Run, fault
 from test_exchange import on_all
 
 from replayaudit import Relays
+from replayaudit.board import Board
+from replayaudit.channel import Channel
 from replayaudit.evidence_pb2 import Work
 from replayaudit.exact import links
 from standin.exchange import Butterfly
 from standin.worker import FINISHED, STOPPED
 
-NAMES = iter(range(1 << 30))
+NAMES = itertools.count()
 
 
 def judged(tmp_path, service, *faults, **job):
@@ -177,6 +181,73 @@ def test_a_relay_that_damages_what_it_holds_is_named_and_frames_nobody(
 def test_a_copy_that_is_damaged_after_arriving_is_named_beside_a_source_that_is_wrong_too(tmp_path):
     both = [fault("reduced_grad", [chip], elements=200, id=chip) for chip in ("h0w0", "h2w1")]
     assert Run(tmp_path, *both, on_named="continue").convicted == {"h0w0", "h2w1"}
+
+
+@pytest.mark.parametrize(
+    ("output", "key"),
+    [
+        ("weight_grad", "gradient/"),  # a witness's result, for a repair
+        ("reduction_sum", "hop/6/0"),  # a hop's inputs, for its witnesses
+        ("weights", "next/"),  # the majority's next state, for a dissenter
+        ("sent", "message/9/"),  # a message, for its witnesses
+    ],
+)
+def test_values_that_go_bad_after_the_side_channel_has_verified_them_do_no_harm(
+    tmp_path, service, fault_free, monkeypatch, output, key
+):
+    fetch, struck = Board.fetch, []
+
+    def faulty(board, rank, name, *span):
+        raw = fetch(board, rank, name, *span)
+        if name.startswith(key) and not name.endswith(("shape", "all")) and not struck:
+            struck.append(board.rank)
+            return bytes([raw[0] ^ 1]) + raw[1:]
+        return raw
+
+    monkeypatch.setattr(Board, "fetch", faulty)
+    run, named = judged(tmp_path, service, fault(output, steps=[6, 9]), on_named="repair")
+    assert struck
+    assert {chip for chip, _ in named} == {"h2w1"}
+    if run.record.codes == {STOPPED}:  # a repair that does not add up is not applied
+        run = Run(tmp_path, resume=tmp_path / "r" / "attempt-1-step-5", id=run.name, steps=12)
+    assert run.sha256 == fault_free
+
+
+def test_a_chip_that_damages_what_the_side_channel_brings_changes_no_outcome(
+    tmp_path, service, fault_free, monkeypatch
+):
+    """It is rank 0, through which every claim of every hearing passes."""
+    ask, read, asking, reads = Board._ask, Channel._read, threading.local(), itertools.count(1)
+
+    def marked(board, rank, request):
+        asking.rank = board.rank
+        return ask(board, rank, request)
+
+    def faulty(channel, size_bytes):
+        raw = read(channel, size_bytes)
+        hit = getattr(asking, "rank", None) == 0 and size_bytes > 100 and next(reads) % 2
+        return raw[:-5] + bytes([raw[-5] ^ 1]) + raw[-4:] if hit else raw
+
+    monkeypatch.setattr(Board, "_ask", marked)
+    monkeypatch.setattr(Channel, "_read", faulty)
+    run, named = judged(tmp_path, service, fault("weight_grad"), on_named="repair")
+    assert next(reads) > 2
+    assert named == [("h2w1", 6)]
+    assert run.sha256 == fault_free
+
+
+def test_a_damaged_greeting_gives_no_chip_the_name_of_another(tmp_path, service, monkeypatch):
+    gather, struck = Butterfly.gather, []
+
+    def faulty(group, item):
+        if group.rank == 5 and b"h2w1" in item and not struck:
+            struck.append(item := item.replace(b"\0h2w1\0", b"\0h3w1\0"))  # one bit
+        return gather(group, item)
+
+    monkeypatch.setattr(Butterfly, "gather", faulty)
+    _, named = judged(tmp_path, service, fault("weight_grad"), on_named="repair")
+    assert struck
+    assert named == [("h2w1", 6)]
 
 
 def test_a_link_is_forgotten_when_its_fault_stays_away(tmp_path, service, monkeypatch):

@@ -28,6 +28,7 @@ type strike struct {
 	chip
 	id, output string
 	inReplay   bool
+	peers      int
 }
 
 func newFaults(plan []scenario.Corruption, seed uint64) *faults {
@@ -69,11 +70,11 @@ func (j *Job) inject(step int) (strikes []strike) {
 		for _, name := range c.Chips {
 			var t scenario.Target
 			_ = t.UnmarshalText([]byte(name)) // The plan made the name up.
-			s := strike{chip{t.First, t.Chip}, c.ID, c.Output, !slices.Contains(c.During, "train")}
+			s := strike{chip{t.First, t.Chip}, c.ID, c.Output, !slices.Contains(c.During, "train"), c.Peers}
 			if s.output == "any" {
 				s.output = "weight_grad"
 			}
-			if _, working := j.slotOf[s.host]; !working || struck[s.chip] {
+			if _, working := j.slotOf[s.host]; !working || struck[s.chip] || s.onLink() && (s.inReplay || j.Hosts == 1) {
 				continue
 			}
 			if s.output == "checkpoint" {

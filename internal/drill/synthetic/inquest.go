@@ -94,6 +94,10 @@ func (j *Job) inquest(ctx context.Context, step int, strikes []strike) (spoiled,
 func (j *Job) raiseAlarms(step int, strikes []strike) (hearings []*hearing) {
 	byWork := map[string]*hearing{}
 	for _, s := range strikes {
+		if s.onLink() {
+			hearings = append(hearings, j.accuseLinks(step, s)...)
+			continue
+		}
 		h := &hearing{worker: s.chip, Hearing: &pb.Hearing{Work: &pb.Work{Attempt: j.lineage.Attempt, Step: uint32(step), Kind: s.kind()}}}
 		if s.inReplay { // It was auditing its neighbour.
 			h.worker.host = j.slots[(j.slotOf[s.host]+1)%j.Hosts]
@@ -140,6 +144,9 @@ func (j *Job) spoolClaim(c chip, claim *pb.Claim) {
 
 // summon picks sound chips, each on a host of its own.
 func (j *Job) summon(h *hearing, accused map[chip]bool) (chosen []chip) {
+	if len(h.accused) == 0 { // The first accusation of a link needs no replay.
+		return nil
+	}
 	wanted := witnesses
 	if h.replicated() {
 		wanted = panel
@@ -174,10 +181,13 @@ func (j *Job) hear(h *hearing) {
 	j.tellReplays("replayed", h)
 	for _, w := range h.witnesses {
 		claim := j.claim(h, w, !h.replicated())
-		h.Claims = append(h.Claims, claim)
-		j.spoolClaim(w, claim)
+		if h.Claims = append(h.Claims, claim); len(h.Links) > 0 {
+			claim.Fingerprint = h.Links[0].Sent
+		} else {
+			j.spoolClaim(w, claim)
+		}
 	}
-	if len(h.witnesses) < 2 {
+	if len(h.witnesses) < 2 && len(h.accused) > 0 {
 		h.Note, h.Suspects = "too few hosts to be witnesses", []*pb.Chip{h.accused[0].of(j.ID)}
 	}
 	j.spool(j.slots[:min(relays, j.Hosts)], 0, &pb.Evidence{Body: &pb.Evidence_Hearing{Hearing: h.Hearing}})

@@ -61,12 +61,16 @@ type Job struct {
 	savedStep, rescuedStep int
 	convictionStep         int
 	onDisk                 []saved // Oldest first.
+
+	accusedLinks map[linkEnd][]*pb.Link // Those of its last fault.
+	linksOf      map[linkEnd]int        // How many it has had in all.
 }
 
 // NewJob adds a run's hosts to the fleet.
 func NewJob(s *scenario.Scenario, run scenario.Run, folder string, fleet *Fleet) *Job {
 	j := &Job{
 		Run: run, folder: folder, fleet: fleet, draws: s.Draws("witnesses " + run.ID),
+		accusedLinks: map[linkEnd][]*pb.Link{}, linksOf: map[linkEnd]int{},
 		faults: newFaults(s.Plan(run), s.Draws("injector "+run.ID).Uint64()),
 	}
 	j.membership = &pb.Membership{Folder: folder, Token: []byte(cryptorand.Text())}

@@ -4,14 +4,14 @@ Only an inquest into a wrong sum looks at them. It compares each at the two ends
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from replayaudit.court import CANDIDATES, MAX_MEETING_BYTES, WITNESSES, announce_replay, merge_up_to
 from replayaudit.digest import digest, draw
 from replayaudit.evidence_pb2 import Claim, Hearing, Link, Work
 from replayaudit.exact.crew import ExactCrew
-from replayaudit.job import Array, Transfer
+from replayaudit.job import Array, PeerLostError, Transfer
 
 #: Accused links that get a case of their own in one step, beside those that may name a chip.
 MAX_CASES = 64
@@ -96,8 +96,11 @@ class Messages:
             if crew.rank in self._witnesses(case.links[0]):
                 work, ends = case.work, case.suspects
                 crew.tell("replay_started", of=ends[0].name)
-                number = self._fingerprints(work.rank, work.part).index(bytes.fromhex(work.inputs))
-                found = digest(crew.board.fetch(work.rank, self._key(work.part, number))).hex()
+                sent = self._fingerprints(work.rank, work.part)
+                if (wanted := bytes.fromhex(work.inputs)) not in sent:
+                    raise PeerLostError(f"rank {work.rank} sent no such message as is in dispute")
+                again = crew.board.fetch(work.rank, self._key(work.part, sent.index(wanted)))
+                found = digest(again).hex()
                 mine.append(Claim(work=work, chip=crew.chip, replay=True, fingerprint=found))
                 announce_replay(crew, work, ends)
         item = Hearing(claims=mine).SerializeToString()
@@ -114,12 +117,10 @@ class Messages:
             chip = roster.chips[rank]
             return chip.serial in named, any(chip.host == end.host for end in ends), chip in ends
 
-        def drawn() -> Iterator[int]:
-            for place in range(start, start + min(CANDIDATES, len(roster.spread))):
-                yield roster.spread[place % len(roster.spread)]
-
+        places = range(start, start + min(CANDIDATES, len(roster.spread)))
+        drawn = (roster.spread[place % len(roster.spread)] for place in places)
         by_host: dict[str, int] = {}
-        for rank in sorted(drawn(), key=objections):
+        for rank in sorted(drawn, key=objections):
             by_host.setdefault(roster.chips[rank].host, rank)
         return list(by_host.values())[:WITNESSES]
 

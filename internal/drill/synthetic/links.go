@@ -1,0 +1,51 @@
+package synthetic
+
+import (
+	"slices"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// linkEnd is a chip as a sender, or as a receiver.
+type linkEnd struct {
+	chip
+	output string
+}
+
+func (s strike) onLink() bool { return s.output == "sent" || s.output == "received" }
+
+// accuseLinks returns the hearings of the messages that a chip damaged. The first time, its peers
+// are on the hosts that follow its own. After that it has a relay, and witnesses are called.
+func (j *Job) accuseLinks(step int, s strike) (hearings []*hearing) {
+	end, at := linkEnd{s.chip, s.output}, &pb.Point{Attempt: j.lineage.Attempt, Step: uint32(step)}
+	earlier, peers := j.accusedLinks[end], max(s.peers, 1)
+	if len(earlier) > 0 {
+		peers = 1
+	}
+	var links []*pb.Link
+	for i := range min(peers, j.Hosts-1) {
+		peer := chip{j.slots[(j.slotOf[s.host]+1+(j.linksOf[end]+i)%(j.Hosts-1))%j.Hosts], s.index}
+		link := &pb.Link{At: at, Sender: s.of(j.ID), Receiver: peer.of(j.ID), Sent: digest(j.lineage.State, end, i)}
+		link.Arrived = digest(link.Sent, "damaged")
+		if len(earlier) > 0 {
+			link.ReceiverChosen = earlier[0].At
+		}
+		if s.output == "received" {
+			link.Sender, link.Receiver, link.SenderChosen, link.ReceiverChosen = link.Receiver, link.Sender, link.ReceiverChosen, nil
+		}
+		links = append(links, link)
+	}
+	for i, link := range links {
+		h := &hearing{worker: s.chip, Hearing: &pb.Hearing{
+			Work:     &pb.Work{Attempt: at.Attempt, Step: at.Step, Kind: pb.Work_message, Inputs: link.Sent},
+			Links:    slices.Concat(links[i:], links[:i], earlier),
+			Suspects: []*pb.Chip{link.Sender, link.Receiver},
+		}}
+		if len(earlier) > 0 {
+			h.accused = []strike{s}
+		}
+		hearings = append(hearings, h)
+	}
+	j.accusedLinks[end], j.linksOf[end] = links, j.linksOf[end]+len(links)
+	return hearings
+}
