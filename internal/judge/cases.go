@@ -115,15 +115,16 @@ func (j *Judge) review(b *bundle, hasCredit bool) (entries []*pb.Entry, summary 
 	if c.Outcome == pb.Case_unresolved && len(old.GetClosedBy()) == 0 && note != "" {
 		c.Reason += " (the workers say: " + note + ")"
 	}
+	contested := c.Outcome == pb.Case_open && !j.docket.alarmed[key] && b.contested()
 	switch {
 	case old == nil && (!hasCredit || j.docket.needless(key)) && agreed == "" && len(entries) == 0:
 		if len(c.ClosedBy) > 0 {
 			summary = &pb.Case{Work: c.Work, Outcome: c.Outcome, Agreed: c.Agreed, ClosedBy: c.ClosedBy}
 		}
-	case old == nil || agreed != "" || len(news.Unheard) > 0 || len(news.ClosedBy) > 0:
+	case old == nil || agreed != "" || contested || len(news.Unheard) > 0 || len(news.ClosedBy) > 0:
 		// The case goes last, because it settles the records from which the findings follow.
 		news = merge(nil, news)
-		news.Outcome, news.Agreed, news.Reason = c.Outcome, c.Agreed, c.Reason
+		news.Outcome, news.Agreed, news.Reason, news.Contested = c.Outcome, c.Agreed, c.Reason, contested
 		entries = append(entries, &pb.Entry{Body: &pb.Entry_Case{Case: news}})
 	}
 	return entries, summary

@@ -126,6 +126,47 @@ func (s *shelf) dispute(c *Checkpoint, reason string) {
 	}
 }
 
+// isAlarm reports whether a claim says by itself that training may have got wrong numbers: its checks
+// failed, or it is about work that every replica does, which is claimed only when replicas differ.
+func isAlarm(c *pb.Claim) bool {
+	return !c.Replay && (!sound(c) || c.Work.Kind == pb.Work_copy || c.Work.Kind == pb.Work_update)
+}
+
+// contested reports whether any one host has sent a hearing that would not find the work harmless.
+func (b *bundle) contested() bool {
+	return slices.ContainsFunc(b.records, func(r record) bool {
+		_, harmless := newBench(&pb.Case{Heard: r.GetHearing().GetClaims()}).acquit()
+		return r.GetHearing() != nil && !harmless
+	})
+}
+
+// suspension says why a certified checkpoint is not offered for now, or returns "". An alarm that
+// comes late may never be heard, so it cannot wait for its outcome. It may prove harmless, so no
+// Dispute is appended until then.
+func (j *Judge) suspension(c *Checkpoint) string {
+	if len(j.docket.openAlarms) == 0 || c.Grade <= pb.Grade_tainted {
+		return ""
+	}
+	for _, p := range ancestry(c) {
+		if step, ok := j.docket.openAlarms[p.attempt]; ok && step <= p.step {
+			return fmt.Sprintf("an alarm about %s came after it was certified, and has yet to be heard", point{p.attempt, step})
+		}
+	}
+	return ""
+}
+
+// noteOpenAlarms works out openAlarms again.
+func (d *docket) noteOpenAlarms() {
+	clear(d.openAlarms)
+	for key := range d.alarmed {
+		if c := d.cases[key]; c == nil || c.Outcome != pb.Case_open {
+			delete(d.alarmed, key)
+		} else if first, ok := d.openAlarms[key.attempt]; !ok || key.step < first {
+			d.openAlarms[key.attempt] = key.step
+		}
+	}
+}
+
 // contradicts reports whether a hearing speaks against the fingerprint that an earlier one had
 // found harmless: training got another, or two hosts that replayed the work agree on another.
 func contradicts(h *pb.Hearing, agreed string) bool {

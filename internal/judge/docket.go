@@ -26,6 +26,9 @@ type docket struct {
 	over *recent[workKey, string]
 	// spoiled has each attempt's first step that is convicted, unresolved, or reported as tainted.
 	spoiled *recent[uint32, uint32]
+	// alarmed are the open cases that hold an alarm or are contested, and openAlarms has each attempt's first such step.
+	alarmed    map[workKey]bool
+	openAlarms map[uint32]uint32
 	// justSpoiled has the steps that the entry being applied has spoiled.
 	justSpoiled []point
 	// forgottenAttempt is the newest attempt that fell out of spoiled.
@@ -39,6 +42,7 @@ type docket struct {
 func newDocket() docket {
 	return docket{
 		cases:   map[workKey]*pb.Case{},
+		alarmed: map[workKey]bool{}, openAlarms: map[uint32]uint32{},
 		over:    newRecent[workKey, string](maxCasesOver),
 		spoiled: newRecent[uint32, uint32](maxSpoiledAttempts),
 		credit:  maxCredit, creditLimit: maxCredit,
@@ -54,6 +58,10 @@ func (d *docket) record(news *pb.Case, at *timestamppb.Timestamp) {
 	c := merge(old, news)
 	c.Outcome, c.Agreed, c.Reason, c.Time = news.Outcome, news.Agreed, news.Reason, at
 	d.cases[key] = c
+	if news.Contested || slices.ContainsFunc(news.Unheard, isAlarm) {
+		d.alarmed[key] = true
+	}
+	defer d.noteOpenAlarms()
 	if !known {
 		d.credit = max(d.credit-1, 0)
 	}

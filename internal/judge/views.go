@@ -96,12 +96,22 @@ func (j *Judge) Resumable(accept pb.Grade, except ...pb.Grade) iter.Seq[Checkpoi
 // Disputed yields the latest checkpoints whose certificates are disputed, newest first. total also
 // counts those that are no longer listed.
 func (j *Judge) Disputed() (latest iter.Seq[Checkpoint], total int) {
-	return j.checkpoints(func(c *Checkpoint) bool { return c.Dispute != "" && c.Grade > pb.Grade_tainted }), j.shelf.disputes
+	total = j.shelf.disputes
+	for _, c := range j.shelf.all {
+		if j.suspension(c) != "" && c.Dispute == "" {
+			total++
+		}
+	}
+	return j.checkpoints(func(c *Checkpoint) bool { return c.Dispute != "" && c.Grade > pb.Grade_tainted }), total
 }
 
 func (j *Judge) checkpoints(wanted func(*Checkpoint) bool) iter.Seq[Checkpoint] {
 	return func(yield func(Checkpoint) bool) {
 		for _, stored := range slices.Backward(j.shelf.all) {
+			if suspension := j.suspension(stored); suspension != "" && stored.Dispute == "" {
+				suspended := *stored
+				suspended.Dispute, stored = suspension, &suspended
+			}
 			if wanted(stored) && !yield(*stored) {
 				return
 			}

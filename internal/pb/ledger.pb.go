@@ -669,9 +669,11 @@ type Case struct {
 	// The fingerprint that was claimed for training, if the case is harmless.
 	Agreed string `protobuf:"bytes,6,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	// Why it is unresolved, for the operator.
-	Reason   string                 `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
-	Suspects []*Chip                `protobuf:"bytes,8,rep,name=suspects,proto3" json:"suspects,omitempty"`
-	Time     *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=time,proto3" json:"time,omitempty"`
+	Reason   string  `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	Suspects []*Chip `protobuf:"bytes,8,rep,name=suspects,proto3" json:"suspects,omitempty"`
+	// A hearing that would not find the work harmless has come from one host, too few to close the case.
+	Contested bool                   `protobuf:"varint,25,opt,name=contested,proto3" json:"contested,omitempty"`
+	Time      *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=time,proto3" json:"time,omitempty"`
 	// As in Hearing.
 	Links         []*Link `protobuf:"bytes,20,rep,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -762,6 +764,13 @@ func (x *Case) GetSuspects() []*Chip {
 		return x.Suspects
 	}
 	return nil
+}
+
+func (x *Case) GetContested() bool {
+	if x != nil {
+		return x.Contested
+	}
+	return false
 }
 
 func (x *Case) GetTime() *timestamppb.Timestamp {
@@ -1572,7 +1581,7 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\aWitness\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04chip\x18\x02 \x01(\tR\x04chip\x12 \n" +
-	"\vfingerprint\x18\x03 \x01(\tR\vfingerprint\"\xd1\x03\n" +
+	"\vfingerprint\x18\x03 \x01(\tR\vfingerprint\"\xef\x03\n" +
 	"\x04Case\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x123\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x19.replayaudit.Case.OutcomeR\aoutcome\x12(\n" +
@@ -1581,7 +1590,8 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\tclosed_by\x18\x05 \x03(\tR\bclosedBy\x12\x16\n" +
 	"\x06agreed\x18\x06 \x01(\tR\x06agreed\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12-\n" +
-	"\bsuspects\x18\b \x03(\v2\x11.replayaudit.ChipR\bsuspects\x12.\n" +
+	"\bsuspects\x18\b \x03(\v2\x11.replayaudit.ChipR\bsuspects\x12\x1c\n" +
+	"\tcontested\x18\x19 \x01(\bR\tcontested\x12.\n" +
 	"\x04time\x18\t \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12'\n" +
 	"\x05links\x18\x14 \x03(\v2\x11.replayaudit.LinkR\x05links\"@\n" +
 	"\aOutcome\x12\b\n" +
