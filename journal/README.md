@@ -15,6 +15,7 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [A judge that any node can take over](a-judge-that-any-node-can-take-over.md) |
 | | [No node trusts its disk](no-node-trusts-its-disk.md) |
 | | [Are the files still there?](are-the-files-still-there.md) |
+| | [Evidence that comes late, or never](late-and-missing-evidence.md) |
 | | [From a verdict to a resumed run](the-operators-side.md) |
 | **Scale** | [Every claim, or a tally](every-claim-or-a-tally.md) |
 | | [Raising the load](raising-the-load.md) |

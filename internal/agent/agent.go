@@ -212,7 +212,8 @@ func (a *agent) dispatch(ctx context.Context, names []string) (busy bool) {
 					s.membership.Store(e.Membership)
 					a.spool.writeMembership(run, e.Membership)
 				}
-				s.add(name, crowd(e.GetReport().GetHosts()))
+				report := e.GetReport()
+				s.add(name, crowd(report.GetHosts()), report != nil && report.Checkpoint == nil && !report.Ended)
 			}
 		}
 	}
@@ -234,7 +235,7 @@ func (a *agent) dispatch(ctx context.Context, names []string) (busy bool) {
 func (a *agent) shipperOf(ctx context.Context, run string) *shipper {
 	if a.shippers[run] == nil && len(a.shippers) < maxRuns {
 		ctx, stop := context.WithCancel(ctx)
-		s := &shipper{agent: a, spool: a.spool, run: run, stop: stop, wake: make(chan struct{}, 1), addedAt: time.Now()}
+		s := &shipper{agent: a, spool: a.spool, run: run, stop: stop, wake: make(chan struct{}, 1), addedAt: time.Now(), newsAt: time.Now()}
 		s.membership.Store(a.spool.readMembership(run))
 		a.shippers[run] = s
 		a.running.Go(func() { s.ship(ctx) })

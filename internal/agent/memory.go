@@ -40,7 +40,7 @@ type Memory struct {
 func NewMemory(run string, membership *pb.Membership, id string, service *client.Client, onFeedback func(*pb.Feedback)) *Memory {
 	m := &Memory{onFeedback: onFeedback, records: map[string][][]byte{}}
 	a := &agent{Config: Config{Service: service, Log: slog.New(slog.DiscardHandler)}, id: id}
-	m.shipper = &shipper{agent: a, spool: m, run: run, wake: make(chan struct{}, 1), addedAt: time.Now()}
+	m.shipper = &shipper{agent: a, spool: m, run: run, wake: make(chan struct{}, 1), addedAt: time.Now(), newsAt: time.Now()}
 	m.shipper.membership.Store(membership)
 	return m
 }
@@ -52,8 +52,9 @@ func (m *Memory) Ship(ctx context.Context) {
 }
 
 // Add spools an encoded Evidence, given in parts that hosts may share, and returns its name.
-// reportOfHosts is the size of the job for a report, and otherwise 0. A full spool drops it.
-func (m *Memory) Add(reportOfHosts uint32, parts ...[]byte) (name string) {
+// reportOfHosts is the size of the job for a report, and otherwise 0, and progress says that it
+// has no checkpoint. A full spool drops it.
+func (m *Memory) Add(reportOfHosts uint32, progress bool, parts ...[]byte) (name string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if len(m.records) == maxMemoryRecords {
@@ -62,7 +63,7 @@ func (m *Memory) Add(reportOfHosts uint32, parts ...[]byte) (name string) {
 	m.added++
 	name = strconv.Itoa(m.added)
 	m.records[name] = parts
-	m.shipper.add(name, crowd(reportOfHosts))
+	m.shipper.add(name, crowd(reportOfHosts), progress)
 	return name
 }
 

@@ -53,7 +53,9 @@ type shipper struct {
 	mu      sync.Mutex
 	records []*record // oldest first
 	addedAt time.Time
-	crowd   crowd // of the newest report
+	// newsAt is when a record was last added from which a verdict or a certificate may follow.
+	newsAt time.Time
+	crowd  crowd // of the newest report
 
 	epoch        string
 	feedback     *pb.Feedback
@@ -72,10 +74,14 @@ type record struct {
 	done      bool
 }
 
-func (s *shipper) add(name string, c crowd) {
+// add takes a new record. progress says that it is a report without a checkpoint, such as a heartbeat.
+func (s *shipper) add(name string, c crowd, progress bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.addedAt, s.crowd = time.Now(), cmp.Or(c, s.crowd)
+	if !progress {
+		s.newsAt = s.addedAt
+	}
 	s.records = append(s.records, &record{name: name, crowd: c, due: s.addedAt.Add(c.turn())})
 	s.behind.Store(true)
 	signal(s.wake)
@@ -91,7 +97,7 @@ func (s *shipper) quietFor() time.Duration {
 }
 
 // waiting forgets the records that are done, and returns the others.
-func (s *shipper) waiting() (records []*record, sinceAdded time.Duration) {
+func (s *shipper) waiting() (records []*record, sinceNews time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.records = slices.DeleteFunc(s.records, func(r *record) bool {
@@ -100,7 +106,7 @@ func (s *shipper) waiting() (records []*record, sinceAdded time.Duration) {
 		}
 		return r.done
 	})
-	return slices.Clone(s.records), time.Since(s.addedAt)
+	return slices.Clone(s.records), time.Since(s.newsAt)
 }
 
 func (s *shipper) ship(ctx context.Context) {
@@ -162,14 +168,14 @@ func (s *shipper) hasUnsent() bool {
 }
 
 func (s *shipper) pause() time.Duration {
-	records, sinceAdded := s.waiting()
+	records, sinceNews := s.waiting()
 	switch {
 	case s.newMonitors:
 		return 0
-	case len(records) > 0 && sinceAdded < urgentFor, len(s.monitors) > 0:
-		return min(max(sinceAdded, minPause), urgentPause)
+	case len(records) > 0 && sinceNews < urgentFor, len(s.monitors) > 0:
+		return min(max(sinceNews, minPause), urgentPause)
 	}
-	return min(max(2*sinceAdded, minPause), maxPause)
+	return min(max(2*sinceNews, minPause), maxPause)
 }
 
 // rest holds back the agents of a large job, except those that check files or hold a part of a case.

@@ -62,6 +62,7 @@ class Spool:
         self._claim_log = folder / "claims" / f"{run}.{chip.name.replace('/', '_')}.log"
         self._last_progress: Path | None = None
         self._agents: dict[Path, subprocess.Popen[bytes]] = {}  # by the folder that each ships
+        self._agentless: set[Path] = set()
         self._overflow: Path | None = None
         self._overflowed = False
         self._lock = threading.RLock()  # the heartbeat writes from a thread of its own
@@ -165,7 +166,9 @@ class Spool:
         except BlockingIOError:
             pass
         except OSError as error:
-            log.warning("no agent ships %s, so nothing new is certified: %s", folder, error)
+            if folder not in self._agentless:  # or every heartbeat would say it again
+                log.warning("no agent can be started for the spool %s: %s", folder, error)
+            self._agentless.add(folder)
 
     def _repeat_hearings(self) -> None:
         """If an alarm reached the judge and its hearing was lost, nothing later is certified."""

@@ -133,7 +133,7 @@ func (p *hosts) obey(ctx context.Context, o *order, key hostKey) {
 	h := p.all[key]
 	switch o.Do {
 	case spool:
-		name := h.Add(o.ReportOfHosts, encode(&pb.Evidence{Sender: chip{key.number, o.Chip}.of(o.Run)}), o.Record)
+		name := h.Add(o.ReportOfHosts, o.Progress, encode(&pb.Evidence{Sender: chip{key.number, o.Chip}.of(o.Run)}), o.Record)
 		if h.started = true; o.Progress {
 			h.Withdraw(h.progress)
 			h.progress = name
