@@ -41,7 +41,7 @@ def batch(seed: str, flips: int, references: list[dict[int, str]]) -> Result:
             own_draws = random.Random(run)
             trials.append(Trial(run, MODELS[model], references[model], service, folder, own_draws))
             trials[-1].strike(min(flips, MAX_FLIPS))
-            trials[-1].replace_host()
+            trials[-1].replace_hosts()
             flips -= max(1, len(trials[-1].strikes))
         counts = sum((trial.check() for trial in trials), Counter[str]())
     reports = [

@@ -154,3 +154,8 @@ def state_digest(checkpoint: str | Path) -> str:
     except (OSError, ValueError, KeyError, TypeError):
         return "unreadable"
     return state.hexdigest()
+
+
+def workers_grade(checkpoint: str) -> str:
+    """The best grade that the workers think it can get. It says only when to stop flipping."""
+    return str(json.loads(Path(checkpoint, "manifest.json").read_bytes())["lineage"].get("grade"))

@@ -1,4 +1,4 @@
-"""One trial: flip bits in one chip of a job, replace its host, and check what the service says."""
+"""One trial: flip bits in a chip or two, replace their hosts, and check what the service says."""
 
 import random
 import time
@@ -6,7 +6,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from bitflip.cluster import Job, Json, Service, state_digest, wait_for
+from bitflip.cluster import Job, Json, Service, state_digest, wait_for, workers_grade
 from bitflip.memory import Flip, flip_bit
 from bitflip.numpy_arrays import live_arrays
 
@@ -42,13 +42,14 @@ def fault_free_states(model: Json, folder: Path) -> dict[int, str]:
 
 @dataclass
 class Strike:
+    chip: str
     flip: Flip
     step: int  #: the newest that had finished
-    checkpoint_before: str
+    checkpoint_before: str  #: empty if it came during an inquest, when the run may be tainted
     outcome: str = "no effect seen"
 
     def __str__(self) -> str:
-        return f"after step {self.step}, {self.flip}: {self.outcome}"
+        return f"{self.chip} after step {self.step}, {self.flip}: {self.outcome}"
 
 
 @dataclass
@@ -63,54 +64,58 @@ class Trial:
     broken: list[str] = field(default_factory=list)
 
     def __post_init__(self) -> None:
+        draws, hosts = self.draws, self.model["hosts"]
+        self._policy = draws.choice(POLICIES)
         self._keys: Json = self.model | {
             "id": self.run,
             "folder": str(self.folder / self.run),
-            "on_named": self.draws.choice(POLICIES),
+            "on_named": self._policy,
             "on_worker_loss": "resume_recommended",
-            "checkpoint_every": self.draws.choice([4, 4, 6]),
+            "checkpoint_every": draws.choice([4, 4, 6]),
             "checkpoint_keep": 0,
             "max_steps_per_s": 1e6,
         }
-        self._hosts = [f"h{slot}" for slot in range(self.model["hosts"])]
-        self._slot = self.draws.randrange(len(self._hosts))
-        self._victim = f"h{self._slot}w{self.draws.randrange(self.model['workers_per_host'])}"
+        self._hosts = [f"h{slot}" for slot in range(hosts)]
+        # With two faulty hosts, one can be the other's witness.
+        self._slots = draws.sample(range(hosts), 2 if draws.random() < 0.25 else 1)
+        chips = self.model["workers_per_host"]
+        self._victims = [f"h{slot}w{draws.randrange(chips)}" for slot in self._slots]
+        self._step, self._paths = 0, dict[int, str]()
+        self._alarms, self._stopped = 0, False  # alarms since the last checkpoint
+        self._sound = ""  # the newest checkpoint, if it holds the fault-free state
         self._last_checkpoint = ""
         self._called_clean: dict[str, int] = {}
 
     def __str__(self) -> str:
-        return f"{self.run} ({self._victim} struck, {self._keys['on_named']}, {self.model})"
+        return f"{self.run} ({self._policy}, {self.model})"
 
     def strike(self, most_flips: int) -> None:
-        """Flips one bit after another, with a checkpoint between them, until the state is wrong."""
+        """Flips one bit after another, with a checkpoint between them, until the run is tainted."""
         job = Job(self._keys | {"steps": LAST_STRUCK_STEP}, self._hosts, self.service)
-        self._step, self._paths = 0, dict[int, str]()
         try:
-            sound = self._await_checkpoint(job, 1)
-            while sound and len(self.strikes) < most_flips and self._step < LAST_STRUCK_STEP - 20:
+            self._await_checkpoint(job, 1)
+            while self._sound and len(self.strikes) < most_flips:
                 time.sleep(self.draws.uniform(0, 0.03))
-                if not (flip := flip_bit(job.pids[self._victim], live_arrays, self.draws)):
+                if self._step > LAST_STRUCK_STEP - 20 or not self._flip(job, self._sound):
                     break
-                for line in job.lines(0):
-                    self._note(line)
-                self.strikes.append(Strike(flip, self._step, sound))
                 # The next step may be half done, so the one after it is the first to be all later.
-                sound = self._await_checkpoint(job, self._step + 2)
+                self._await_checkpoint(job, self._step + 2)
         finally:
             codes = job.close()
-        if 1 in (codes[chip] for chip in codes if chip != self._victim):
+        if 1 in (codes[chip] for chip in codes if chip not in self._victims):
             self.broken.append("a healthy worker crashed")
         if not self.strikes:
             self.broken.append("the job did not start")
 
-    def replace_host(self) -> None:
-        """Resumes as the service recommends, with a spare, and trains past two more checkpoints."""
+    def replace_hosts(self) -> None:
+        """Resumes as the service recommends, with spares, and trains past two more checkpoints."""
         path = wait_for(lambda: self._ask("NewestClean").get("path"), PATIENCE_S)
         if not path:
             self.broken.append("the service offers no clean checkpoint")
             return
         self._read_grades()
-        self._hosts[self._slot] = "spare"
+        for slot in self._slots:
+            self._hosts[slot] = f"spare{slot}"
         every = self._keys["checkpoint_every"]
         last = (self._called_clean[path] // every + 2) * every
         job = Job(self._keys | {"steps": last}, self._hosts, self.service, path)
@@ -131,45 +136,65 @@ class Trial:
                 self.broken.append(f"WRONG CLEAN: {path}")
         verdicts = self._ask("Verdicts").get("verdicts", [])
         for verdict in verdicts:
-            early = not self.strikes or verdict.get("step", 0) < self._first_step_at_risk
-            if verdict["chip"] != self._victim or early:
+            struck = (each.step for each in self.strikes if each.chip == verdict["chip"])
+            if verdict["step"] <= min(struck, default=LAST_STEP):
                 self.broken.append(f"HEALTHY CHIP NAMED: {verdict}")
         counted = [each for each in self.strikes if each.checkpoint_before in self._called_clean]
-        counts = Counter(f"{self._keys['on_named']}: {each.outcome}" for each in counted)
+        counts = Counter(f"{self._policy}: {each.outcome}" for each in counted)
         counts["flips"] = len(counted)
         counts["flips while computing"] = sum(each.flip.computing for each in counted)
+        counts["flips that do not count"] = len(self.strikes) - len(counted)
         counts["clean checkpoints compared"] = len(self._called_clean)
         counts["jobs"], counts["chips named"] = 1, len(verdicts)
         return counts
 
-    def _await_checkpoint(self, job: Job, first_step: int) -> str:
-        """Returns the path of the next checkpoint if it holds the fault-free state."""
-        outcome, began = "ended the job", time.monotonic()
+    def _flip(self, job: Job, checkpoint_before: str) -> bool:
+        chip = self.draws.choice(self._victims)
+        for line in job.lines(0):
+            self._note(line)
+        if flip := flip_bit(job.pids[chip], live_arrays, self.draws):
+            self.strikes.append(Strike(chip, flip, self._step, checkpoint_before))
+        for line in job.lines(0):
+            self._note(line)
+        return bool(flip)
+
+    def _await_checkpoint(self, job: Job, first_step: int) -> None:
+        """Notes what came of the last flip. Now and then it flips once more, during an inquest."""
+        strike, self._sound = self.strikes[-1] if self.strikes else None, ""
+        began = time.monotonic()
+        outcome, again = "ended the job", self.draws.random() < 0.5
         for line in job.lines(PATIENCE_S):
             self._note(line)
-            if line["kind"] == "stopped":
-                outcome = "stopped the job before the update"
+            if line["kind"] == "alarm" and again:
+                again = False
+                time.sleep(self.draws.uniform(0, 0.01))
+                self._flip(job, "")
             due = self._step >= first_step and self._step % self._keys["checkpoint_every"] == 0
             if line["kind"] == "step" and due:
-                if not self.strikes:
-                    self._first_step_at_risk = self._step
-                if state_digest(self._paths[self._step]) == self.fault_free[self._step]:
-                    return self._paths[self._step]
-                outcome = "changed the state"
+                path = self._paths[self._step]
+                if state_digest(path) != self.fault_free[self._step]:
+                    outcome = "changed the state"
+                else:
+                    outcome = "alarm, and the state stayed right"
+                    outcome = outcome if self._alarms else "no effect seen"
+                    self._sound = "" if workers_grade(path) == "tainted" else path
+                self._alarms = 0
                 break
-        if outcome == "ended the job" and time.monotonic() - began >= PATIENCE_S:
-            outcome = "stalled the job"
-        if self.strikes:
-            self.strikes[-1].outcome = outcome
-        return ""
+        else:
+            if self._stopped:
+                outcome = "stopped the job before the update"
+            elif time.monotonic() - began >= PATIENCE_S:
+                outcome = "stalled the job"
+        if strike:
+            strike.outcome = outcome
 
     def _note(self, line: Json) -> None:
         if line["kind"] == "step":
             self._step = line["step"]
         elif line["kind"] == "checkpoint" and not line["rescue"]:
             self._paths[line["step"]] = line["path"]
-        elif line["kind"] == "alarm" and self.strikes:
-            self.strikes[-1].outcome = "alarm, and the state stayed right"
+        self._alarms += line["kind"] == "alarm"
+        self._stopped |= line["kind"] == "stopped"
 
     def _certified_again(self) -> bool:
         return self._ask("NewestClean").get("path") == self._last_checkpoint
