@@ -15,12 +15,12 @@ import torch.distributed as dist
 from replayaudit import Lineage, PeerLostError, RunFolder, StoppedError
 from replayaudit.torch import Audit
 from replayaudit.torch.checkpoint.state import State
-from replayaudit.torch.prints import host_bytes, local
 from standin import gloo
 from standin.config import Config
 from standin.llama_job import LlamaJob
-from standin.torch_buffers import FaultySums, faulty_audit
+from standin.torch_buffers import MESSAGES, FaultyMessages, audit_tables, faulty_audit
 from standin.torch_injector import TorchInjector
+from standin.torch_memory import bits, tensors_in
 from standin.worker import FINISHED, PEER_LOST, STOPPED, Host, Line, Seat
 
 
@@ -55,6 +55,7 @@ class LlamaWorker(Seat):
 
     def _train(self, job: LlamaJob) -> None:
         config, state = self.config, State([job.model], [job.optimizer], {})
+        self._injector.optimizer = job.optimizer
         trainer: Audit | _Unaudited
         if config.audit == "off":
             trainer = _Unaudited(self, state, self._beneath)
@@ -75,12 +76,9 @@ class LlamaWorker(Seat):
             for done in trainer.steps(config.steps):
                 self.keep_pace()
                 loss = gradient(*job.batches(done + 1))
-                self._strike("reduced_grad", state.gradients(), done)
+                if gradients := tensors_in(state.gradients()):
+                    self._injector.strike("reduced_grad", gradients[done % len(gradients)])
                 job.update()
-                named = state.tensors().items()
-                for output, prefix in ("weights", "model."), ("optimizer_state", "optimizer."):
-                    tensors = [t for name, t in named if name.startswith(prefix) and t.dim()]
-                    self._strike(output, tensors, done)
                 if self.rank == (config.chips - 1) * (config.parallel == "pp"):
                     self.tell("step", {"step": done + 1, "loss": loss})
         except StoppedError as stop:
@@ -94,29 +92,23 @@ class LlamaWorker(Seat):
             fields["step"] = max(1, fields["step"] - 1)
         self.injected(**fields)
 
-    def _strike(self, output: str, tensors: list[torch.Tensor], done: int) -> None:
-        if output in self._outputs and (held := [t for t in tensors if local(t).numel()]):
-            with torch._C._DisableTorchDispatch():
-                self._injector.strike(output, local(held[done % len(held)]).data)
-
     @contextlib.contextmanager
     def _beneath(self, step: int, during: str) -> Iterator[None]:
-        """The plan's steps are those that count, so the preflight's trial runs are spared."""
         with contextlib.ExitStack() as stack:
-            if during in ("train", "replay"):
-                stack.enter_context(self._injector.working(step, during))
-                self._at_work = True
-                stack.callback(setattr, self, "_at_work", False)
-            if during == "train" and self._outputs & {"reduction_sum", "grad_after_evidence"}:
-                stack.enter_context(FaultySums(self._injector))
+            stack.enter_context(self._injector.working(step, during))
+            stack.callback(setattr, self, "_at_work", self._at_work)
+            self._at_work = True
+            if during == "train" and self._outputs & MESSAGES:
+                stack.enter_context(FaultyMessages(self._injector))
+            for table in audit_tables() if "checker" in self._outputs else ():
+                self._injector.strike("checker", table)
             yield
 
 
 def _sha256(state: State) -> str:
     mine = hashlib.sha256()
-    for tensor in state.tensors().values():
-        flat = local(tensor).detach().contiguous()
-        mine.update(host_bytes(flat))
+    for tensor in tensors_in(list(state.tensors().values())):
+        mine.update(bits(tensor).tobytes())
     everyone = torch.empty(dist.get_world_size(), mine.digest_size, dtype=torch.uint8)
     dist.all_gather(list(everyone), torch.tensor(list(mine.digest()), dtype=torch.uint8))
     return hashlib.sha256(everyone.numpy().tobytes()).hexdigest()
@@ -147,8 +139,8 @@ class _Unaudited:
             before, self._done, rest, layout, tensors = saved
             state.set_layout(layout)
             state.set_rest(rest)
-            for tensor, value in zip(state.tensors().values(), tensors, strict=True):
-                local(tensor).detach().copy_(value)
+            for tensor, value in zip(self._tensors(), tensors, strict=True):
+                tensor.copy_(value)
         drawn = torch.tensor([self._folder.new_attempt() if seat.rank == 0 else 0])
         dist.broadcast(drawn, 0)
         number = drawn.tolist()
@@ -157,17 +149,20 @@ class _Unaudited:
         if not before:
             self._checkpoint(number[0])
         while self._done < count:
-            yield self._done
+            with self._beneath(self._done + 1, "update"):
+                yield self._done
             self._done += 1
             if self._done % seat.config.checkpoint_every == 0:
                 self._checkpoint(number[0])
+
+    def _tensors(self) -> list[torch.Tensor]:
+        return [each.detach() for each in tensors_in(list(self._state.tensors().values()))]
 
     def _checkpoint(self, attempt: int) -> None:
         seat, state = self._seat, self._state
         path = self._folder.checkpoint_path(attempt, self._done)
         path.mkdir(exist_ok=True)
-        tensors = [local(tensor).detach() for tensor in state.tensors().values()]
-        saved = attempt, self._done, state.rest(), state.layout(), tensors
+        saved = attempt, self._done, state.rest(), state.layout(), self._tensors()
         torch.save(saved, path / f"{seat.rank}.pt")
         dist.barrier()
         seat.tell("checkpoint", {"step": self._done, "path": str(path), "rescue": False})

@@ -4,7 +4,7 @@ import hashlib
 import json
 import os
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -69,6 +69,9 @@ class Fired:
 
     def __getitem__(self, record: str) -> int:
         return self._counts[record]
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._counts)
 
     def add(self, record: str) -> None:
         self._counts[record] += 1

@@ -1,68 +1,95 @@
-"""Makes a chip faulty under PyTorch. It sits beneath the audit, and knows nothing of the checks."""
+"""Makes a chip faulty under PyTorch. It sits beneath the audit, and knows nothing of the checks.
+
+It never learns why an operator runs. A fault that is due draws one of the step's distinct pieces
+of work, and strikes its first execution. Whenever the same operator meets the same input bits
+again, in any step and for whatever purpose, `on_recompute` decides what happens.
+"""
 
 import json
 import os
-from collections import Counter
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager, nullcontext
-from dataclasses import dataclass, replace
-from typing import Any
+import re
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass, field, replace
+from functools import partial
+from typing import Any, NamedTuple
 
 import numpy as np
 import torch
 from torch import Tensor
-from torch.utils._python_dispatch import TorchDispatchMode, is_traceable_wrapper_subclass_type
+from torch.multiprocessing.reductions import StorageWeakRef
 
 from replayaudit.job import Array
+from standin import torch_memory as memory
 from standin.plan import Corruption, Fired, load_plan, seeded
+from standin.torch_work import Work, listening, reach_compiled_kernels
 
-aten = torch.ops.aten
-
-_NONLINEAR = (aten.silu, aten.gelu, aten.relu, aten._softmax, aten._log_softmax)
-
-
-def computed(func: Any, result: Any) -> list[Tensor]:
-    """The floating-point values that this operator worked out."""
-    if (
-        getattr(func, "namespace", "") != "aten"
-        or func.is_view
-        or func is aten._unsafe_view.default
-    ):
-        return []
-    if "empty" in func.__name__ or torch.Tag.inplace_view in func.tags:
-        return []
-    outs = result if isinstance(result, tuple | list) else [result]
-    plain = (out for out in outs if type(out) in (Tensor, torch.nn.Parameter) and not out.is_meta)
-    return [out for out in plain if out.is_floating_point() and out.numel()]
-
-
-def _output(func: Any, args: Any) -> str | None:
-    """A scenario's name for what this operator writes.
-
-    Products are told apart by which operand is transposed, since a replay may have no autograd.
-    """
-    packet = func.overloadpacket
-    if packet in (aten.mm, aten.addmm):
-        a, b = args[-2:]
-        return "weight_grad" if a.stride(1) != 1 else "activation" if b.stride(1) != 1 else None
-    if packet is aten.embedding:
-        return "input"
-    if func is aten.sum.dim_IntList and 0 in (args[1] or ()):
-        return "bias_grad"  # or the gradient of a norm's gain
-    attention = "scaled_dot_product" in func.__name__ and "backward" not in func.__name__
-    return "nonlinearity" if attention or packet in _NONLINEAR else None
+#: What a step holds shows only once it has run, so draws rest on this many steps before it.
+STEPS_OBSERVED = 2
 
 
 @dataclass(slots=True)
+class _Buffer:
+    """One result of a distinct piece of work. Times count the starts and ends of such work."""
+
+    operator: str
+    names: set[str]  #: the values of a corruption's `output` that cover it
+    output: str  #: the most exact of them
+    position: int  #: among that work's results
+    state_index: int | None  #: if it is a weight or optimizer state, which
+    written_at: int
+    last_read_at: int = 0
+
+    def fits(self, corruption: Corruption) -> bool:
+        narrowed = not corruption.buffer or re.fullmatch(corruption.buffer, self.operator)
+        return corruption.output in self.names and bool(narrowed)
+
+
+class _Strike(NamedTuple):
+    """Enough to do the same damage again, also after a restart."""
+
+    id: str
+    step: int
+    during: str
+    operator: str
+    key: str
+    position: int
+    output: str
+
+
+@dataclass(slots=True, eq=False)
 class _Fault:
+    """A corruption that is due, and has not struck yet."""
+
     corruption: Corruption
-    rng: np.random.Generator
-    record: str
-    skip: int  #: writes of its kind to let by
+    skip: int = 0  #: pieces of work of its kind to let by
+    choice: int = 0  #: which of that work's fitting results
+    delay: int = 1  #: at rest: the time from the write to the strike
+    #: At rest, once its buffer is known: when to strike, where, and the record of it.
+    waiting: tuple[int, memory.Place, _Strike] | None = None
 
 
-class TorchInjector(TorchDispatchMode):
-    """Follows the plan of docs/standin.md. `emit` gets the fields of each `injected` line."""
+@dataclass(slots=True)
+class _Round:
+    """One step's training and update, or one job done for another chip."""
+
+    step: int
+    during: str
+    faults: list[_Fault] = field(default_factory=list)
+    observed: bool = False  #: a later draw will rest on it
+    time: int = 0
+    seen: set[tuple[str, str]] = field(default_factory=set)  #: pairs of an output and a work's key
+    results: list[list[_Buffer]] = field(default_factory=list)  #: of each distinct piece of work
+    live: dict[StorageWeakRef, _Buffer] = field(default_factory=dict)
+    values: dict[str, list[Array]] = field(default_factory=lambda: defaultdict(list))  #: for stale
+
+
+class TorchInjector:
+    """Follows the plan of docs/standin.md. `emit` gets the fields of each `injected` line.
+
+    `optimizer` tells it which buffers are weights and optimizer state.
+    """
 
     def __init__(
         self,
@@ -70,120 +97,251 @@ class TorchInjector(TorchDispatchMode):
         chip: str,
         host: str = "",
         emit: Callable[..., object] = lambda **fields: None,
+        optimizer: torch.optim.Optimizer | None = None,
     ) -> None:
-        super().__init__()  # type: ignore[no-untyped-call]
-        self._seed, self._corruptions = load_plan(plan_path, chip) if plan_path else (0, [])
-        self._host, self._emit = host or chip, emit
-        self._fired = Fired(plan_path, chip)
-        self._step, self._during, self._replays = 0, "train", 0
-        self._faults: list[_Fault] = []
-        self._writes: Counter[str] = Counter()
-        # How long a step is shows only when it has run, so the first is hit at its first chance.
-        self._fewest: dict[tuple[str, str], int] = {}
-        self._skips: dict[str, int] = {}
-        self._remembering = any(c.damage.op == "stale" for c in self._corruptions)
-        self._before: dict[tuple[str, int], Array] = {}
+        self._chip, self._host, self._emit, self.optimizer = chip, host or chip, emit, optimizer
+        self._round, self._replays = _Round(0, "train"), 0
+        self._past: dict[str, deque[_Round]] = defaultdict(lambda: deque(maxlen=STEPS_OBSERVED))
+        self._state_at: dict[StorageWeakRef, tuple[int, str]] = {}
+        self._state_as_of = -1, 0
+        self._stale: dict[_Strike, Array] = {}
+        self.follow(plan_path)
+
+    def follow(self, plan_path: str | os.PathLike[str] | None) -> None:
+        """Takes up a plan. The first with a corruption must come before anything is compiled."""
+        self._seed, corruptions = load_plan(plan_path, self._chip) if plan_path else (0, [])
+        self._corruptions = {each.id: each for each in corruptions}
+        self._fired = Fired(plan_path, self._chip)
+        self._repeating: dict[str, set[_Strike]] = defaultdict(set)  # by operator
+        for record in map(json.loads, self._fired):
+            if len(record) == len(_Strike._fields):
+                self._remember(_Strike(*record))
+        if corruptions:
+            reach_compiled_kernels()
 
     @contextmanager
     def working(self, step: int, during: str = "train") -> Iterator[None]:
-        """Enter this before the audit's own modes. `during` is "train" or "replay"."""
+        """Enter this before the audit's own modes. `during` is "replay" in another chip's work."""
         if not self._corruptions:
             yield
             return
-        outer = self._step, self._during, self._faults, self._writes
-        self._replays = self._replays * (step == self._step) + (during == "replay")
-        self._step, self._during, self._writes = step, during, Counter()
-        self._faults = [fault for fault in map(self._arm, self._corruptions) if fault]
-        stack = torch.utils._python_dispatch._get_current_dispatch_mode_stack()
-        nested = self in stack
+        outer = self._round
+        if during == "replay":
+            self._replays += 1
+            self._round = self._begin(step, "replay")
+        elif step != outer.step or outer.during == "replay":
+            self._round = self._training(step)
         try:
-            with nullcontext() if nested else self:
+            with listening(self._before):
                 yield
-            for output, count in self._writes.items():
-                self._fewest[during, output] = min(count, self._fewest.get((during, output), count))
         finally:
-            # After training, the step's faults stay armed for `strike`.
-            if nested or during == "replay":
-                self._step, self._during, self._faults, self._writes = outer
+            if during == "replay" and self._round.results:
+                self._past["replay"].append(self._round)
+            # The newest step's faults stay armed, for its update and for `strike`.
+            if "replay" in (during, outer.during) or outer.step > step:
+                self._round = outer
 
-    def strike(self, output: str, tensor: Tensor) -> None:
-        """Offers a buffer that is no operator's output. It may be changed in place."""
-        if self._corruptions:
-            self._offer({output}, output, output, getattr(tensor, "_local_tensor", tensor))
+    def strike(self, output: str, *tensors: Tensor) -> None:
+        """Offers a buffer that is no operator's result; for `sent`, one for each receiver."""
+        if self._corruptions and (held := memory.tensors_in(tensors)):
+            work = Work(output, held, output=output)
+            if self._concerns(work):
+                self._after(work, work.key(), set(), held)
 
-    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        if any(map(is_traceable_wrapper_subclass_type, types)):
-            return NotImplemented
-        result = func(*args, **(kwargs or {}))
-        for out in computed(func, result)[:1]:
-            output = _output(func, args)
-            names = {"any", output} if output else {"any"}
-            self._offer(names, output or "nonlinearity", str(func), out)
-        return result
+    def _training(self, step: int) -> _Round:
+        past = self._past["train"]
+        known = next((each for each in past if each.step == step), None)
+        if not known:
+            self._replays = 0
+            past.append(known := self._begin(step, "train"))
+        return known
 
-    def _arm(self, corruption: Corruption) -> _Fault | None:
-        step, seed = self._step, seeded(self._seed, corruption.id, self._host)
-        rated = self._during == "replay" and corruption.replay_rate is not None
-        if rated:
-            draw = seeded(seed, step, self._replays) / 2**64
-            due = corruption.active(step) and draw < (corruption.replay_rate or 0)
-        else:
-            due = corruption.due(step, seed)
-        record = json.dumps([corruption.id, step, self._during])
-        repeats = self._fired[record]
-        healed = repeats and corruption.on_recompute == "correct" and not rated
-        if not due or healed or self._during not in corruption.during:
-            return None
-        # The chip is not in the seed, so the chips of a host go wrong alike.
-        where = () if corruption.damage.pick == "fixed" else (self._host, step)
-        again = repeats if corruption.on_recompute == "different" else 0
-        rng = np.random.default_rng(seeded(self._seed, corruption.id, where, again))
-        skip = int(rng.random() * self._fewest.get((self._during, corruption.output), 0))
-        if repeats and corruption.on_recompute == "identical":
-            skip = self._skips.get(record, skip)
-        self._skips[record] = skip
-        return _Fault(corruption, rng, record, skip)
+    def _begin(self, step: int, during: str) -> _Round:
+        new = _Round(step, during)
+        for corruption in self._corruptions.values():
+            if during not in corruption.during:
+                continue
+            seed = seeded(self._seed, corruption.id, self._host)
+            soon = range(step + 1, step + 1 + STEPS_OBSERVED)
+            new.observed |= during == "replay" or any(corruption.due(s, seed) for s in soon)
+            if during == "replay" and corruption.replay_rate is not None:
+                draw = seeded(seed, step, self._replays) / 2**64
+                due = corruption.active(step) and draw < corruption.replay_rate
+            else:
+                fired = self._fired[json.dumps([corruption.id, step, during])]
+                due = corruption.due(step, seed) and not fired
+            if due:
+                new.faults.append(self._draw(corruption, new))
+        return new
 
-    def _offer(self, names: set[str], output: str, buffer: str, tensor: Tensor) -> None:
-        place = output, self._writes[output if output in names else "any"]
-        for fault in [fault for fault in self._faults if fault.corruption.output in names]:
-            if self._writes[fault.corruption.output] >= fault.skip:
-                with torch._C._DisableTorchDispatch(), torch.no_grad():
-                    self._damage(fault, output, buffer, tensor, self._before.get(place))
-        self._writes.update(names)
-        if self._remembering and self._during == "train":
-            with torch._C._DisableTorchDispatch():
-                self._before[place] = _array(tensor).flatten()
-
-    def _damage(
-        self, fault: _Fault, output: str, buffer: str, tensor: Tensor, before: Array | None
-    ) -> None:
-        damage, values = fault.corruption.damage, _array(tensor)
-        if tensor.dtype == torch.bfloat16:  # It is the upper half of a float32.
-            damage = replace(damage, bits=[16 + bit // 2 for bit in damage.bits])
-        if before is None or (before.size, before.dtype) != (values.size, values.dtype):
-            before = np.zeros(values.size, values.dtype)
-        drawn = damage.draw(fault.rng, values, before)
-        if drawn is None:
-            return
-        wrong = torch.from_numpy(drawn[0]).reshape(tensor.shape).to(tensor.dtype)
-        if _array(wrong).tobytes() == values.tobytes():
-            return
-        self._faults.remove(fault)
-        self._fired.add(fault.record)
-        self._emit(
-            step=self._step,
-            id=fault.corruption.id,
-            output=output,
-            during=self._during,
-            buffer=buffer,
-            op=damage.op,
-            bits=drawn[1],
+    def _draw(self, corruption: Corruption, new: _Round) -> _Fault:
+        """Draws the piece of work, then its result. With nothing to go by it takes the first."""
+        rng, fault = self._rng(corruption, new.step, "work"), _Fault(corruption)
+        earlier = (
+            [fits for each in past.results if (fits := [b for b in each if b.fits(corruption)])]
+            for past in self._past[new.during]
         )
-        tensor.data.copy_(wrong)
+        shortest = min(filter(None, earlier), key=len, default=[])
+        at_rest = corruption.when == "at_rest"
+        options = [
+            [
+                (skip, choice, buffer)
+                for choice, buffer in enumerate(buffers)
+                if not at_rest or buffer.last_read_at or buffer.state_index is not None
+            ]
+            for skip, buffers in enumerate(shortest)
+        ]
+        if not (options := list(filter(None, options))):
+            return fault
+        results = options[int(rng.random() * len(options))]
+        fault.skip, fault.choice, buffer = results[rng.integers(len(results))]
+        if at_rest and buffer.state_index is not None:  # It has rested since the last update.
+            output, tensor = self._state()[buffer.state_index]
+            strike = _Strike(corruption.id, new.step, new.during, output, "", 0, output)
+            fault.waiting = int(rng.integers(buffer.written_at)), memory.Place(tensor), strike
+        elif at_rest:
+            fault.delay = int(rng.integers(buffer.last_read_at - buffer.written_at + 1))
+        return fault
 
+    def _concerns(self, work: Work) -> bool:
+        """Keys take time, so they are worked out only where they can matter."""
+        return bool(self._round.faults or self._round.observed or work.operator in self._repeating)
 
-def _array(tensor: Tensor) -> Array:
-    """Of a copy: lending memory to NumPy leaves a mark on it, which a faulty chip would not."""
-    wide = torch.float32 if tensor.dtype == torch.bfloat16 else tensor.dtype
-    return np.ascontiguousarray(tensor.detach().to("cpu", wide, copy=True).numpy())
+    def _before(self, work: Work) -> Callable[[list[Tensor]], None]:
+        if not self._concerns(work):
+            return lambda written: None
+        now, key, names = self._round, work.key(), set[str]()
+        if not work.hidden and ("any", key) not in now.seen:
+            names.add("any")
+            now.time += 1
+            self._strike_resting()
+            for tensor in work.reads:
+                if buffer := now.live.get(memory.storage_of(tensor)):
+                    buffer.last_read_at = now.time
+        return partial(self._after, work, key, names)
+
+    def _after(self, work: Work, key: str, names: set[str], written: list[Tensor]) -> None:
+        now = self._round
+        for strike in sorted(self._repeating.get(work.operator, ())):
+            if strike.key == key and strike.position < len(written):
+                self._damage(strike, written[strike.position :])
+        if work.hidden or not (now.faults or now.observed):
+            return
+        now.time += "any" in names
+        buffers, state = [], self._state_places()
+        for index, tensor in enumerate(written):
+            storage = memory.storage_of(tensor)
+            state_index, output = state.get(storage, (None, work.output))
+            fresh = names | {output} if output and (output, key) not in now.seen else names
+            if fresh:
+                label = output or "nonlinearity"
+                buffers.append(_Buffer(work.operator, fresh, label, index, state_index, now.time))
+            if "any" in names:
+                now.live[storage] = buffers[-1]
+        now.seen.update((name, key) for each in buffers for name in each.names)
+        now.seen.update((name, key) for name in names)
+        if buffers:
+            now.results.append(buffers)
+            self._offer(key, buffers, written, computed="any" in names)
+        if "any" in names:
+            self._strike_resting()
+
+    def _offer(
+        self, key: str, buffers: list[_Buffer], written: list[Tensor], computed: bool
+    ) -> None:
+        now, stale = self._round, {}
+        for each in self._corruptions.values():
+            if each.damage.op == "stale" and (fits := [b for b in buffers if b.fits(each)]):
+                values = now.values[each.id]
+                last = [p.values[each.id] for p in self._past["train"] if p.step == now.step - 1]
+                stale[each.id] = last[0][len(values) :][:1] if last else []
+                values.append(memory.read(written[fits[0].position]).ravel())
+        for fault in list(now.faults):
+            corruption = fault.corruption
+            fits = [each for each in buffers if each.fits(corruption)]
+            if not fits or fault.waiting:
+                continue
+            fault.skip -= 1
+            if fault.skip >= 0:
+                continue
+            last_choice = max(
+                0, len(fits) - (corruption.peers if corruption.output == "sent" else 1)
+            )
+            buffer = fits[min(fault.choice, last_choice)]
+            where = buffer.operator, key, buffer.position, buffer.output
+            strike = _Strike(corruption.id, now.step, now.during, *where)
+            for before in stale.get(corruption.id, ()):
+                self._stale[strike] = before
+            if corruption.when == "at_rest" and computed:
+                fault.waiting = now.time + fault.delay, memory.Place(written[buffer.position]), strike
+            else:
+                self._fire(fault, strike, written[buffer.position :])
+
+    def _strike_resting(self) -> None:
+        for fault in list(self._round.faults):
+            if fault.waiting and fault.waiting[0] <= self._round.time:
+                _, place, strike = fault.waiting
+                fault.waiting, fault.skip, fault.delay = None, 0, 1  # if this fails, take the next
+                if (tensor := place.find()) is not None:
+                    self._fire(fault, strike, [tensor])
+
+    def _fire(self, fault: _Fault, strike: _Strike, tensors: Sequence[Tensor]) -> None:
+        if self._damage(strike, tensors, first=True):
+            self._round.faults.remove(fault)
+            self._remember(strike)
+
+    def _remember(self, strike: _Strike) -> None:
+        corruption = self._corruptions.get(strike.id)
+        if corruption and corruption.on_recompute != "correct":
+            self._repeating[strike.operator].add(strike)
+
+    def _damage(self, strike: _Strike, tensors: Sequence[Tensor], first: bool = False) -> bool:
+        """Damages the first tensor, or one for each of `peers`. Tells whether a bit changed."""
+        corruption, record = self._corruptions[strike.id], json.dumps(strike)
+        again = self._fired[record] * (corruption.on_recompute == "different")
+        drawn_bits = None
+        for tensor in tensors[: corruption.peers if corruption.output == "sent" else 1]:
+            damage, values = corruption.damage, memory.read(tensor)
+            if tensor.dtype == torch.bfloat16:
+                damage = replace(damage, bits=[16 + bit // 2 for bit in damage.bits])
+            before = self._stale.get(strike)
+            if before is None or (before.size, before.dtype) != (values.size, values.dtype):
+                before = np.zeros(values.size, values.dtype)
+            drawn = damage.draw(self._rng(corruption, strike.step, again), values, before)
+            if drawn and memory.write(tensor, drawn[0]):
+                drawn_bits = drawn[1]
+        if drawn_bits is None:
+            return False
+        self._fired.add(record)
+        if first:
+            self._fired.add(json.dumps(strike[:3]))
+        now = self._round
+        fields: dict[str, Any] = {"step": now.step, "during": now.during, "id": strike.id}
+        self._emit(
+            **fields, output=strike.output, buffer=strike.operator, op=damage.op, bits=drawn_bits
+        )
+        return True
+
+    def _rng(self, corruption: Corruption, step: int, purpose: object) -> np.random.Generator:
+        """The chip is not in the seed, so the chips of a host go wrong alike."""
+        where = () if corruption.damage.pick == "fixed" else (self._host, step)
+        return np.random.default_rng(seeded(self._seed, corruption.id, where, purpose))
+
+    def _state(self) -> list[tuple[str, Tensor]]:
+        if not self.optimizer:
+            return []
+        weights = [group["params"] for group in self.optimizer.param_groups]
+        moments = [list(each.values()) for each in self.optimizer.state.values()]
+        return [
+            *(("weights", each) for each in memory.tensors_in(weights)),
+            *(("optimizer_state", each) for each in memory.tensors_in(moments) if each.dim()),
+        ]
+
+    def _state_places(self) -> dict[StorageWeakRef, tuple[int, str]]:
+        """An optimizer makes its state as it first steps, and a resume may replace it."""
+        sizes = sum(map(len, self.optimizer.state.values())) if self.optimizer else 0
+        if (self._round.step, sizes) != self._state_as_of:
+            self._state_as_of = self._round.step, sizes
+            listed = enumerate(self._state())
+            self._state_at = {memory.storage_of(t): (i, output) for i, (output, t) in listed}
+        return self._state_at

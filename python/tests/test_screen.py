@@ -15,11 +15,27 @@ from torch.utils.checkpoint import checkpoint, create_selective_checkpoint_conte
 from replayaudit.torch import folds, fusing
 from replayaudit.torch.screen import Level, Screen, mode, products
 from standin import llama
-from standin.torch_injector import computed
 
 aten = torch.ops.aten
 DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
 DTYPES = [torch.bfloat16, torch.float32]
+
+
+def computed(func, result):
+    """The floating-point values that this operator worked out."""
+    if (
+        getattr(func, "namespace", "") != "aten"
+        or func.is_view
+        or func is aten._unsafe_view.default
+    ):
+        return []
+    if "empty" in func.__name__ or torch.Tag.inplace_view in func.tags:
+        return []
+    outs = result if isinstance(result, tuple | list) else [result]
+    plain = (
+        out for out in outs if type(out) in (torch.Tensor, torch.nn.Parameter) and not out.is_meta
+    )
+    return [out for out in plain if out.is_floating_point() and out.numel()]
 
 
 @pytest.fixture(autouse=True)

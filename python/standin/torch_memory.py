@@ -1,0 +1,85 @@
+"""A tensor's memory, reached as a hardware fault reaches it: by address, leaving no trace.
+
+No operator runs on the tensor, its version stays, and nothing here keeps it alive.
+"""
+
+import ctypes
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor
+from torch.multiprocessing.reductions import StorageWeakRef
+
+from replayaudit.job import Array
+
+_NUMBERS = {torch.float16: "f2", torch.float32: "f4", torch.float64: "f8"}
+_NUMBERS |= {torch.int8: "i1", torch.int32: "i4", torch.int64: "i8"}
+
+
+def tensors_in(value: Any) -> list[Tensor]:
+    """This chip's part of each tensor in nested lists, if it has values."""
+    if isinstance(value, list | tuple):
+        return [tensor for item in value for tensor in tensors_in(item)]
+    value = getattr(value, "_local_tensor", value)
+    plain = type(value) in (Tensor, torch.nn.Parameter) and value.layout == torch.strided
+    return [value] if plain and not value.is_meta and value.numel() else []
+
+
+def storage_of(tensor: Tensor) -> StorageWeakRef:
+    return StorageWeakRef(tensor.untyped_storage())
+
+
+def bits(tensor: Tensor) -> Array:
+    """The tensor's elements as unsigned integers: on a CPU its own memory, elsewhere a copy."""
+    size = tensor.element_size()
+    if not tensor.is_cpu:
+        with torch._C._DisableTorchDispatch():
+            copy = tensor.detach().cpu()
+        return bits(copy).copy()
+    if not tensor.untyped_storage().nbytes():  # FSDP2 has freed it
+        return np.zeros(0, "u1")
+    shape, strides = tensor.shape, [stride * size for stride in tensor.stride()]
+    span = size + sum((length - 1) * stride for length, stride in zip(shape, strides, strict=True))
+    memory = (ctypes.c_char * span).from_address(tensor.const_data_ptr())
+    return np.ndarray(shape, f"u{min(size, 8)}", memory, strides=strides)  # type: ignore[arg-type]
+
+
+def read(tensor: Tensor) -> Array:
+    """A copy of its values. NumPy has no bfloat16, which is the upper half of a float32."""
+    words: Array = np.array(bits(tensor), order="C", ndmin=1)
+    if tensor.dtype == torch.bfloat16:
+        return (words.astype("u4") << 16).view("f4")
+    return words.view(_NUMBERS.get(tensor.dtype, words.dtype))
+
+
+def write(tensor: Tensor, values: Array) -> bool:
+    """Stores what `read` gave, changed. Tells whether any bit differs."""
+    words, memory = values.view(f"u{values.itemsize}"), bits(tensor)
+    if tensor.dtype == torch.bfloat16:
+        words = (words >> 16).astype("u2")
+    words = words.reshape(memory.shape)
+    differs = words != memory
+    np.copyto(memory, words, where=differs)
+    if not tensor.is_cpu:
+        with torch._C._DisableTorchDispatch():
+            tensor.data.copy_(torch.from_numpy(memory).view(tensor.dtype))
+    return bool(differs.any())
+
+
+class Place:
+    """Where a tensor lies. It does not keep that memory from being freed."""
+
+    def __init__(self, tensor: Tensor) -> None:
+        self._storage, self._size = storage_of(tensor), tensor.untyped_storage().nbytes()
+        self._dtype = tensor.dtype
+        self._layout = tensor.storage_offset(), tensor.shape, tensor.stride()
+
+    def find(self) -> Tensor | None:
+        """Another tensor over the same memory, unless that has been freed."""
+        storage = torch.UntypedStorage._new_with_weak_ptr(self._storage.cdata)
+        if storage is None or storage.nbytes() < self._size:
+            return None
+        with torch._C._DisableTorchDispatch():
+            alias = torch.empty(0, dtype=self._dtype, device=storage.device)
+            return alias.set_(storage, *self._layout)
