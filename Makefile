@@ -99,18 +99,21 @@ plot: all
 chaos: all
 	go test -tags chaos -run Chaos -count 1 -timeout 3h -v ./internal/drill $(CHAOS)
 
-# The floating-point self-check; see docs/screen.md. Add ARGS='--device cuda' for a GPU.
-.PHONY: screen-flips screen-quiet screen-overhead
-screen-flips: all .venv/.torch
-	.venv/bin/python bench/screen/flips.py --dtype bfloat16 $(ARGS)
-	.venv/bin/python bench/screen/flips.py --dtype float32 $(ARGS)
+# The PyTorch audit's benchmarks; see docs/screen.md. Each takes ARGS=--help.
+.PHONY: screen-flips screen-quiet python-time pytorch-overhead
+screen-flips: torch
+	.venv/bin/python bench/screen/flips.py $(ARGS)
 
-screen-quiet: all .venv/.torch
+screen-quiet: torch
 	.venv/bin/python bench/screen/quiet.py $(ARGS)
 
-screen-overhead: all .venv/.torch
-	.venv/bin/python bench/screen/overhead.py --width 2048 $(ARGS)
-	.venv/bin/python bench/screen/overhead.py --width 8192 --rounds 2 --levels $(ARGS)
+python-time: torch
+	.venv/bin/python bench/screen/python_time.py $(ARGS)
+
+# It needs about 100 GB, and on 32 cores up to 10 minutes for each of four jobs.
+# For less: make pytorch-overhead ARGS='--width 1024'
+pytorch-overhead: torch
+	.venv/bin/python bench/screen/overhead.py $(ARGS)
 
 # The judge under seeded faults. A failure prints the command that replays it.
 SCHEDULES ?= 100000
@@ -174,10 +177,3 @@ scale: all
 	for name in ceiling capacity storm flood flood-and-dying-leaders fifty-runs million-in-one forty-days eighty-days; do \
 		.venv/bin/replayaudit drill scenarios/$$name.toml --out out/$$name || exit; \
 	done
-
-# What the whole audit costs a PyTorch job; see docs/pytorch.md. About 15 minutes on 3 cores.
-# At width 8,192 each rank needs about 25 GB.
-RANKS ?= 3
-.PHONY: pytorch-overhead
-pytorch-overhead: torch
-	.venv/bin/python -m torch.distributed.run --standalone --local-addr 127.0.0.1 --nproc-per-node $(RANKS) bench/pytorch.py $(ARGS)

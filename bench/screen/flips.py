@@ -1,123 +1,227 @@
-"""The share of single bit flips that the screen and sdcguard catch, on the same faults.
+"""The share of single bit flips that the audit, and sdcguard, catch in the step they happen in.
 
-Each trial draws a run of an operator (a product, in every other trial), one element of its output
-and one bit, all uniformly. Only flips that change a bit of the gradient count.
+A trial draws an operator call of the gradient or the update, one element of its result and one
+bit, all uniformly. Half strike as the value is written, and half at rest. Only flips that change a
+bit of the gradient or the state count. Caught means an alarm before the next step's update.
+
+The job has one rank, so no replica helps. Each trial is a fork of it, taken between two steps.
 """
 
-import random
+import json
+import multiprocessing
+import os
+import re
+import signal
 from collections import Counter, defaultdict
+from contextlib import contextmanager, nullcontext
+from itertools import product
 
-import torch
-from job import Guarded, Job, Screened, arguments
-from torch.utils._python_dispatch import TorchDispatchMode
+import torch.distributed as dist
+import xxhash
+from job import MODELS, Job, alone, arguments, record
 
-from replayaudit.torch.screen import DEFAULT_LEVEL
-from standin.torch_injector import computed
+from replayaudit.torch import SetupError, StoppedError
+from standin.torch_injector import TorchInjector
+from standin.torch_memory import bits, tensors_in
+from standin.torch_work import PRODUCTS
 
-WORDS = {2: torch.int16, 4: torch.int32}
-TRIALS_PER_STEP = 50
-
-
-def bits(tensor):
-    return tensor.view(WORDS[tensor.element_size()])
-
-
-def same(one, other):
-    alike = (one.shape, one.dtype) == (other.shape, other.dtype)
-    return alike and torch.equal(bits(one), bits(other))
-
-
-class Record(TorchDispatchMode):
-    def __init__(self):
-        super().__init__()
-        self.outputs = []
-
-    def __torch_dispatch__(self, func, types, args=(), kwargs=None):
-        result = func(*args, **(kwargs or {}))
-        self.outputs += [(func, out.clone()) for out in computed(func, result)]
-        return result
+PLAIN_STEPS, WARM_STEPS, TRIALS_PER_STEP, PATIENCE_S = 20, 3, 100, 300
+#: By the operator that wrote the value. Whatever is struck during the update is "update".
+KINDS = {
+    "products": "|".join(PRODUCTS) + "|grouped_mm_fallback.*",
+    "attention": "scaled_dot_product.*",
+    "compiled kernels": "compiled",
+    "weights, optimizer state": "weights|optimizer_state",
+    "softmax, loss": ".*softmax.*|nll.*",
+    "embedding, routing": "embedding.*|index.*|topk|scatter.*|histc",
+    "silu": "silu.*",
+    "norm statistics": "sum|mean|pow|rsqrt|div",
+    "mul, add": "mul|add",
+    "casts, copies, other": ".*",
+}
+#: Few calls are products or attention, so they get trials of their own. "all" leaves those out.
+DRAWS = [None] * 6 + ["products", "attention"]
 
 
-class Flip(TorchDispatchMode):
-    """Knows its target by its right value, so a detector's own operators cannot move the fault."""
+class Trials:
+    """The faultless job. In a fork, `trial` is set and the same loop goes on with one flip."""
 
-    def __init__(self, outputs, target, element, bit):
-        super().__init__()
-        self.func, self.right = outputs[target]
-        self.twins = sum(f is self.func and same(out, self.right) for f, out in outputs[:target])
-        self.place = tuple(map(int, torch.unravel_index(torch.tensor(element), self.right.shape)))
-        self.mask = 1 << bit if bit < 8 * self.right.element_size() - 1 else -1 << bit
+    def __init__(self, options, job, folder):
+        self.options, self.job, self.folder = options, job, folder
+        self.injector = TorchInjector(None, "c", emit=self.struck, optimizer=job.optimizer)
+        self.trial, self.digests, self.updating, self.results = None, [], False, []
 
-    def __torch_dispatch__(self, func, types, args=(), kwargs=None):
-        result = func(*args, **(kwargs or {}))
-        for out in computed(func, result) if func is self.func and self.twins >= 0 else ():
-            if same(out, self.right):
-                self.twins -= 1
-                if self.twins == -1:
-                    bits(out)[self.place] ^= self.mask
-        return result
+    def run(self, detector):
+        """`detector` gives the steps, the gradient function, and a context for each step."""
+        self.plan(step=1, name="start", during="replay")  # so that compiled kernels are reached
+        batches = range(0, self.options.trials, TRIALS_PER_STEP)
+        steps, gradient, watching = detector(self, WARM_STEPS + len(batches) + 1)
+        for step in (done + 1 for done in steps):
+            if not self.trial:
+                first = (step - 1 - WARM_STEPS) * TRIALS_PER_STEP
+                self.digests = []
+                self.fork(
+                    step, range(self.options.trials)[first:][: TRIALS_PER_STEP * (first >= 0)]
+                )
+            with watching(step):
+                gradient(self.job.batch(PLAIN_STEPS + step))
+                if self.trial and step > self.trial["step"]:
+                    self.end("missed")
+                self.updating = True
+                self.job.optimizer.step()
+                self.digests.append(self.digest())
+                self.updating = False
+                self.job.optimizer.zero_grad()
+            if not self.trial:
+                self.collect()
+
+    def gradient(self, tokens):
+        self.job.gradient(tokens)
+        if not self.digests:
+            self.digests.append(self.digest())
+
+    def digest(self):
+        weights = list(self.job.model.parameters())
+        moments = [list(each.values()) for each in self.job.optimizer.state.values()]
+        held = tensors_in([weights, moments, [each.grad for each in weights]])
+        return [xxhash.xxh3_64_intdigest(bits(each).ravel("K").data) for each in held]
+
+    def plan(self, step, name, **keys):
+        path = self.folder / f"{name}.plan"
+        corruption = {"id": f"{name}", "chips": ["c"], "steps": [step], **keys}
+        path.write_text(json.dumps({"seed": self.options.seed, "corruptions": [corruption]}))
+        self.injector.follow(path)
+
+    def fork(self, step, numbers):
+        running = set()
+        for number in numbers:
+            if len(running) == self.options.processes:
+                running.discard(os.wait()[0])
+            if child := os.fork():
+                running.add(child)
+                continue
+            signal.alarm(PATIENCE_S)
+            leave_gloo()
+            when, drawn = ("written", "at_rest")[number % 2], DRAWS[number // 2 % len(DRAWS)]
+            self.trial = {"step": step, "when": when, "uniform": not drawn, "kind": None}
+            self.plan(step, number, when=when, buffer=KINDS.get(drawn))
+            return
+        for child in running:
+            os.waitpid(child, 0)
+        self.plan(step + 1, "next")  # so that the injector learns what this step holds
+
+    def struck(self, buffer, **_):
+        kind = next(kind for kind, names in KINDS.items() if re.fullmatch(names, buffer))
+        self.trial["kind"] = "update" if self.updating else kind
+
+    def alarm(self):
+        assert self.trial, "an alarm without a fault"
+        self.digests += [self.digest()] * self.updating
+        self.end("caught")
+
+    def end(self, outcome):
+        result = {**self.trial, "outcome": outcome, "digests": self.digests}
+        (self.folder / f"{os.getpid()}.result").write_text(json.dumps(result))
+        os._exit(0)
+
+    def collect(self):
+        for path in self.folder.glob("*.result"):
+            result = json.loads(path.read_text())
+            result["harmful"] = any(each not in self.digests for each in result.pop("digests"))
+            self.results.append(result)
+            path.unlink()
 
 
-def family(func):
-    name = func.overloadpacket.__name__
-    for word, kind in (
-        ("attention", "attention"),
-        ("softmax", "softmax, loss"),
-        ("nll", "softmax, loss"),
-        ("embedding", "embedding"),
-        ("silu", "silu"),
-    ):
-        if word in name:
-            return kind
-    if name in ("mm", "bmm", "addmm"):
-        return "products"
-    if name in ("sum", "mean", "pow", "rsqrt", "div"):
-        return "norm statistics"
-    return "mul, add" if name in ("mul", "add") else "casts, copies, other"
+def leave_gloo():
+    """Its threads do not survive a fork. With one rank, a collective is at most a copy."""
+    dist.all_reduce = dist.broadcast = dist.barrier = lambda *_, **__: None
+    dist.all_gather = lambda everyone, mine, *_, **__: everyone[0].copy_(mine)
+    dist.gather = lambda mine, everyone, *_, **__: everyone[0].copy_(mine)
+    dist.scatter = lambda mine, everyone, *_, **__: mine.copy_(everyone[0])
 
 
-def main():
-    parser = arguments(__doc__, width=256, layers=2, rows=2, length=128)
-    parser.add_argument("--trials", type=int, default=3000)
-    parser.add_argument("--level", default=DEFAULT_LEVEL)
-    options = parser.parse_args()
-    job, rng = Job(options), random.Random(options.seed)
-    detectors = {"screen": Screened(options.level), "sdcguard": Guarded()}
-    for step in range(100):
-        job.load(step)
-        job.step()
-    rows = defaultdict(Counter)
-    for trial in range(options.trials):
-        if trial % TRIALS_PER_STEP == 0:
-            job.load(100 + trial)
-            job.step()
-            with Record() as record:
-                job.gradient()
-            right = [weight.grad for weight in job.model.parameters()]
-            assert not any(detector(job.gradient) for detector in detectors.values()), "false alarm"
-        product = trial % 2 == 0
-        kinds = [family(func) for func, _ in record.outputs]
-        target = rng.choice([i for i, kind in enumerate(kinds) if (kind == "products") == product])
-        out = record.outputs[target][1]
-        width = 8 * out.element_size()
-        element, bit = rng.randrange(out.numel()), rng.randrange(width)
-        caught = Counter(flips=1)
-        for name, detector in detectors.items():
-            with Flip(record.outputs, target, element, bit) as flip:
-                caught[name] = int(detector(job.gradient))
-            assert flip.twins == -1, f"the flip did not land under {name}"
-            if all(map(same, right, (weight.grad for weight in job.model.parameters()))):
-                break
+def audit(trials, count):
+    def observer(kind, _fields):
+        if kind == "alarm":
+            trials.alarm()
+
+    made = trials.job.audit(trials.folder, observer=observer, beneath=trials.injector.working)
+    return made.steps(count), made.gradient(trials.gradient), nullcontext
+
+
+def sdcguard(trials, count):
+    """At its own defaults, but in every step."""
+    from sdcguard import SDCGuard
+
+    guard = SDCGuard(every=1)
+
+    @contextmanager
+    def watching(step):
+        with trials.injector.working(step), guard.on_step(step):
+            yield
+        if guard.log.events:
+            trials.alarm()
+
+    return range(count), trials.gradient, watching
+
+
+def measure(options, model, mode, detector):
+    with alone() as folder:
+        job = Job(options, model)
+        for step in range(PLAIN_STEPS):
+            job.gradient(job.batch(step))
+            job.update()
+        if mode == "compiled":
+            job.compile()
+        trials = Trials(options, job, folder)
+        try:
+            trials.run(DETECTORS[detector])
+        except Exception as error:
+            if not trials.trial:
+                raise
+            if isinstance(error, SetupError | StoppedError):
+                trials.alarm()
+            trials.end(f"crashed with {error!r:.100}")
+    report(options, f"{model}, {mode}, {detector}", trials.results)
+
+
+def report(options, title, results):
+    counts, left_out = defaultdict(Counter), Counter({"no answer": options.trials - len(results)})
+    for result in results:
+        if result["outcome"].startswith("crashed"):
+            left_out[result["outcome"]] += 1
+        elif not result["harmful"]:
+            left_out["changed nothing" if result["kind"] else "never struck"] += 1
         else:
-            group = "products" if product else "elsewhere"
-            rows["all", group].update(caught)
-            rows["operator", kinds[target]].update(caught)
-            rows[f"{group}, {width}-bit values", f"bit {bit:02}"].update(caught)
-    print("| | | harmful flips | screen | sdcguard |\n|---|---|---|---|---|")
-    for (table, row), counts in sorted(rows.items(), key=lambda r: ("bit" in r[0][0], r[0])):
-        shares = " | ".join(f"{counts[name] / counts['flips']:.1%}" for name in detectors)
-        print(f"| {table} | {row} | {counts['flips']} | {shares} |")
+            rows = [result["kind"], *["all"] * result["uniform"]]
+            for row, column in product(rows, (result["when"], "both")):
+                counts[row][f"{column} flips"] += 1
+                counts[row][f"{column} caught"] += result["outcome"] == "caught"
+    print(f"\n{title}. Of {options.trials} trials, left out: {dict(+left_out)}\n")
+    print("| caught (of flips) | written | at rest | both |\n|---|---|---|---|")
+    for row in filter(counts.get, ["all", *KINDS, "update"]):
+        pairs = [
+            (counts[row][f"{when} caught"], counts[row][f"{when} flips"])
+            for when in ("written", "at_rest", "both")
+        ]
+        cells = [f"{caught / flips:.1%} ({flips})" if flips else "" for caught, flips in pairs]
+        print(f"| {row} | {' | '.join(cells)} |", flush=True)
+    record(options, job=title, counts=counts, left_out=+left_out)
 
+
+DETECTORS = {"audit": audit, "sdcguard": sdcguard}
 
 if __name__ == "__main__":
-    main()
+    parser = arguments(__doc__, width=512, rows=2, length=64)
+    parser.add_argument("--models", nargs="+", default=MODELS, choices=MODELS)
+    parser.add_argument("--detectors", nargs="+", default=[*DETECTORS], choices=DETECTORS)
+    parser.add_argument("--trials", type=int, default=1000, help="for each table")
+    parser.add_argument("--processes", type=int, default=os.cpu_count())
+    options = parser.parse_args()
+    for case in product(options.models, options.modes, options.detectors):
+        if case[1:] != ("compiled", "sdcguard"):  # its dispatch mode turns the compiler off
+            process = multiprocessing.get_context("spawn").Process(
+                target=measure, args=(options, *case)
+            )
+            process.start()
+            process.join()

@@ -1,104 +1,93 @@
-"""The job that every measurement of the screen trains, and the detectors that watch it."""
+"""The job that every benchmark here trains. They use the audit through its public API alone."""
 
 import argparse
-from collections.abc import Callable
+import json
+import logging
+import os
+import subprocess
+import tempfile
+import warnings
+from contextlib import contextmanager
+from pathlib import Path
 
 import torch
+import torch.distributed as dist
 
-from replayaudit.torch.screen import Screen
-from standin import llama
+from replayaudit.evidence_pb2 import Chip
+from replayaudit.torch import Audit
+from standin import llama, llama_float8
 
-#: Runs some work under a detector, and says whether it raised an alarm.
-Detector = Callable[[Callable[[], object]], bool]
+MODELS, MODES = ["dense", "moe", "float8"], ["eager", "compiled"]
+
+os.environ.setdefault("GLOO_SOCKET_IFNAME", "lo")
+os.environ.setdefault("TORCHINDUCTOR_COMPILE_THREADS", "1")
+logging.getLogger("replayaudit").setLevel(logging.ERROR)
+warnings.filterwarnings("ignore", module="torch._dynamo")
 
 
-def arguments(
-    about: str, width: int, layers: int, rows: int, length: int
-) -> argparse.ArgumentParser:
+def arguments(about, width, rows, length):
     parser = argparse.ArgumentParser(description=about)
-    parser.add_argument("--device", default="cpu")
-    parser.add_argument("--dtype", default="bfloat16", choices=["bfloat16", "float32"])
     parser.add_argument("--width", type=int, default=width)
-    parser.add_argument("--layers", type=int, default=layers)
-    parser.add_argument("--rows", type=int, default=rows)
+    parser.add_argument("--layers", type=int, default=2)
+    parser.add_argument("--rows", type=int, default=rows, help="sequences in a micro-batch")
     parser.add_argument("--length", type=int, default=length)
-    parser.add_argument("--threads", type=int, default=1)
+    parser.add_argument("--dtype", default="bfloat16", choices=["bfloat16", "float32"])
+    parser.add_argument("--modes", nargs="+", default=MODES, choices=MODES)
+    parser.add_argument("--level", help="of the self-check; the shipped one by default")
     parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--checkpointing", action="store_true", help="activation checkpointing")
+    parser.add_argument("--out", type=Path, help="also append the results to this file, as JSON")
     return parser
 
 
+def record(options, **results):
+    if options.out:
+        described = subprocess.run(["git", "describe", "--always"], capture_output=True, text=True)
+        settings = {name: value for name, value in vars(options).items() if name != "out"}
+        line = {"commit": described.stdout.strip(), "settings": settings, **results}
+        with options.out.open("a") as file:
+            print(json.dumps(line), file=file)
+
+
 class Job:
-    def __init__(self, options: argparse.Namespace) -> None:
+    def __init__(self, options, model="dense", wrap=lambda model: model):
         self.options = options
-        torch.set_num_threads(options.threads)
-        torch.backends.cuda.matmul.allow_bf16_reduced_precision_reduction = False
-        deterministic(True)
-        with torch.device(options.device):
-            dtype = getattr(torch, options.dtype)
-            self.model = llama.model(options.width, options.layers, dtype, options.seed).train()
-        if options.checkpointing:
-            self.model.gradient_checkpointing_enable()
-        self.optimizer = torch.optim.AdamW(self.model.parameters(), lr=0.25 / options.width)
-        self.load(0)
-        on_gpu = options.device != "cpu"
-        chip = torch.cuda.get_device_name() if on_gpu else f"{options.threads} CPU threads"
-        print(
-            f"Llama of width {options.width}, {options.layers} layers, {options.dtype}, "
-            f"{options.rows} x {options.length} tokens, {chip}, PyTorch {torch.__version__}",
-            flush=True,
-        )
+        torch.use_deterministic_algorithms(True)
+        dtype, experts = getattr(torch, options.dtype), llama.EXPERTS * (model == "moe")
+        whole = llama.model(options.width, options.layers, dtype, options.seed, experts).train()
+        self.layers = whole.model.layers
+        if model == "float8":
+            llama_float8.convert(self.layers)
+        self.model = wrap(whole)
+        self.optimizer = torch.optim.AdamW(self.model.parameters(), 0.25 / options.width)
 
-    def load(self, step: int) -> None:
-        options = self.options
-        tokens = llama.batch(step, 0, options.rows, options.length, options.seed)
-        self.tokens = tokens.to(options.device)
+    def compile(self):
+        for layer in self.layers:
+            layer.compile(dynamic=False)
 
-    def gradient(self) -> None:
-        self.model.zero_grad()
-        self.loss = self.model(self.tokens, labels=self.tokens).loss
-        self.loss.backward()
+    def batch(self, step, index=0):
+        return llama.batch(step, index, self.options.rows, self.options.length, self.options.seed)
 
-    def step(self) -> None:
-        self.gradient()
+    def gradient(self, *batches):
+        for tokens in batches:
+            self.model(tokens, labels=tokens).loss.backward()
+
+    def update(self):
         self.optimizer.step()
+        self.optimizer.zero_grad()
+
+    def audit(self, folder, **keys):
+        """Each rank stands for a host. Only checkpoint 0 is written."""
+        host = f"h{dist.get_rank()}"
+        keys |= {"screen": self.options.level} if self.options.level else {}
+        keys |= {"chip": Chip(host=host, name=host, serial=host), "spool": folder / host}
+        keys |= {"run": "bench", "folder": folder / "run", "checkpoint_every": 10**9}
+        return Audit(self.model, self.optimizer, **keys)
 
 
-def deterministic(on: bool) -> None:
-    torch.use_deterministic_algorithms(on)
-    torch.utils.deterministic.fill_uninitialized_memory = False
-
-
-def unwatched(work: Callable[[], object]) -> bool:
-    work()
-    return False
-
-
-class Screened:
-    def __init__(self, level: str) -> None:
-        self.screen = Screen(level)
-
-    def __call__(self, work: Callable[[], object]) -> bool:
-        with self.screen:
-            work()
-        self.report = self.screen.finish()
-        return bool(self.report.findings)
-
-
-class Guarded:
-    """sdcguard at its own defaults, on every step. Given a model, it takes its faster path."""
-
-    def __init__(self, model: torch.nn.Module | None = None) -> None:
-        from sdcguard import SDCGuard
-
-        self.guard = SDCGuard(every=1)
-        self.steps = 0
-        if model is not None:
-            self.guard.protect(model)
-
-    def __call__(self, work: Callable[[], object]) -> bool:
-        self.guard.log.events.clear()
-        self.steps += 1
-        with self.guard.on_step(self.steps):
-            work()
-        return bool(self.guard.log.events)
+@contextmanager
+def alone():
+    """Makes this process a job of one rank on one core, and gives it a folder."""
+    torch.set_num_threads(1)
+    dist.init_process_group("gloo", store=dist.HashStore(), rank=0, world_size=1)
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
+        yield Path(folder)

@@ -1,89 +1,62 @@
-"""Time added to the forward and backward pass by each level, by sdcguard, and by determinism.
+"""What the whole audit adds to a Llama's step by the clock, and to its peak memory.
 
-The update is left out, which can only overstate the share. Contenders take turns, and each is
-compared with the unwatched passes of its own round, so drift in the machine's speed falls on all.
+Two ranks each have half of the cores. At width 8,192 the two jobs need about 100 GB together.
 """
 
-import copy
-import statistics
-import time
-from collections import Counter
+import os
+from itertools import product
+from statistics import mean
 
-import torch
-from job import Guarded, Job, Screened, arguments, deterministic, unwatched
+import turns
+from job import arguments, record
 
-from replayaudit.torch.screen import LEVELS, Screen
+from replayaudit.sampling import MAX_WINDOW_STEPS
 
-parser = arguments(__doc__, width=2048, layers=1, rows=2, length=1024)
-parser.add_argument("--rounds", type=int, default=5)
-parser.add_argument("--passes", type=int, default=1, help="timed together, for levels that sample")
-parser.add_argument("--levels", nargs="*", default=list(LEVELS), help="full is always measured")
-options = parser.parse_args()
-on_cpu = options.device == "cpu"
-# One thread's processor time is its time, less what the machine's other work took from it.
-clock = time.process_time if on_cpu and options.threads == 1 else time.perf_counter
-spent = Counter()
+#: A short step for the audit's own start, then a whole one, which compiles.
+WARM_STEPS = 2
 
 
-class Stopwatch(Screen):
-    """On a shared CPU whole passes vary by more than the checks cost, so time the checks too."""
+def measure(options, parallel, mode):
+    with turns.jobs(options, parallel, mode, [WARM_STEPS + options.rounds + 1]) as (plain, audited):
+        rounds = []
+        for number in range(WARM_STEPS + options.rounds):
+            rounds.append((plain(), audited()))
+            times = [f"{step.wall_s:.2f} s" for step in rounds[-1]]
+            print(f"  step {number + 1}: {times[0]}, audited {times[1]}", flush=True)
+        sampled = audited(), audited()  # A sample's work may spill into the next step.
+    bases, ordinary = zip(*rounds[WARM_STEPS:], strict=True)
+    assert not any(step.replayed for step in ordinary), "an ordinary step held a sample"
+    base_s, ordinary_s = (mean(step.wall_s for step in steps) for steps in (bases, ordinary))
+    sample_steps = max(0, sum(step.wall_s - ordinary_s for step in sampled)) / base_s
+    added = [
+        step.wall_s / base.wall_s - 1 + sample_steps / MAX_WINDOW_STEPS
+        for base, step in rounds[WARM_STEPS:]
+    ]
+    tokens = options.rows * options.length * options.micro_batches
+    gflops = 6 * tokens * bases[0].parameters / base_s / 1e9
+    peak, *peaks = (max(step.peak_bytes for step in each) for each in (bases, ordinary, sampled))
+    results = {
+        "baseline": f"{base_s:.2f} s, {gflops:.0f} GFLOP/s a rank, {peak / 1e9:.1f} GB",
+        "time added, samples included": f"{mean(added):+.2%}",
+        "in each round": " ".join(f"{share:+.2%}" for share in added),
+        "a sample": f"{sample_steps:.2f} steps, once in {MAX_WINDOW_STEPS}",
+        "it was replayed by another rank": any(step.replayed for step in sampled),
+        "peak memory added": f"{peaks[0] / peak - 1:+.1%}",
+        "in a sampled step": f"{peaks[1] / peak - 1:+.1%}",
+    }
+    for name, value in results.items():
+        print(f"  {name}: {value}", flush=True)
+    record(options, job=f"{parallel}, {mode}", **results)
 
-    def _check(self, kind, *args):
-        start = clock()
-        wrong = super()._check(kind, *args)
-        spent[kind] += clock() - start
-        return wrong
 
-
-def racing(work):
-    deterministic(False)
-    work()
-    deterministic(True)
-
-
-def timed(detector, job):
-    if not on_cpu:
-        torch.cuda.synchronize()
-    start = clock()
-    for _ in range(options.passes):
-        assert not detector(job.gradient), "false alarm"
-        job.loss.item()
-    return (clock() - start) / options.passes
-
-
-job, full = Job(options), Screened("full")
-full.screen = Stopwatch("full")
-guarded = copy.copy(job)
-guarded.model = copy.deepcopy(job.model)
-contenders = {"unwatched": (unwatched, job), "unwatched, any kernels": (racing, job)}
-contenders |= {f"screen, {level}": (Screened(level), job) for level in options.levels}
-contenders["screen, full"] = full, job
-contenders["sdcguard, every step"] = Guarded(guarded.model), guarded
-for detector, its_job in [(full, job)] * 2 + ([] if on_cpu else list(contenders.values())):
-    detector(its_job.gradient)  # Kernels are compiled here.
-spent.clear()
-
-times = {name: [] for name in contenders}
-coverage = {name: [] for name in contenders}
-for _ in range(options.rounds):
-    for name, (detector, its_job) in contenders.items():
-        times[name].append(timed(detector, its_job))
-        if isinstance(detector, Screened):
-            coverage[name].append(detector.report.coverage)
-
-print("| | seconds | added | range | coverage | tolerance |\n|---|---|---|---|---|---|")
-for name, (detector, _) in contenders.items():
-    added = [own / base - 1 for own, base in zip(times[name], times["unwatched"], strict=True)]
-    seen = " | "
-    if coverage[name]:
-        seen = f"{statistics.mean(coverage[name]):.1%} | {detector.report.tolerance:.2g}"
-    print(
-        f"| {name} | {statistics.median(times[name]):.4f} | {statistics.median(added):+.1%} "
-        f"| {min(added):+.1%} to {max(added):+.1%} | {seen} |"
-    )
-if on_cpu:
-    rest = sum(times["screen, full"]) * options.passes - spent.total()
-    print("Time inside the checks, against the rest of the same passes, weighted by each level:")
-    for name, level in LEVELS.items():
-        cost = sum(seconds * getattr(level, kind) for kind, seconds in spent.items())
-        print(f"  {name}: {cost / rest:+.1%}")
+if __name__ == "__main__":
+    parser = arguments(__doc__, width=8192, rows=4, length=1024)
+    turns.add_arguments(parser)
+    parser.add_argument("--parallel", nargs="+", default=["ddp", "fsdp"], choices=["ddp", "fsdp"])
+    parser.add_argument("--threads", type=int, default=len(os.sched_getaffinity(0)) // turns.RANKS)
+    parser.add_argument("--rounds", type=int, default=1)
+    parser.set_defaults(pin=True)
+    options = parser.parse_args()
+    for parallel, mode in product(options.parallel, options.modes):
+        print(f"{parallel}, {mode}, width {options.width}, {options.threads} cores a rank")
+        measure(options, parallel, mode)

@@ -1,18 +1,46 @@
-"""Trains without faults, update included, and counts the screen's alarms."""
+"""Trains without faults, and counts the audit's alarms. Several jobs share the steps."""
 
+import multiprocessing
+import os
 import sys
+from itertools import product
 
-from job import Job, Screened, arguments
+from job import MODELS, Job, alone, arguments, record
 
-parser = arguments(__doc__, width=128, layers=1, rows=2, length=64)
-parser.add_argument("--steps", type=int, default=10_000)
-options = parser.parse_args()
-job, screened, alarms = Job(options), Screened("full"), 0
-for step in range(1, options.steps + 1):
-    job.load(step)
-    alarm = screened(job.step)
-    alarms += alarm
-    if alarm or step in (1, options.steps) or step % 1000 == 0:
-        print(f"step {step}, loss {job.loss.item():.2f}: {screened.report.describe()}", flush=True)
-print(f"{alarms} alarms in {options.steps} steps; unchecked: {screened.report.unchecked}")
-sys.exit(alarms > 0)
+
+def train(options, seed, model, mode, steps):
+    options.seed += seed
+    alarms = []
+
+    def observer(kind, fields):
+        if kind == "alarm":
+            alarms.append(fields)
+
+    with alone() as folder:
+        job = Job(options, model)
+        if mode == "compiled":
+            job.compile()
+        audit = job.audit(folder, observer=observer, on_error="continue")
+        gradient = audit.gradient(job.gradient)
+        for done in audit.steps(steps):
+            gradient(job.batch(done))
+            job.update()
+    print(f"{model}, {mode}, seed {options.seed}: {steps} steps, alarms: {alarms}", flush=True)
+    return len(alarms)
+
+
+if __name__ == "__main__":
+    parser = arguments(__doc__, width=512, rows=2, length=64)
+    parser.add_argument("--models", nargs="+", default=MODELS, choices=MODELS)
+    parser.add_argument("--steps", type=int, default=10_000, help="in all")
+    parser.add_argument("--seeds", type=int, default=2, help="jobs for each model and mode")
+    parser.add_argument("--processes", type=int, default=os.cpu_count())
+    options = parser.parse_args()
+    jobs = list(product(range(options.seeds), options.models, options.modes))
+    steps = -(-options.steps // len(jobs))
+    spawn = multiprocessing.get_context("spawn")
+    with spawn.Pool(min(options.processes, len(jobs)), maxtasksperchild=1) as pool:
+        alarms = sum(pool.starmap(train, [(options, *each, steps) for each in jobs], chunksize=1))
+    print(f"{alarms} alarms in {steps * len(jobs)} sound steps")
+    record(options, alarms=alarms, steps=steps * len(jobs))
+    sys.exit(alarms > 0)

@@ -23,10 +23,12 @@ from torch.multiprocessing.reductions import StorageWeakRef
 from replayaudit.job import Array
 from standin import torch_memory as memory
 from standin.plan import Corruption, Fired, load_plan, seeded
-from standin.torch_work import Work, listening, reach_compiled_kernels
+from standin.torch_work import Work, is_listening, listening, reach_compiled_kernels
 
 #: What a step holds shows only once it has run, so draws rest on this many steps before it.
 STEPS_OBSERVED = 2
+#: How many of these a step has depends on its checkpoints, so a fault takes the first.
+_IRREGULAR = ("tally", "checkpoint")
 
 
 @dataclass(slots=True)
@@ -177,6 +179,8 @@ class TorchInjector:
     def _draw(self, corruption: Corruption, new: _Round) -> _Fault:
         """Draws the piece of work, then its result. With nothing to go by it takes the first."""
         rng, fault = self._rng(corruption, new.step, "work"), _Fault(corruption)
+        if corruption.output in _IRREGULAR:
+            return fault
         earlier = (
             [fits for each in past.results if (fits := [b for b in each if b.fits(corruption)])]
             for past in self._past[new.during]
@@ -240,8 +244,9 @@ class TorchInjector:
                 now.live[storage] = buffers[-1]
         now.seen.update((name, key) for each in buffers for name in each.names)
         now.seen.update((name, key) for name in names)
-        if buffers:
+        if buffers and is_listening():  # What comes between steps is no guide to the next.
             now.results.append(buffers)
+        if buffers:
             self._offer(key, buffers, written, computed="any" in names)
         if "any" in names:
             self._strike_resting()
@@ -273,7 +278,11 @@ class TorchInjector:
             for before in stale.get(corruption.id, ()):
                 self._stale[strike] = before
             if corruption.when == "at_rest" and computed:
-                fault.waiting = now.time + fault.delay, memory.Place(written[buffer.position]), strike
+                fault.waiting = (
+                    now.time + fault.delay,
+                    memory.Place(written[buffer.position]),
+                    strike,
+                )
             else:
                 self._fire(fault, strike, written[buffer.position :])
 

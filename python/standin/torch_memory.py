@@ -50,7 +50,7 @@ def read(tensor: Tensor) -> Array:
     words: Array = np.array(bits(tensor), order="C", ndmin=1)
     if tensor.dtype == torch.bfloat16:
         return (words.astype("u4") << 16).view("f4")
-    return words.view(_NUMBERS.get(tensor.dtype, words.dtype))
+    return words.view(_NUMBERS[tensor.dtype]) if tensor.dtype in _NUMBERS else words
 
 
 def write(tensor: Tensor, values: Array) -> bool:

@@ -63,6 +63,10 @@ def listening(listener: Listener) -> Iterator[None]:
         _listener = outer
 
 
+def is_listening() -> bool:
+    return _listener is not None
+
+
 class LocalMode(TorchDispatchMode):
     """Sees the operators that run on this chip's own tensors, and leaves torch.compile on."""
 

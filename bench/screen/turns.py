@@ -1,0 +1,108 @@
+"""Times whole steps of an audited and an unaudited job, which take turns on the same cores.
+
+Each job has processes of its own, so that nothing the audit installs touches the baseline, and
+each one's peak memory can be read. Linux only.
+"""
+
+import multiprocessing
+import os
+import re
+import tempfile
+import time
+from contextlib import ExitStack, contextmanager, nullcontext
+from pathlib import Path
+from typing import NamedTuple
+
+import torch
+import torch.distributed as dist
+from job import Job
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+from torch.nn.parallel import DistributedDataParallel
+
+from replayaudit.sampling import Sample, Sampling
+
+RANKS = 2
+
+
+class Step(NamedTuple):
+    wall_s: float
+    cpu_s: float
+    peak_bytes: int
+    replayed: bool  #: work was done for another chip
+    parameters: int
+
+
+def add_arguments(parser):
+    parser.add_argument("--micro-batches", type=int, default=1)
+    parser.add_argument("--fill", action="store_true", help="the audited job fills new memory")
+
+
+@contextmanager
+def jobs(options, parallel, mode, sampled_steps=()):
+    """Gives two functions, which each run one step: of the unaudited job, and of the audited."""
+    with ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
+        spawn, pipes = multiprocessing.get_context("spawn"), {False: [], True: []}
+        for audited in pipes:
+            for rank in range(RANKS):
+                mine, theirs = spawn.Pipe()
+                args = options, parallel, mode, sampled_steps, folder, audited, rank, theirs
+                process = spawn.Process(target=train, args=args)
+                process.start()
+                theirs.close()
+                stack.callback(process.join)
+                stack.callback(process.kill)
+                pipes[audited].append(mine)
+        for pipe in pipes[False] + pipes[True]:
+            pipe.recv()
+
+        def step(pipes):
+            for pipe in pipes:
+                pipe.send("go")
+            return Step(*map(max, zip(*[pipe.recv() for pipe in pipes], strict=True)))
+
+        yield (lambda: step(pipes[False])), (lambda: step(pipes[True]))
+
+
+def train(options, parallel, mode, sampled_steps, folder, audited, rank, pipe):
+    cores = sorted(os.sched_getaffinity(0))
+    if options.pin:
+        os.sched_setaffinity(0, cores[rank * options.threads :][: options.threads])
+    torch.set_num_threads(options.threads)
+    torch.utils.deterministic.fill_uninitialized_memory = audited and options.fill
+    store = dist.FileStore(f"{folder}/store-{audited}", RANKS)
+    dist.init_process_group("gloo", store=store, rank=rank, world_size=RANKS)
+    job = Job(options, wrap=DistributedDataParallel if parallel == "ddp" else shard)
+    if mode == "compiled":
+        job.compile()
+    steps, gradient, labels = iter(range(10**9)), job.gradient, set()
+    if audited:
+        # A sample comes once in a window, at a secret step. Here it comes when it is asked for.
+        Sampling.at = lambda _, step: Sample([0], step) if step in sampled_steps else None
+        audit = job.audit(folder, beneath=lambda _, during: nullcontext(labels.add(during)))
+        steps, gradient = audit.steps(10**9), audit.gradient(gradient)
+    parameters = sum(weight.numel() for weight in job.model.parameters())
+    done = next(steps)
+    pipe.send("ready")
+    while pipe.recv():
+        indices = range(rank * options.micro_batches, (rank + 1) * options.micro_batches)
+        batches = [job.batch(done, index) for index in indices]
+        if done == 0:  # The audit tries the first step several times, so that one is short.
+            batches = [tokens[:1, :32].clone() for tokens in batches]
+        labels.clear()
+        Path("/proc/self/clear_refs").write_text("5")  # forgets the peak so far
+        start_s, start_cpu_s = time.perf_counter(), time.process_time()
+        gradient(*batches)
+        job.update()
+        done = next(steps)
+        spent = time.perf_counter() - start_s, time.process_time() - start_cpu_s
+        peak_kb = int(re.search(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[1])
+        pipe.send(Step(*spent, peak_kb << 10, "replay" in labels, parameters))
+
+
+def shard(model):
+    mesh = init_device_mesh("cpu", (RANKS,))
+    for module in (*model.model.layers, model):
+        fully_shard(module, mesh=mesh)
+    return model
