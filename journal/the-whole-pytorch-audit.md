@@ -9,7 +9,7 @@ A first round of work brought it to about 6.5% on 4,096 tokens (we estimated 8% 
 ## Measuring it
 
 Two steps that do the same work differed by up to 13% on our shared machine, and one takes a minute. So
-`bench/pytorch.py` gives two figures. One is whole steps by the clock, taking turns. The other puts a stopwatch
+The benchmark, as it was at 8223030, gives two figures. One is whole steps by the clock, taking turns. The other puts a stopwatch
 beneath the audit, and sets the time outside the job's own operators against the time inside them, in the same
 step. It leaves the exchange out of the step, which counts against us. It cannot see what the audit does to the
 job's caches, nor a wait for the slowest rank; the first figure can.

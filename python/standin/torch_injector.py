@@ -68,8 +68,11 @@ class _Fault:
     skip: int = 0  #: pieces of work of its kind to let by
     choice: int = 0  #: which of that work's fitting results
     delay: int = 1  #: at rest: the time from the write to the strike
-    #: At rest, once its buffer is known: when to strike, where, and the record of it.
-    waiting: tuple[int, memory.Place, _Strike] | None = None
+    # The rest is for a fault at rest, once its buffer has been written.
+    strike: _Strike | None = None
+    victim: _Buffer | None = None
+    place: memory.Place | None = None
+    moment: int = 0
 
 
 @dataclass(slots=True)
@@ -84,6 +87,9 @@ class _Round:
     seen: set[tuple[str, str]] = field(default_factory=set)  #: pairs of an output and a work's key
     results: list[list[_Buffer]] = field(default_factory=list)  #: of each distinct piece of work
     live: dict[StorageWeakRef, _Buffer] = field(default_factory=dict)
+    #: Products whose float32 sums are rounded out of sight. The buffer that then holds one is
+    #: known by its first bytes, when something reads it.
+    unrounded: dict[bytes, _Buffer] = field(default_factory=dict)
     values: dict[str, list[Array]] = field(default_factory=lambda: defaultdict(list))  #: for stale
 
 
@@ -201,8 +207,8 @@ class TorchInjector:
         fault.skip, fault.choice, buffer = results[rng.integers(len(results))]
         if at_rest and buffer.state_index is not None:  # It has rested since the last update.
             output, tensor = self._state()[buffer.state_index]
-            strike = _Strike(corruption.id, new.step, new.during, output, "", 0, output)
-            fault.waiting = int(rng.integers(buffer.written_at)), memory.Place(tensor), strike
+            fault.strike = _Strike(corruption.id, new.step, new.during, output, "", 0, output)
+            fault.moment, fault.place = int(rng.integers(buffer.written_at)), memory.Place(tensor)
         elif at_rest:
             fault.delay = int(rng.integers(buffer.last_read_at - buffer.written_at + 1))
         return fault
@@ -218,10 +224,9 @@ class TorchInjector:
         if not work.hidden and ("any", key) not in now.seen:
             names.add("any")
             now.time += 1
-            self._strike_resting()
             for tensor in work.reads:
-                if buffer := now.live.get(memory.storage_of(tensor)):
-                    buffer.last_read_at = now.time
+                self._note_read(tensor)
+            self._strike_resting()
         return partial(self._after, work, key, names)
 
     def _after(self, work: Work, key: str, names: set[str], written: list[Tensor]) -> None:
@@ -242,17 +247,19 @@ class TorchInjector:
                 buffers.append(_Buffer(work.operator, fresh, label, index, state_index, now.time))
             if "any" in names:
                 now.live[storage] = buffers[-1]
+                if rounding := work.rounding(tensor):
+                    now.unrounded[memory.first_bytes(tensor, rounding)] = buffers[-1]
         now.seen.update((name, key) for each in buffers for name in each.names)
         now.seen.update((name, key) for name in names)
         if buffers and is_listening():  # What comes between steps is no guide to the next.
             now.results.append(buffers)
         if buffers:
-            self._offer(key, buffers, written, computed="any" in names)
+            self._offer(work, key, buffers, written, computed="any" in names)
         if "any" in names:
             self._strike_resting()
 
     def _offer(
-        self, key: str, buffers: list[_Buffer], written: list[Tensor], computed: bool
+        self, work: Work, key: str, buffers: list[_Buffer], written: list[Tensor], computed: bool
     ) -> None:
         now, stale = self._round, {}
         for each in self._corruptions.values():
@@ -264,7 +271,7 @@ class TorchInjector:
         for fault in list(now.faults):
             corruption = fault.corruption
             fits = [each for each in buffers if each.fits(corruption)]
-            if not fits or fault.waiting:
+            if not fits or fault.strike:
                 continue
             fault.skip -= 1
             if fault.skip >= 0:
@@ -278,21 +285,29 @@ class TorchInjector:
             for before in stale.get(corruption.id, ()):
                 self._stale[strike] = before
             if corruption.when == "at_rest" and computed:
-                fault.waiting = (
-                    now.time + fault.delay,
-                    memory.Place(written[buffer.position]),
-                    strike,
-                )
+                tensor = written[buffer.position]
+                fault.strike, fault.victim, fault.moment = strike, buffer, now.time + fault.delay
+                fault.place = None if work.rounding(tensor) else memory.Place(tensor)
             else:
                 self._fire(fault, strike, written[buffer.position :])
 
+    def _note_read(self, tensor: Tensor) -> None:
+        now, storage = self._round, memory.storage_of(tensor)
+        if now.unrounded and (rounded := now.unrounded.pop(memory.first_bytes(tensor), None)):
+            now.live[storage] = rounded
+        if buffer := now.live.get(storage):
+            buffer.last_read_at = now.time
+            for fault in now.faults:
+                if fault.victim is buffer and not fault.place:
+                    fault.place = memory.Place(tensor)
+
     def _strike_resting(self) -> None:
         for fault in list(self._round.faults):
-            if fault.waiting and fault.waiting[0] <= self._round.time:
-                _, place, strike = fault.waiting
-                fault.waiting, fault.skip, fault.delay = None, 0, 1  # if this fails, take the next
-                if (tensor := place.find()) is not None:
-                    self._fire(fault, strike, [tensor])
+            if fault.strike and fault.place and fault.moment <= self._round.time:
+                if (tensor := fault.place.find()) is not None:
+                    self._fire(fault, fault.strike, [tensor])
+                fault.strike = fault.victim = fault.place = None  # if it failed, take the next
+                fault.delay = 1
 
     def _fire(self, fault: _Fault, strike: _Strike, tensors: Sequence[Tensor]) -> None:
         if self._damage(strike, tensors, first=True):

@@ -49,8 +49,20 @@ def read(tensor: Tensor) -> Array:
     """A copy of its values. NumPy has no bfloat16, which is the upper half of a float32."""
     words: Array = np.array(bits(tensor), order="C", ndmin=1)
     if tensor.dtype == torch.bfloat16:
-        return (words.astype("u4") << 16).view("f4")
+        return np.asarray(words.astype("u4") << 16).view("f4")
     return words.view(_NUMBERS[tensor.dtype]) if tensor.dtype in _NUMBERS else words
+
+
+def first_bytes(tensor: Tensor, rounded_to: torch.dtype | None = None) -> bytes:
+    """Of its first few elements in memory, as they are or as they would be in another type."""
+    words = bits(tensor)
+    by_stride = words.transpose(np.argsort(words.strides, kind="stable")[::-1])
+    first = by_stride.flat[:8]
+    if rounded_to is None:
+        return first.tobytes()
+    with torch._C._DisableTorchDispatch():
+        rounded = torch.from_numpy(first).view(tensor.dtype).to(rounded_to)
+    return bits(rounded).tobytes()
 
 
 def write(tensor: Tensor, values: Array) -> bool:

@@ -44,6 +44,14 @@ class Work:
             digest.update(np.ascontiguousarray(bits(tensor)).data)
         return digest.hexdigest()
 
+    def rounding(self, result: Tensor) -> torch.dtype | None:
+        """If `result` is the float32 sums of a narrower product, the type they are rounded to."""
+        operands = {each.dtype for each in self.reads[:2]}
+        if self.operator not in PRODUCTS or result.dtype != torch.float32:
+            return None
+        narrow = torch.float16 if torch.float16 in operands else torch.bfloat16
+        return None if torch.float32 in operands else narrow
+
 
 #: Is told of a piece of work before it runs. It returns what to call with the buffers written.
 Listener = Callable[[Work], Callable[[list[Tensor]], None]]
@@ -101,7 +109,8 @@ class _Operators(LocalMode):
         if not reads and torch.Tag.nondeterministic_seeded in func.tags:
             with torch._C._DisableTorchDispatch():
                 settings.append(xxhash.xxh3_64_intdigest(torch.get_rng_state().numpy().data))
-        done = _listener(Work(about.name, reads, settings, _output(about.name, args)))
+        output = _output(about.name, args)
+        done = _listener(Work(about.name, reads, settings, output))
         result = func(*args, **kwargs)
         written = tensors_in([given.get(name) for name in about.written] or result)
         done([] if about.collective else _values(written, about.name in PRODUCTS))

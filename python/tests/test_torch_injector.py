@@ -10,6 +10,7 @@ from ranks import on_ranks
 from torch.distributed import _functional_collectives as functional
 from torch.multiprocessing.reductions import StorageWeakRef
 
+from replayaudit.torch.check.products import multiply
 from standin import gloo, llama
 from standin.damage import OPS
 from standin.torch_buffers import FaultyMessages
@@ -131,6 +132,18 @@ def test_a_value_at_rest_changes_between_its_write_and_its_last_read(tmp_path):
         assert victim._version == 0
         assert victim.untyped_storage().resizable()  # which a NumPy view would end
     assert moments == {(True, True, True), (False, True, True), (False, False, True)}
+
+
+def test_a_product_that_is_rounded_out_of_sight_is_struck_where_it_rests(tmp_path):
+    injector, _ = faulty(tmp_path, output="activation", when="at_rest", steps=[2], bits=[12])
+    for step in (1, 2):
+        a, b = torch.randn(2, 128, 128, dtype=torch.bfloat16)
+        with injector.working(step):
+            result = multiply(torch.ops.aten.mm.default, (a, b), {}, wide=True).result
+            with torch._C._DisableTorchDispatch():
+                right = result * 2
+            read = result.t() * 2
+        assert (read.t() != right).sum() == step - 1
 
 
 def test_it_keeps_no_victim_alive(tmp_path):
