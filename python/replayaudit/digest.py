@@ -20,11 +20,6 @@ def digest(*items: bytes | str | int | Array) -> bytes:
     return state.digest()
 
 
-def begin_digest(size_bytes: int) -> xxhash.xxh3_128:
-    """For an item that comes in pieces: `update` with each, and `digest()` is that of the item."""
-    return xxhash.xxh3_128(size_bytes.to_bytes(8, "little"))
-
-
 def draw(*items: bytes | str | int) -> int:
     """A number below PRIME that looks random, and is the same wherever the items are."""
     return int.from_bytes(digest(*items), "little") % PRIME

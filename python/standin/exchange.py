@@ -96,7 +96,6 @@ class Exchange(ABC):
         self._shares: list[dict[int, slice]] = []
         self._hops: list[Hop] = []
         self._transfers: list[Transfer] = []
-        self._fingerprinted: list[int] = []
         self._step = 0
         self.reroute(Relays({}, {}))
 
@@ -158,16 +157,14 @@ class Exchange(ABC):
             received = {peer: buffers[message] for peer, message in receives.items()}
             if injector:
                 leaving = injector.messages("sent", sent, len(self._transfers), self._fan_outs)
-            # A hop checks its own inputs, so they need no fingerprint.
-            wanted = [p for p, (_, to) in receives.items() if not (summing and to == rank)]
-            wanted = wanted if self._audited else []
-            # The injector strikes whole messages, and must do so before they are read.
-            self._fingerprinted = [] if injector else wanted
-            taken = self._swap(_EXCHANGE_PHASE + self._step, leaving, received) or {}
-            self._fingerprinted = []
+            self._swap(_EXCHANGE_PHASE + self._step, leaving, received)
             if injector:
                 injector.messages("received", received, len(self._transfers), self._fan_ins)
-            fingerprints = {peer: taken.get(peer) or digest(received[peer]) for peer in wanted}
+            fingerprints = {
+                peer: digest(received[peer])
+                for peer, (_, destination) in receives.items()
+                if self._audited and not (summing and destination == rank)
+            }
             self._transfers.append(Transfer(sent, received, fingerprints))
 
     def _lay_out(self, gradient: Array) -> None:
@@ -185,13 +182,8 @@ class Exchange(ABC):
         return array
 
     @abstractmethod
-    def _swap(
-        self, phase: int, outgoing: dict[int, Array], incoming: dict[int, Array]
-    ) -> dict[int, bytes] | None:
-        """Sends and receives one message a peer, all at once.
-
-        It may return digests of those from the peers in `_fingerprinted`, if it gets them cheaply.
-        """
+    def _swap(self, phase: int, outgoing: dict[int, Array], incoming: dict[int, Array]) -> None:
+        """Sends and receives one message a peer, all at once."""
 
     @abstractmethod
     def _connect(self, peers: set[int]) -> None:
@@ -219,7 +211,6 @@ class Butterfly(Exchange):
             return [peer for team in teams_of(rank, self.size) for peer in team if peer != rank]
 
         self.close()
-        self._fingerprinted = []
         self.reroute(Relays({}, {}))
         self._links = links.connect(self._coordinator, self._run, self.rank, self.size, neighbours)
 
@@ -257,14 +248,11 @@ class Butterfly(Exchange):
         self._swap(phase, dict.fromkeys(reversed(led), values), {})
         return values
 
-    def _swap(
-        self, phase: int, outgoing: dict[int, Array], incoming: dict[int, Array]
-    ) -> dict[int, bytes]:
-        return self._links.swap(
+    def _swap(self, phase: int, outgoing: dict[int, Array], incoming: dict[int, Array]) -> None:
+        self._links.swap(
             phase,
             {peer: array.view(np.uint8).data for peer, array in outgoing.items()},
             {peer: array.view(np.uint8).data for peer, array in incoming.items()},
-            self._fingerprinted,
         )
 
     def _connect(self, peers: set[int]) -> None:

@@ -9,17 +9,15 @@ import socket
 import struct
 import sys
 import time
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from replayaudit import PeerLostError
 from replayaudit.board import dial
-from replayaudit.digest import begin_digest
 
 DEADLINE_S = 300.0
 #: How long to wait for all workers to turn up, such as a host that is being replaced.
 RENDEZVOUS_S = 3600.0
 HANDSHAKE_S = 30.0
-PIECE_BYTES = 1 << 18
 
 _HEADER = struct.Struct("<QQ")  # phase, size in bytes
 _RANK = struct.Struct("<I")
@@ -48,18 +46,9 @@ class Links:
         self._configure()
 
     def swap(
-        self,
-        phase: int,
-        outgoing: Mapping[int, memoryview],
-        incoming: Mapping[int, memoryview],
-        fingerprinted: Collection[int] = (),
-    ) -> dict[int, bytes]:
-        """Sends and receives one message a peer, all at once, so that big ones cannot deadlock.
-
-        Returns the digests of the messages from the `fingerprinted` peers. It takes them piece by
-        piece as they arrive, while each piece is in cache.
-        """
-        digests = {peer: begin_digest(len(incoming[peer])) for peer in fingerprinted}
+        self, phase: int, outgoing: Mapping[int, memoryview], incoming: Mapping[int, memoryview]
+    ) -> None:
+        """Sends and receives one message a peer, all at once, so that big ones cannot deadlock."""
         headers = {peer: bytearray(_HEADER.size) for peer in incoming}
         sending = {p: [memoryview(_HEADER.pack(phase, len(m))), m] for p, m in outgoing.items()}
         receiving = {p: [memoryview(headers[p]), m] for p, m in incoming.items()}
@@ -73,19 +62,15 @@ class Links:
                             del sending[peer]
                 for peer in readable:
                     rest = receiving[peer]
-                    # A piece that is to be fingerprinted must fit in cache.
-                    piece = rest[-1][:PIECE_BYTES] if peer in digests else rest[-1]
-                    if not (count := self._sockets[peer].recvmsg_into([*rest[:-1], piece])[0]):
+                    if not (count := self._sockets[peer].recvmsg_into(rest)[0]):
                         raise ConnectionResetError(f"rank {peer} hung up")
-                    if peer in digests:
-                        digests[peer].update(piece[: max(0, count - sum(map(len, rest[:-1])))])
                     if not _advance(rest, count):
                         del receiving[peer]
                     expected = _HEADER.pack(phase, len(incoming[peer]))
                     if len(rest) < 2 and headers[peer] != expected:
                         raise ConnectionError(f"rank {peer} is in another phase")
                 if not (sending or receiving):
-                    return {peer: each.digest() for peer, each in digests.items()}
+                    return
                 writable, readable = self._wait(sending, receiving)
         except OSError as error:
             raise PeerLostError(str(error)) from error
