@@ -17,6 +17,7 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [Are the files still there?](are-the-files-still-there.md) |
 | | [Evidence that comes late, or never](late-and-missing-evidence.md) |
 | | [From a verdict to a resumed run](the-operators-side.md) |
+| | [Who belongs to a run](who-belongs-to-a-run.md), revocation, and a forgotten `--resume` |
 | **Scale** | [Every claim, or a tally](every-claim-or-a-tally.md) |
 | | [Raising the load](raising-the-load.md) |
 | | [What a large job costs one worker](joining-a-large-job.md) |

@@ -108,10 +108,11 @@ func Call[Request, Response any](ctx context.Context, c *Client,
 				c.Prefer(r.node)
 				return r.response, r.err
 			case code == connect.CodeFailedPrecondition:
-				if exact := disambiguate(request, r.err); exact != nil {
-					return Call(ctx, c, method, exact)
+				exact, err := disambiguate(request, r.err)
+				if err != nil {
+					return nil, err
 				}
-				return nil, r.err
+				return Call(ctx, c, method, exact)
 			case code == connect.CodeResourceExhausted:
 				// All nodes lead to the same judge. To ask the others now would multiply its load.
 				c.Prefer((r.node + 1) % len(c.nodes))

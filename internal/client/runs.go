@@ -33,10 +33,10 @@ func RunIn(folder string, status func(*api.StatusRequest) (*api.StatusResponse, 
 
 // disambiguate takes the service's refusal of a name that several runs share. If this machine's view
 // of their folders leaves only one, it returns the request again with that run's full name.
-func disambiguate[Request any](request *Request, refusal error) *Request {
+func disambiguate[Request any](request *Request, refusal error) (*Request, error) {
 	var ambiguous *connect.Error
 	if !errors.As(refusal, &ambiguous) {
-		return nil
+		return nil, refusal
 	}
 	var namesakes []*api.Namesake
 	for _, detail := range ambiguous.Details() {
@@ -46,10 +46,12 @@ func disambiguate[Request any](request *Request, refusal error) *Request {
 		}
 	}
 	meant, _ := identity.Choose(namesakes, identity.Look)
-	if len(meant) != 1 {
-		return nil
+	if len(meant) == 0 {
+		return nil, refusal
+	} else if len(meant) > 1 {
+		return nil, identity.Ambiguous(meant)
 	}
 	exact := proto.Clone(any(request).(proto.Message)).ProtoReflect()
 	exact.Set(exact.Descriptor().Fields().ByName("run"), protoreflect.ValueOfString(identity.Exact(meant[0].Run)))
-	return any(exact.Interface()).(*Request)
+	return any(exact.Interface()).(*Request), nil
 }

@@ -9,7 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
+
+	"connectrpc.com/connect"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 )
@@ -42,8 +45,8 @@ func ReadLabel(folder string) (run string, err error) {
 type Sighting struct {
 	// Run is the run that the folder belongs to now.
 	Run string
-	// Deleted says that the folder is missing from storage that this machine can see.
-	Deleted bool
+	// Missing says that the folder's parent is here, and the folder is not.
+	Missing bool
 }
 
 // Look looks at a run's folder.
@@ -55,14 +58,8 @@ func Look(folder string) Sighting {
 		run, _ := ReadLabel(folder)
 		return Sighting{Run: run}
 	}
-	// An empty parent may be a mount point with nothing mounted on it.
-	parent, err := os.OpenFile(filepath.Dir(folder), os.O_RDONLY|syscall.O_DIRECTORY, 0)
-	if err != nil {
-		return Sighting{}
-	}
-	defer parent.Close()
-	_, err = parent.Readdirnames(1)
-	return Sighting{Deleted: err == nil}
+	_, err := os.Stat(filepath.Dir(folder))
+	return Sighting{Missing: err == nil}
 }
 
 // Choose returns those of the runs with one name that the name may mean, and those that have given
@@ -75,28 +72,53 @@ func Choose(namesakes []*api.Namesake, look func(folder string) Sighting) (meant
 	if len(pool) == 0 {
 		pool = namesakes
 	}
-	var deleted []*api.Namesake
-	present := false
+	var missing []*api.Namesake
+	seenIn := map[string]bool{} // the parents of the folders that are here
 	for _, n := range pool {
 		seen := look(n.Folder)
 		owner := n
 		if i := slices.IndexFunc(namesakes, func(other *api.Namesake) bool { return other.Run == seen.Run }); i >= 0 {
+			seenIn[filepath.Dir(n.Folder)] = true
 			// A job that is upgraded keeps its folder, and its old checkpoints count until it has new ones.
-			if present = true; HasID(n.Run) || namesakes[i].Confirmed {
+			if HasID(n.Run) || namesakes[i].Confirmed {
 				owner = namesakes[i]
 			}
 		}
 		if owner != n {
 			replaced = append(replaced, n)
 		}
-		if seen.Deleted {
-			deleted = append(deleted, n)
+		if seen.Missing {
+			missing = append(missing, n)
 		} else if !slices.Contains(meant, owner) {
 			meant = append(meant, owner)
 		}
 	}
-	if present {
-		return meant, append(replaced, deleted...)
+	// A missing folder may be on storage that is not mounted here, unless a namesake's is beside it.
+	for _, n := range missing {
+		if seenIn[filepath.Dir(n.Folder)] {
+			replaced = append(replaced, n)
+		} else {
+			meant = append(meant, n)
+		}
 	}
-	return append(meant, deleted...), replaced
+	return meant, replaced
+}
+
+// Ambiguous is the refusal of a name that may mean any of these runs. It carries them as details,
+// since the caller may see folders that the node cannot.
+func Ambiguous(runs []*api.Namesake) error {
+	const maxListed, maxDetails = 16, 256
+	var list strings.Builder
+	for _, n := range runs[:min(len(runs), maxListed)] {
+		fmt.Fprintf(&list, "\n  %s in %q", Exact(n.Run), n.Folder)
+	}
+	err := connect.NewError(connect.CodeFailedPrecondition,
+		fmt.Errorf("%d runs are named %q; give the full name or the folder of the one that you mean:%s", len(runs), Name(runs[0].Run), &list))
+	if len(runs) <= maxDetails { // A part of the list could make the wrong one look like the only one.
+		for _, n := range runs {
+			detail, _ := connect.NewErrorDetail(n) // It fails only on text that is not UTF-8.
+			err.AddDetail(detail)
+		}
+	}
+	return err
 }

@@ -32,6 +32,7 @@ type machines struct {
 	mu       sync.RWMutex
 	byName   map[string][]*api.Verdict // by host, by chip and by serial
 	repaired map[string]*api.Repair    // by verdict
+	hosts    map[string]bool           // those that have shown a credential in any run
 
 	// These cover the verdicts that no repair has answered. Readers keep the slices, so they are
 	// appended to or replaced, and never changed.
@@ -51,6 +52,17 @@ func (m *machines) add(v *api.Verdict) {
 		m.byName[name] = append(m.byName[name], v)
 	}
 	m.stand(v)
+}
+
+func (m *machines) addHosts(hosts []string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.hosts == nil {
+		m.hosts = map[string]bool{}
+	}
+	for _, host := range hosts {
+		m.hosts[host] = true
+	}
 }
 
 func (m *machines) stand(v *api.Verdict) {
@@ -125,7 +137,10 @@ func (m *machines) markRepaired(verdicts []*api.Verdict) []*api.Verdict {
 func (m *machines) record(machine, run string) *api.MachineResponse {
 	record := &api.MachineResponse{}
 	m.mu.RLock()
-	verdicts := slices.DeleteFunc(slices.Clone(m.byName[machine]), func(v *api.Verdict) bool { return run != "" && v.RunFullName != run })
+	verdicts := slices.DeleteFunc(slices.Clone(m.byName[machine]), func(v *api.Verdict) bool {
+		// A host's name means that host, whatever another has called one of its chips.
+		return run != "" && v.RunFullName != run || m.hosts[machine] && v.Host != machine
+	})
 	// Nodes read different runs' streams in different orders, but must give the same answer.
 	slices.SortStableFunc(verdicts, func(a, b *api.Verdict) int {
 		return cmp.Or(cmp.Compare(a.Run, b.Run), cmp.Compare(a.RunFullName, b.RunFullName))

@@ -60,6 +60,7 @@ func (m *members) init(s *server, run string) {
 		for _, host := range entry.Hosts {
 			m.hosts[host] = true
 		}
+		s.machines.addHosts(entry.Hosts)
 		m.release(&s.machines)
 	}
 }

@@ -2,23 +2,17 @@ package server
 
 import (
 	"cmp"
-	"fmt"
 	"path"
 	"slices"
 	"strings"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/identity"
 )
 
-const (
-	// Storage may hang, so a folder that takes longer counts as one that this node cannot see.
-	lookTimeout        = 300 * time.Millisecond
-	maxNamesakesListed = 16
-)
+// Storage may hang, so a folder that takes longer counts as one that this node cannot see.
+const lookTimeout = 300 * time.Millisecond
 
 // checkAsked takes NAME, NAME@ID, or NAME@ for a run that has no ID.
 func checkAsked(run string) error {
@@ -45,7 +39,7 @@ func (s *server) resolve(asked string) (*run, error) {
 	}
 	meant, _ := s.choose(runs)
 	if len(meant) > 1 {
-		return nil, errAmbiguous(asked, meant)
+		return nil, identity.Ambiguous(meant)
 	}
 	return s.findRun(meant[0].Run), nil
 }
@@ -92,23 +86,6 @@ func (r *run) describe() *api.Namesake {
 		}
 	}
 	return n
-}
-
-// errAmbiguous carries the runs too, since the caller may see folders that this node cannot.
-func errAmbiguous(name string, runs []*api.Namesake) error {
-	var list strings.Builder
-	for _, n := range runs[:min(len(runs), maxNamesakesListed)] {
-		fmt.Fprintf(&list, "\n  %s in %q", identity.Exact(n.Run), n.Folder)
-	}
-	err := connect.NewError(connect.CodeFailedPrecondition,
-		fmt.Errorf("%d runs are named %q; give the full name or the folder of the one that you mean:%s", len(runs), name, &list))
-	if len(runs) <= maxNamesakesListed {
-		for _, n := range runs {
-			detail, _ := connect.NewErrorDetail(n) // It fails only on text that is not UTF-8.
-			err.AddDetail(detail)
-		}
-	}
-	return err
 }
 
 // labels returns the shortest way to ask for each of some runs. It leaves out those whose folder was

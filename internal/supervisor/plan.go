@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -50,8 +51,7 @@ func ask[Request, Response any](ctx context.Context, c Config,
 	}
 }
 
-// findRun returns what to ask the service for. It is empty if the run has yet to begin, or must begin
-// again because its folder was deleted.
+// findRun returns what to ask the service for. It is empty if the service cannot know the run yet.
 func (c Config) findRun(ctx context.Context) (string, error) {
 	status := func(request *api.StatusRequest) (*api.StatusResponse, error) {
 		return ask(ctx, c, apiconnect.AuditClient.Status, request)
@@ -73,8 +73,8 @@ func (c Config) findRun(ctx context.Context) (string, error) {
 		return "", err
 	}
 	run, seen := named.Runs[0].FullName, identity.Look(named.Runs[0].Folder)
-	if begunAgain := identity.Name(seen.Run) == c.Run && seen.Run != run && run != identity.Exact(c.Run); begunAgain || seen.Deleted {
-		return "", nil
+	if identity.Name(seen.Run) == c.Run && run != identity.Exact(c.Run) {
+		return seen.Run, nil // The folder may have been begun again.
 	}
 	return run, nil
 }
@@ -151,7 +151,9 @@ func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if record.Named || slices.ContainsFunc(verdicts, func(v *api.Verdict) bool { return v.Host == host }) {
+		// Another host chooses what its own chips are called, so only this host's verdicts count.
+		stands := func(v *api.Verdict) bool { return v.Host == host && !v.Repaired }
+		if slices.ContainsFunc(record.Verdicts, stands) || slices.ContainsFunc(verdicts, func(v *api.Verdict) bool { return v.Host == host }) {
 			continue
 		}
 		if suspects[host] != nil {
@@ -175,8 +177,8 @@ func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
 	return good, nil
 }
 
-// resumePoint goes back to step 0 only if nothing was ever certified. Throwing away a run's work is
-// for a person to decide.
+// resumePoint goes back to step 0 only if nothing was ever certified, or the run's folder was deleted.
+// Throwing away a run's work is for a person to decide.
 func (c Config) resumePoint(ctx context.Context) (string, error) {
 	run, err := c.findRun(ctx)
 	if run == "" {
@@ -193,5 +195,9 @@ func (c Config) resumePoint(ctx context.Context) (string, error) {
 	if err != nil || lowest.Path == "" {
 		return "", err
 	}
-	return "", fmt.Errorf("there is nowhere to resume from: %s; see 'replayaudit checkpoints %s', --accept, and --folder if this is a new run", answer.Problem, c.Run)
+	if !lowest.Available && identity.Look(filepath.Dir(lowest.Path)).Missing {
+		c.Log.Warn("the run's folder has been deleted; beginning a new run", "folder", filepath.Dir(lowest.Path))
+		return "", nil
+	}
+	return "", fmt.Errorf("there is nowhere to resume from: %s; see 'replayaudit checkpoints %s', and --accept", answer.Problem, c.Run)
 }

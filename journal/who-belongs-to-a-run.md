@@ -1,0 +1,92 @@
+# Who belongs to a run
+
+## The problem
+
+At 8223030 a run was its name. An independent review showed three things that follow from that.
+
+- Two jobs with one name were merged. `resume` gave the other job's checkpoint, and a healthy job inherited a taint.
+- Any host's credential could write to any run. Two records removed every resume point of a 512-host run, one
+  suppressed a naming, and two outsiders named a chip and had their own path certified.
+- A job that was started again without `--resume` deleted the old training's best clean checkpoint.
+
+It also found that credentials could not be revoked, that the side channel sent its key with every request, and
+that `security.md` was wrong to say that nothing was unpickled.
+
+## Identity and membership
+
+| option | why not |
+|---|---|
+| The first to report owns the name, and lists its hosts | An outsider gets in first. The list grows with the job, and a spare needs a member to admit it |
+| An operator registers each run and its hosts | Ceremony for every job and spare, and a start would wait for the service |
+| A key pair in the folder, and signed records | Every member can read the private key anyway, so under TLS it gives no more than a token. It would put a cryptography library in every worker |
+| **The ID is a hash of a token that comes from a secret in the folder** | chosen |
+
+These were weighed, not built. Whoever can write to the run's folder can already delete its checkpoints, so the
+folder is the boundary that a job has anyway. The ID certifies itself: the service needs no state to check a member,
+only one SHA-256 for each call. A worker reads two small files when it starts, and a step costs nothing more.
+The full name `NAME@ID` took the place of the name in records and streams, so the judge did not have to learn of it,
+and old streams are simply runs without an ID.
+
+The hash covers the folder's path because people copy a folder to branch an experiment. It must not cover the
+spelling of the path, so `run.json` remembers the first one.
+
+## What a name means
+
+Keeping runs apart was the easy half. Three demands on `resume NAME` pull against each other: never give another
+job's checkpoint, work after the folder was deleted, and be beyond an outsider's reach.
+
+- *The newest run wins* serves the second, and hands the name to any outsider.
+- *The oldest wins* serves the third, and gives the second job the first one's checkpoint.
+- *Always refuse when there are two* serves the first, and lets one outsider break every script.
+
+So the folder decides: it says which run it belongs to now, and an outsider cannot write to it. A run that only one
+host stands behind can have no resume point, so it is no rival. What is left is refused. Two outsiders can still
+force that refusal, and a name cannot know of a job that has yet to report. Commands therefore take the folder, and the
+library asks by that.
+
+We first counted a missing folder as deleted whenever its parent existed. But `/data` exists on many machines, and a
+node would have given away the name of a job whose storage it had not mounted. The same guess in the supervisor
+would have restarted a healthy job at step 0. A missing folder now counts only beside a namesake's that is there, and for the
+supervisor only when the service has nothing usable either.
+
+## What we had overlooked
+
+Membership alone did not stop two outsiders from evicting a machine. In a run of their own they can relay a claim
+by any host, and the verdict went to the hooks, to `check`, and by its serial to every run's choice of witnesses. So the
+ledger now lists the hosts that have called as members, and a verdict leaves its run only if the accused is one. They
+are written once a second in batches, or at once with a claim, so that an alarm's own host is never late.
+
+## One member
+
+One host's word was enough for three things that are not on the safe side: that the job has one host (so a lone
+hearing closes a case), that it is not deterministic (so nobody is named), and that the attempt is 2^32-1 (so both
+last for ever, and the status follows it). Each now takes two hosts, in `judge/corroboration.go`. A lone host may speak
+of the very next attempt, since otherwise the first record of every attempt would have to be sent twice.
+
+We did not take away a lone alarm or taint. They let one member withdraw checkpoints, but to doubt them would
+risk a wrong `clean`. Revocation is the answer to a host that lies.
+
+## Revocation
+
+By serial number needs the certificate at hand, which a thief may be the only one to have. "Everything issued before
+now" rests on two clocks. So an entry bans a holder outright, except for one certificate that it names. Checking
+each request was not enough, since watches and raft's streams are single requests; nodes hang up too. A node that
+restarts without a majority cannot read the ledger, which is just when a stolen node's key could offer it a disk,
+so each keeps a copy.
+
+## The forgotten flag
+
+To refuse a start at step 0 in a used folder would be plainest, but the supervisor does that on purpose when nothing was
+certified, and a refusal is one more flag that scripts would always pass. So retention changed instead: it deletes a
+checkpoint only if its own lineage shares an attempt with it and has got as far. The job warns, and `resume` moves
+on to the new attempt, as after any rollback.
+
+## Pickles and the side channel
+
+The review listed `.metadata` and `all_gather_object`. There were two more: `dcp.save` exchanges its plans with
+object collectives, and `dcp.load` unpickles any entry that the metadata calls bytes, even into a tensor's place. So we
+drive PyTorch's planner and writer ourselves, and the list of allowed classes leaves that kind of entry out.
+
+TLS with a pre-shared key needs Python 3.13, and certificates would need a library, so the side channel has nonces, HKDF
+and an HMAC on each message. Its secret is not the run's `key`, since checksums and non-cryptographic digests
+of that cross the network.

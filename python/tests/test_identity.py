@@ -1,0 +1,82 @@
+"""A run is its name and its folder, and what it has confirmed outlives a forgotten flag."""
+
+import json
+import shutil
+
+import pytest
+
+from replayaudit import RunFolder
+from standin.local import train
+from standin.worker import FINISHED
+
+FLIP = {"id": "f", "chips": ["h2w0"], "output": "activation", "op": "flip", "bits": [0]}
+FLIP |= {"elements": 1, "pick": "random", "steps": [2], "during": ["train"]}
+FLIP |= {"on_recompute": "correct"}
+
+
+@pytest.fixture
+def job(service, tmp_path):
+    """Trains under a name of this test's own, and waits until the ledger has all of it."""
+
+    def run(folder, steps, faults=(), resume=None, **more):
+        config = {"id": run.name, "folder": str(tmp_path / folder), "hosts": 4, "steps": steps}
+        config |= {"workers_per_host": 1, "checkpoint_every": 2, **more}
+        assert train(config, tmp_path / "spools", faults, resume=resume).codes == {FINISHED}
+        service.catch_up(tmp_path / "spools")
+
+    run.name = tmp_path.name
+    return run
+
+
+def test_two_jobs_with_one_name_are_never_merged(service, job, tmp_path):
+    job("a", 4)
+    job("b", 8, model_seed=1)
+    refusal = service.command("resume", job.name)
+    assert (refusal.returncode, refusal.stdout) == (2, "")
+    for folder, step in ("a", 4), ("b", 8):
+        assert str(tmp_path / folder) in refusal.stderr
+        path = service.command("resume", tmp_path / folder).stdout.strip()
+        assert path == str(tmp_path / folder / f"attempt-1-step-{step}")
+
+
+def test_a_job_that_starts_afresh_inherits_nothing(service, job, tmp_path):
+    job("run", 8, [FLIP], on_named="continue")
+    assert service.named(job.name) == [("h2w0", 2)]
+    shutil.rmtree(tmp_path / "run")
+    job("run", 4)
+    assert service.grades(job.name) == {f"attempt-1-step-{step}": "clean" for step in (0, 2, 4)}
+    assert service.named(job.name) == []
+    listed = json.loads(service.command("status", "--json").stdout)["runs"]
+    assert [each["step"] for each in listed if each["run"].startswith(job.name)] == [4]
+
+
+@pytest.mark.parametrize("retention", ["honour_pin", "newest"])
+def test_a_forgotten_resume_flag_deletes_nothing(job, tmp_path, caplog, retention):
+    best, keep = tmp_path / "run" / "attempt-1-step-6", {"checkpoint_keep": 1}
+    job("run", 6, **keep, retention=retention)
+    assert "earlier training" not in caplog.text
+    job("run", 8, **keep, retention=retention)
+    assert str(best) in caplog.text
+    # With the service's word that attempt 2 has got further, retention has every excuse.
+    job("run", 14, resume=tmp_path / "run" / "attempt-2-step-8", **keep, retention=retention)
+    assert best.exists()
+    assert not (tmp_path / "run" / "attempt-2-step-2").exists()
+
+
+def test_a_rollback_keeps_what_it_has_not_caught_up_with(job, tmp_path):
+    job("run", 12)
+    job("run", 4, resume=tmp_path / "run" / "attempt-1-step-2")
+    job("run", 8, resume=tmp_path / "run" / "attempt-2-step-4", checkpoint_keep=1)
+    assert (tmp_path / "run" / "attempt-1-step-12").exists()
+    assert not (tmp_path / "run" / "attempt-1-step-2").exists()
+
+
+def test_a_copy_of_a_folder_is_another_run_and_a_link_to_it_is_not(tmp_path):
+    run, membership = RunFolder(tmp_path / "run").identify("name")
+    assert (tmp_path / "run" / "secret").stat().st_mode & 0o077 == 0
+    (tmp_path / "link").symlink_to("run")
+    assert RunFolder(tmp_path / "link").identify("name") == (run, membership)
+    shutil.copytree(tmp_path / "run", tmp_path / "copy")
+    other, others = RunFolder(tmp_path / "copy").identify("name")
+    assert other != run
+    assert others.token != membership.token
