@@ -63,7 +63,7 @@ hearing closes a case), that it is not deterministic (so nobody is named), and t
 last for ever, and the status follows it). Each now takes two hosts, in `judge/corroboration.go`. A lone host may speak
 of the very next attempt, since otherwise the first record of every attempt would have to be sent twice.
 
-We did not take away a lone alarm or taint. They let one member withdraw checkpoints, but to doubt them would
+An empty hearing, which no worker writes, is refused. We did not take away a lone alarm, taint or hearing that finds fault. They let one member withdraw checkpoints, but to doubt them would
 risk a wrong `clean`. Revocation is the answer to a host that lies.
 
 ## Revocation
@@ -79,7 +79,8 @@ so each keeps a copy.
 To refuse a start at step 0 in a used folder would be plainest, but the supervisor does that on purpose when nothing was
 certified, and a refusal is one more flag that scripts would always pass. So retention changed instead: it deletes a
 checkpoint only if its own lineage shares an attempt with it and has got as far. The job warns, and `resume` moves
-on to the new attempt, as after any rollback.
+on to the new attempt, as after any rollback. Looking for neighbours found one more: a job that comes back on one host,
+because `--nnodes` was forgotten, prunes blindly and can certify nothing, so it too deleted the last clean checkpoint.
 
 ## Pickles and the side channel
 

@@ -28,6 +28,7 @@ func TestMalformedRecordsAreRefused(t *testing.T) {
 		{"needs a fingerprint", claim, func(ev *pb.Evidence) { ev.GetClaim().Fingerprint = "" }},
 		{"unknown checks", claim, func(ev *pb.Evidence) { ev.GetClaim().Checks = 9 }},
 		{"about other work", hearing, func(ev *pb.Evidence) { ev.GetHearing().Claims[1].Work.Step++ }},
+		{"needs claims, links or suspects", hearing, func(ev *pb.Evidence) { ev.GetHearing().Claims = nil }},
 		{"at most 512 claims", hearing, func(ev *pb.Evidence) { ev.GetHearing().Claims = slices.Repeat(ev.GetHearing().Claims, 200) }},
 		{"needs a lineage", report, func(ev *pb.Evidence) { ev.GetReport().Lineage = nil }},
 		{"unknown grade", report, func(ev *pb.Evidence) { ev.GetReport().Lineage.Grade = 5 }},

@@ -100,6 +100,9 @@ func validateHearing(h *pb.Hearing) error {
 	if err := validateWork(h.Work); err != nil {
 		return err
 	}
+	if len(h.Claims)+len(h.Links)+len(h.Suspects) == 0 {
+		return errors.New("a hearing needs claims, links or suspects")
+	}
 	if len(h.Claims) > maxHearingClaims || len(h.Suspects) > maxHearingClaims || len(h.Note) > maxTextBytes {
 		return fmt.Errorf("a hearing may have at most %d claims, as many suspects, and a note of %d bytes", maxHearingClaims, maxTextBytes)
 	}

@@ -69,6 +69,10 @@ class RunFolder:
             return self.new_attempt(data_order)
         return attempt
 
+    def note_one_host(self, attempt: int) -> None:
+        """Records that an attempt runs on one host, so that nothing it writes can be certified."""
+        (self._attempts / f"{attempt}.one-host").touch()
+
     def data_order(self, attempt: int) -> str:
         return (self._attempts / str(attempt)).read_text()
 
@@ -135,10 +139,14 @@ class RunFolder:
         feedback only spares more. A pinned one may be lost before the feedback says so, so the two
         newest that are not tainted stay too. With no feedback at all the job is blind.
 
-        Even a blind job spares `unrelated_checkpoints`: its own can never stand in for them.
+        Even a blind job spares `unrelated_checkpoints`: its own can never stand in for them. For
+        the same reason a job on one host spares the untainted checkpoints of jobs that had more.
         """
         points = self.checkpoints()
         spared = {*points[-keep:], *self.unrelated_checkpoints(lineage)}
+        if self._had_one_host(lineage.attempt):
+            of_several = (p for p in points if not self._had_one_host(p[0]))
+            spared |= {p for p in of_several if not _is_tainted(self.checkpoint_path(*p))}
         if feedback is not None:
             untainted = [p for p in points if not _is_tainted(self.checkpoint_path(*p))]
             spared |= {*untainted[-2:], *(p for p in untainted if not self._outdated(p, feedback))}
@@ -171,6 +179,9 @@ class RunFolder:
             with contextlib.suppress(FileExistsError):
                 write_file(path, os.urandom(size_bytes), replace=False, mode=mode)
         return path.read_bytes()
+
+    def _had_one_host(self, attempt: int) -> bool:
+        return (self._attempts / f"{attempt}.one-host").exists()
 
     def _taken(self) -> list[int]:
         return [int(name) for name in os.listdir(self._attempts) if name.isdigit()]

@@ -110,6 +110,8 @@ def begin_attempt(crew: Crew) -> None:
         lineage.ancestors.append(Point(attempt=before, step=lineage.step))
         del lineage.ancestors[:-MAX_ANCESTORS]
     lineage.attempt = attempt
+    if crew.rank == 0 and crew.roster.host_count == 1:
+        crew.folder.note_one_host(attempt)
     if not before and crew.rank == 0 and (earlier := crew.folder.unrelated_checkpoints(lineage)):
         log.warning(
             "this job starts at step 0, though its folder has checkpoints of earlier training, up "

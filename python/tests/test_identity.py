@@ -71,6 +71,14 @@ def test_a_rollback_keeps_what_it_has_not_caught_up_with(job, tmp_path):
     assert not (tmp_path / "run" / "attempt-1-step-2").exists()
 
 
+def test_a_job_that_was_left_on_one_host_keeps_the_last_certified_checkpoint(job, tmp_path):
+    job("run", 4)
+    best, one_host = tmp_path / "run" / "attempt-1-step-4", {"hosts": 1, "workers_per_host": 4}
+    job("run", 10, resume=best, checkpoint_keep=1, **one_host)
+    assert best.exists()
+    assert not (tmp_path / "run" / "attempt-2-step-8").exists()
+
+
 def test_a_copy_of_a_folder_is_another_run_and_a_link_to_it_is_not(tmp_path):
     run, membership = RunFolder(tmp_path / "run").identify("name")
     assert (tmp_path / "run" / "secret").stat().st_mode & 0o077 == 0

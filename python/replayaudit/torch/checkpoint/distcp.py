@@ -82,7 +82,7 @@ def load(tensors: dict[str, Tensor], path: Path) -> None:
     """Fills the tensors from a checkpoint, without any collective."""
     with warnings.catch_warnings(action="ignore"):  # that it does without collectives, as asked
         detached = {name: tensor.detach() for name, tensor in tensors.items()}
-        dcp.load(detached, storage_reader=_Reader(path), no_dist=True)
+        dcp.load(detached, storage_reader=_Reader(path), no_dist=True)  # noqa: TID251
 
 
 def read_metadata(path: Path) -> Metadata:
