@@ -18,6 +18,8 @@ func init() {
 		Short: "Print the path of the newest clean checkpoint",
 		Long: `Print the path of the newest clean checkpoint whose files are intact, and nothing else.
 Explanations go to standard error. If this machine can see the files, it reads them once more.
+Of a checkpoint over 1 GiB it reads only the manifest: the ranks hash the rest as they load it, and
+mark it if it has rotted, so that it is passed over from then on.
 
 Exit codes:
   0  a path was printed

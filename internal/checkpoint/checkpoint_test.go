@@ -37,6 +37,9 @@ func TestDamageIsFound(t *testing.T) {
 		{"the run's folder deleted", "missing", func(c *pb.Checkpoint) error { return os.RemoveAll(filepath.Dir(c.Path)) }},
 		{"torn", "has 3 bytes", func(c *pb.Checkpoint) error { return os.Truncate(file(c), 3) }},
 		{"altered with its time put back", "has changed", func(c *pb.Checkpoint) error { fixture.Rot(t, c); return nil }},
+		{"marked by the job's ranks", "h1 found rot", func(c *pb.Checkpoint) error {
+			return os.WriteFile(filepath.Join(c.Path, checkpoint.Damaged), []byte("h1 found rot"), 0o666)
+		}},
 		{"made a link", "not a regular file", func(c *pb.Checkpoint) error {
 			return errors.Join(os.Rename(file(c), file(c)+"2"), os.Symlink(file(c)+"2", file(c)))
 		}},
@@ -56,6 +59,25 @@ func TestDamageIsFound(t *testing.T) {
 				t.Errorf("the monitor says %v, want %q", err, damage.want)
 			}
 		})
+	}
+}
+
+func TestOfALargeCheckpointOnlyTheManifestIsRead(t *testing.T) {
+	c := fixture.Checkpoint(t, t.TempDir(), 1)
+	shard := filepath.Join(c.Path, "shard")
+	c.Files[0].Name = "manifest.json"
+	c.Files = append(c.Files, &pb.File{Name: "shard", SizeBytes: checkpoint.MaxWatchedBytes, Digest: "not that of zeros"})
+	fixture.Must(t, os.Rename(filepath.Join(c.Path, "state"), filepath.Join(c.Path, "manifest.json")))
+	fixture.Must(t, errors.Join(os.WriteFile(shard, nil, 0o666), os.Truncate(shard, checkpoint.MaxWatchedBytes)))
+	fixture.Must(t, checkpoint.Verify(c))
+
+	fixture.Rot(t, c)
+	if err := checkpoint.Verify(c); err == nil || !strings.Contains(err.Error(), "manifest.json has changed") {
+		t.Errorf("with a rotten manifest: %v", err)
+	}
+	fixture.Must(t, os.Truncate(shard, 1))
+	if err := checkpoint.Verify(c); err == nil || !strings.Contains(err.Error(), "shard has 1 bytes") {
+		t.Errorf("with a torn shard: %v", err)
 	}
 }
 

@@ -16,6 +16,18 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
+const (
+	// MaxWatchedBytes is the largest checkpoint that one process hashes. Of a larger one it hashes only
+	// the manifest, and leaves the rest to the ranks that load it, who do that in parallel.
+	// python/replayaudit/checkpoint.py has the same limit.
+	MaxWatchedBytes = 1 << 30
+	// Damaged is the file that ranks leave in a checkpoint in which they found rot.
+	Damaged = "damaged.txt"
+
+	manifest       = "manifest.json"
+	maxReasonBytes = 300
+)
+
 // Visible reports whether this machine can see the folder that holds the run's checkpoints.
 // Only then does a missing checkpoint mean that it is gone.
 func Visible(c *pb.Checkpoint) bool {
@@ -26,7 +38,7 @@ func Visible(c *pb.Checkpoint) bool {
 	return err == nil && info.IsDir()
 }
 
-// Verify reads every file and returns why the checkpoint cannot be used, or nil if it can.
+// Verify returns why the checkpoint cannot be used, or nil if it can. It reads every file of a small one.
 func Verify(c *pb.Checkpoint) error {
 	if _, err := statFiles(c); err != nil {
 		return err
@@ -44,6 +56,9 @@ type stamp struct {
 func statFiles(c *pb.Checkpoint) ([]stamp, error) {
 	if len(c.GetFiles()) == 0 {
 		return nil, errors.New("it has no files")
+	}
+	if err := markedDamaged(c.Path); err != nil {
+		return nil, err
 	}
 	stamps := make([]stamp, len(c.Files))
 	for i, f := range c.Files {
@@ -68,8 +83,26 @@ func statFiles(c *pb.Checkpoint) ([]stamp, error) {
 	return stamps, nil
 }
 
+// markedDamaged returns what the job's ranks found wrong with a checkpoint, if anything.
+func markedDamaged(folder string) error {
+	file, err := open(filepath.Join(folder, Damaged))
+	if err != nil {
+		return nil // If the folder is at fault, looking at its files says so.
+	}
+	defer file.Close()
+	reason, _ := io.ReadAll(io.LimitReader(file, maxReasonBytes))
+	return fmt.Errorf("the job could not load it, and wrote in %s: %q", Damaged, reason)
+}
+
 func hashFiles(c *pb.Checkpoint) error {
+	var totalBytes uint64
 	for _, f := range c.Files {
+		totalBytes += f.SizeBytes
+	}
+	for _, f := range c.Files {
+		if totalBytes > MaxWatchedBytes && f.Name != manifest {
+			continue
+		}
 		digest, err := Digest(filepath.Join(c.Path, f.Name))
 		if err != nil {
 			return err
@@ -83,7 +116,7 @@ func hashFiles(c *pb.Checkpoint) error {
 
 // Digest returns a file's XXH3-128 in canonical hexadecimal.
 func Digest(path string) (string, error) {
-	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	file, err := open(path)
 	if err != nil {
 		return "", err
 	}
@@ -94,6 +127,11 @@ func Digest(path string) (string, error) {
 	}
 	sum := hash.Sum128().Bytes()
 	return hex.EncodeToString(sum[:]), nil
+}
+
+// open follows no link, and does not wait on a pipe.
+func open(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
 }
 
 // ID names a checkpoint's folder together with its contents, since a rollback can use a folder again.

@@ -1,6 +1,8 @@
 """A checkpoint on disk: a manifest, and shards that each hold a slice of every array."""
 
+import contextlib
 import json
+import logging
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -16,7 +18,18 @@ from replayaudit.job import Array, Job
 
 MANIFEST = "manifest.json"
 MAX_SHARDS = 64
+#: The service and `replayaudit resume` hash a checkpoint up to this size themselves. A larger one
+#: is checked by the ranks that load it. internal/checkpoint has the same limit.
+MAX_WATCHED_BYTES = 1 << 30
+#: Ranks that find rot leave this file in the checkpoint. It is not offered while the file is there.
+DAMAGED = "damaged.txt"
 _READ_BYTES = 1 << 18
+
+log = logging.getLogger("replayaudit")
+
+
+class DamageError(ValueError):
+    """A checkpoint's files are not as they were written."""
 
 
 def contents(
@@ -82,8 +95,29 @@ def load(path: Path, job: Job) -> Lineage:
             raise unusable(path, error) from error
     lineage, fingerprint = read_lineage(path), job.adopt().hex()
     if lineage.state and lineage.state != fingerprint:  # an unaudited job records none
-        raise unusable(path, "its contents are not the state that was voted")
+        raise DamageError(*unusable(path, "its contents are not the state that was voted").args)
     return lineage
+
+
+def report_damage(path: Path, host: str) -> None:
+    """For a worker that is in no group yet, after `load` has raised DamageError.
+
+    The worker's own chip may be at fault, so it takes two hosts to mark the checkpoint. A small one
+    is left to the service, which reads it too.
+    """
+    with contextlib.suppress(OSError):
+        if sum(each.stat().st_size for each in path.glob("shard-*")) > MAX_WATCHED_BYTES:
+            write_file(path / f"{digest(host).hex()}.doubt", host.encode())
+            hosts = sorted(each.read_text() for each in path.glob("*.doubt"))
+            if len(hosts) > 1:
+                mark_damaged(path, f"{hosts[0]} and {hosts[1]} found that it has changed")
+
+
+def mark_damaged(path: Path, reason: str) -> None:
+    try:
+        write_file(path / DAMAGED, reason.encode())
+    except OSError as error:
+        log.warning("%s has rotted, and cannot be marked; remove it by hand: %s", path, error)
 
 
 def read_manifest(path: Path, name: str = MANIFEST) -> dict[str, Any]:

@@ -45,6 +45,12 @@ def job(rank, coordinator, root, resume=None):
         return str(error)
 
 
+def forge(rank, coordinator, root, sprung):
+    save = torch.save
+    torch.save = lambda value, to: save(Trap(sprung) if torch.is_tensor(value) else value, to)
+    return job(rank, coordinator, root)
+
+
 def test_no_pickle_of_a_peer_or_of_a_checkpoint_is_trusted(tmp_path):
     assert on_ranks(3, job, tmp_path) == [None] * 3
     saved, sprung = tmp_path / "run" / "attempt-1-step-0", tmp_path / "sprung"
@@ -55,5 +61,11 @@ def test_no_pickle_of_a_peer_or_of_a_checkpoint_is_trusted(tmp_path):
     for metadata in Trap(sprung), indirect:
         (saved / ".metadata").write_bytes(pickle.dumps(metadata))
         for error in on_ranks(3, job, tmp_path, saved):
-            assert "has no place in a checkpoint's metadata" in error
+            assert ".metadata is not as it was written" in error
         assert not sprung.exists()
+
+    # Whoever can write the files can also make their digests fit.
+    assert on_ranks(3, forge, tmp_path / "forged", sprung) == [None] * 3
+    for error in on_ranks(3, job, tmp_path, tmp_path / "forged" / "run" / "attempt-1-step-0"):
+        assert "Weights only load failed" in error
+    assert not sprung.exists()

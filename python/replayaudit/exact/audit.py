@@ -43,11 +43,14 @@ class Audit:
             self._key, job.micro_batches, settings.replay_share, settings.checkpoint_every
         )
         self._origin = _LOADED if resume else _NEW
-        self._start = (
-            checkpoint.load(resume, job)
-            if resume
-            else Lineage(state=job.adopt().hex(), grade=Grade.clean)
-        )
+        if resume:
+            try:
+                self._start = checkpoint.load(resume, job)
+            except checkpoint.DamageError:
+                checkpoint.report_damage(resume, chip.host)
+                raise
+        else:
+            self._start = Lineage(state=job.adopt().hex(), grade=Grade.clean)
         if not self._start.state:
             raise ValueError(f"{resume} was written without the audit, so nothing vouches for it")
         self._board: Board | None = None

@@ -61,7 +61,7 @@ class Audit:
         **options: Any,
     ) -> None:
         models = [model] if isinstance(model, nn.Module) else list(model)
-        optimizers = [optimizer] if isinstance(optimizer, Optimizer) else list(optimizer)
+        optimizers = list(optimizer) if isinstance(optimizer, Sequence) else [optimizer]
         self._state = state = State(models, optimizers, extra or {})
         group = GlooGroup(options.get("deadline_s", TorchSettings.deadline_s))
         chip = chip or this_chip(state.device)
@@ -77,10 +77,10 @@ class Audit:
         self._proof = (
             Proof(crew, Path(settings.verify).absolute(), setup) if settings.verify else None
         )
-        start = self._proof.start if self._proof else self._resume_point()
-        if start:
+        start = self._proof.start if self._proof else saving.resume(crew, state, self._resume_point)
+        if start and self._proof:
             crew.lineage, problem = saving.load(crew, state, start)
-            if problem and self._proof and start.name.endswith(trail.VERIFIED):
+            if problem and start.name.endswith(trail.VERIFIED):
                 problem += ". If it is damaged, remove it, and the proof will begin earlier"
             preflight.refuse(crew, problem)
         if self._proof:
@@ -96,7 +96,7 @@ class Audit:
         self._stepper.tally_state()
         self._due = False  # the step has begun, and its gradient is still to come
         self._depth = 0  # a subclass's step may call its parent's, which runs the hooks too
-        for each in optimizers:
+        for each in state.optimizers:
             each.register_step_pre_hook(self._stepping)
             each.register_step_post_hook(self._stepped)
 

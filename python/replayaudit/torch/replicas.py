@@ -44,7 +44,7 @@ class Replicas:
         """Ranks that are no replicas may share some weights, as under tensor parallelism."""
         total = self.vote(prints)
         if self._shared and self._crew.lineage.grade != Grade.tainted:  # or they may have drifted
-            names = (name for name, p in self._state.parameters.items() if p.grad is not None)
+            names = self._state.named_gradients()
             for name, each in zip(names, prints, strict=True):
                 total += self._shared.get(name, 0) * draw(name, int(each))
         return total
@@ -96,6 +96,8 @@ def _factor(rank: int, first: int, count: int) -> int:
 
 
 def _ranks(state: State) -> list[int]:
+    if any(name.startswith("optimizer.master.") for name in state.tensors()):
+        return [dist.get_rank()]
     groups = set()
     for model in state.models:
         if isinstance(model, DistributedDataParallel) and not model.parameters_to_ignore:

@@ -1,31 +1,45 @@
-"""Distributed checkpoints that can be certified: what one host writes, another reads back."""
+"""Checkpoints that can be certified: what one host writes, another reads back.
 
+Each rank writes one file and reads back one, so its work does not grow with the job. The manifest
+has the sum of all files' digests, and the certificate has the manifest's digest. At a restart each
+rank hashes its own file, and together they check that sum.
+"""
+
+import contextlib
 import io
+import json
 import logging
 import pickle
+from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
-from typing import Any, cast
+from statistics import mode
+from typing import Any
 
 import numpy as np
 import torch
 import xxhash
 from torch import Tensor
-from torch.distributed.checkpoint.api import CheckpointException
-from torch.distributed.checkpoint.metadata import Metadata, TensorStorageMetadata
-from torch.distributed.tensor import DTensor
 
 from replayaudit import checkpoint, reporting
 from replayaudit.crew import Crew
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Checkpoint, File, Lineage
 from replayaudit.files import sync_folder, write_file
-from replayaudit.torch.checkpoint import distcp
+from replayaudit.torch.checkpoint import copies, metadata, shards
+from replayaudit.torch.checkpoint.metadata import Slots
+from replayaudit.torch.checkpoint.shards import Record
 from replayaudit.torch.checkpoint.state import State, prints_of, resolved
-from replayaudit.torch.group import GlooGroup
 from replayaudit.torch.preflight import refuse
-from replayaudit.torch.prints import Print, combine, fingerprint, local
+from replayaudit.torch.prints import Print, combine, fingerprint, local, unwatched
 
-_DAMAGE = (OSError, RuntimeError, ValueError, KeyError, EOFError, pickle.UnpicklingError)
+#: A report names at most this many files that do not match.
+MAX_WRONG_FILES = 8
+
+#: What reading a wrong file, or one of another job, can raise.
+_UNREADABLE = (OSError, RuntimeError, ValueError, LookupError, EOFError, pickle.UnpicklingError)
+#: A faulty chip may take a wrong fingerprint of right bytes. That must not taint a checkpoint.
+_TRIES = 3
 _MOST_GPUS = 128
 #: What it takes to unpickle NumPy's numbers and arrays. A schedule often leaves one.
 _NUMPY: list[Any] = [
@@ -40,6 +54,7 @@ log = logging.getLogger("replayaudit")
 
 
 def rest_print(rest: dict[str, Any]) -> int:
+    """The fingerprint of a `State.rest()`."""
     return combine(resolved(prints_of(rest)))
 
 
@@ -51,57 +66,110 @@ def save(
     path: Path,
     rescue: bool,
 ) -> bool:
-    """`held` has the prints of `state.tensors()` that the tally vouched for.
+    """A collective. Writes a checkpoint, reads it back, and reports it to the service.
 
-    Returns whether the files hold them.
+    `held` has the fingerprints of `state.tensors()` that the ranks voted on, and `rest` is
+    `state.rest()` as of then. Returns whether the files hold that state. If they do not, or cannot
+    be written, the checkpoint is tainted and training can go on.
     """
-    blob, group = io.BytesIO(), cast(GlooGroup, crew.group)
-    torch.save([rest, state.layout()], blob)
-    refuse(crew, _cannot_unpack(blob.getvalue(), state.device))
-    own = {f"rank.{crew.rank}": torch.frombuffer(bytearray(blob.getvalue()), dtype=torch.uint8)}
-    # Each rank's own buffers are in its blob. These are for those who load only the model.
-    spare = {f"model.{name}": buffer for name, buffer in rest["buffers"].items()}
-    tensors = {**state.tensors(), **own, **spare}
-    prints = resolved([*held, *map(fingerprint, [*own.values(), *spare.values()])])
-    rests = crew.tally.take(rest=draw(crew.rank, rest_print(rest)))["rest"]
-    manifest = checkpoint.manifest_text(crew.lineage, ranks=group.size, rests=rests)
-    try:
-        distcp.save(tensors, path, group)
-        if crew.rank == 0:
-            write_file(path / checkpoint.MANIFEST, manifest)
-            sync_folder(path.parent)
-    except OSError as error:  # readers will find that, and training goes on
-        log.warning("cannot write %s: %s", path, error)
-    crew.board.meet(b"")
-
-    files = _read_back(crew, state, path, tensors, prints, set(spare), manifest)
+    plan, tensors, faithful = _plan(crew, state, held, rest)
+    manifest = _write(crew, path, plan, tensors, faithful)
+    files = _read_back(crew, state.device, path, plan, manifest)
     crew.tell("checkpoint", step=crew.lineage.step, path=str(path), rescue=rescue)
-    if crew.rank == 0 and (bad := [file.name for file in files if not file.matches]):
-        log.warning("%s will be tainted: %s does not hold the job's state", path, bad[0])
+    if crew.rank == 0 and (wrong := [file.name for file in files if not file.matches]):
+        log.warning("%s will be tainted: %s does not hold the job's state", path, wrong[0])
     reporting.vouch(crew, Checkpoint(path=str(path), files=files, rescue=rescue))
     return all(file.matches for file in files)
 
 
+def resume(crew: Crew, state: State, choose: Callable[[], Path | None]) -> Path | None:
+    """A collective. Loads the checkpoint that `choose` gives all ranks, and returns its path.
+
+    If that one has rotted it is marked, which makes `replayaudit resume` pass it over, and `choose`
+    is asked again. Raises SetupError if it gives the same path again, or the job does not fit it.
+    """
+    path = choose()
+    while path and (damage := _find_damage(crew, path)):
+        older = choose()
+        refuse(crew, damage if older in (path, None) else "")
+        if crew.rank == 0:
+            log.warning("%s. Falling back to %s", damage, older)
+        path = older
+    if path:
+        crew.lineage, problem = _load(crew, state, path)
+        refuse(crew, problem)
+    return path
+
+
 def load(crew: Crew, state: State, path: Path) -> tuple[Lineage, str]:
-    """Loads this rank's part. Returns the lineage, and what went wrong here, if anything."""
-    manifest, problem, rests = checkpoint.read_manifest(path), "", 0
-    if manifest.get("ranks") != crew.group.size:
-        raise checkpoint.unusable(path, f"it is of a job of {manifest.get('ranks')} ranks")
+    """A collective. Loads this rank's part. Returns the lineage, and what went wrong, if anything.
+
+    The caller should compare the state's fingerprint with the lineage's afterwards.
+    """
+    damage = _find_damage(crew, path)
+    return (crew.lineage, damage) if damage else _load(crew, state, path)
+
+
+def _plan(
+    crew: Crew, state: State, held: list[Print], rest: dict[str, Any]
+) -> tuple[copies.Plan, list[tuple[Record, Tensor]], bool]:
+    """Also returns what this rank is to write, and whether its `rest` survived pickling."""
+    tensors = state.tensors()
+    prints = {name: int(each) for name, each in zip(tensors, resolved(list(held)), strict=True)}
+    # Each rank's own buffers are in its `rest`. One copy is also stored under the usual names, for
+    # those who load only the model.
+    buffers = {
+        name: buffer
+        for name, buffer in state.buffers().items()
+        if name in rest["buffers"] and rest["buffers"][name].shape == local(buffer).shape
+        if buffer.layout == torch.strided
+    }
+    chunks = copies.chunks_of(tensors | {f"model.{n}": b for n, b in buffers.items()}, crew.rank)
+    tensors |= {f"model.{name}": rest["buffers"][name] for name in buffers}
+    dtypes = {name: str(tensor.dtype) for name, tensor in tensors.items()}
+    plan = copies.agree(crew.board, chunks, dtypes, prints)
+
+    sources = {
+        name: (plan.writers[name], name in plan.shared, *chunks[name][:2]) for name in prints
+    }
+    blob, faithful = _pack(crew, state, rest, sources)
+    mine = [(_own_record(f"rank.{crew.rank}", blob), blob)]
+    for name, tensor in tensors.items():
+        if plan.writers[name] == crew.rank and (part := local(tensor)).numel():
+            voted = prints[name] if name in prints else _steady_fingerprint(part)
+            record = _own_record(f"rank.{crew.rank}.{name}", part, voted)
+            if name in plan.shared:
+                record = record._replace(key=name, offsets=chunks[name].offsets)
+            mine.append((record, part))
+    return plan, mine, faithful
+
+
+def _own_record(key: str, tensor: Tensor, voted: int | None = None) -> Record:
+    voted = _steady_fingerprint(tensor) if voted is None else voted
+    shape = list(tensor.shape)
+    return Record(key, str(tensor.dtype), [0] * len(shape), shape, voted, tensor.is_cpu)
+
+
+def _steady_fingerprint(tensor: Tensor) -> int:
+    return int(mode(resolved([fingerprint(tensor) for _ in range(_TRIES)])))
+
+
+def _pack(
+    crew: Crew, state: State, rest: dict[str, Any], sources: dict[str, Any]
+) -> tuple[Tensor, bool]:
+    """A collective. Pickles this rank's small things, and refuses what could not be loaded back."""
+    blob, problem, faithful = io.BytesIO(), "", False
     try:
-        key = f"rank.{crew.rank}"
-        stored: Any = distcp.read_metadata(path).state_dict_metadata[key]
-        blob = torch.empty(stored.size, dtype=torch.uint8, device="cpu")
-        distcp.load({key: blob}, path)
-        rest, layout = _unpack(blob.numpy().tobytes(), state.device)
-        state.set_layout(layout)
-        distcp.load(state.tensors(), path)
-        rests = draw(crew.rank, rest_print(rest))
-        state.set_rest(rest)
-    except (CheckpointException, *_DAMAGE) as error:
-        problem = str(checkpoint.unusable(path, error))
-    if crew.tally.take(rest=rests)["rest"] != manifest["rests"]:
-        problem = problem or str(checkpoint.unusable(path, "its random state is damaged"))
-    return checkpoint.read_lineage(path), problem
+        torch.save([rest, json.dumps(sources), state.layout()], blob)
+        again = _unpack(blob.getvalue(), state.device)[0]
+        faithful = any(rest_print(again) == rest_print(rest) for _ in range(_TRIES))
+    except (*_UNREADABLE, pickle.PicklingError, TypeError, AttributeError) as error:
+        problem = (
+            "a restart could not load the optimizer's settings or `extra`; keep to tensors, arrays "
+            f"and plain values, or call torch.serialization.add_safe_globals. {error}"
+        )
+    refuse(crew, problem)
+    return torch.frombuffer(bytearray(blob.getvalue()), dtype=torch.uint8), faithful
 
 
 def _unpack(blob: bytes, device: torch.device) -> Any:
@@ -111,94 +179,184 @@ def _unpack(blob: bytes, device: torch.device) -> Any:
         return torch.load(io.BytesIO(blob), here, weights_only=True)
 
 
-def _cannot_unpack(blob: bytes, device: torch.device) -> str:
+def _write(
+    crew: Crew, path: Path, plan: copies.Plan, tensors: list[tuple[Record, Tensor]], faithful: bool
+) -> bytes:
+    """A collective. Returns the manifest. A failure is left for the readers to find."""
+    rank, entries, digest, size_bytes = crew.rank, b"", "", 0
+    with _warn_if_unwritable(path):
+        path.mkdir(parents=True, exist_ok=True)
+        describe = partial(metadata.entries, rank, plan.shared)
+        entries, digest, size_bytes = shards.write(path / shards.file_name(rank), tensors, describe)
+
+    slot_bytes = metadata.slot_bytes(entries)
+    first_bytes, other_bytes = (0, slot_bytes) if rank else (slot_bytes, 0)
+    sums = crew.tally.take(
+        digests=draw(rank, digest) * faithful, size=size_bytes, first=first_bytes
+    )
+    other_bytes = int(crew.board.meet(b"%020d" % other_bytes, max))
+    slots = Slots(crew.group.size, sums["first"], other_bytes)
+    facts = {"digests": sums["digests"], "size_bytes": sums["size"] + slots.start(slots.ranks)}
+    manifest = checkpoint.manifest_text(crew.lineage, ranks=slots.ranks, slots=slots[1:], **facts)
+    with _warn_if_unwritable(path):
+        metadata.write(path, slots, rank, entries)
+        if rank == 0:
+            (path / checkpoint.DAMAGED).unlink(missing_ok=True)
+            write_file(path / checkpoint.MANIFEST, manifest)
+            sync_folder(path.parent)
+    crew.board.meet(b"")
+    return manifest
+
+
+@contextlib.contextmanager
+def _warn_if_unwritable(path: Path) -> Iterator[None]:
     try:
-        _unpack(blob, device)
-    except _DAMAGE as error:
-        return (
-            "a restart could not load the optimizer's settings or `extra`; keep to tensors, arrays "
-            f"and plain values, or call torch.serialization.add_safe_globals. {error}"
-        )
-    return ""
+        yield
+    except OSError as error:
+        log.warning("cannot write %s: %s", path, error)
 
 
 def _read_back(
-    crew: Crew,
-    state: State,
-    path: Path,
-    tensors: dict[str, Tensor],
-    prints: list[Print],
-    spare: set[str],
-    manifest: bytes,
+    crew: Crew, device: torch.device, path: Path, plan: copies.Plan, manifest: bytes
 ) -> list[File]:
-    """Each rank reads a file of another host, and checks its own tensors against those readings."""
-    roster, board, page = crew.roster, crew.board, f"read/{path.name}"
-    readers = {roster.audited_by(rank, 0): rank for rank in range(len(roster.chips))}
-    writer, files, wrong = roster.audited_by(crew.rank, 0), [], set()
+    """A collective. Each rank reads what a rank on another host wrote. Returns the report's files.
+
+    Those are all files of a small checkpoint, so that the service can watch them for rot. For a
+    large one they are the manifest, which stands for the others, and a few that are wrong.
+    """
+    facts, writer = json.loads(manifest), crew.roster.audited_by(crew.rank, 0)
+    shard, wrong = File(name=shards.file_name(writer)), []
+    with contextlib.suppress(*_UNREADABLE), open(path / shard.name, "rb") as file:
+        shard.digest, shard.size_bytes = shards.check(path / shard.name)
+        index = shards.read_index(file)
+        shard.matches = _holds_what_was_voted(file, index.records, device)
+        wrong = [File(name=metadata.NAME)]
+        found = metadata.check(path, _slots(facts), writer, *index.entries)
+        if found == metadata.entries(writer, plan.shared, index.records):
+            wrong = []
+
+    complete = crew.tally.take(digests=draw(writer, shard.digest))["digests"] == facts["digests"]
+    small = facts["ranks"] <= checkpoint.MAX_SHARDS
+    small &= facts["size_bytes"] + len(manifest) <= checkpoint.MAX_WATCHED_BYTES
+    files = [shard, *wrong] if small or not shard.matches else wrong
+    if writer == 0:
+        files += [_hashed(path / metadata.NAME)] * small
+        files.append(_hashed(path / checkpoint.MANIFEST))
+        files[-1].matches = complete and files[-1].digest == xxhash.xxh3_128_hexdigest(manifest)
+    for each in files:
+        each.writer_host, each.reader_host = crew.roster.chips[writer].host, crew.chip.host
+    listed = crew.board.meet(Checkpoint(files=files).SerializeToString(), _merge_files)
+    return list(Checkpoint.FromString(listed).files)
+
+
+def _holds_what_was_voted(file: Any, records: list[Record], device: torch.device) -> bool:
+    def take(record: Record) -> Print:
+        with unwatched():
+            return fingerprint(shards.read(file, record).to("cpu" if record.on_cpu else device))
+
+    for _ in range(_TRIES):
+        found = resolved([take(record) for record in records])
+        records = [r for r, each in zip(records, found, strict=True) if each != r.fingerprint]
+    return not records
+
+
+def _hashed(path: Path) -> File:
     try:
-        metadata = distcp.read_metadata(path)
-    except _DAMAGE:
-        metadata = Metadata({}, storage_data={})
-    places = {(i.fqn, tuple(i.offset or ())): at for i, at in metadata.storage_data.items()}
-
-    seen: list[Print] = []
-    name = _shard_name(writer)
-    try:
-        with open(path / name, "rb") as file:
-            for at in (at for at in places.values() if at.relative_path == name):
-                file.seek(at.offset)
-                tensor = torch.load(io.BytesIO(file.read(at.length)), "cpu", weights_only=True)
-                seen += [at.offset, fingerprint(tensor), fingerprint(tensor.to(state.device))]
-    except _DAMAGE:
-        wrong.add(name)
-    board.post(page, " ".join(map(str, resolved(seen))).encode())
-    for each in [name, *([distcp.METADATA, checkpoint.MANIFEST] if writer == 0 else [])]:
-        files.append(_describe(path / each, manifest if each == checkpoint.MANIFEST else None))
-        files[-1].writer_host, files[-1].reader_host = roster.chips[writer].host, crew.chip.host
-
-    readings: dict[str, dict[int, list[int]]] = {}
-    for (key, tensor), expected in zip(tensors.items(), prints, strict=True):
-        at, stored = places.get((key, _offsets(tensor))), metadata.state_dict_metadata.get(key)
-        described = isinstance(stored, TensorStorageMetadata) and stored.size == tensor.shape
-        if not local(tensor).numel():
-            continue
-        if not (at and described):
-            wrong.add(distcp.METADATA)
-        elif key not in spare or at.relative_path == _shard_name(crew.rank):
-            if at.relative_path not in readings:
-                reader = readers[int(at.relative_path.split("_")[2])]
-                words = [int(word) for word in board.fetch(reader, page).split()]
-                triples = zip(words[::3], words[1::3], words[2::3], strict=True)
-                readings[at.relative_path] = {offset: both for offset, *both in triples}
-            if expected not in readings[at.relative_path].get(at.offset, []):
-                wrong.add(at.relative_path)
-
-    complaints = set(board.meet("".join(f"{each} " for each in wrong).encode()).decode().split())
-    for each_file in files:
-        each_file.matches &= each_file.name not in complaints
-    return list(
-        Checkpoint.FromString(board.meet(Checkpoint(files=files).SerializeToString())).files
-    )
-
-
-def _describe(path: Path, expected: bytes | None) -> File:
-    seen, size_bytes = xxhash.xxh3_128(), 0
-    try:
-        with open(path, "rb") as file:
-            while chunk := file.read(1 << 20):
-                seen.update(chunk)
-                size_bytes += len(chunk)
+        data = path.read_bytes()
     except OSError:
         return File(name=path.name)
-    matches = expected is None or seen.digest() == xxhash.xxh3_128_digest(expected)
-    return File(name=path.name, size_bytes=size_bytes, digest=seen.hexdigest(), matches=matches)
+    digest = xxhash.xxh3_128_hexdigest(data)
+    return File(name=path.name, size_bytes=len(data), digest=digest, matches=True)
 
 
-def _offsets(tensor: Tensor) -> tuple[int, ...]:
-    if isinstance(tensor, DTensor):
-        return tuple(tensor.__create_chunk_list__()[0].offsets)
-    return (0,) * tensor.dim()
+def _merge_files(messages: list[bytes]) -> bytes:
+    """Keeps a few files that do not match, and those that match in every reader's view."""
+    files = Checkpoint.FromString(b"".join(messages)).files
+    wrong = {file.name: file for file in files if not file.matches}
+    right = [file for file in files if file.name not in wrong]
+    # The manifest is wrong whenever a file is missing, so it says least.
+    telling = sorted(wrong.values(), key=lambda file: file.name == checkpoint.MANIFEST)
+    return Checkpoint(files=telling[:MAX_WRONG_FILES] + right).SerializeToString()
 
 
-def _shard_name(rank: int) -> str:
-    return f"__{rank}_0.distcp"
+def _slots(manifest: dict[str, Any]) -> Slots:
+    return Slots(manifest["ranks"], *manifest["slots"])
+
+
+def _find_damage(crew: Crew, path: Path) -> str:
+    """A collective. Hashes all of a checkpoint, one file on each rank, before any of it is loaded.
+
+    Damage that a second host sees too is marked in the folder, and returned on every rank. What
+    only one host sees, or an error of the storage, is no reason to give a checkpoint up.
+    """
+    manifest, problem = {}, ""
+    try:
+        manifest = checkpoint.read_manifest(path)
+        if manifest.get("ranks") != crew.group.size:
+            raise checkpoint.unusable(path, f"it is of a job of {manifest.get('ranks')} ranks")
+        if "slots" not in manifest:
+            raise checkpoint.unusable(path, "an older replayaudit wrote it")
+    except ValueError as error:
+        problem = str(error)
+    refuse(crew, problem)
+
+    first = _check_files(crew, path, manifest, crew.rank)
+    if not first:
+        return ""
+    second = _check_files(crew, path, manifest, crew.roster.audited_by(crew.rank, 0))
+    refuse(crew, "" if second else f"{first} in {path}, but other hosts read it well; start again")
+    if crew.rank == 0:
+        checkpoint.mark_damaged(path, second)
+    return str(checkpoint.unusable(path, second))
+
+
+def _check_files(crew: Crew, path: Path, manifest: dict[str, Any], writer: int) -> str:
+    """A collective. Checks what `writer` wrote. Returns the first damage that any rank found."""
+    digest = damage = trouble = ""
+    try:
+        digest = shards.check(path / shards.file_name(writer))[0]
+        with open(path / shards.file_name(writer), "rb") as file:
+            metadata.check(path, _slots(manifest), writer, *shards.read_index(file).entries)
+    except FileNotFoundError as error:
+        damage = f"{crew.chip.name} found that {Path(error.filename).name} is missing"
+    except checkpoint.DamageError as error:
+        damage = f"{crew.chip.name} found that {error}"
+    except _UNREADABLE as error:
+        trouble = f"cannot read {path}: {error}"
+    refuse(crew, trouble)
+    total = crew.tally.take(digests=draw(writer, digest))["digests"]
+    damage = crew.board.meet(damage.encode(), max).decode()
+    return damage or ("" if total == manifest["digests"] else "a file is of another state")
+
+
+def _load(crew: Crew, state: State, path: Path) -> tuple[Lineage, str]:
+    try:
+        with open(path / shards.file_name(crew.rank), "rb") as file:
+            blob = shards.read(file, shards.read_index(file).records[0])
+        rest, sources, layout = _unpack(blob.numpy().tobytes(), state.device)
+        state.set_layout(layout)
+        _load_tensors(path, crew.rank, state.tensors(), json.loads(sources))
+        state.set_rest(rest)
+        return checkpoint.read_lineage(path), ""
+    except _UNREADABLE as error:
+        return crew.lineage, str(checkpoint.unusable(path, error))
+
+
+def _load_tensors(path: Path, rank: int, tensors: dict[str, Tensor], sources: Any) -> None:
+    if unknown := tensors.keys() ^ sources.keys():
+        raise ValueError(f"it and this job do not both have {min(unknown)}")
+    wanted: dict[int, dict[str, Tensor]] = {}
+    for name, chunk in copies.chunks_of(tensors, rank).items():
+        writer, shared, *place = sources[name]
+        if place != [chunk.whole, chunk.offsets]:
+            raise ValueError(f"its {name} has another shape, or was sharded in another way")
+        if (part := local(tensors[name])).numel():
+            wanted.setdefault(writer, {})[name if shared else f"rank.{rank}.{name}"] = part
+    for writer, parts in wanted.items():
+        with open(path / shards.file_name(writer), "rb") as file:
+            records = {record.key: record for record in shards.read_index(file).records}
+            for key, part in parts.items():
+                values = shards.read(file, records[key])
+                if (values.dtype, values.shape) != (part.dtype, part.shape):
+                    raise ValueError(f"its {key} is {values.dtype} of shape {list(values.shape)}")
+                part.detach().copy_(values)

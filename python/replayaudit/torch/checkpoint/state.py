@@ -1,80 +1,142 @@
-"""The training state that this rank holds."""
+"""The training state that this rank holds: all that a restart needs to go on bit for bit.
+
+It has two parts. `tensors` are the weights and the optimizers' state, which are large, and are
+fingerprinted and saved where they lie. `rest` is a copy of everything else, which is small.
+"""
 
 import copy
 import random
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
-from functools import partial
 from typing import Any
 
 import numpy as np
 import torch
+import torch.distributed as dist
 from torch import Tensor, nn
 from torch.amp.grad_scaler import GradScaler
 from torch.distributed.tensor import DTensor
 from torch.multiprocessing.reductions import StorageWeakRef
 from torch.nn.parallel import DistributedDataParallel
-from torch.optim import Optimizer
-from torch.utils._pytree import tree_leaves, tree_map_only
+from torch.utils._pytree import tree_leaves
 
 from replayaudit.digest import draw
 from replayaudit.torch.checkpoint import layouts
+from replayaudit.torch.checkpoint.optimizers import Optimizers
 from replayaudit.torch.prints import Print, fingerprint, local, resolve, tensors_in
 
 
 class State:
+    """Every tensor that its methods return is a plain one, or a DTensor over a plain one.
+
+    Args:
+        models: the job's modules, as it wrapped them (DDP, FSDP2, `torch.compile`).
+        optimizers: `torch.optim.Optimizer`s, or objects that hold them.
+        extra: anything else with `state_dict` and `load_state_dict`, such as a scheduler.
+
+    Raises ValueError or TypeError, with advice, if some of the state cannot be reached.
+    """
+
     def __init__(
-        self, models: Sequence[nn.Module], optimizers: Sequence[Optimizer], extra: Mapping[str, Any]
+        self, models: Sequence[nn.Module], optimizers: Sequence[Any], extra: Mapping[str, Any]
     ) -> None:
-        self.models, self.optimizers, self._extra = models, optimizers, extra
-        self._inner = [m.module if isinstance(m, DistributedDataParallel) else m for m in models]
-        named = [(_plain(n), p) for model in self._inner for n, p in model.named_parameters()]
-        self.parameters = dict(named)
-        self._names = {id(parameter): name for name, parameter in named}
-        if not named or len(self.parameters) < len(named):
-            raise ValueError("give the audit models that have parameters, each with its own name")
-        trained = [p for each in optimizers for group in each.param_groups for p in group["params"]]
-        if not trained or any(id(parameter) not in self._names for parameter in trained):
-            raise ValueError(
-                "the optimizer must train the model's own parameters; shard the model first, "
-                "then make the optimizer, then the audit"
-            )
-        if len(set(map(id, trained))) != len(trained):
-            raise ValueError("a weight is trained twice; give each to one optimizer, once")
-        self.trained = {id(parameter) for parameter in trained}
-        #: The last step skipped an update, so the next may add to its gradients.
+        self.models, self._extra = models, extra
+        #: By the prefix of their tensors' names. Walking the model at every step would be slow.
+        self._modules = _named_modules(models)
+        #: The weights as the job has them, so they may be subclasses.
+        self.parameters: dict[str, Tensor] = self._named("_parameters")
+        if not self.parameters:
+            raise ValueError("give the audit a model that has parameters")
+        if any(each.layout != torch.strided for each in self.parameters.values()):
+            raise ValueError("sparse weights are not supported; keep them dense, with a mask")
+        self._optimizers = Optimizers(optimizers, self.parameters)
+        #: Those whose `step` ends an update. Wrappers that cannot take a hook are looked through.
+        self.optimizers = self._optimizers.hookable
+        trained = self._optimizers.trained()
+        if self._optimizers.masters() or not trained:  # then any weight may be a master's copy
+            trained += [each for each in self.parameters.values() if each.requires_grad]
+        #: The `id`s of the tensors that an update changes.
+        self.trained = set(map(id, trained))
+        #: The last step skipped its update, so the next may add to its gradients.
         self.pending = False
-        self.device = local(named[0][1]).device
+        self.device = local(next(iter(self.parameters.values()))).device
+        #: The ranks that hold the same `replicated` tensors as this one, which is among them.
+        self.replica_ranks, self._replicated = _replication(models, self.parameters)
+        self._stateful = [
+            module
+            for module in {id(each): each for _, each in self._modules}.values()
+            if type(module).get_extra_state is not nn.Module.get_extra_state
+        ]
+        self.tensors(), self.buffers()  # so that what cannot be reached is refused now
 
     def tensors(self) -> dict[str, Tensor]:
         """Weights and optimizer state, under the names that distributed checkpoints use."""
-        tensors: dict[str, Tensor] = {f"model.{name}": p for name, p in self.parameters.items()}
-        for name, leaf in self._optimizer_leaves():
+        tensors = {f"model.{name}": weight for name, weight in self.parameters.items()}
+        for name, leaf, _ in self._optimizers.leaves():
             if isinstance(leaf, Tensor):
-                tensors[f"optimizer.state.{name}"] = leaf
-        return tensors
+                tensors[f"optimizer.{name}"] = leaf
+        return layouts.plain_parts(tensors)
+
+    def replicated(self) -> dict[str, Tensor]:
+        """Those of `tensors` that all `replica_ranks` must hold alike. The rest are its own.
+
+        Replicas vote on these, so a tensor that may rightly differ must never be among them. A
+        weight counts if DDP or its placement says so. Its optimizer state counts too, unless the
+        optimizer may be sharded: some weight has no state here, or the state is not of its shape.
+        Masters never count, since a copy cannot be told from a shard.
+        """
+        weights = {id(p): f"model.{name}" for name, p in self.parameters.items()}
+        tensors = {weights[id(p)]: p for p in self.parameters.values() if id(p) in self._replicated}
+        state: dict[int, dict[str, Tensor]] = {}
+        sliced = set()
+        for name, leaf, weight in self._optimizers.leaves():
+            if isinstance(leaf, Tensor) and weight is not None and id(weight) in self._replicated:
+                state.setdefault(id(weight), {})[f"optimizer.{name}"] = leaf
+                if leaf.dim() and leaf.shape != weight.shape:
+                    sliced.add(id(weight))
+        if all(id(weight) in state for weight in tensors.values() if weight.requires_grad):
+            for key, entries in state.items():
+                tensors.update({} if key in sliced else entries)
+        return layouts.plain_parts(tensors)
+
+    def buffers(self) -> dict[str, Tensor]:
+        return layouts.plain_parts(self._named("_buffers"))
+
+    def gradients(self) -> list[Tensor]:
+        return list(self.named_gradients().values())
+
+    def named_gradients(self) -> dict[str, Tensor]:
+        """The model's. A master's gradient is made from these, as part of the update."""
+        named = {name: p.grad for name, p in self.parameters.items() if p.grad is not None}
+        return layouts.plain_parts(named)
+
+    def whole_parameters(self) -> dict[str, Tensor]:
+        """The weights that are not sharded. Other ranks that have the name should have a copy."""
+        own = _ignored_by_ddp(self.models)
+        whole = {n: p for n, p in self.parameters.items() if not isinstance(p, DTensor)}
+        return layouts.plain_parts({name: p for name, p in whole.items() if id(p) not in own})
 
     def counters(self) -> list[Any]:
-        """The optimizers' state that is no tensor."""
-        return [leaf for _, leaf in self._optimizer_leaves() if not isinstance(leaf, Tensor)]
+        """The optimizers' state that is not a tensor."""
+        return [leaf for _, leaf, _ in self._optimizers.leaves() if not isinstance(leaf, Tensor)]
+
+    def settings(self) -> list[list[dict[str, Any]]]:
+        """Each optimizer's learning rates and the like."""
+        return self._optimizers.settings()
 
     def holders(self) -> list[object]:
         """The job's objects whose state this is."""
         modules = (module for model in self.models for module in model.modules())
-        return [*modules, *self.optimizers, *self._extra.values()]
+        return [*modules, *self._optimizers.all, *self._extra.values()]
 
     def extra_tensors(self) -> list[Tensor]:
-        """Those that `extra` saves. A scaler saves none, and would wait for the device."""
+        """Those that `extra` saves. A scaler saves none, and asking it waits for the device."""
         saved = [e.state_dict() for e in self._extra.values() if not isinstance(e, GradScaler)]
         return list(tensors_in(tree_leaves(saved)))
 
-    def whole_parameters(self) -> dict[str, Tensor]:
-        return {name: p for name, p in self.parameters.items() if not isinstance(p, DTensor)}
-
-    def buffers(self) -> dict[str, Tensor]:
-        return {_plain(n): b for model in self._inner for n, b in model.named_buffers()}
-
-    def gradients(self) -> list[Tensor]:
-        return [p.grad for p in self.parameters.values() if p.grad is not None]
+    def stateful_modules(self) -> list[nn.Module]:
+        """The modules that have `get_extra_state`."""
+        return self._stateful
 
     def chance(self) -> dict[str, Any]:
         """The state of every global random generator."""
@@ -92,26 +154,20 @@ class State:
         random.setstate(chance["python"])
         np.random.set_state(chance["numpy"])
 
-    def settings(self) -> list[list[dict[str, Any]]]:
-        """Each optimizer's learning rates and the like."""
-        return [
-            [{key: group[key] for key in group.keys() - {"params"}} for group in each.param_groups]
-            for each in self.optimizers
-        ]
-
     def rest(self) -> dict[str, Any]:
         """A copy of the small things, beside `tensors`, that a restart needs."""
         return {
             "chance": self.chance(),
             "buffers": {name: local(each).clone() for name, each in self.buffers().items()},
             "settings": copy.deepcopy(self.settings()),
+            "numbers": self._optimizers.numbers(),
             "gradients": {
-                name: (layouts.describe(p.grad), self._carried(p))
-                for name, p in self.parameters.items()
-                if p.grad is not None
+                name: (layouts.describe(gradient), self._carried(tensor, gradient))
+                for name, tensor in self._gradient_holders().items()
+                if (gradient := tensor.grad) is not None
             },
             "pending": self.pending,
-            "modules": [copy.deepcopy(each.get_extra_state()) for each in self.stateful_modules()],
+            "modules": [copy.deepcopy(each.get_extra_state()) for each in self._stateful],
             "extra": {n: copy.deepcopy(each.state_dict()) for n, each in self._extra.items()},
         }
 
@@ -120,23 +176,18 @@ class State:
             raise ValueError(f"it was written with `extra` for {sorted(rest['extra'])}")
         for name, each in self._extra.items():
             each.load_state_dict(rest["extra"][name])
-        for optimizer, groups in zip(self.optimizers, rest["settings"], strict=True):
-            for group, settings in zip(optimizer.param_groups, groups, strict=True):
-                group.update(settings)
-        for module, kept in zip(self.stateful_modules(), rest["modules"], strict=True):
-            module.set_extra_state(kept)
+        self._optimizers.set_settings(rest["settings"])
+        self._optimizers.set_numbers(rest["numbers"])
+        for module, saved in zip(self._stateful, rest["modules"], strict=True):
+            module.set_extra_state(saved)
+        holders = self._gradient_holders()
         for name, (description, values) in rest["gradients"].items():
-            parameter = self.parameters[name]
-            gradient = parameter.grad = layouts.zeros(description, parameter)
-            if values is not None:
-                local(gradient).copy_(values)
+            gradient = layouts.make(description, holders[name], holders[name].grad)
+            holders[name].grad = gradient
+            for index, part in enumerate(_local_parts(gradient)):
+                part.copy_(values[index]) if values else part.zero_()
         self.pending = rest["pending"]
-        modules = {_plain(f"{n}."): m for model in self._inner for n, m in model.named_modules()}
-        saved, live = rest["buffers"], self.buffers()
-        for name in saved.keys() | live.keys():  # the job may have made, replaced or dropped it
-            if not (name in saved and name in live and _fits(saved[name], local(live[name]))):
-                owner, _, key = name.rpartition(".")
-                modules[f"{owner}."]._buffers[key] = saved[name].clone() if name in saved else None
+        self._replace_changed_buffers(rest["buffers"])
         self.set_buffers(rest["buffers"])
         self.set_chance(rest["chance"])
 
@@ -144,82 +195,59 @@ class State:
         for name, buffer in self.buffers().items():
             value = values.get(name)  # None for a cache that was made since
             if value is not None and value.shape == local(buffer).shape:
-                once = _once(local(buffer))
+                once = _without_repeats(local(buffer))
                 local(buffer).detach()[once].copy_(value[once])
             elif value is not None:
                 buffer.data = value.clone()
 
-    def layout(self) -> dict[str, dict[str, Any]]:
-        """The optimizers' state with its tensors described. They make it only as they step."""
+    def layout(self) -> dict[str, Any]:
+        """What `set_layout` needs to give a new job the same `tensors`, before they are loaded."""
+        subclasses = {n: p for n, p in self.parameters.items() if not layouts.is_plain(p)}
         return {
-            name: tree_map_only(Tensor, layouts.describe, _own(entries))
-            for name, _, entries in self._optimizer_state()
+            "weights": {name: layouts.describe(weight) for name, weight in subclasses.items()},
+            "optimizers": self._optimizers.layout(),
         }
 
-    def set_layout(self, layout: dict[str, dict[str, Any]]) -> None:
-        described = layouts.is_description
-        for name, weight, entries in self._optimizer_state(create=True):
-            zeros = partial(layouts.zeros, weight=weight)
-            entries.update(tree_map_only(described, zeros, layout.get(name, {}), described))
+    def set_layout(self, layout: dict[str, Any]) -> None:
+        for name, description in layout["weights"].items():
+            weight = self.parameters[name]
+            if layouts.make(description, weight, weight) is not weight:
+                raise ValueError(f"its {name} is another kind of tensor")
+        self._optimizers.set_layout(layout["optimizers"])
 
-    def stateful_modules(self) -> list[nn.Module]:
-        modules = (module for model in self._inner for module in model.modules())
-        return [m for m in modules if type(m).get_extra_state is not nn.Module.get_extra_state]
+    def _named(self, kind: str) -> dict[str, Tensor]:
+        """The `_parameters` or `_buffers` of all modules. A tied tensor has its first name."""
+        named: dict[int, tuple[str, Tensor]] = {}
+        for prefix, module in self._modules:
+            for name, tensor in getattr(module, kind).items():
+                if tensor is not None:
+                    named.setdefault(id(tensor), (prefix + name, tensor))
+        return dict(named.values())
 
-    def _optimizer_leaves(self) -> Iterator[tuple[str, Any]]:
-        for name, _, entries in self._optimizer_state():
-            yield from _leaves(name, _own(entries))
+    def _gradient_holders(self) -> dict[str, Tensor]:
+        masters = self._optimizers.masters().items()
+        return self.parameters | {f"optimizer.{name}": t for name, t in masters if t.is_leaf}
 
-    def _carried(self, parameter: Tensor) -> Tensor | None:
-        """The values of a gradient that the next step may add to. Any other is zeroed first."""
-        kept = self.pending or id(parameter) not in self.trained
-        return local(parameter.grad).clone() if kept and parameter.grad is not None else None
+    def _carried(self, tensor: Tensor, gradient: Tensor) -> list[Tensor] | None:
+        """The values of a gradient that the next step may add to. The job zeroes any other."""
+        if self.pending or id(tensor) not in self.trained:
+            return [part.clone() for part in _local_parts(gradient)]
+        return None
 
-    def _optimizer_state(
-        self, create: bool = False
-    ) -> Iterator[tuple[str, Tensor, dict[Any, Any]]]:
-        """What belongs to no weight goes under the name of the optimizer's first."""
-        for each in self.optimizers:
-            weights = [weight for group in each.param_groups for weight in group["params"]]
-            for weight in weights:
-                if create or weight in each.state:
-                    yield self._names[id(weight)], weight, each.state[weight]
-            for weight in weights[:1]:
-                yield f"{self._names[id(weight)]}.shared", weight, each.state
-
-
-def _once(tensor: Tensor) -> tuple[slice, ...]:
-    """Picks each element that it has in memory, also if it is expanded."""
-    return tuple(slice(None if step else 1) for step in tensor.stride())
-
-
-def _fits(value: Tensor, buffer: Tensor) -> bool:
-    alike = (value.shape, value.dtype) == (buffer.shape, buffer.dtype)
-    return alike and (all(buffer.stride()) or bool((value == value[_once(buffer)]).all()))
-
-
-def _own(entries: dict[Any, Any]) -> dict[Any, Any]:
-    """Without what is filed under weights."""
-    return {key: each for key, each in entries.items() if not isinstance(key, Tensor)}
-
-
-def _leaves(name: str, value: Any) -> Iterator[tuple[str, Any]]:
-    if type(value) in (dict, list, tuple):
-        for key in sorted(value, key=str) if type(value) is dict else range(len(value)):
-            yield from _leaves(f"{name}.{key}", value[key])
-    elif value is None or isinstance(value, Tensor | int | float | str | np.number):
-        yield name, value
-    else:
-        raise TypeError(
-            f"the audit cannot fingerprint the optimizer's {name}, a {type(value).__name__}. "
-            "Keep its state as tensors and plain values, in lists, tuples and dicts"
-        )
+    def _replace_changed_buffers(self, saved: Mapping[str, Tensor]) -> None:
+        """The job may have made, resized or dropped a buffer before the checkpoint."""
+        live, modules = self.buffers(), dict(self._modules)
+        for name in saved.keys() | live.keys():
+            if not (name in saved and name in live and _fits(saved[name], local(live[name]))):
+                key = name.rpartition(".")[2]
+                owner = modules[name.removesuffix(key)]
+                owner._buffers[key] = saved[name].clone() if name in saved else None
 
 
 def prints_of(value: Any) -> list[Print]:
-    """Covers the tensors and plain values in nested lists and mappings."""
+    """Fingerprints of the tensors and plain values in nested lists and mappings."""
     if isinstance(value, Tensor):
-        return [fingerprint(value)]
+        return [fingerprint(part) for part in layouts.plain_parts({"a tensor": value}).values()]
     if isinstance(value, np.ndarray | np.generic):
         return [draw(value.tobytes())]
     if isinstance(value, Mapping):
@@ -240,8 +268,82 @@ def versions(tensors: Sequence[Tensor]) -> list[tuple[int, StorageWeakRef]]:
     return [(each._version, StorageWeakRef(local(each).untyped_storage())) for each in tensors]
 
 
-def _plain(name: str) -> str:
-    return name.replace("_checkpoint_wrapped_module.", "")
+def _named_modules(models: Sequence[nn.Module]) -> list[tuple[str, nn.Module]]:
+    """Each module with its prefix in a `state_dict` of the bare model, without any wrapper's.
+
+    If several models use one name, as the chunks of a pipeline may, each gets its number in front.
+    """
+
+    def walk(prefix: str, module: nn.Module) -> Iterator[tuple[str, nn.Module]]:
+        yield prefix, module
+        for name, child in module.named_children():
+            wrapped = name in ("_orig_mod", "_checkpoint_wrapped_module")
+            wrapped |= isinstance(module, DistributedDataParallel)
+            yield from walk(prefix if wrapped else f"{prefix}{name}.", child)
+
+    modules = [each for model in models for each in walk("", model)]
+    held = {(p + n, id(t)) for p, m in modules for n, t in (m._parameters | m._buffers).items()}
+    if len(dict(held)) == len(held):
+        return modules
+    return [each for index, model in enumerate(models) for each in walk(f"{index}.", model)]
+
+
+def _replication(
+    models: Sequence[nn.Module], weights: dict[str, Tensor]
+) -> tuple[list[int], set[int]]:
+    """The ranks that share the most weights with this one, and the `id`s of those weights."""
+    groups: dict[int, Any] = {}
+    own = _ignored_by_ddp(models)
+    for wrapper in _ddp_wrappers(models):
+        groups |= {id(p): wrapper.process_group for p in wrapper.parameters() if id(p) not in own}
+    placed = {
+        id(weight): weight.device_mesh
+        for weight in weights.values()
+        if isinstance(weight, DTensor) and weight.placements[0].is_replicate()
+    }
+    # On a mesh of one dimension, a few replicated weights among sharded ones mean tensor
+    # parallelism, whose ranks do not do the same work.
+    everything = len(placed) == len(weights)
+    groups |= {
+        key: mesh.get_group(0) for key, mesh in placed.items() if mesh.ndim > 1 or everything
+    }
+    if not groups:
+        return [dist.get_rank() if dist.is_initialized() else 0], set()
+    [(chosen, _)] = Counter(groups.values()).most_common(1)
+    replicated = {key for key, group in groups.items() if group is chosen}
+    return dist.get_process_group_ranks(chosen), replicated
+
+
+def _ddp_wrappers(models: Sequence[nn.Module]) -> list[DistributedDataParallel]:
+    return [
+        m for model in models for m in model.modules() if isinstance(m, DistributedDataParallel)
+    ]
+
+
+def _ignored_by_ddp(models: Sequence[nn.Module]) -> set[int]:
+    """The `id`s of weights that differ from rank to rank, such as each rank's own experts."""
+    return {
+        id(weight)
+        for wrapper in _ddp_wrappers(models)
+        for name, weight in wrapper.module.named_parameters()
+        if name in wrapper.parameters_to_ignore
+    }
+
+
+def _local_parts(tensor: Tensor) -> list[Tensor]:
+    return [local(part).detach() for part in layouts.plain_parts({"a gradient": tensor}).values()]
+
+
+def _without_repeats(tensor: Tensor) -> tuple[slice, ...]:
+    """An index that picks each element in memory once, also if the tensor is expanded."""
+    return tuple(slice(None if step else 1) for step in tensor.stride())
+
+
+def _fits(value: Tensor, buffer: Tensor) -> bool:
+    """Whether the buffer can take this value in place."""
+    if (value.shape, value.dtype) != (buffer.shape, buffer.dtype):
+        return False
+    return all(buffer.stride()) or bool((value == value[_without_repeats(buffer)]).all())
 
 
 def _generator(device: torch.device) -> torch.Generator:

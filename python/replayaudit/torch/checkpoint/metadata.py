@@ -1,0 +1,157 @@
+"""Writes `.metadata`, the file that lets plain `torch.distributed.checkpoint.load` read ours.
+
+It is one pickle that lists every chunk of every rank: millions of them in a large job. PyTorch has
+one rank collect and pickle them all, which takes minutes. But a pickle is a program for a stack
+machine, so here each rank writes the instructions that add its own chunks, into its own slot of the
+file. Rank 0's slot begins with those that make the empty tables.
+
+The audit never unpickles this file. It only checks that the bytes are as they were written.
+"""
+
+import os
+import pickle
+from pathlib import Path
+from pickle import APPEND, BINBYTES, EMPTY_DICT, EMPTY_LIST, MARK, POP, REDUCE, SETITEM, STOP, TUPLE
+from typing import Any, NamedTuple
+
+import torch
+import xxhash
+from torch.distributed.checkpoint.filesystem import CURRENT_DCP_VERSION, _StorageInfo
+from torch.distributed.checkpoint.metadata import (
+    ChunkStorageMetadata,
+    Metadata,
+    MetadataIndex,
+    TensorProperties,
+    TensorStorageMetadata,
+)
+
+from replayaudit.checkpoint import DamageError
+from replayaudit.torch.checkpoint.shards import Record, file_name
+
+NAME = ".metadata"
+#: Slots are whole pages, so that no two hosts write to the same page of a shared file.
+_PAGE_BYTES = 4096
+_PADDING_BYTES = len(BINBYTES + bytes(4) + POP + STOP)
+_CLASSES = [
+    torch.Size,
+    ChunkStorageMetadata,
+    MetadataIndex,
+    _StorageInfo,
+    TensorProperties,
+    TensorStorageMetadata,
+    Metadata,
+]
+# Places in the unpickler's memo. Those below 16 are scratch space for `_value`. After the classes
+# come two for each shared tensor: its name, and its list of chunks.
+_TENSORS, _PLACES, _FILE, _FIRST_CLASS = range(16, 20)
+_FIRST_NAME = _FIRST_CLASS + len(_CLASSES)
+
+
+class Slots(NamedTuple):
+    """Where each rank's part of the file lies."""
+
+    ranks: int
+    first_bytes: int  #: the size of rank 0's slot
+    other_bytes: int  #: the size of every other
+
+    def start(self, rank: int) -> int:
+        return self.first_bytes + (rank - 1) * self.other_bytes if rank else 0
+
+    def fill(self, rank: int, entries: bytes) -> bytes:
+        """Pads the entries with a string that is pushed and dropped. The last slot ends it all."""
+        end = POP + STOP * (rank == self.ranks - 1)
+        room = self.start(rank + 1) - self.start(rank) - len(entries + BINBYTES + end) - 4
+        return entries + BINBYTES + room.to_bytes(4, "little") + bytes(room) + end
+
+
+def slot_bytes(entries: bytes) -> int:
+    return -(-(len(entries) + _PADDING_BYTES) // _PAGE_BYTES) * _PAGE_BYTES
+
+
+def entries(rank: int, shared: dict[str, tuple[str, list[int]]], records: list[Record]) -> bytes:
+    """The instructions that add a rank's records. `shared` is the same on every rank."""
+    memo = {name: _FIRST_NAME + 2 * index for index, name in enumerate(shared)}
+    code = [] if rank else _empty_tables(shared, memo)
+    code += _value(file_name(rank)), _put(_FILE), POP
+    for record in records:
+        offsets = _size(record.offsets)
+        chunk = _new(ChunkStorageMetadata, offsets, _size(record.sizes))
+        if record.key in memo:
+            name = _get(memo[record.key])
+            code += _get(memo[record.key] + 1), chunk, APPEND, POP
+        else:
+            name, chunks = _value(record.key), EMPTY_LIST + chunk + APPEND
+            code.append(_set(_TENSORS, name, _tensor(record.dtype, record.sizes, chunks)))
+        place = _new(_StorageInfo, _get(_FILE), _value(record.start), _value(record.length))
+        code.append(_set(_PLACES, _new(MetadataIndex, name, offsets), place))
+    return b"".join(code)
+
+
+def write(folder: Path, slots: Slots, rank: int, mine: bytes) -> None:
+    """All ranks call it at once."""
+    with open(os.open(folder / NAME, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
+        if rank == 0:  # an older file may be there
+            file.truncate(slots.start(slots.ranks))
+        file.seek(slots.start(rank))
+        file.write(slots.fill(rank, mine))
+        file.flush()
+        os.fsync(file.fileno())
+
+
+def check(folder: Path, slots: Slots, rank: int, length: int, digest: str) -> bytes:
+    """Reads one slot. Returns its entries, or raises DamageError."""
+    with open(folder / NAME, "rb") as file:
+        file.seek(slots.start(rank))
+        slot = file.read(slots.start(rank + 1) - slots.start(rank))
+        whole = os.fstat(file.fileno()).st_size == slots.start(slots.ranks)
+    found = slot[:length]
+    if not (
+        whole and xxhash.xxh3_128_hexdigest(found) == digest and slot == slots.fill(rank, found)
+    ):
+        raise DamageError(f"{NAME} is not as it was written")
+    return found
+
+
+def _empty_tables(shared: dict[str, tuple[str, list[int]]], memo: dict[str, int]) -> list[bytes]:
+    """Leaves a `Metadata` on the stack, with every shared tensor and none of their chunks."""
+    code = [pickle.PROTO + b"\3"]
+    for index, kind in enumerate(_CLASSES):
+        code += _value(kind), _put(_FIRST_CLASS + index), POP
+    tables = EMPTY_DICT + _put(_TENSORS), _value(None), EMPTY_DICT + _put(_PLACES)
+    code.append(_new(Metadata, *tables, _value(None), _value(CURRENT_DCP_VERSION)))
+    for name, (dtype, shape) in shared.items():
+        tensor = _tensor(dtype, shape, EMPTY_LIST + _put(memo[name] + 1))
+        code.append(_set(_TENSORS, _value(name) + _put(memo[name]), tensor))
+    return code
+
+
+def _tensor(dtype: str, shape: list[int], chunks: bytes) -> bytes:
+    kind = pickle.GLOBAL + f"torch\n{dtype.removeprefix('torch.')}\n".encode()
+    return _new(TensorStorageMetadata, _new(TensorProperties, kind), _size(shape), chunks)
+
+
+def _size(numbers: list[int]) -> bytes:
+    return _new(torch.Size, _value(tuple(numbers)))
+
+
+def _new(kind: type, *arguments: bytes) -> bytes:
+    return b"".join([_get(_FIRST_CLASS + _CLASSES.index(kind)), MARK, *arguments, TUPLE, REDUCE])
+
+
+def _set(table: int, key: bytes, value: bytes) -> bytes:
+    return b"".join([_get(table), key, value, SETITEM, POP])
+
+
+def _value(value: Any) -> bytes:
+    """Protocol 3 is the last without frames, so its instructions can be joined to others."""
+    return pickle.dumps(value, 3)[2:-1]
+
+
+def _get(index: int) -> bytes:
+    if index < 256:
+        return pickle.BINGET + bytes([index])
+    return pickle.LONG_BINGET + index.to_bytes(4, "little")
+
+
+def _put(index: int) -> bytes:
+    return pickle.LONG_BINPUT + index.to_bytes(4, "little")

@@ -1,0 +1,231 @@
+"""Finds all that a job's optimizers keep, however they are wrapped or sharded.
+
+`state_dict` will not do: it copies, it is a collective in sharded optimizers, and wrappers often
+leave their own part out of it. So the state is read where it lives. That is, in each optimizer and
+in each one that it holds:
+
+- the tensors that it trains and that are not the model's: *masters*, such as float32 copies of the
+  weights or this rank's flat shard of them;
+- its `state`;
+- its own attributes that are numbers or collections of tensors, such as Lookahead's slow weights.
+"""
+
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import numpy as np
+from torch import Tensor
+from torch.optim import Optimizer
+
+from replayaudit.torch.checkpoint import layouts
+
+#: In a layout, `(_REFERENCE, name)` stands for a weight or a master that is a key or a value.
+_REFERENCE = "the tensor called"
+_PLAIN_VALUES = (int, float, str, np.number, type(None))
+
+
+class Optimizers:
+    def __init__(self, given: Sequence[Any], weights: dict[str, Tensor]) -> None:
+        self._weights = weights
+        self._weight_names = {id(weight): name for name, weight in weights.items()}
+        #: Every optimizer, each after those that it wraps.
+        self.all: list[Any] = []
+        #: The outermost ones that can take a step hook. A wrapper such as Accelerate's cannot.
+        self.hookable = [found for each in given for found in self._add(each, set())]
+        if not self.hookable:
+            raise ValueError("give the audit a torch.optim.Optimizer, or an object that holds one")
+        # PyTorch's own classes keep only caches in their attributes.
+        self._custom = [not type(each).__module__.startswith("torch.") for each in self.all]
+
+    def trained(self) -> list[Tensor]:
+        return [
+            tensor for each in self.all for group in _groups(each) for tensor in group["params"]
+        ]
+
+    def masters(self) -> dict[str, Tensor]:
+        others = {id(t): t for t in self.trained() if id(t) not in self._weight_names}
+        return {f"master.{index}": tensor for index, tensor in enumerate(others.values())}
+
+    def leaves(self) -> Iterator[tuple[str, Any, Tensor | None]]:
+        """Each tensor and plain value, with its name and the weight that it is filed under.
+
+        The order does not depend on the order in which the optimizers made them.
+        """
+        masters = self.masters()
+        names = self._weight_names | {id(tensor): name for name, tensor in masters.items()}
+        for name, tensor in masters.items():
+            yield name, tensor, None
+        for name, tensor in self._attribute_tensors(names).items():
+            names.setdefault(id(tensor), name)  # the state may be filed under it
+            yield name, tensor, None
+        taken = set()
+        for index, state in self._states().items():
+            for label, key in _keys(state, names):
+                weight = key if isinstance(key, Tensor) else None
+                usual = weight is not None and label not in taken
+                taken.add(label)
+                prefix = f"state.{label}" if usual else f"{index}.state.{label}"
+                for name, leaf in _leaves(prefix, state[key], names):
+                    yield name, leaf, weight
+
+    def settings(self) -> list[list[dict[str, Any]]]:
+        """Each optimizer's learning rates and the like."""
+        return [
+            [{key: group[key] for key in group if key != "params"} for group in _groups(each)]
+            for each in self.all
+        ]
+
+    def set_settings(self, settings: list[list[dict[str, Any]]]) -> None:
+        for optimizer, groups in zip(self.all, settings, strict=True):
+            for group, saved in zip(_groups(optimizer), groups, strict=True):
+                group.update(saved)
+
+    def numbers(self) -> list[dict[str, Any]]:
+        """The attributes that are numbers, such as a wrapper's count of steps."""
+        return [
+            {key: value for key, value in each.items() if isinstance(value, int | float)}
+            for each in self._attributes()
+        ]
+
+    def set_numbers(self, numbers: list[dict[str, Any]]) -> None:
+        for optimizer, saved in zip(self.all, numbers, strict=True):
+            vars(optimizer).update(saved)
+
+    def layout(self) -> dict[str, Any]:
+        """The attributes and the states, with each tensor replaced by its description."""
+        names = {id(tensor): name for name, tensor in (self._weights | self.masters()).items()}
+        attributes = [_describe(_collections(each, names), names) for each in self._attributes()]
+        names = {id(t): name for name, t in self._attribute_tensors(names).items()} | names
+        states = {index: _describe(state, names) for index, state in self._states().items()}
+        return {"attributes": attributes, "states": states}
+
+    def set_layout(self, layout: dict[str, Any]) -> None:
+        known, first = self._weights | self.masters(), next(iter(self._weights.values()))
+        for optimizer, described in zip(self.all, layout["attributes"], strict=True):
+            _make(described, vars(optimizer), first, known)
+        known |= self._attribute_tensors({id(tensor): name for name, tensor in known.items()})
+        for index, state in self._states().items():
+            _make(layout["states"][index], state, first, known)
+
+    def _add(self, optimizer: Any, outer: set[int]) -> list[Optimizer]:
+        """Adds it and those inside it to `all`. Returns the outermost of them that take hooks."""
+        if id(optimizer) in outer or any(optimizer is each for each in self.all):
+            return []
+        attributes = getattr(optimizer, "__dict__", {})
+        held = [v for each in attributes.values() for v in (each if type(each) is list else [each])]
+        inner = [
+            found
+            for each in held
+            if hasattr(type(each), "step") and hasattr(each, "param_groups")
+            for found in self._add(each, outer | {id(optimizer)})
+        ]
+        self.all.append(optimizer)
+        return [optimizer] if "_optimizer_step_post_hooks" in attributes else inner
+
+    def _states(self) -> dict[int, dict[Any, Any]]:
+        """By the optimizer's index. A wrapper that shares the state of another is left out."""
+        states: dict[int, dict[Any, Any]] = {}
+        for index, optimizer in enumerate(self.all):
+            state = vars(optimizer).get("state")
+            if isinstance(state, dict) and not any(state is each for each in states.values()):
+                states[index] = state
+        return states
+
+    def _attributes(self) -> list[dict[str, Any]]:
+        return [vars(o) if custom else {} for o, custom in zip(self.all, self._custom, strict=True)]
+
+    def _attribute_tensors(self, names: dict[int, str]) -> dict[str, Tensor]:
+        return {
+            name: leaf
+            for index, attributes in enumerate(self._attributes())
+            for name, leaf in _leaves(str(index), _collections(attributes, names), names)
+            if leaf is not None
+        }
+
+
+def _groups(optimizer: Any) -> list[dict[str, Any]]:
+    return getattr(optimizer, "param_groups", [])
+
+
+def _collections(attributes: dict[str, Any], names: dict[int, str]) -> dict[str, Any]:
+    """The attributes that hold tensors, other than the weights and masters, and nothing else."""
+
+    def count(value: Any) -> float:
+        if isinstance(value, Tensor):
+            return id(value) not in names
+        if isinstance(value, dict):  # a key that is a number may be an address
+            keyed = all(isinstance(key, str) or id(key) in names for key in value)
+            return sum(map(count, value.values())) if keyed else -np.inf
+        if type(value) in (list, tuple):
+            return sum(map(count, value))
+        return 0 if value is None else -np.inf
+
+    standard = "state", "param_groups", "defaults"
+    return {
+        key: each for key, each in attributes.items() if key not in standard and count(each) > 0
+    }
+
+
+def _keys(entries: dict[Any, Any], names: dict[int, str]) -> list[tuple[str, Any]]:
+    """The keys, each with a label, sorted by that."""
+    labelled = {names.get(id(key)) or _label(key): key for key in entries}
+    return sorted(labelled.items())
+
+
+def _label(key: Any) -> str:
+    if isinstance(key, Tensor):
+        raise TypeError(
+            "the optimizer keeps state for a tensor that it does not train. Make the optimizer "
+            "after the model is sharded or quantized, and keep its tensors in `param_groups`"
+        )
+    return str(key)
+
+
+def _leaves(name: str, value: Any, names: dict[int, str]) -> list[tuple[str, Any]]:
+    if isinstance(value, Tensor):
+        return [] if id(value) in names else [(name, value)]
+    if isinstance(value, _PLAIN_VALUES):
+        return [(name, value)]
+    if isinstance(value, dict):
+        children = [(label, value[key]) for label, key in _keys(value, names)]
+    elif type(value) in (list, tuple):
+        children = [(str(index), each) for index, each in enumerate(value)]
+    else:
+        raise TypeError(
+            f"the audit cannot fingerprint the optimizer's {name}, a {type(value).__name__}. "
+            "Keep its state as tensors and plain values, in lists, tuples and dicts"
+        )
+    return [leaf for label, each in children for leaf in _leaves(f"{name}.{label}", each, names)]
+
+
+def _describe(value: Any, names: dict[int, str]) -> Any:
+    if isinstance(value, Tensor):
+        return (_REFERENCE, names[id(value)]) if id(value) in names else layouts.describe(value)
+    if isinstance(value, dict):
+        return {_describe(key, names): _describe(each, names) for key, each in value.items()}
+    if type(value) in (list, tuple):
+        return type(value)(_describe(each, names) for each in value)
+    return value
+
+
+def _make(described: Any, present: Any, weight: Tensor, known: dict[str, Tensor]) -> Any:
+    """Undoes `_describe`. It keeps the tensors and collections that the job has made already."""
+    if layouts.is_description(described):
+        return layouts.make(described, weight, present)
+    if isinstance(described, dict):
+        entries = present if isinstance(present, dict) else {}
+        for label, each in described.items():
+            key = _make(label, None, weight, known)
+            owner = key if isinstance(key, Tensor) else weight
+            entries[key] = _make(each, entries.get(key), owner, known)
+        return entries
+    if type(described) is tuple and described[:1] == (_REFERENCE,):
+        return known[described[1]]
+    if type(described) in (list, tuple):
+        old = dict(enumerate(present)) if type(present) is type(described) else {}
+        items = [_make(each, old.get(i), weight, known) for i, each in enumerate(described)]
+        if type(present) is type(described) is list:
+            present[:] = items
+            return present
+        return type(described)(items)
+    return described
