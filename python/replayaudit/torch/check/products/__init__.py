@@ -232,7 +232,13 @@ def _exact(func: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> Product | 
     if a.shape[-1] > _LONGEST_EXACT:
         return None
     result = func(*args, **kwargs)
-    return Product(result, lambda: (_inexact(a, b, result), 0))
+
+    def check() -> tuple[Number, Number]:
+        wrong = _inexact(a, b, result)
+        with _unwatched():
+            return wrong, wrong * 0
+
+    return Product(result, check)
 
 
 def _inexact(a: Tensor, b: Tensor, result: Tensor) -> Number:

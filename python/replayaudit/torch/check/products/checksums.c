@@ -32,7 +32,7 @@ typedef struct {
     int64_t wrong, undecided;
     uint64_t evidence, stored;  // hashes of c and of the result
     double tolerance;
-    int64_t next, suspects;
+    int64_t next, suspects, band;  // the next piece of work; checksums examined; rows in a piece
     Matrix result, c, a, b, bias, row_scales, column_scales;
     int64_t batches, m, n, k, width, first_row;
     float *scratch;
@@ -106,10 +106,10 @@ INLINE void fold(const float *x, const float *weights, int64_t n, int64_t width,
     }
 }
 
-INLINE void fold_b(Job *job, int64_t z, int64_t chunk) {
+INLINE void fold_b(Job *job, int64_t z, int64_t top) {
     Matrix b = job->b;
-    int64_t n = job->n, width = job->width, span = SPAN / width * width, top = chunk * DEPTH, depth = least(DEPTH, job->k - top);
-    float *sums = folded(job, z, chunk), *squares = sums + DEPTH * width, *weights = job->scratch + n, line[SPAN];
+    int64_t n = job->n, width = job->width, span = SPAN / width * width, depth = least(DEPTH, job->k - top);
+    float *sums = folded(job, z, top / DEPTH), *squares = sums + DEPTH * width, *weights = job->scratch + n, line[SPAN];
     memset(sums, 0, 4 * depth * width), memset(squares, 0, 4 * width);
     if (b.across <= b.down) FOR(k, depth) for (int64_t j = 0; j < n; j += span) {
         widen(b, at(b, z, top + k, j), b.across, least(span, n - j), 4096, line);
@@ -203,13 +203,13 @@ INLINE void check_row(Job *job, int64_t z, int64_t i, const float *expected, flo
         any |= suspect[w] = !((gap * gap <= allowed[w]) & (allowed[w] < INFINITY));
     }
     if (any) FOR(w, width) if (suspect[w]) examine(job, z, i, w);
-    if (z == 0 && i < BAND && squares[0][0] > 0 && !job->tolerance)
+    if (z == 0 && i < job->band && squares[0][0] > 0 && !job->tolerance)
         job->tolerance = sqrt(allowed[0] * pieces(job->n, width) / squares[0][0]);
 }
 
 INLINE void check_band(Job *job, Kernel *kernel, int64_t z, int64_t top) {
     Matrix a = job->a;
-    int64_t height = least(BAND, job->m - top), width = job->width, by_rows = a.across <= a.down;
+    int64_t height = least(job->band, job->m - top), width = job->width, by_rows = a.across <= a.down;
     int64_t down = by_rows ? DEPTH + 16 : 1, along = by_rows ? 1 : BAND + 16, padded = pieces(height, ROWS) * ROWS;
     float block[DEPTH * (BAND + 16)] __attribute__((aligned(64))), expected[padded * width], a_squares[BAND] = {0}, b_squares[width];
     memset(expected, 0, sizeof expected), memset(b_squares, 0, sizeof b_squares);
@@ -236,13 +236,13 @@ INLINE void check_band(Job *job, Kernel *kernel, int64_t z, int64_t top) {
 
 INLINE void hash_band(Job *job, int64_t z, int64_t top) {
     uint64_t total = 0, span = SPAN / job->width * job->width;
-    for (int64_t i = top; i < least(top + BAND, job->m); i++)
+    for (int64_t i = top; i < least(top + job->band, job->m); i++)
         for (int64_t j = 0; j < job->n; j += span)
             total += hash(at(job->result, z, i, j), least(span, job->n - j) * size_of(job->result), z, job->first_row + i, j);
     ADD(job->stored, total);
 }
 
-// For an integer product: some rows of a times the vector at b, modulo 2^64, into the result.
+// For an integer product: `width` rows of a times the vector at b, modulo 2^64, into the result.
 #define PROJECT(T)                                                                                        \
     if (a.across == sizeof(T)) FOR(i, height) {                                                           \
         uint64_t total = 0;                                                                               \
@@ -252,18 +252,20 @@ INLINE void hash_band(Job *job, int64_t z, int64_t top) {
     else if (a.down == sizeof(T)) FOR(k, inner) FOR(i, height) to[i] += ((T *)at(a, 0, top, k))[i] * key[k]; \
     else FOR(i, height) FOR(k, inner) to[i] += *(T *)at(a, 0, top + i, k) * key[k];
 
-INLINE void project_band(Job *job, int64_t top, int64_t height) {
+INLINE void project_band(Job *job, int64_t top) {
     Matrix a = job->a;
+    int64_t height = least(job->width, job->m - top), inner = job->k;
     const uint64_t *key = (uint64_t *)job->b.values;
     uint64_t to[height];
     memset(to, 0, sizeof to);
-    int64_t inner = job->k;
     if (a.kind == INT8) { PROJECT(int8_t) } else if (a.kind == UINT8) { PROJECT(uint8_t) } else { PROJECT(int32_t) }
     memcpy(job->result.values + 8 * top, to, 8 * height);
 }
 
 // Every thread runs one of these, and takes pieces of the job until none is left.
-#define EACH(count) for (int64_t piece, each = (count); (piece = ADD(job->next, 1)) < job->batches * each;)
+#define EACH(rows, height)                                                \
+    for (int64_t each = pieces(rows, height), piece, z, top;              \
+         (piece = ADD(job->next, 1)) < job->batches * each && (z = piece / each, top = piece % each * (height), 1);)
 #define DEFINE(name, target, lanes, vectors)                                                                     \
     target static void kernel_##name(const float *a, int64_t down, int64_t along, const float *b, int64_t depth, \
                                      float *sums, int64_t width) {                                               \
@@ -276,14 +278,10 @@ INLINE void project_band(Job *job, int64_t top, int64_t height) {
             UNROLL FOR(r, ROWS) UNROLL FOR(v, vectors) ((Vector *)(sums + r * width + w))[v] += sum[r][v];       \
         }                                                                                                        \
     }                                                                                                            \
-    target void fold_##name(Job *job) { EACH(pieces(job->k, DEPTH)) fold_b(job, piece / each, piece % each); }   \
-    target void check_##name(Job *job) {                                                                         \
-        EACH(pieces(job->m, BAND)) check_band(job, kernel_##name, piece / each, piece % each * BAND);            \
-    }                                                                                                            \
-    target void hash_##name(Job *job) { EACH(pieces(job->m, BAND)) hash_band(job, piece / each, piece % each * BAND); } \
-    target void project_##name(Job *job) {                                                                       \
-        EACH(pieces(job->m, job->width)) project_band(job, piece * job->width, least(job->width, job->m - piece * job->width)); \
-    }
+    target void fold_##name(Job *job) { EACH(job->k, DEPTH) fold_b(job, z, top); }                               \
+    target void check_##name(Job *job) { EACH(job->m, job->band) check_band(job, kernel_##name, z, top); }       \
+    target void hash_##name(Job *job) { EACH(job->m, job->band) hash_band(job, z, top); }                        \
+    target void project_##name(Job *job) { EACH(job->m, job->width) project_band(job, top); }
 
 DEFINE(portable, , 4, 1)
 #ifdef __x86_64__
@@ -299,6 +297,8 @@ void run(Job *job, Work *first, Work *second, void (*parallel)(Work *, Job *, un
         job->scratch[j] = float_of(bits_of(1) | (mix(j + 1) & 0x801fffff));
         job->scratch[job->n + j] = job->scratch[j] * element(job->column_scales, 0, 0, j, 1);
     }
+    int64_t bands = job->batches >= threads ? pieces(job->m, BAND) : threads * pieces(job->m, threads * BAND);
+    job->band = bands ? ROWS * pieces(job->m, bands * ROWS) : BAND;  // Every thread gets as many.
     FOR(phase, 2) {
         Work *work = phase ? second : first;
         job->next = 0;

@@ -3,6 +3,7 @@
 import ctypes
 import functools
 import math
+import mmap
 import struct
 import threading
 from collections.abc import Callable
@@ -32,7 +33,7 @@ _FOLD, _CHECK, _HASH, _PROJECT = _WORK[INSTRUCTION_SETS[-1]]
 _PARALLEL = getattr(ctypes.CDLL(torch._C.__file__), "GOMP_parallel", None)
 
 # These mirror `Job` and the kinds of `Matrix` in checksums.c.
-_JOB, _Job, _STORED, _RESULT = struct.Struct("56q4d"), ctypes.c_uint64 * 60, 3, 7
+_JOB, _Job, _STORED, _RESULT = struct.Struct("57q4d"), ctypes.c_uint64 * 61, 3, 8
 _KINDS = {torch.float32: 0, torch.bfloat16: 1, torch.float16: 2}
 _KINDS |= {torch.int8: 4, torch.uint8: 5, torch.int32: 6, torch.int64: 7}
 _FLOAT8, _DEPTH = 3, 256
@@ -73,14 +74,14 @@ def project(matrix: Tensor, key: Tensor) -> Tensor:
     """An integer matrix times an int64 vector, modulo 2^64."""
     rows, inner = matrix.shape
     image = key.new_empty(rows)
-    band = 64 if matrix.stride(1) == 1 else min(2048, -(-rows // torch.get_num_threads()))
+    band = 64 if matrix.stride(1) == 1 else min(2048, 1 + rows // torch.get_num_threads())
     _run(job((image, None, matrix, key), (rows, 1), inner, band), None, _PROJECT)
     return image
 
 
 def checksums_in(columns: int) -> int:
     """How many checksums a row has. More of them tighten the limit, and cost more arithmetic."""
-    return min(512, 32 * -(-columns // 4096))
+    return min(512, 32 * -(-columns // 8192))
 
 
 @functools.lru_cache(4096)
@@ -91,7 +92,7 @@ def _sizes(shape: tuple[int, ...], inner: int, dtype: torch.dtype) -> tuple[int,
     return (
         width,
         2 * shape[-1] + folded,
-        UNIT * (56 + math.sqrt(inner) / 2) + 1.75 * ROUNDING[dtype],
+        UNIT * (60 + math.sqrt(inner) / 4) + 1.75 * ROUNDING[dtype],
     )
 
 
@@ -110,6 +111,9 @@ def buffer(name: str, shape: tuple[int, ...]) -> Tensor:
             if not views or len(views["all"]) < values or len(views) > 4096:
                 views.clear()
                 views["all"] = empty((values,), torch.float32)
+                if hasattr(mmap, "MADV_HUGEPAGE"):  # A kernel writes to many rows at once.
+                    page = ctypes.c_void_p(_address(views["all"]) & -mmap.PAGESIZE)
+                    ctypes.CDLL(None).madvise(page, ctypes.c_size_t(4 * values), mmap.MADV_HUGEPAGE)
             views[shape] = views["all"][:values].view(shape)
     return views[shape]
 

@@ -74,9 +74,12 @@ def keeps_bits(func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Te
     Kernels choose their order of additions by shape, layout and threads, and not by the values. So
     this tries the same call on fixed values, and every healthy chip of one kind decides alike.
     """
-    # A fused multiply-add of alpha or beta would change too few results for a probe to see.
+    if terms.alpha != 1 or terms.beta not in (0, 1):
+        return False  # A fused multiply-add would change too few results for a probe to see.
+    if 0 in (*terms.a.stride()[-2:], *terms.b.stride()[-2:]):
+        return False  # An expanded operand cannot hold the probe's values.
     with torch._C._DisableTorchDispatch():
-        return terms.alpha == 1 and terms.beta in (0, 1) and _probe(func, args, kwargs)
+        return _probe(func, args, kwargs)
 
 
 def _probe(func: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> bool:
