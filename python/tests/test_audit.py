@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from replayaudit import PeerLostError, court
+from replayaudit import PeerLostError, checkpoint, court
 from replayaudit.evidence_pb2 import Claim, Evidence, Grade
 from replayaudit.exact import saving
 from replayaudit.ruling import rule
@@ -500,3 +500,18 @@ def test_one_host_trains_but_nobody_is_named_and_nothing_certified(tmp_path, ser
     service.catch_up(run.spools)
     assert service.named(job["id"]) == []
     assert set(service.grades(job["id"]).values()) == {"tainted"}
+
+
+@pytest.mark.parametrize("large", [False, True])
+def test_workers_on_two_hosts_mark_a_large_checkpoint_that_has_rotted(tmp_path, monkeypatch, large):
+    path = Path(Run(tmp_path, steps=4).record.of("checkpoint")[-1]["path"])
+    data = (path / "shard-1.bin").read_bytes()
+    (path / "shard-1.bin").write_bytes(bytes([data[0] ^ 1]) + data[1:])
+    if large:
+        monkeypatch.setattr(checkpoint, "MAX_WATCHED_BYTES", 0)
+    for _ in range(2):
+        checkpoint.report_damage(path, "h0")
+    assert not (path / checkpoint.DAMAGED).exists()
+    with pytest.raises(checkpoint.DamageError):
+        Run(tmp_path, resume=path)
+    assert (path / checkpoint.DAMAGED).exists() == large

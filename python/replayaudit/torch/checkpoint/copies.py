@@ -6,15 +6,19 @@ one of them writes it, under that name. If not, as with each rank's own experts 
 flat buffer, every rank writes what it holds under `rank.N.NAME`.
 """
 
+import functools
 import json
 from typing import Any, NamedTuple
 
+import numpy as np
 from torch import Tensor
 from torch.distributed.tensor import DTensor
 
 from replayaudit.board import Board
 from replayaudit.digest import draw
-from replayaudit.job import PRIME
+from replayaudit.job import PRIME, Array
+
+_MAX_RANKS = 1 << 24
 
 
 class Chunk(NamedTuple):
@@ -27,7 +31,7 @@ class Chunk(NamedTuple):
 
 
 class Plan(NamedTuple):
-    #: The dtype and shape of each name whose copies are alike, in all of the job, sorted by name.
+    #: The dtype and shape of each name whose copies are alike, in all of the job.
     shared: dict[str, tuple[str, list[int]]]
     #: For each of this rank's tensors, the rank that writes it.
     writers: dict[str, int]
@@ -60,38 +64,56 @@ def agree(
     chunks, and give each copy a random weight. The plain mean of the values equals their weighted
     mean only if they are all the same, but for a chance of 2^-61. That takes four sums.
     """
-    rank, mine = board.rank, {}
+    rank, table = board.rank, []
+    weight_of = functools.cache(functools.partial(draw, "copy"))
     for name, chunk in chunks.items():
-        # With its place in the copy in the hash, alike copies also have their ranks spaced alike.
-        facts = f"{dtypes[name]} {chunk[:3]} {rank - chunk.copy} {prints.get(name)}"
-        value, weight = draw(facts) if name in prints else 0, draw("copy", chunk.copy)
-        first = int(rank == chunk.copy)
-        # Large tensors are spread over the copies. Scalars stay together, in one file.
-        lot = draw(name, chunk.copy) if chunk.whole and name in prints else 0
-        sums = [value, value * weight % PRIME, first, first * weight]
-        mine[name] = [sums, [lot, chunk.copy, dtypes[name], chunk.whole]]
+        first, weight = int(rank == chunk.copy), weight_of(chunk.copy)
+        if name in prints:
+            # With the rank's place in its copy in the hash, alike copies have their ranks spaced
+            # alike too, so a rank can work out which rank of another copy holds its chunk.
+            value = draw(f"{dtypes[name]} {chunk[:3]} {rank - chunk.copy} {prints[name]}")
+        else:
+            value = first * draw(f"{dtypes[name]} {chunk.whole}")
+        # The lowest lot writes. That spreads tensors over the copies, but keeps scalars together.
+        lot = draw(f"{name} {chunk.copy}") // _MAX_RANKS if chunk.whole and name in prints else 0
+        sums = value, value * weight % PRIME, first, first * weight
+        table.append((*sums, lot * _MAX_RANKS + chunk.copy))
+    kinds = {name: (dtypes[name], chunk.whole) for name, chunk in chunks.items()}
+    header, totals = _decode(board.meet(_encode(kinds, np.array(table, np.int64)), _merge))
 
     shared, writers = {}, dict.fromkeys(chunks, rank)
-    everyones = json.loads(board.meet(json.dumps(mine).encode(), _merge))
-    for name, (sums, (_, winner, dtype, shape)) in sorted(everyones.items()):
-        values, weighted_values, count, weights = sums
+    for (name, (dtype, shape)), row in zip(
+        json.loads(header).items(), totals.tolist(), strict=True
+    ):
+        values, weighted_values, count, weights, lot = row
         if (values * weights - weighted_values * count) % PRIME == 0:
             shared[name] = dtype, shape
             if name in chunks:
-                writers[name] = rank - chunks[name].copy + winner
+                writers[name] = rank - chunks[name].copy + lot % _MAX_RANKS
     return Plan(shared, writers)
 
 
 def _merge(messages: list[bytes]) -> bytes:
-    """Adds each name's sums, and keeps the copy that drew the lowest lot."""
+    """Adds each name's sums, and keeps its lowest lot."""
     if len(messages) == 1:
         return messages[0]
-    merged = json.loads(messages[0])
-    for message in messages[1:]:
-        for name, (sums, entry) in json.loads(message).items():
-            if name in merged:
-                earlier, rival = merged[name]
-                sums = [(a + b) % PRIME for a, b in zip(sums, earlier, strict=True)]
-                entry = min(entry, rival)
-            merged[name] = sums, entry
-    return json.dumps(merged).encode()
+    decoded = list(map(_decode, messages))
+    headers = {header: json.loads(header) for header in dict(decoded)}  # most are the same
+    kinds = {name: kind for each in headers.values() for name, kind in each.items()}
+    row_of = {name: row for row, name in enumerate(kinds)}
+    total = np.tile(np.array([0, 0, 0, 0, np.iinfo(np.int64).max]), (len(kinds), 1))
+    for header, table in decoded:
+        rows = [row_of[name] for name in headers[header]]
+        total[rows, :4] = (total[rows, :4] + table[:, :4]) % PRIME
+        total[rows, 4] = np.minimum(total[rows, 4], table[:, 4])
+    return _encode(kinds, total)
+
+
+def _encode(kinds: dict[str, Any], table: Array) -> bytes:
+    """A line of JSON with each name's dtype and shape, and a row of five numbers for each."""
+    return json.dumps(kinds).encode() + b"\n" + table.tobytes()
+
+
+def _decode(message: bytes) -> tuple[bytes, Array]:
+    header, _, table = message.partition(b"\n")
+    return header, np.frombuffer(table, np.int64).reshape(-1, 5)

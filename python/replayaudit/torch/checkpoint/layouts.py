@@ -21,6 +21,7 @@ from replayaudit.torch.prints import is_wrapper, local
 
 _KIND = "a tensor of kind"
 _PLAIN = (Tensor, nn.Parameter)
+_described: dict[Any, dict[str, Any]] = {}
 
 
 def is_plain(tensor: Tensor) -> bool:
@@ -40,17 +41,22 @@ def plain_parts(tensors: dict[str, Tensor]) -> dict[str, Tensor]:
 
 
 def describe(tensor: Tensor) -> dict[str, Any]:
-    whole = {"shape": list(tensor.shape), "strides": tensor.stride()}
-    if isinstance(tensor, AsyncCollectiveTensor):
-        return describe(tensor.elem)
-    if isinstance(tensor, DTensor):
-        placements = list(tensor.placements)
-        return {_KIND: "sharded", "local": describe(local(tensor)), "placed": placements, **whole}
-    if is_wrapper(type(tensor)):
-        inner, context = _unwrap("a tensor", tensor)
-        parts = {name: describe(each) for name, each in inner.items()}
-        return {_KIND: _class_name(type(tensor)), "parts": parts, "context": context, **whole}
-    return {_KIND: "plain", "dtype": tensor.dtype, "on cpu": tensor.is_cpu, **whole}
+    """Plain tensors that are laid out alike share one description, which is quick to pickle."""
+    if not is_plain(tensor):
+        return _describe(tensor)
+    part, placements = local(tensor), getattr(tensor, "placements", None)
+    key = (
+        tensor.shape,
+        tensor.stride(),
+        placements,
+        part.shape,
+        part.stride(),
+        part.dtype,
+        part.device,
+    )
+    if key not in _described:
+        _described[key] = _describe(tensor)
+    return _described[key]
 
 
 def is_description(value: Any) -> bool:
@@ -91,6 +97,20 @@ def make(description: dict[str, Any], weight: Tensor, present: Any = None) -> Te
     for name, part in parts.items():  # a weight may gain parts as it trains, such as a scale
         setattr(present, name, part)
     return present  # type: ignore[no-any-return]
+
+
+def _describe(tensor: Tensor) -> dict[str, Any]:
+    whole = {"shape": list(tensor.shape), "strides": tensor.stride()}
+    if isinstance(tensor, AsyncCollectiveTensor):
+        return describe(tensor.elem)
+    if isinstance(tensor, DTensor):
+        placements = list(tensor.placements)
+        return {_KIND: "sharded", "local": describe(local(tensor)), "placed": placements, **whole}
+    if is_wrapper(type(tensor)):
+        inner, context = _unwrap("a tensor", tensor)
+        parts = {name: describe(each) for name, each in inner.items()}
+        return {_KIND: _class_name(type(tensor)), "parts": parts, "context": context, **whole}
+    return {_KIND: "plain", "dtype": tensor.dtype, "on cpu": tensor.is_cpu, **whole}
 
 
 def _parts(name: str, tensor: Tensor) -> Iterator[tuple[str, Tensor]]:

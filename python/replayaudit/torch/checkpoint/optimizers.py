@@ -151,8 +151,8 @@ def _collections(attributes: dict[str, Any], names: dict[int, str]) -> dict[str,
     """The attributes that hold tensors, other than the weights and masters, and nothing else."""
 
     def count(value: Any) -> float:
-        if isinstance(value, Tensor):
-            return id(value) not in names
+        if isinstance(value, Tensor):  # DeepSpeed notes shapes in tensors that have no values
+            return -np.inf if value.is_meta else id(value) not in names
         if isinstance(value, dict):  # a key that is a number may be an address
             keyed = all(isinstance(key, str) or id(key) in names for key in value)
             return sum(map(count, value.values())) if keyed else -np.inf
