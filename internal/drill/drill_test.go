@@ -41,6 +41,7 @@ var checks = map[string]want{
 	"bad-spare":      {named: "h0w0 h4w0"},
 	"no-spare":       {named: "h2w0", resumePoint: 129, state: "none"},
 	"damaged-tally":  {named: "h2w0"},
+	"damaged-keys":   {named: "h2w0", resumedFrom: []int{129}},
 	"bad-replica":    {named: "h0w0 h2w0 h3w0", resumedFrom: []int{}},
 	"bad-checkpoint": {resumePoint: 250},
 	"continue":       {named: "h2w0", resumePoint: 129, state: "other"},
