@@ -67,7 +67,10 @@ class Roster:
         if self.host_count == 1:  # any other chip, or its own
             largest = min(1, size // 2)
         shift = largest + draw % (size - 2 * largest + 1)
-        return self._ring[(int(self._place[auditor]) + shift) % size]
+        place = int(self._place[auditor]) % size
+        if self._ring[place] != auditor:  # A damaged table would leave some chip with no auditor.
+            place = self._ring.index(auditor)
+        return self._ring[(place + shift) % size]
 
     def _ranks_by(self, field: Callable[[bytes], bytes]) -> dict[bytes, list[int]]:
         ranks = defaultdict(list)

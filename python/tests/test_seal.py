@@ -8,7 +8,8 @@ import numpy as np
 import pytest
 from test_audit import Run, fault
 
-from replayaudit.evidence_pb2 import Claim
+from replayaudit.evidence_pb2 import Chip, Claim
+from replayaudit.roster import Roster, greeting
 from standin import checks, data
 from standin.config import Config
 from standin.model import Model
@@ -159,3 +160,10 @@ def test_the_injectors_checker_fault_stays_and_is_repaired_in_every_step(tmp_pat
     assert [line["step"] for line in run.record.of("injected")] == [3, 4, 5, 6, 7, 8]
     check_with_service(service, run, name, {"h2w1"})
     assert set(service.grades(name).values()) == {"clean"}
+
+
+def test_every_chip_keeps_its_auditor_after_a_flip_in_the_roster():
+    chips = [Chip(host=f"h{rank}", name=f"c{rank}", serial=f"s{rank}") for rank in range(4)]
+    roster = Roster([greeting(chip, ("127.0.0.1", 1), "") for chip in chips])
+    roster._place[2] ^= 1
+    assert {roster.audited_by(rank, 0) for rank in range(4)} == {0, 1, 2, 3}
