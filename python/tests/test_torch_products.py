@@ -217,6 +217,12 @@ def test_a_kernel_that_adds_in_another_order_is_not_used_unasked(monkeypatch):
     assert multiply(*call("mm"), wide=True).tolerance < 1e-4
 
 
+def test_rows_in_no_group_are_zero():
+    func, (a, b, ends), kwargs = call("grouped rows")
+    torch.full((200, N), 7, dtype=BF16)  # leaves its values for the next allocation
+    assert not multiply(func, (a, b, ends // 2), kwargs, wide=False).result[100:].any()
+
+
 def test_operands_are_only_read():
     func, args, kwargs = call("addmm")
     copies = tuple(each._lazy_clone() for each in args)

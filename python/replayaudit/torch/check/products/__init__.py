@@ -60,6 +60,9 @@ def multiply(
 
     A 16-bit result is checked on its float32 sums if those round to the job's own bits, or if
     `wide` allows the bits to change. Otherwise it is checked as it is, far less tightly.
+
+    Values that a checksum cannot judge, such as NaN, show only once the product is done. It then
+    returns None too, and may have written `out`, but never an input.
     """
     if func not in OPERATORS:
         return None
@@ -81,10 +84,8 @@ def multiply(
         if len(_methods) >= _MOST_CASES:
             _methods.clear()
         method = _methods[case] = _choose(func, args, kwargs, terms, wide)
-    out = kwargs.get("out")
-    if method == "again" or (
-        out is not None and any(_overlaps(out, each) for each in args if isinstance(each, Tensor))
-    ):
+    inputs = (each for each in args if isinstance(each, Tensor))
+    if method == "again" or ("out" in kwargs and any(_overlaps(kwargs["out"], x) for x in inputs)):
         return None
     return (_on_cpu if terms.a.is_cpu else _on_device)(func, args, kwargs, terms, method == "sums")
 
@@ -201,8 +202,10 @@ def _grouped(
         result = a.new_empty((len(ends), *shape) if a.dim() == b.dim() else shape)
         if b.dim() == 3:
             groups = [(a[rows], b[i], result[rows]) for i, rows in parts]
+            result[max(ends, default=0) :] = 0  # PyTorch leaves garbage, which no witness repeats.
         elif a.dim() == 3:
             groups = [(a[i], b[:, columns], result[:, columns]) for i, columns in parts]
+            result[:, max(ends, default=0) :] = 0
         else:
             groups = [(a[:, inner], b[inner], result[i]) for i, inner in parts]
     products = [

@@ -246,13 +246,13 @@ INLINE void hash_band(Job *job, int64_t z, int64_t top) {
 #define PROJECT(T)                                                                                        \
     if (a.across == sizeof(T)) FOR(i, height) {                                                           \
         uint64_t total = 0;                                                                               \
-        FOR(k, inner) total += ((T *)at(a, 0, top + i, 0))[k] * key[k];                                   \
+        FOR(k, inner) total += ((T *)at(a, z, top + i, 0))[k] * key[k];                                   \
         to[i] = total;                                                                                    \
     }                                                                                                     \
-    else if (a.down == sizeof(T)) FOR(k, inner) FOR(i, height) to[i] += ((T *)at(a, 0, top, k))[i] * key[k]; \
-    else FOR(i, height) FOR(k, inner) to[i] += *(T *)at(a, 0, top + i, k) * key[k];
+    else if (a.down == sizeof(T)) FOR(k, inner) FOR(i, height) to[i] += ((T *)at(a, z, top, k))[i] * key[k]; \
+    else FOR(i, height) FOR(k, inner) to[i] += *(T *)at(a, z, top + i, k) * key[k];
 
-INLINE void project_band(Job *job, int64_t top) {
+INLINE void project_band(Job *job, int64_t z, int64_t top) {
     Matrix a = job->a;
     int64_t height = least(job->width, job->m - top), inner = job->k;
     const uint64_t *key = (uint64_t *)job->b.values;
@@ -281,7 +281,7 @@ INLINE void project_band(Job *job, int64_t top) {
     target void fold_##name(Job *job) { EACH(job->k, DEPTH) fold_b(job, z, top); }                               \
     target void check_##name(Job *job) { EACH(job->m, job->band) check_band(job, kernel_##name, z, top); }       \
     target void hash_##name(Job *job) { EACH(job->m, job->band) hash_band(job, z, top); }                        \
-    target void project_##name(Job *job) { EACH(job->m, job->width) project_band(job, top); }
+    target void project_##name(Job *job) { EACH(job->m, job->width) project_band(job, z, top); }
 
 DEFINE(portable, , 4, 1)
 #ifdef __x86_64__
