@@ -91,3 +91,16 @@ drive PyTorch's planner and writer ourselves, and the list of allowed classes le
 TLS with a pre-shared key needs Python 3.13, and certificates would need a library, so the side channel has nonces, HKDF
 and an HMAC on each message. Its secret is not the run's `key`, since checksums and non-cryptographic digests
 of that cross the network.
+
+## Cost
+
+`python bench/capacity.py --hosts 4096`, with and without `--tls`, before and after 4b7ce6c in turn, on a machine that
+was five times oversubscribed. These are the nodes' CPU seconds in 79 s, in two rounds:
+
+| | before | after |
+|---|---|---|
+| plain | 28.0, 27.9 | 27.4, 30.3 |
+| TLS | 33.4, 37.2 | 38.8, 36.6 |
+
+The means rise by 3% and 7%, which is less than two rounds of one build differ by. We have not measured it on a quiet
+machine, or with 16,384 hosts.
