@@ -8,13 +8,14 @@ import logging
 import os
 import re
 import shutil
+import threading
 from collections.abc import Sequence
 from pathlib import Path
 from urllib.parse import quote
 
 from google.protobuf.message import DecodeError
 
-from replayaudit.checkpoint import read_lineage
+from replayaudit.checkpoint import MANIFEST, MAX_SHARDS, read_lineage, read_manifest
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Claim, Feedback, Grade, Hearing, Lineage, Link, Membership
 from replayaudit.files import write_file
@@ -153,7 +154,7 @@ class RunFolder:
             spared |= {p for p in points if str(self.checkpoint_path(*p)) in feedback.pinned}
         for point in points:
             if point not in spared:
-                shutil.rmtree(self.checkpoint_path(*point), ignore_errors=True)
+                _delete(self.checkpoint_path(*point))
 
     def unrelated_checkpoints(self, lineage: Lineage) -> list[tuple[int, int]]:
         """Untainted work from another start at step 0, as a job finds that was not told to resume.
@@ -200,6 +201,19 @@ class RunFolder:
 
 def _attempts_of(lineage: Lineage) -> set[int]:
     return {lineage.attempt, *(ancestor.attempt for ancestor in lineage.ancestors)}
+
+
+def _delete(path: Path) -> None:
+    """A large job has a file for each rank, and training should not wait for thousands of them."""
+    remove = threading.Thread(target=shutil.rmtree, args=(path, True))
+    try:
+        large = read_manifest(path).get("ranks", 0) > MAX_SHARDS
+        (path / MANIFEST).unlink()  # first, since the service may be watching no other file
+    except (OSError, ValueError):
+        large = False
+    remove.start()
+    if not large:
+        remove.join()
 
 
 def _is_tainted(path: Path) -> bool:

@@ -60,6 +60,8 @@ class FlatShard:
     def __init__(self, weights, rank):
         self.weights = list(weights)
         self.rank = rank
+        self.flat = torch.zeros(sum(each.numel() for each in self.weights))
+        self.parts, self.shapes = list(self.flat.chunk(RANKS)), [torch.empty(3, device="meta")]
         self.optimizer = AdamW([self.quarter(self.weights).requires_grad_()])
 
     @property
@@ -75,10 +77,9 @@ class FlatShard:
         [master] = self.param_groups[0]["params"]
         master.grad = self.quarter(each.grad for each in self.weights)
         self.optimizer.step()
-        flat = torch.empty(RANKS, len(master))
-        dist.all_gather(list(flat), master.detach())
+        dist.all_gather(self.parts, master.detach())
         sizes = [each.numel() for each in self.weights]
-        for weight, values in zip(self.weights, flat.flatten().split(sizes), strict=True):
+        for weight, values in zip(self.weights, self.flat.split(sizes), strict=True):
             weight.copy_(values.view_as(weight))
 
 

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import threading
 
 import numpy as np
 import pytest
@@ -126,3 +127,17 @@ def test_retention_spares_what_may_be_the_resume_point(tmp_path, pinned, kept):
     )
     folder.prune(2, Feedback() if pinned == [] else feedback, Lineage(attempt=1))
     assert [step for step in range(1, 9) if folder.checkpoint_path(1, step).exists()] == kept
+
+
+def test_training_does_not_wait_while_a_large_checkpoint_is_deleted(tmp_path, monkeypatch):
+    folder, lineage = RunFolder(tmp_path), Lineage(attempt=1)
+    old, new = folder.checkpoint_path(1, 1), folder.checkpoint_path(1, 2)
+    for path in old, new:
+        path.mkdir()
+        (path / checkpoint.MANIFEST).write_bytes(checkpoint.manifest_text(lineage, ranks=4096))
+    rmtree, pruned, deleted = shutil.rmtree, threading.Event(), threading.Event()
+    monkeypatch.setattr(shutil, "rmtree", lambda *a: (pruned.wait(30), rmtree(*a), deleted.set()))
+    folder.prune(1, None, lineage)
+    assert old.exists() and not (old / checkpoint.MANIFEST).exists()
+    pruned.set()
+    assert deleted.wait(30) and not old.exists() and new.exists()

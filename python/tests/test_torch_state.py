@@ -116,7 +116,7 @@ def restart_each(rank, coordinator, root, jobs):
 def check_what_is_given(name, state, expected):
     for tensor in *state.tensors().values(), *state.gradients(), *state.buffers().values():
         assert type(local(tensor)) in (torch.Tensor, nn.Parameter), name
-    assert not any("_orig_mod" in key or "module." in key for key in state.tensors())
+    assert not any(word in key for key in state.tensors() for word in ("_orig", "module", "parts"))
     assert all(hasattr(each, "_optimizer_step_pre_hooks") for each in state.optimizers)
     mine, everyones = prints(state.replicated()), [None] * RANKS
     assert mine.items() <= prints(state.tensors()).items()

@@ -21,6 +21,7 @@ from replayaudit.torch.checkpoint import layouts
 
 #: In a layout, `(_REFERENCE, name)` stands for a weight or a master that is a key or a value.
 _REFERENCE = "the tensor called"
+_NUMBERS = (bool, int, float, np.float64)
 _PLAIN_VALUES = (int, float, str, np.number, type(None))
 
 
@@ -55,9 +56,10 @@ class Optimizers:
         names = self._weight_names | {id(tensor): name for name, tensor in masters.items()}
         for name, tensor in masters.items():
             yield name, tensor, None
-        for name, tensor in self._attribute_tensors(names).items():
-            names.setdefault(id(tensor), name)  # the state may be filed under it
+        attributes = self._attribute_tensors(names)
+        for name, tensor in _without_views(attributes).items():
             yield name, tensor, None
+        names |= {id(tensor): name for name, tensor in attributes.items()}  # they may be keys
         taken = set()
         for index, state in self._states().items():
             for label, key in _keys(state, names):
@@ -83,7 +85,7 @@ class Optimizers:
     def numbers(self) -> list[dict[str, Any]]:
         """The attributes that are numbers, such as a wrapper's count of steps."""
         return [
-            {key: value for key, value in each.items() if isinstance(value, int | float)}
+            {key: value for key, value in each.items() if type(value) in _NUMBERS}
             for each in self._attributes()
         ]
 
@@ -138,7 +140,7 @@ class Optimizers:
         return {
             name: leaf
             for index, attributes in enumerate(self._attributes())
-            for name, leaf in _leaves(str(index), _collections(attributes, names), names)
+            for name, leaf in _leaves(str(index), _collections(attributes, names), names, True)
             if leaf is not None
         }
 
@@ -166,6 +168,17 @@ def _collections(attributes: dict[str, Any], names: dict[int, str]) -> dict[str,
     }
 
 
+def _without_views(tensors: dict[str, Tensor]) -> dict[str, Tensor]:
+    """Drops views of a buffer that is there whole. DeepSpeed keeps one for each rank of the job."""
+    memory = {n: t.untyped_storage() for n, t in tensors.items() if type(t) is Tensor}
+    whole = {
+        storage: name
+        for name, storage in memory.items()
+        if tensors[name].is_contiguous() and tensors[name].nbytes == storage.nbytes()
+    }
+    return {n: t for n, t in tensors.items() if n not in memory or whole.get(memory[n], n) == n}
+
+
 def _keys(entries: dict[Any, Any], names: dict[int, str]) -> list[tuple[str, Any]]:
     """The keys, each with a label, sorted by that."""
     labelled = {names.get(id(key)) or _label(key): key for key in entries}
@@ -181,12 +194,15 @@ def _label(key: Any) -> str:
     return str(key)
 
 
-def _leaves(name: str, value: Any, names: dict[int, str]) -> list[tuple[str, Any]]:
+def _leaves(
+    name: str, value: Any, names: dict[int, str], any_dict: bool = False
+) -> list[tuple[str, Any]]:
+    """A restart can fill a subclass of dict that an optimizer made at once, but not make one."""
     if isinstance(value, Tensor):
         return [] if id(value) in names else [(name, value)]
     if isinstance(value, _PLAIN_VALUES):
         return [(name, value)]
-    if isinstance(value, dict):
+    if type(value) is dict or (any_dict and isinstance(value, dict)):
         children = [(label, value[key]) for label, key in _keys(value, names)]
     elif type(value) in (list, tuple):
         children = [(str(index), each) for index, each in enumerate(value)]
@@ -195,7 +211,9 @@ def _leaves(name: str, value: Any, names: dict[int, str]) -> list[tuple[str, Any
             f"the audit cannot fingerprint the optimizer's {name}, a {type(value).__name__}. "
             "Keep its state as tensors and plain values, in lists, tuples and dicts"
         )
-    return [leaf for label, each in children for leaf in _leaves(f"{name}.{label}", each, names)]
+    return [
+        leaf for key, each in children for leaf in _leaves(f"{name}.{key}", each, names, any_dict)
+    ]
 
 
 def _describe(value: Any, names: dict[int, str]) -> Any:
