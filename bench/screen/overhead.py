@@ -12,25 +12,23 @@ from job import arguments, record
 
 from replayaudit.sampling import MAX_WINDOW_STEPS
 
-#: A short step for the audit's own start, then a whole one, which compiles.
-WARM_STEPS = 2
-
 
 def measure(options, parallel, mode):
-    with turns.jobs(options, parallel, mode, [WARM_STEPS + options.rounds + 1]) as (plain, audited):
+    warm = 1 + options.warm  # The first step is a short one, for the audit's own start.
+    with turns.jobs(options, parallel, mode, [warm + options.rounds + 1]) as (plain, audited):
         rounds = []
-        for number in range(WARM_STEPS + options.rounds):
+        for number in range(warm + options.rounds):
             rounds.append((plain(), audited()))
             times = [f"{step.wall_s:.2f} s" for step in rounds[-1]]
             print(f"  step {number + 1}: {times[0]}, audited {times[1]}", flush=True)
         sampled = audited(), audited()  # A sample's work may spill into the next step.
-    bases, ordinary = zip(*rounds[WARM_STEPS:], strict=True)
+    bases, ordinary = zip(*rounds[warm:], strict=True)
     assert not any(step.replayed for step in ordinary), "an ordinary step held a sample"
     base_s, ordinary_s = (mean(step.wall_s for step in steps) for steps in (bases, ordinary))
     sample_steps = max(0, sum(step.wall_s - ordinary_s for step in sampled)) / base_s
     added = [
         step.wall_s / base.wall_s - 1 + sample_steps / MAX_WINDOW_STEPS
-        for base, step in rounds[WARM_STEPS:]
+        for base, step in rounds[warm:]
     ]
     tokens = options.rows * options.length * options.micro_batches
     gflops = 6 * tokens * bases[0].parameters / base_s / 1e9
@@ -55,6 +53,7 @@ if __name__ == "__main__":
     parser.add_argument("--parallel", nargs="+", default=["ddp", "fsdp"], choices=["ddp", "fsdp"])
     parser.add_argument("--threads", type=int, default=len(os.sched_getaffinity(0)) // turns.RANKS)
     parser.add_argument("--rounds", type=int, default=1)
+    parser.add_argument("--warm", type=int, default=1, help="whole steps that are not timed")
     parser.set_defaults(pin=True)
     options = parser.parse_args()
     for parallel, mode in product(options.parallel, options.modes):

@@ -189,7 +189,7 @@ class TorchInjector:
             return fault
         earlier = (
             [fits for each in past.results if (fits := [b for b in each if b.fits(corruption)])]
-            for past in self._past[new.during]
+            for past in reversed(self._past[new.during])
         )
         shortest = min(filter(None, earlier), key=len, default=[])
         at_rest = corruption.when == "at_rest"
@@ -271,10 +271,12 @@ class TorchInjector:
         for fault in list(now.faults):
             corruption = fault.corruption
             fits = [each for each in buffers if each.fits(corruption)]
-            if not fits or fault.strike:
+            fault.skip -= bool(fits)
+            if not fits or fault.skip >= 0:
                 continue
-            fault.skip -= 1
-            if fault.skip >= 0:
+            if fault.strike:
+                if not fault.victim:  # The update has reached this state sooner than last time.
+                    fault.moment = now.time
                 continue
             last_choice = max(
                 0, len(fits) - (corruption.peers if corruption.output == "sent" else 1)
