@@ -11,6 +11,7 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [Measuring 1% on machines that drift by 30%](taking-turns.md) |
 | **The inquest** | [Inquests meet on a side channel](inquests-off-the-collectives.md) |
 | | [Blaming the right chip for a wrong sum](who-can-be-blamed.md) |
+| | [Telling a link's ends apart](telling-a-links-ends-apart.md) |
 | | [Cases that outlive their job](cases-that-outlive-their-job.md) |
 | **The service** | [From the spool to a verdict](spool-to-verdict.md) |
 | | [A judge that any node can take over](a-judge-that-any-node-can-take-over.md) |

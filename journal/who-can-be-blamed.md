@@ -46,7 +46,7 @@ A source that has just been seen to damage its memory is the last chip whose wor
 settle some of these, for one more pass over the gradient in every step; we did not build it. So this stays a limit, and a wider one than we had written.
 The fuzzer now watches the copies themselves and excuses exactly that, and 160 such jobs pass.
 
-## The limit
+## Since then
 
-We trust the network's own checksums between a sender's buffer and a receiver's. A value that is damaged
-on the wire and still passes them looks like a receiver that damaged its copy.
+We trusted the network's checksums between a sender's buffer and a receiver's, and wrote that down as a limit. It named healthy chips.
+[The link rule](telling-a-links-ends-apart.md) replaced the rule for copies, and both of these limits went with it.

@@ -105,7 +105,7 @@ class Injector:
             for corruption in self._corruptions
         )
         due = [c for c in self._corruptions if "train" in c.during and self._due(c, step)]
-        stages = {"cast", "part", "gradient", "hop", "exchange", "message", "update", "undo"}
+        stages = {"cast", "part", "gradient", "hop", "exchange", "update", "undo"}
         every = self._config.checkpoint_every
         if every and step % every == 0:
             stages.add("checkpoint")
@@ -270,6 +270,8 @@ class Injector:
         rng = np.random.default_rng(seeded(self._seed, corruption.id, where, again))
         if corruption.output == "checkpoint" and self._during == "train":
             stages = {"checkpoint"}  # It may be a rescue checkpoint, which comes at any step.
+        if corruption.output in ("sent", "received") and self._during == "train":
+            stages = {"message"}  # `any` draws what the chip writes, and not what is in transit.
         written = [buffer for buffer in self._buffers.values() if buffer.stage in stages]
         checked = [b for b in written if b.stage in ("cast", "part", "gradient", "update")]
         if self._config.audit == "off":

@@ -213,19 +213,16 @@ def test_the_injector_is_offered_every_element_that_a_step_changes(tmp_path, mon
 
 
 def test_any_reaches_every_buffer(tmp_path):
-    config = replace(CONFIG, checkpoint_every=1, hosts=2)
-    chip = Chip(tmp_path, {"onset": 1, "every": 1}, config=config)
+    chip = Chip(tmp_path, {"onset": 1, "every": 1}, config=replace(CONFIG, checkpoint_every=1))
     for step in range(1, 601):
         chip.step(step, commit=False)
-        for output in "sent", "received":
-            chip.injector.messages(output, {1: np.ones(8, np.int32)}, 0, [1])
         for output in "grad_after_evidence", "reduction_sum", "reduced_grad", *["tally"] * 4:
             chip.injector.hit(output, step, np.ones(8, np.int64 if output == "tally" else np.int32))
         chip.model.checksum(np.ones(8, np.int32))
         chip.model.export(step, chip.model.state()["weights"])
     assert [line["step"] for line in chip.log] == list(range(1, 601))
     drawn = {(line["buffer"], line["output"]) for line in chip.log}
-    assert drawn >= {(buffer.name, buffer.output) for buffer in catalogue(config)}
+    assert drawn >= {(buffer.name, buffer.output) for buffer in catalogue(CONFIG)}
     assert drawn >= {("sketch", "evidence"), ("fingerprint", "evidence")}
 
 

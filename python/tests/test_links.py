@@ -178,9 +178,19 @@ def test_a_relay_that_damages_what_it_holds_is_named_and_frames_nobody(
     assert named == [(relay[0], 9)]
 
 
-def test_a_copy_that_is_damaged_after_arriving_is_named_beside_a_source_that_is_wrong_too(tmp_path):
-    both = [fault("reduced_grad", [chip], elements=200, id=chip) for chip in ("h0w0", "h2w1")]
-    assert Run(tmp_path, *both, on_named="continue").convicted == {"h0w0", "h2w1"}
+def test_a_copy_that_changes_after_arriving_is_named_though_its_source_is_wrong_too(
+    tmp_path, monkeypatch
+):
+    exchange = Butterfly.exchange
+
+    def faulty(group, step, gradient):
+        total = exchange(group, step, gradient)
+        if step == 6 and group.rank in (0, 5):
+            total[total.size * 5 // 8 + 1 + group.rank] ^= 64  # in the share that rank 5 summed
+        return total
+
+    monkeypatch.setattr(Butterfly, "exchange", faulty)
+    assert Run(tmp_path, on_named="continue").convicted == {"h0w0", "h2w1"}
 
 
 @pytest.mark.parametrize(
