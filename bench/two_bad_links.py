@@ -10,6 +10,7 @@ import os
 import random
 import tempfile
 from collections import Counter
+from itertools import chain
 from pathlib import Path
 
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
@@ -46,7 +47,7 @@ def main() -> None:
     with multiprocessing.Pool(args.processes, pin_to_one_core) as pool:
         for links_to_name in 2, 3:
             outcomes = pool.starmap(outcome, [(links_to_name, seed) for seed in range(args.jobs)])
-            print(f"links_to_name={links_to_name}:", dict(Counter(sum(outcomes, []))), flush=True)
+            print(f"links_to_name={links_to_name}:", dict(Counter(chain(*outcomes))), flush=True)
 
 
 if __name__ == "__main__":
