@@ -14,6 +14,7 @@ For 256 MiB in the page cache (`go test ./internal/checkpoint -run '^$' -bench C
 | **Compare size, inode and change time; hash on a change, and now and then** | **0.06 ms** | rot beneath the file system, until the next reading |
 
 We use the second in the service and the first in `replayaudit resume`, which runs once and matters most.
+(Later, neither for [a large checkpoint](checkpoints-at-any-size.md), whose ranks hash it.)
 It is the change time and not the modification time, because a writer can put the latter back. A file
 that changed within 20 ms of being hashed is hashed again, since the clock behind those times is coarse.
 

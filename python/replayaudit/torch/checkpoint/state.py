@@ -84,6 +84,9 @@ class State:
         weight counts if DDP or its placement says so. Its optimizer state counts too, unless the
         optimizer may be sharded: some weight has no state here, or the state is not of its shape.
         Masters never count, since a copy cannot be told from a shard.
+
+        Each rank decides alone. So before a dissent counts, check that the replicas gave the same
+        names: one of them may keep the optimizer's state for all.
         """
         weights = {id(p): f"model.{name}" for name, p in self.parameters.items()}
         tensors = {weights[id(p)]: p for p in self.parameters.values() if id(p) in self._replicated}
