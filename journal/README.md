@@ -29,6 +29,7 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [What a tape cannot show](what-a-tape-cannot-show.md), and one protocol for both kinds of job |
 | | [Faulty chips that still went unnamed](chips-that-went-unnamed.md), and repairs that stick |
 | | [Screening floating point](screening-floating-point.md) |
+| | [Checking products before they are rounded](products-before-rounding.md) |
 | | [What `verify` may hold against a chip](what-verify-may-hold-against-a-chip.md) |
 | | [Following every value to an output](following-every-value.md) |
 | | [What the whole PyTorch audit costs](the-whole-pytorch-audit.md) |
