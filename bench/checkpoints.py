@@ -31,9 +31,9 @@ from torch.nn.parallel import DistributedDataParallel
 from replayaudit.board import FAN_OUT
 from replayaudit.evidence_pb2 import Chip, Lineage
 from replayaudit.torch import Audit
+from replayaudit.torch.check.fingerprint import fingerprint, local
 from replayaudit.torch.checkpoint import copies, metadata, saving, shards
 from replayaudit.torch.checkpoint.state import State
-from replayaudit.torch.prints import fingerprint, local
 from standin import gloo
 from standin.local import free_address
 

@@ -8,9 +8,8 @@ import random
 import sys
 
 import torch
-from screen_edges import LAYOUTS, alarms
-
 from replayaudit.torch.screen import Screen
+from screen_edges import LAYOUTS, alarms
 
 SHAPES = [(131, 128, 192), (256, 4096, 64), (64, 192, 1024)]
 NUMBERS = {

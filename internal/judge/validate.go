@@ -136,6 +136,8 @@ func validateReport(r *pb.Report) error {
 		return fmt.Errorf("the replay share is %v, and must be from 0 to 1", l.ReplayShare)
 	case !(coverage >= 0 && coverage <= 1 && tolerance >= 0 && tolerance <= math.MaxFloat32):
 		return fmt.Errorf("a screen cannot have a coverage of %v and a tolerance of %v", coverage, tolerance)
+	case !(l.GetScreening().GetArithmetic() >= 0 && l.GetScreening().GetArithmetic() <= 1):
+		return fmt.Errorf("a screen cannot check %v of the arithmetic", l.Screening.Arithmetic)
 	case len(l.Ancestors) > maxAncestors:
 		return fmt.Errorf("a lineage may list at most %d ancestors", maxAncestors)
 	}

@@ -1065,7 +1065,9 @@ type Screening struct {
 	// The share of the computed values that were checked.
 	Coverage float64 `protobuf:"fixed64,1,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	// The error that can hide in the median product, as a share of a typical value in it.
-	Tolerance     float64 `protobuf:"fixed64,2,opt,name=tolerance,proto3" json:"tolerance,omitempty"`
+	Tolerance float64 `protobuf:"fixed64,2,opt,name=tolerance,proto3" json:"tolerance,omitempty"`
+	// The share of the arithmetic that was checked.
+	Arithmetic    float64 `protobuf:"fixed64,3,opt,name=arithmetic,proto3" json:"arithmetic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1110,6 +1112,13 @@ func (x *Screening) GetCoverage() float64 {
 func (x *Screening) GetTolerance() float64 {
 	if x != nil {
 		return x.Tolerance
+	}
+	return 0
+}
+
+func (x *Screening) GetArithmetic() float64 {
+	if x != nil {
+		return x.Arithmetic
 	}
 	return 0
 }
@@ -1473,10 +1482,13 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\tconvicted\x18\t \x03(\tR\tconvicted\x12+\n" +
 	"\x11not_deterministic\x18\n" +
 	" \x01(\bR\x10notDeterministic\x124\n" +
-	"\tscreening\x18\v \x01(\v2\x16.replayaudit.ScreeningR\tscreening\"E\n" +
+	"\tscreening\x18\v \x01(\v2\x16.replayaudit.ScreeningR\tscreening\"e\n" +
 	"\tScreening\x12\x1a\n" +
 	"\bcoverage\x18\x01 \x01(\x01R\bcoverage\x12\x1c\n" +
-	"\ttolerance\x18\x02 \x01(\x01R\ttolerance\"5\n" +
+	"\ttolerance\x18\x02 \x01(\x01R\ttolerance\x12\x1e\n" +
+	"\n" +
+	"arithmetic\x18\x03 \x01(\x01R\n" +
+	"arithmetic\"5\n" +
 	"\x05Point\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\"a\n" +

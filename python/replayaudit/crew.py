@@ -9,7 +9,7 @@ from replayaudit.board import Board
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Lineage, Point, Work
 from replayaudit.folder import RunFolder
-from replayaudit.job import Group, Outcome, PeerLostError
+from replayaudit.job import Outcome, PeerLostError, Ranks
 from replayaudit.roster import Roster
 from replayaudit.spool import Spool
 from replayaudit.tally import Tally
@@ -20,7 +20,7 @@ Observer = Callable[[str, dict[str, Any]], None]
 
 @dataclass(slots=True)
 class Crew:
-    group: Group
+    group: Ranks
     board: Board
     tally: Tally
     roster: Roster

@@ -195,12 +195,14 @@ class Lineage(_message.Message):
     def __init__(self, attempt: _Optional[int] = ..., step: _Optional[int] = ..., state: _Optional[str] = ..., digest: _Optional[str] = ..., grade: _Optional[_Union[Grade, str]] = ..., ancestors: _Optional[_Iterable[_Union[Point, _Mapping]]] = ..., first_bad: _Optional[_Union[Point, _Mapping]] = ..., replay_share: _Optional[float] = ..., convicted: _Optional[_Iterable[str]] = ..., not_deterministic: _Optional[bool] = ..., screening: _Optional[_Union[Screening, _Mapping]] = ...) -> None: ...
 
 class Screening(_message.Message):
-    __slots__ = ("coverage", "tolerance")
+    __slots__ = ("coverage", "tolerance", "arithmetic")
     COVERAGE_FIELD_NUMBER: _ClassVar[int]
     TOLERANCE_FIELD_NUMBER: _ClassVar[int]
+    ARITHMETIC_FIELD_NUMBER: _ClassVar[int]
     coverage: float
     tolerance: float
-    def __init__(self, coverage: _Optional[float] = ..., tolerance: _Optional[float] = ...) -> None: ...
+    arithmetic: float
+    def __init__(self, coverage: _Optional[float] = ..., tolerance: _Optional[float] = ..., arithmetic: _Optional[float] = ...) -> None: ...
 
 class Point(_message.Message):
     __slots__ = ("attempt", "step")

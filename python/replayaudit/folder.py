@@ -88,13 +88,13 @@ class RunFolder:
             log.warning("this case cannot be reopened after a crash: %s", error)
 
     def close_claim(self, claim: Claim) -> None:
-        for path in self.tape_path(claim), self._claim_path(claim):
+        for path in self.evidence_path(claim), self._claim_path(claim):
             with contextlib.suppress(OSError):
                 path.unlink()
 
-    def tape_path(self, claim: Claim) -> Path:
-        """Where a PyTorch job may keep the work that an open claim is about."""
-        return self._claim_path(claim).with_suffix(".tape")
+    def evidence_path(self, claim: Claim) -> Path:
+        """Where a PyTorch job may keep the call that an open claim is about."""
+        return self._claim_path(claim).with_suffix(".call")
 
     def open_claims(self) -> list[Claim]:
         claims = []

@@ -109,15 +109,6 @@ class Hop:
 
 
 @dataclass(frozen=True, slots=True)
-class Copy:
-    """The elements `start` to `stop` of this worker's total, which it got from rank `source`."""
-
-    source: int
-    start: int
-    stop: int
-
-
-@dataclass(frozen=True, slots=True)
 class Transfer:
     """Messages that this worker sent and received at one time in the last exchange, by peer.
 
@@ -150,8 +141,8 @@ class PeerLostError(ConnectionError):
     """A peer died, fell silent past the deadline, or is in another phase."""
 
 
-class Group(Protocol):
-    """The job's collectives. Each raises `PeerLostError` and never hangs."""
+class Ranks(Protocol):
+    """The collectives that the audit itself needs. Each raises `PeerLostError` and never hangs."""
 
     rank: int
     size: int
@@ -161,6 +152,10 @@ class Group(Protocol):
 
     def tally(self, phase: int, words: Array) -> Array:
         """Sums a short int64 vector. All ranks must give the same `phase`."""
+
+
+class Group(Ranks, Protocol):
+    """The collectives of an exact job, whose gradient exchange the audit calls too."""
 
     def exchange(self, step: int, gradient: Array) -> Array:
         """Sums the gradients into a flat buffer of its own, leaving `gradient` as it is."""

@@ -11,7 +11,7 @@ from replayaudit.crew import Crew, Observer
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Lineage, Point
 from replayaudit.folder import RunFolder
-from replayaudit.job import Group, PeerLostError
+from replayaudit.job import PeerLostError, Ranks
 from replayaudit.roster import Roster, greeting
 from replayaudit.settings import Settings
 from replayaudit.spool import Spool
@@ -33,7 +33,7 @@ def holding(origin: int, lineage: Lineage) -> Holding:
 
 
 def form_crew(
-    group: Group,
+    group: Ranks,
     board: Board,
     spool: Spool,
     chip: Chip,
@@ -73,7 +73,7 @@ def form_crew(
     return crew, holders
 
 
-def _gather_intact(group: Group, item: bytes) -> list[bytes]:
+def _gather_intact(group: Ranks, item: bytes) -> list[bytes]:
     """Greetings cross the job's own links. A damaged one could give a chip another's name."""
     items = group.gather(item + zlib.crc32(item).to_bytes(4, "little"))
     if any(zlib.crc32(each) != _CRC_OF_INTACT for each in items):

@@ -57,7 +57,11 @@ def start_heartbeat(crew: Crew) -> None:
 
 def report_end(crew: Crew) -> None:
     """Tells the service that the job has finished or stopped on purpose, so silence will follow."""
-    if mine := _report_of(crew, crew.tally.take(chips=1)["chips"], None):
+    report_own_end(crew, crew.tally.take(chips=1)["chips"])
+
+
+def report_own_end(crew: Crew, chips_counted: int) -> None:
+    if mine := _report_of(crew, chips_counted, None):
         mine.ended = True
         crew.spool.report(mine)
 

@@ -12,14 +12,14 @@ import numpy as np
 
 from replayaudit.board import Board
 from replayaudit.digest import draw
-from replayaudit.job import PRIME, Array, Group, PeerLostError
+from replayaudit.job import PRIME, Array, PeerLostError, Ranks
 
 MAX_FIELDS = 16
 _LIMB_BITS = 31  # so that 2^32 workers can add their limbs in an int64
 
 
 class Tally:
-    def __init__(self, group: Group, board: Board, key: bytes) -> None:
+    def __init__(self, group: Ranks, board: Board, key: bytes) -> None:
         self._group, self._board, self._key = group, board, key
         self._weights = [draw(key, "tally", i) for i in range(2 * MAX_FIELDS)]
         self._taken = 0

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import gc
+import pkgutil
 import sys
 from collections.abc import Collection, Iterator
 from types import SimpleNamespace
@@ -12,7 +13,6 @@ from unittest.mock import patch
 import numpy as np
 import torch
 import torch.distributed as dist
-import xxhash
 from torch import Tensor
 from torch.distributed.distributed_c10d import _resolve_process_group
 
@@ -23,7 +23,7 @@ from standin.torch_memory import tensors_in
 from standin.torch_work import LocalMode
 
 #: All that this knows of the audit's insides: where it hashes, and where its keys and tables are.
-HASHING_MODULE = "replayaudit.torch.prints"
+HASHING_KERNELS = "replayaudit.torch.check.fingerprint._native"
 TABLES_PACKAGE = "replayaudit.torch"
 
 MESSAGES = {"grad_after_evidence", "reduction_sum", "sent", "received"}
@@ -45,6 +45,7 @@ def audit_tables() -> list[Tensor]:
 def faulty_audit(injector: TorchInjector, outputs: Collection[object]) -> Iterator[None]:
     """The audit runs on the faulty chip too. It has no hooks for that, so it is patched."""
     true_tally, true_save = GlooGroup.tally, torch.save
+    true_kernels = pkgutil.resolve_name(HASHING_KERNELS)
 
     def struck(output: str, values: Array) -> Array:
         with torch._C._DisableTorchDispatch():
@@ -54,8 +55,8 @@ def faulty_audit(injector: TorchInjector, outputs: Collection[object]) -> Iterat
     def tally(group: GlooGroup, phase: int, words: Array) -> Array:
         return struck("tally", true_tally(group, phase, words))
 
-    def fingerprint(raw: memoryview) -> int:
-        return int(struck("evidence", np.array([xxhash.xxh3_64_intdigest(raw)], np.uint64))[0])
+    def scan(*args: Any) -> int:
+        return int(struck("evidence", np.array([true_kernels.scan(*args)], np.int64))[0])
 
     def save(value: Any, *args: Any, **kwargs: Any) -> None:
         if isinstance(value, Tensor):
@@ -64,7 +65,7 @@ def faulty_audit(injector: TorchInjector, outputs: Collection[object]) -> Iterat
 
     patches: dict[str, tuple[str, Any]] = {
         "tally": ("replayaudit.torch.group.GlooGroup.tally", tally),
-        "evidence": (f"{HASHING_MODULE}.xxhash", SimpleNamespace(xxh3_64_intdigest=fingerprint)),
+        "evidence": (HASHING_KERNELS, SimpleNamespace(scan=scan)),
         "checkpoint": ("torch.save", save),
     }
     with contextlib.ExitStack() as stack:

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 import torch
 
-from replayaudit.torch.batch import Batch
+from replayaudit.torch.replay.batch import Batch
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,18 +35,22 @@ def test_an_edit_shows_and_another_run_does_not_see_it(holder, array):
     wrap, rows_of = HOLDERS[holder]
     call = wrap(array([1, 2]))
     batch = keep(call)
-    before = batch.prints()
-    assert keep(wrap(array([1, 2]))).prints() == before != keep(wrap(array([1, 3]))).prints()
+    before = batch.fingerprints()
+    assert (
+        keep(wrap(array([1, 2]))).fingerprints()
+        == before
+        != keep(wrap(array([1, 3]))).fingerprints()
+    )
     for _ in range(2):
         rows_of(call)[0] = 9
         call = batch.again()
-        assert (list(rows_of(call)), batch.prints()) == ([1, 2], before)
+        assert (list(rows_of(call)), batch.fingerprints()) == ([1, 2], before)
 
 
 def test_shapes_types_and_keys_count():
     rows = torch.zeros(4)
     calls = [{"a": rows}, {"b": rows}, {"a": rows.view(2, 2)}, {"a": rows.int()}, {"a": None}]
-    assert len({tuple(keep(call).prints()) for call in calls}) == len(calls)
+    assert len({tuple(keep(call).fingerprints()) for call in calls}) == len(calls)
 
 
 def test_views_of_one_tensor_still_overlap_and_the_first_runs_edits_can_be_kept():

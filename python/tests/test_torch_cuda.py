@@ -13,7 +13,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit import Chip
 from replayaudit.torch import Audit, StoppedError
-from replayaudit.torch.prints import fingerprint, local
+from replayaudit.torch.check.fingerprint import fingerprint, local
 from replayaudit.torch.settings import this_chip
 from standin import gloo, llama
 from standin.torch_injector import TorchInjector

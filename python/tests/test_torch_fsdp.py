@@ -1,6 +1,7 @@
 """FSDP2's own copies, in a real job, so that an operator that PyTorch renames is noticed."""
 
 import contextlib
+import logging
 
 import pytest
 import torch
@@ -26,8 +27,8 @@ class BadCopy(TorchDispatchMode):
         if DTensor in types:
             return NotImplemented
         result = func(*args, **(kwargs or {}))
-        if self.name and func.name().startswith(f"fsdp::{self.name}"):
-            out, self.name = (result or kwargs["out"])[0], None
+        if self.name and func._opname.startswith(self.name):
+            out, self.name = kwargs.get("out", args[0])[0], None
             out.view(-1)[:1].view(torch.uint8)[0] ^= 16
         return result
 
@@ -51,6 +52,8 @@ def job(rank, coordinator, root, copy):
             fault if (rank, *when) == (1, 3, "train") else contextlib.nullcontext()
         ),
     )
+    alarms = []
+    logging.getLogger("replayaudit").addFilter(lambda each: alarms.append(each.getMessage()))
     gradient = audit.gradient(lambda x: model(x).square().sum().backward())
     try:
         for _ in audit.steps(4):
@@ -58,12 +61,15 @@ def job(rank, coordinator, root, copy):
             optimizer.step()
             optimizer.zero_grad()
     except StoppedError as stop:
-        return stop.convicted, [finding.operator for finding in audit.report.findings]
+        return stop.convicted, alarms
     return None, []
 
 
-@pytest.mark.parametrize("copy", ["all_gather_copy_in", "split_with_sizes_copy", "chunk_cat"])
+@pytest.mark.parametrize("copy", ["_foreach_copy_", "split_with_sizes_copy", "chunk_cat"])
 def test_a_bad_copy_to_or_from_a_buffer_names_its_chip(tmp_path, copy):
     (named, before), (_, own), (_, after) = on_ranks(3, job, tmp_path, copy)
-    assert (named, before, after) == (["h1"], [], [])
-    assert [copy in operator for operator in own] == [True]
+    assert named == ["h1"]
+    alarmed = [
+        [copy in line for line in lines if "step 3" in line] for lines in (before, own, after)
+    ]
+    assert alarmed == [[], [True], []]

@@ -148,12 +148,10 @@ def test_a_replica_whose_wrong_shard_reached_its_neighbour_through_clipping_is_n
     assert (job.train(wrong).codes, job.named) == ({STOPPED}, [("h1w0", step)])
 
 
-def test_in_step_1_that_looks_like_a_write_through_numpy_and_is_refused(tmp_path, service):
+def test_such_a_change_names_its_chip_in_step_1_too(tmp_path, service):
     job = Job(tmp_path, service, "fsdp")
-    with pytest.raises(AssertionError, match=r"SetupError: h1w0: .* suspect this chip"):
-        job.train(fault("h1w0", 1, output="reduced_grad", bits=[22]))
-    service.catch_up(tmp_path / "spools")
-    assert job.named == []
+    assert job.train(fault("h1w0", 1, output="reduced_grad", bits=[22])).codes == {STOPPED}
+    assert job.named == [("h1w0", 1)]
 
 
 def test_a_fault_that_repeats_is_not_blamed_on_those_downstream(tmp_path, service):
@@ -190,7 +188,7 @@ def test_a_case_that_a_crash_cuts_short_is_heard_after_the_restart(
 @pytest.mark.parametrize(
     ("parallel", "how"), [("fsdp", LARGE), ("ddp", LOWEST), ("tp", {"output": "weights"})]
 )
-def test_it_is_heard_from_its_tape_if_the_job_goes_on_with_other_data(
+def test_it_is_heard_from_its_evidence_if_the_job_goes_on_with_other_data(
     tmp_path, service, parallel, how
 ):
     job = Job(tmp_path, service, parallel, replay_share=1, on_named="continue")
@@ -203,15 +201,15 @@ def test_it_is_heard_from_its_tape_if_the_job_goes_on_with_other_data(
     assert not list((tmp_path / "run" / "open-claims").iterdir())
 
 
-def test_a_kept_tape_names_nobody_if_witnesses_now_get_a_third_result(tmp_path, service):
+def test_kept_evidence_names_nobody_if_witnesses_now_get_a_third_result(tmp_path, service):
     job = Job(tmp_path, service, "ddp", hosts=4, replay_share=1, on_named="continue")
     job.train(fault("h1w0", 3, **LOWEST), mortal=True)
-    (path,) = (tmp_path / "run" / "open-claims").glob("*.tape")
+    (path,) = (tmp_path / "run" / "open-claims").glob("*.call")
     with ZipFile(path) as file:
         posts = {name: file.read(name) for name in file.namelist()}
     with ZipFile(path, "w") as file:
         for name, value in posts.items():  # as if the first job's kernels had been others
-            file.writestr(name, value[::-1] if name.startswith("taped/") else value)
+            file.writestr(name, value[::-1] if name == "other" else value)
     record = job.train(resume="attempt-1-step-0")
     assert record.of("replayed")
     assert (record.codes, job.named, job.grades["attempt-2-step-4"]) == ({FINISHED}, [], "screened")
@@ -234,9 +232,9 @@ def test_a_screened_checkpoint_shows_the_weakest_checks_that_led_to_it(tmp_path,
     wide.train(steps=2, folder=str(tmp_path / "wide"))
     narrow.train(steps=2)
     first = screening(narrow)
-    assert screening(wide)["tolerance"] < 0.01 < first["tolerance"] < 1
-    assert 0.5 < first["coverage"] < 1
-    assert f"{first['coverage']:.1%} of values checked" in service.command("status").stdout
+    assert 0 < screening(wide)["tolerance"] < 0.01 and 0 < first["tolerance"] < 1
+    assert 0.9 < first["coverage"] <= 1 and 0.5 < first["arithmetic"] <= 1
+    assert f"{first['coverage']:.1%} of values and" in service.command("status").stdout
     narrow.train(resume="attempt-1-step-2")
     later = screening(narrow)
     assert later["coverage"] <= first["coverage"] and later["tolerance"] >= first["tolerance"]
@@ -258,7 +256,7 @@ def test_a_fault_that_comes_back_is_repaired_with_the_witnesses_result(
     job = Job(tmp_path, service, parallel, on_named="repair", replay_share=1)
     wrong = fault("h1w0", 3, during="both", on_recompute="identical", **how)
     assert final(job.train(wrong)) == job.unaudited()
-    assert (job.named, job.grades["attempt-3-step-4"]) == ([("h1w0", 3)], "screened")
+    assert (job.named, job.grades["attempt-2-step-4"]) == ([("h1w0", 3)], "screened")
 
 
 @pytest.mark.parametrize(("output", "step"), [("weights", 3), ("reduced_grad", 2)])
@@ -396,8 +394,8 @@ def test_only_those_in_a_wrong_collective_are_suspected(
 @pytest.mark.parametrize(
     ("parallel", "how", "named"),
     [
-        ("ddp", LOWEST, [("h1w0", 4)]),
-        ("pp", LOWEST, [("h1w0", 4)]),
+        ("ddp", LOWEST | {"on_recompute": "identical"}, [("h1w0", 4)]),
+        ("pp", LOWEST | {"on_recompute": "identical"}, [("h1w0", 4)]),
         ("ddp", {"output": "reduction_sum", "bits": [0]}, []),
     ],
 )

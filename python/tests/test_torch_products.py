@@ -233,7 +233,6 @@ def test_operands_are_only_read():
 def test_calls_without_a_checksum_are_left_to_the_caller():
     a, b, c = matrix(M, K), matrix(K, N), matrix(M, N)
     assert not multiply(aten.add.Tensor, (a, a), {}, wide=True)
-    assert not multiply(aten.mm.default, (a[:4], b), {}, wide=True)
     assert not multiply(aten.mm.default, (a, a), {}, wide=True)
     assert not multiply(aten.mm.default, (a.double(), b.double()), {}, wide=True)
     assert not multiply(aten.addmm.out, (c, a, b), {"out": c}, wide=True)

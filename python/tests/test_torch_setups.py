@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import os
+from types import SimpleNamespace
 
 import pytest
 import torch
@@ -16,7 +17,9 @@ from torch.utils._python_dispatch import TorchDispatchMode
 
 from replayaudit import checkpoint
 from replayaudit.evidence_pb2 import Evidence, Grade
-from replayaudit.torch import Audit, StoppedError, committing, prints
+from replayaudit.torch import Audit, StoppedError
+from replayaudit.torch.check import fingerprint
+from replayaudit.torch.check.fingerprint import local
 from standin import gloo
 from standin.torch_injector import TorchInjector
 
@@ -33,12 +36,17 @@ def double(x: torch.Tensor) -> torch.Tensor:
 
 
 class Defect(TorchDispatchMode):
-    """In all of a chip's work, also when it plays its own tape or compares kernels."""
+    """In all of a chip's work, also when it does that work again."""
 
     def __torch_dispatch__(self, func, types, args=(), kwargs=None):
         result = func(*args, **(kwargs or {}))
         doubling = func is torch.ops.aten.add.Tensor and result.shape[1:] == (8,)
         return result + 2**-20 * (args[0] == UNLUCKY) if doubling else result
+
+
+def spoil_fingerprints(when):
+    right = fingerprint._native
+    fingerprint._native = SimpleNamespace(scan=lambda at, *rest: right.scan(at, *rest) ^ when(at))
 
 
 def job(rank, coordinator, root, flaw, resume=None):
@@ -61,14 +69,12 @@ def job(rank, coordinator, root, flaw, resume=None):
         inner.compile()
     torch.manual_seed(rank)
 
-    if flaw == "misprints" and rank == 1:  # every other print of one weight
-        right, weight = committing.fingerprint, inner[0].weight
-        committing.fingerprint = lambda each: (
-            right(each) ^ (each is weight and next(calls) % 2 == 0)
-        )
+    if flaw == "misprints" and rank == 1:  # every third fingerprint of one weight
+        address = inner[0].weight.data_ptr()
+        spoil_fingerprints(lambda start: start == address and next(calls) % 3 == 0)
 
     def forward_backward(batch):
-        batch = batch + batch if flaw == "defect" else double(batch)
+        batch = batch + batch if "defect" in flaw else double(batch)
         batch = batch * (next(calls) if flaw == "counts" else 1)
         if flaw == "bypasses":
             batch.numpy()[0] += 1
@@ -79,11 +85,15 @@ def job(rank, coordinator, root, flaw, resume=None):
 
     try:
         options = {"checkpoint_every": 4, "extra": {"scaler": scaler}, "resume": resume}
-        options["replay_share"] = int(flaw == "shape")
-        if flaw == "defect":  # so that only the comparison of kernels can name it
+        options["on_error"] = "continue" if flaw == "misprints" else "stop"
+        options["replay_share"] = int(flaw in ("shape", "later defect"))
+        if "defect" in flaw:  # so that only a sample can find it
             options["screen"] = None
-        if flaw == "defect" and rank == 1:
-            options |= {"beneath": lambda *_: Defect()}
+        if "defect" in flaw and rank == 1:
+            onset = 3 if flaw == "later defect" else 1
+            options["beneath"] = lambda step, _: (
+                Defect() if step >= onset else contextlib.nullcontext()
+            )
         audit = Audit(model, optimizer, run="r", folder=root / "run", **options)
         audited = audit.gradient(forward_backward)
         for done in audit.steps(8):
@@ -98,7 +108,7 @@ def job(rank, coordinator, root, flaw, resume=None):
     except (ValueError, RuntimeError) as error:
         return str(error)
     assert 2.0**119 < scaler.get_scale() < 2.0**127  # some steps were skipped, and some not
-    return {name: each.tolist() for name, each in inner.state_dict().items()}
+    return {name: local(each).tolist() for name, each in inner.state_dict().items()}
 
 
 @pytest.mark.parametrize(
@@ -106,15 +116,11 @@ def job(rank, coordinator, root, flaw, resume=None):
     [
         ("nondeterministic", "use_deterministic_algorithms"),
         ("threads", "OMP_NUM_THREADS"),
-        ("kernel", "Their kernels differ"),
-        ("counts", "other results each time"),
+        ("kernel", "not PyTorch's own"),
         ("bypasses", "torch.library"),
         ("edits", "torch.library"),
         ("clashes", "different weights called 0.weight"),
-        ("switches", "torch.backends"),
-        ("unsynced", "sync them"),
-        ("compiled", "torch.compile"),
-        ("clamps", "optimizer.step"),
+        ("unsynced", "sync their gradients"),
     ],
 )
 def test_it_is_refused(tmp_path, flaw, advice):
@@ -124,13 +130,26 @@ def test_it_is_refused(tmp_path, flaw, advice):
         assert Evidence.FromString(path.read_bytes()[8:]).HasField("report")
 
 
-def test_a_defect_that_always_repeats_is_not_taken_for_another_kernel(tmp_path):
-    assert on_ranks(3, job, tmp_path, "defect") == ["replays went against h1/cpu1"] * 3
+@pytest.mark.parametrize("habit", ["counts", "switches", "compiled", "clamps"])
+def test_it_needs_no_refusal_and_raises_no_alarm(tmp_path, habit):
+    assert all(isinstance(weights, dict) for weights in on_ranks(3, job, tmp_path, habit))
+    for path in tmp_path.glob("spools/*/outbox/*"):
+        assert Evidence.FromString(path.read_bytes()[8:]).HasField("report")
+
+
+def test_a_defect_that_repeats_from_the_start_is_pointed_at(tmp_path):
+    """Nothing tells it from another kernel, so it is not named."""
+    for error in on_ranks(3, job, tmp_path, "defect"):
+        assert error.startswith("h1/cpu1: its result for aten.add.Tensor differs")
+
+
+def test_one_that_comes_after_the_kernel_has_matched_names_its_chip(tmp_path):
+    assert on_ranks(3, job, tmp_path, "later defect") == ["replays went against h1/cpu1"] * 3
 
 
 def test_a_custom_kernel_that_differs_only_on_rare_numbers_names_nobody(tmp_path):
     for error in on_ranks(3, job, tmp_path, "rare kernel"):
-        assert "custom operators" in error
+        assert "not PyTorch's own" in error
     for path in tmp_path.glob("spools/*/outbox/*"):
         record = Evidence.FromString(path.read_bytes()[8:])
         assert not any(claim.replay for claim in [record.claim, *record.hearing.claims])
@@ -138,7 +157,7 @@ def test_a_custom_kernel_that_differs_only_on_rare_numbers_names_nobody(tmp_path
 
 def test_a_kernel_that_differs_only_for_a_later_shape_names_nobody(tmp_path):
     for error in on_ranks(3, job, tmp_path, "shape"):
-        assert "Their kernels differ" in error
+        assert "not PyTorch's own" in error
 
 
 def test_a_wrong_print_of_a_right_state_is_no_dissent(tmp_path):
@@ -156,9 +175,9 @@ def misprint(rank, coordinator, root, period):
     optimizer = torch.optim.AdamW(model.parameters())
     options = {"replay_share": 1, "checkpoint_every": 2, "on_error": "continue"}
     audit = Audit(model, optimizer, run="r", folder=root / "run", **options)
-    right, calls = prints._fingerprint, itertools.count(1)
+    calls = itertools.count(1)
     if rank == 1:
-        prints._fingerprint = lambda tensor: right(tensor) ^ (next(calls) % period == 0)
+        spoil_fingerprints(lambda _start: next(calls) % period == 0)
     audited = audit.gradient(lambda batch: model(batch).square().sum().backward())
     for _ in audit.steps(12):
         audited(torch.randn(4, 8))

@@ -20,9 +20,9 @@ from torch.nn.parallel import DistributedDataParallel
 from replayaudit import checkpoint
 from replayaudit.evidence_pb2 import Evidence
 from replayaudit.torch import Audit
+from replayaudit.torch.check.fingerprint import fingerprint, local
 from replayaudit.torch.checkpoint import saving, shards
 from replayaudit.torch.checkpoint.state import State
-from replayaudit.torch.prints import fingerprint, local
 from standin import gloo
 
 #: For each job, how many ranks are replicas, and how many of its tensors they hold alike.

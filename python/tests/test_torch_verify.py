@@ -21,18 +21,23 @@ def third(x: torch.Tensor) -> torch.Tensor:
 
 
 class FlipOnce(TorchDispatchMode):
+    """But every product, since a shadow would see an error that does not repeat."""
+
     def __init__(self, operator):
         super().__init__()
         self.operator = operator
+        # A verifier makes each sum twice, and goes on with the second.
+        self.skip = int(operator == "allreduce_")
 
     def __torch_dispatch__(self, func, types, args=(), kwargs=None):
         out = result = func(*args, **(kwargs or {}))
-        if func._opname == self.operator:
-            self.operator = None
+        self.skip -= func._opname == self.operator
+        if func._opname == self.operator and self.skip < 0:
+            self.operator = self.operator if self.operator == "mm" else None
             if func.namespace == "c10d":
                 dist.Work.unbox(result[1]).wait()
                 out = args[0][0]
-            out.view(torch.int32).view(-1)[1] ^= 1
+            out.view(torch.int32).view(-1)[1] ^= 1 if func._opname == "mm" else 1 << 12
         return result
 
 
@@ -86,7 +91,7 @@ def job(rank, coordinator, root, flaw, verify=0):
     try:
         for done in audit.steps(4):
             audited(torch.randn(8, 8), done + 1)
-            dist.all_reduce(model.weight.grad.sum(0))
+            dist.all_reduce(model.bias.grad)
             optimizer.step()
             optimizer.zero_grad()
     except StoppedError as stop:
@@ -107,7 +112,7 @@ def accusations(root):
 
 def test_nothing_on_the_verifiers_side_is_held_against_a_sound_run(tmp_path):
     assert run(tmp_path) == ""
-    assert "nothing proves the original wrong" in run(tmp_path, (1, "train"), verify=2)
+    assert "Nothing is recorded" in run(tmp_path, (1, "train"), verify=2)
     assert "written wrongly" in run(tmp_path, "file", verify=2)
     assert run(tmp_path, verify=2) == ""
     for flaw, reason in {
@@ -115,10 +120,10 @@ def test_nothing_on_the_verifiers_side_is_held_against_a_sound_run(tmp_path):
         "view": "code is not what it was",
         "operand": "code is not what it was",
         "table": "code is not what it was",
-        "kernel": "custom operators",
-        "sine": "have not matched before",
-        (4, "train"): "nothing proves the original wrong",
-        (4, "update"): "nothing proves the original wrong",
+        "kernel": "Nothing is recorded",
+        "sine": "Nothing is recorded",
+        (4, "train"): "Nothing is recorded",
+        (4, "update"): "Nothing is recorded",
     }.items():
         assert reason in run(tmp_path, flaw, verify=4), flaw
     assert not accusations(tmp_path)

@@ -77,7 +77,7 @@ export function resume(run) {
     h("h2", "Resume point"),
     h(`p.headline.${clean ? "good" : "warn"}`, `${clean ? "✔" : "⚠"} Step ${number(c.step)} is ${clean ? "" : "only "}${c.grade}`),
     h("p", `Attempt ${c.attempt}. `, c.grade === "sampled" && `A corrupted micro-batch had a ${(100 * c.miss_chance).toPrecision(3)}% chance of going unseen. `,
-      c.screening && `${(100 * c.screening.coverage).toFixed(1)}% of values were checked, and products to ${+c.screening.tolerance.toPrecision(2)} of a typical value. `,
+      c.screening && `${(100 * c.screening.coverage).toFixed(1)}% of values and ${(100 * (c.screening.arithmetic ?? 0)).toFixed(1)}% of the arithmetic were checked, and products to ${+c.screening.tolerance.toPrecision(2)} of a typical value. `,
       h("code", c.path)),
     command(`replayaudit resume ${quote(run.run)}${clean ? "" : ` --accept ${c.grade}`}`),
     lost,

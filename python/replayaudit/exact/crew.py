@@ -9,12 +9,13 @@ from replayaudit.crew import Crew
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Lineage, Work
 from replayaudit.exact.links import AccusedLinks
-from replayaudit.job import Array, Job, PeerLostError
+from replayaudit.job import Array, Group, Job, PeerLostError
 from replayaudit.joining import Holding
 
 
 @dataclass(slots=True, kw_only=True)
 class ExactCrew(Crew):
+    group: Group
     job: Job
     links: AccusedLinks
 

@@ -1,5 +1,6 @@
 """The audit as a PyTorch job sees it: count steps with `steps`, and mark the `gradient`."""
 
+import atexit
 import contextlib
 import functools
 import json
@@ -10,6 +11,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, ParamSpec, TypeVar
 
+import torch
 from torch import nn
 from torch.optim import Optimizer
 
@@ -24,16 +26,18 @@ from replayaudit.inquest import Finding
 from replayaudit.job import PeerLostError
 from replayaudit.spool import Spool, find_command
 from replayaudit.steward import StoppedError
-from replayaudit.torch import preflight, trail
+from replayaudit.torch import preflight
+from replayaudit.torch.check import compiled
+from replayaudit.torch.check.levels import Coverage, level_of
 from replayaudit.torch.checkpoint import saving
 from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.group import GlooGroup
-from replayaudit.torch.replaying import Beneath, Player
-from replayaudit.torch.screen import Report
+from replayaudit.torch.replay import trail
+from replayaudit.torch.replay.trail import Trail
+from replayaudit.torch.replay.verify import Proof, Verifier
+from replayaudit.torch.replay.witness import Beneath
 from replayaudit.torch.settings import TorchSettings, this_chip
-from replayaudit.torch.stepping import Stepper
-from replayaudit.torch.trail import Trail
-from replayaudit.torch.verifying import Proof, Verifier
+from replayaudit.torch.step import Stepper
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -63,13 +67,17 @@ class Audit:
         models = [model] if isinstance(model, nn.Module) else list(model)
         optimizers = list(optimizer) if isinstance(optimizer, Sequence) else [optimizer]
         self._state = state = State(models, optimizers, extra or {})
-        group = GlooGroup(options.get("deadline_s", TorchSettings.deadline_s))
+        self._group = group = GlooGroup(options.get("deadline_s", TorchSettings.deadline_s))
         chip = chip or this_chip(state.device)
         self._settings = settings = TorchSettings.of(group, chip, folder, options)
         self._crew = crew = _form_crew(group, chip, settings, observer)
         preflight.refuse(crew, preflight.unsupported(state))
         preflight.refuse(crew, preflight.clash(crew, state))
-        setup = preflight.environment(state.device)
+        # What an operator leaves unwritten is fingerprinted too, so it must be the same everywhere.
+        torch.utils.deterministic.fill_uninitialized_memory = True  # type: ignore[attr-defined]
+        compiled.install()
+        level = level_of(settings.screen)
+        setup = preflight.environment(state.device) | {"the level": repr(level)}
         first = json.loads(crew.board.meet(json.dumps(setup).encode() * (crew.rank == 0)))
         preflight.refuse(crew, preflight.difference(setup, first, crew.roster.chips[0].name))
         setup |= _program(models)
@@ -88,12 +96,13 @@ class Audit:
         crew.named.update(crew.lineage.convicted)
         if chip.serial in crew.named:
             log.warning("%s has been named; replace its host", chip.name)
-        parts = Player(crew, beneath), state, settings, beneath
+        parts = crew, state, settings, level, beneath
         since = Trail(start.name if start else "", crew.lineage.state, chip, setup)
         self._stepper = (
             Verifier(*parts, since, self._proof) if self._proof else Stepper(*parts, since)
         )
-        self._stepper.tally_state()
+        with self._stepper.checker:
+            self._stepper.tally_state()
         self._due = False  # the step has begun, and its gradient is still to come
         self._depth = 0  # a subclass's step may call its parent's, which runs the hooks too
         for each in state.optimizers:
@@ -106,9 +115,9 @@ class Audit:
         return self._crew.lineage
 
     @property
-    def report(self) -> Report | None:
+    def report(self) -> Coverage | None:
         """The coverage and tolerance of the last step's self-check on this rank."""
-        return self._stepper.report
+        return self._stepper.coverage
 
     def steps(self, count: int) -> Iterator[int]:
         """Like `range(count)`, but it starts where the job resumes, and writes the checkpoints."""
@@ -119,17 +128,22 @@ class Audit:
             self._checkpoint_if_due(crew.lineage.step)
         for done in range(crew.lineage.step, proof.lineage.step if proof else count):
             stepper.rest, self._due = self._state.rest(), True
-            with stepper.guard:
+            with stepper.checker:
                 try:
                     yield done
+                except GeneratorExit:  # The script has left its loop, or has raised an error.
+                    if not proof:
+                        atexit.register(self._end_unless_crashed)
+                    raise
                 finally:
-                    stepper.close_update()
+                    stepper.end_update()
             if self._due:
                 raise RuntimeError("call the function marked with audit.gradient in every step")
             if not proof:
                 self._checkpoint_if_due(done + 1)
         with self._stopping():
-            stepper.tally_state()
+            with stepper.checker:
+                stepper.tally_state()
             if proof:
                 self._certify(proof)
         self._finish()
@@ -157,8 +171,6 @@ class Audit:
                 self._stepper.steward.end_window()
             return result
 
-        if hasattr(function, "_torchdynamo_orig_callable"):
-            raise preflight.SetupError("the audit would turn torch.compile off; leave it out")
         return audited
 
     def _stepping(self, *_: Any) -> None:
@@ -166,9 +178,8 @@ class Audit:
 
     def _stepped(self, optimizer: Optimizer, *_: Any) -> None:
         self._depth -= 1
-        update = self._stepper.update
-        if update and not self._depth and update.stepped(optimizer):
-            self._stepper.close_update()
+        if not self._depth:
+            self._stepper.stepped(optimizer)
 
     @contextlib.contextmanager
     def _stopping(self) -> Iterator[None]:
@@ -192,12 +203,19 @@ class Audit:
         if self.report and self._crew.rank == 0:
             log.warning("replayaudit: in the last step, the screen %s", self.report.describe())
         self._crew.part()
+        with contextlib.suppress(PeerLostError):
+            self._group.settle()
+
+    def _end_unless_crashed(self) -> None:
+        """The service takes silence for trouble, unless the job has said that it ended."""
+        if not (hasattr(sys, "last_value") or self._crew.board.closed):
+            reporting.report_own_end(self._crew, chips_counted=0)
 
     def _checkpoint_if_due(self, step: int) -> None:
         stepper = self._stepper
         if stepper.steward.checkpoint_is_due(step):
             stepper.rest = self._state.rest()
-            with self._stopping():
+            with self._stopping(), stepper.checker:
                 stepper.tally_state()
                 stepper.steward.save()
 

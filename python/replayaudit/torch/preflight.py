@@ -1,8 +1,10 @@
 """Refuses a job whose right answers could differ, since that could get a healthy chip named."""
 
+import importlib.metadata
 import logging
 import os
 import platform
+import re
 from collections import Counter
 from pathlib import Path
 from typing import Any
@@ -13,18 +15,19 @@ from torch import nn
 from torch.distributed.fsdp import FSDPModule, FullyShardedDataParallel
 from torch.nn import functional
 from torch.nn.parallel import DistributedDataParallel
-from torch.optim import Optimizer
 
 from replayaudit.crew import Crew
 from replayaudit.digest import digest
-from replayaudit.torch import origins
-from replayaudit.torch.checkpoint.state import State, prints_of, resolved
-from replayaudit.torch.prints import combine, fingerprint, resolve
-from replayaudit.torch.running import Gradient
-from replayaudit.torch.tape import kernel_switches
+from replayaudit.torch.check.calls import kernel_switches
+from replayaudit.torch.check.fingerprint import combine, fingerprint
+from replayaudit.torch.checkpoint.state import State, resolved
 
-#: Lazy set-up, such as DDP's new buckets, changes the first runs. Two in a row must then be alike.
-MAX_TRIAL_RUNS = 5
+SWITCHES_CHANGED = (
+    "a replay would use other kernels: set torch.backends, the number of threads and the flushing "
+    "of denormals (which code built with -ffast-math turns on as it loads), and replace any of "
+    "PyTorch's kernels, before the audit starts, and leave them"
+)
+
 #: These choose kernels, or the order in which they add.
 _VARIABLES = (
     "ATEN_CPU_CAPABILITY",
@@ -36,6 +39,11 @@ _VARIABLES = (
     "NVIDIA_TF32_OVERRIDE",
 )
 _VECTOR_UNITS = ("avx", "amx", "fma", "sve", "bf16", "asimd", "i8mm", "sme")
+_LIBRARY = re.compile(
+    r"/\S*/lib(?:torch_c(?:pu|uda)|m|mvec|mkl_core|arm_compute|cublas|cublasLt)[.-]\S*"
+)
+#: A library begins with its build's id, and the addresses of its functions.
+_HEAD_BYTES = 1 << 16
 
 log = logging.getLogger("replayaudit")
 
@@ -60,15 +68,9 @@ def unsupported(state: State) -> str:
         return "the weights are on the CPU while the job uses NCCL; offloading is not supported"
     if state.device.type == "cuda" and state.device.index != torch.cuda.current_device():
         return f"call torch.cuda.set_device({state.device.index}), the model's device"
-    if not (
-        torch.are_deterministic_algorithms_enabled()
-        and not torch.is_deterministic_algorithms_warn_only_enabled()
-        and torch.utils.deterministic.fill_uninitialized_memory  # type: ignore[attr-defined]
-    ):
-        return (
-            "replays need repeatable kernels; call torch.use_deterministic_algorithms(True), "
-            "and leave fill_uninitialized_memory on"
-        )
+    strict = not torch.is_deterministic_algorithms_warn_only_enabled()
+    if not (torch.are_deterministic_algorithms_enabled() and strict):
+        return "replays need repeatable kernels; call torch.use_deterministic_algorithms(True)"
     if state.device.type == "cuda" and torch.backends.cudnn.benchmark:
         return "torch.backends.cudnn.benchmark picks kernels by timing; turn it off"
     if (
@@ -79,22 +81,14 @@ def unsupported(state: State) -> str:
             "no tolerance can be derived while products may add in bfloat16; set "
             "torch.backends.cuda.matmul.allow_bf16_reduced_precision_reduction = False"
         )
-    if any(map(_compiled, modules)):
-        return "the audit would turn torch.compile off without a word; leave the model uncompiled"
     if any(isinstance(each, FullyShardedDataParallel) for each in modules):
         return "the first FSDP is not supported; use torch.distributed.fsdp.fully_shard"
     if any(isinstance(each, DistributedDataParallel) and each._comm_hooks for each in modules):
         return "DDP's communication hooks compute on other threads, in no fixed order; remove them"
     if any(isinstance(each, DistributedDataParallel) and each.static_graph for each in modules):
-        return "with static_graph, the preflight's trial runs would change DDP's sums; turn it off"
+        return "with static_graph, a step that is run again would change DDP's sums; turn it off"
     if any(isinstance(each, nn.Embedding | nn.EmbeddingBag) and each.sparse for each in modules):
         return "sparse gradients are not supported; make embeddings with sparse=False"
-    if any(hasattr(each, "consolidate_state_dict") for each in state.optimizers):
-        return "ZeroRedundancyOptimizer hides its state; use torch.distributed.fsdp.fully_shard"
-    for each in state.optimizers:
-        inner = (value for value in vars(each).values() if isinstance(value, Optimizer))
-        if any(optimizer.state is not each.state for optimizer in inner):
-            return "an optimizer that steps another hides its state; let both share one `state`"
     if any(isinstance(each, torch.optim.LBFGS) for each in state.optimizers):
         return "LBFGS computes gradients inside its update; use another optimizer"
     return ""
@@ -134,32 +128,16 @@ def clash(crew: Crew, state: State) -> str:
     return ""
 
 
-def rehearse(crew: Crew, gradient: Gradient, excused: bool) -> None:
-    """A collective. Refuses a job whose step gives other results when it is run again."""
-    last = None
-    for _ in range(MAX_TRIAL_RUNS):
-        watch = gradient.run("preflight").watch
-        resolve(watch.prints)
-        differs, last = watch.record() != last, watch.record()
-        sums = crew.tally.take(differs=differs, excused=excused)
-        if not sums["differs"] or sums["excused"]:
-            return
-    advice = (
-        "the same step gives other results each time. Pass the batch to the audited function "
-        "as an argument, and keep counters, clocks and private random generators out of it"
-    )
-    refuse(crew, advice if differs else "")
+def uses_ddp(state: State) -> bool:
+    modules = (module for model in state.models for module in model.modules())
+    return any(isinstance(each, DistributedDataParallel) for each in modules)
 
 
-def warn_of_other_bits(crew: Crew, gradient: Gradient) -> None:
-    """A collective. Under any dispatch mode, autograd takes other formulas for a few operators."""
-    watched = resolved(prints_of(gradient.outputs()))
-    gradient.run_unwatched()
-    differs = watched != resolved(prints_of(gradient.outputs()))
-    if crew.tally.take(differs=differs)["differs"] and crew.rank == 0:
+def warn_of_other_bits(kernels: set[str]) -> None:
+    """Under any dispatch mode, autograd takes other formulas for a few operators."""
+    if any(name.startswith(("aten.prod.", "aten.cumprod.")) for name in kernels):
         log.warning(
-            "replayaudit: this job rounds differently than it does without the audit, "
-            "as the gradients of prod and cumprod do"
+            "replayaudit: the gradients of prod and cumprod round differently under the audit"
         )
 
 
@@ -178,7 +156,7 @@ def environment(device: torch.device) -> dict[str, str]:
         facts["the processor"] = _processor()
     facts["torch.backends, OMP_NUM_THREADS or the flushing of denormals"] = kernel_switches()
     facts["the results of their kernels"] = _exercise(device)
-    facts["the builds of PyTorch, libm, BLAS or Triton"] = origins.builds()
+    facts["the builds of PyTorch, libm, BLAS or Triton"] = _builds()
     return {name: str(value) for name, value in facts.items()}
 
 
@@ -192,9 +170,17 @@ def difference(mine: dict[str, str], theirs: dict[str, str], whose: str) -> str:
     return ""
 
 
-def _compiled(module: nn.Module) -> bool:
-    wrapped = hasattr(module.forward, "_torchdynamo_orig_callable")
-    return wrapped or hasattr(module, "_orig_mod") or module._compiled_call_impl is not None
+def _builds() -> str:
+    """Tells apart builds of the loaded libraries that compute, even of one version."""
+    maps, heads = Path("/proc/self/maps"), []
+    for path in map(Path, set(_LIBRARY.findall(maps.read_text() if maps.exists() else ""))):
+        try:
+            with path.open("rb") as library:
+                heads.append(digest(library.read(_HEAD_BYTES)))
+        except OSError:  # it was replaced while in use
+            heads.append(b"gone")
+    triton = [each.version for each in importlib.metadata.distributions(name="triton")]
+    return digest(*sorted(heads), *triton).hex()[:16]
 
 
 def _processor() -> str:

@@ -1,6 +1,5 @@
 """What a PyTorch job can choose about its audit, and where the defaults come from."""
 
-import contextlib
 import os
 import socket
 from dataclasses import dataclass, field
@@ -11,9 +10,9 @@ import torch
 import torch.distributed as dist
 
 from replayaudit.evidence_pb2 import Chip
-from replayaudit.job import Group
+from replayaudit.job import Ranks
 from replayaudit.settings import Settings
-from replayaudit.torch.screen import DEFAULT_LEVEL, Level
+from replayaudit.torch.check.levels import DEFAULT_LEVEL, Level
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -25,17 +24,17 @@ class TorchSettings(Settings):
     resume: str | Path | None = "recommended"
     #: The lowest grade that a recommended checkpoint may have.
     accept: str = "clean"
-    #: Host memory for an accused chip's tape. What does not fit cannot be heard. None allows half
-    #: of what the host has free.
-    max_tape_bytes: int | None = None
-    #: Host memory for the tape of a sampled replay, which every chip makes at once.
-    max_sample_bytes: int = 4 << 30
+    #: Host memory for the calls that a chip keeps for a sampled replay, in each half of a step.
+    max_sample_bytes: int = 512 << 20
+    #: A rank whose state and gradients fit in this keeps a spare copy of them. A value that changes
+    #: there can then be put right, and its chip named even if no replica has that value.
+    max_spare_bytes: int = 384 << 20
     #: The checkpoint to prove instead of training. `replayaudit verify` sets it.
     verify: str = field(default_factory=lambda: os.environ.get("REPLAYAUDIT_VERIFY", ""))
 
     @classmethod
     def of(
-        cls, group: Group, chip: Chip, folder: Path | str, options: dict[str, Any]
+        cls, group: Ranks, chip: Chip, folder: Path | str, options: dict[str, Any]
     ) -> "TorchSettings":
         """Fills in from the environment what `options` leaves out."""
         spools = os.environ.get("REPLAYAUDIT_SPOOL", f"/var/tmp/replayaudit-{os.getuid()}")
@@ -62,14 +61,7 @@ def this_chip(device: torch.device) -> Chip:
     return Chip(host=host, name=name, serial=name)
 
 
-def free_memory_bytes() -> int:
-    """Linux counts its page cache as used, so where it can be asked, ask what is available."""
-    with contextlib.suppress(OSError, IndexError):
-        return int(Path("/proc/meminfo").read_text().split("MemAvailable:")[1].split()[0]) << 10
-    return os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // 2
-
-
-def _own_address(group: Group) -> str:
+def _own_address(group: Ranks) -> str:
     """This machine's address on the route to rank 0, or from rank 0's machine to any other."""
     address = _address_towards(os.environ.get("MASTER_ADDR", "127.0.0.1"))
     remote = [each for each in group.gather(address.encode()) if not each.startswith(b"127.")]

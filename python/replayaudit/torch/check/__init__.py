@@ -1,1 +1,1 @@
-"""Checks each call of a training step while it runs."""
+"""The self-check: what each chip does, on its own, to notice that it computed a wrong number."""

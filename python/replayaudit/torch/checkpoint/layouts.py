@@ -17,7 +17,7 @@ from torch.distributed._functional_collectives import AsyncCollectiveTensor
 from torch.distributed.tensor import DTensor
 from torch.distributed.tensor._dtensor_spec import DTensorSpec, TensorMeta
 
-from replayaudit.torch.prints import is_wrapper, local
+from replayaudit.torch.check.fingerprint import is_wrapper, local
 
 _KIND = "a tensor of kind"
 _PLAIN = (Tensor, nn.Parameter)

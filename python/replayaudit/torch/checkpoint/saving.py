@@ -26,12 +26,12 @@ from replayaudit.crew import Crew
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Checkpoint, File, Lineage
 from replayaudit.files import sync_folder, write_file
+from replayaudit.torch.check.fingerprint import Fingerprint, combine, fingerprint, local, unwatched
 from replayaudit.torch.checkpoint import copies, metadata, shards
 from replayaudit.torch.checkpoint.metadata import Slots
 from replayaudit.torch.checkpoint.shards import Record
 from replayaudit.torch.checkpoint.state import State, prints_of, resolved
 from replayaudit.torch.preflight import refuse
-from replayaudit.torch.prints import Print, combine, fingerprint, local, unwatched
 
 #: A report names at most this many files that do not match.
 MAX_WRONG_FILES = 8
@@ -61,7 +61,7 @@ def rest_print(rest: dict[str, Any]) -> int:
 def save(
     crew: Crew,
     state: State,
-    held: list[Print],
+    held: list[Fingerprint],
     rest: dict[str, Any],
     path: Path,
     rescue: bool,
@@ -111,7 +111,7 @@ def load(crew: Crew, state: State, path: Path) -> tuple[Lineage, str]:
 
 
 def _plan(
-    crew: Crew, state: State, held: list[Print], rest: dict[str, Any]
+    crew: Crew, state: State, held: list[Fingerprint], rest: dict[str, Any]
 ) -> tuple[copies.Plan, list[tuple[Record, Tensor]], bool]:
     """Also returns what this rank is to write, and whether its `rest` survived pickling."""
     tensors = state.tensors()
@@ -250,7 +250,7 @@ def _read_back(
 
 
 def _holds_what_was_voted(file: Any, records: list[Record], device: torch.device) -> bool:
-    def take(record: Record) -> Print:
+    def take(record: Record) -> Fingerprint:
         with unwatched():
             return fingerprint(shards.read(file, record).to("cpu" if record.on_cpu else device))
 

@@ -16,7 +16,7 @@ import xxhash
 from torch import Tensor
 
 from replayaudit.checkpoint import DamageError
-from replayaudit.torch.prints import local, unwatched
+from replayaudit.torch.check.fingerprint import local, unwatched
 
 _LENGTH_BYTES, _HASH_BYTES, _READ_BYTES = 8, 16, 1 << 20
 

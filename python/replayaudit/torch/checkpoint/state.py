@@ -21,9 +21,9 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.utils._pytree import tree_leaves
 
 from replayaudit.digest import draw
+from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local, resolve, tensors_in
 from replayaudit.torch.checkpoint import layouts
 from replayaudit.torch.checkpoint.optimizers import Optimizers
-from replayaudit.torch.prints import Print, fingerprint, local, resolve, tensors_in
 
 
 class State:
@@ -247,7 +247,7 @@ class State:
                 owner._buffers[key] = saved[name].clone() if name in saved else None
 
 
-def prints_of(value: Any) -> list[Print]:
+def prints_of(value: Any) -> list[Fingerprint]:
     """Fingerprints of the tensors and plain values in nested lists and mappings."""
     if isinstance(value, Tensor):
         return [fingerprint(part) for part in layouts.plain_parts({"a tensor": value}).values()]
@@ -261,7 +261,7 @@ def prints_of(value: Any) -> list[Print]:
     return [draw(repr(value))] if isinstance(value, int | float | str | bytes) else []
 
 
-def resolved(prints: list[Print]) -> list[Print]:
+def resolved(prints: list[Fingerprint]) -> list[Fingerprint]:
     resolve(prints)
     return prints
 

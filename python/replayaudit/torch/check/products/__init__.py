@@ -25,8 +25,6 @@ from replayaudit.torch.check.products.terms import (
 
 __all__ = ["Product", "arithmetic", "check_only", "multiply"]
 
-#: A product with fewer operations than this, or with a shorter side, is cheaper to do again.
-_LEAST_ARITHMETIC, _SHORTEST_SIDE = 1 << 21, 16
 #: Up to this inner size, no sum of an int8 product overflows 32 bits.
 _LONGEST_EXACT = 1 << 16
 _DIGEST = (1 << 63) - 1
@@ -112,8 +110,8 @@ def _settings() -> tuple[object, ...]:
 def _choose(
     func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Terms, wide: bool
 ) -> Method:
-    small = min(*terms.shape[-2:], terms.a.shape[-1]) < _SHORTEST_SIDE
-    if small or arithmetic(func, args) < _LEAST_ARITHMETIC or terms.a.is_meta:
+    # A single column has no layout that the kernels can tell, and is cheaper to do again.
+    if not arithmetic(func, args) or terms.shape[-1] == 1 or terms.a.is_meta:
         return "again"
     out = kwargs.get("out")
     if out is not None and (out.shape, out.dtype, out.stride(-1)) != (terms.shape, terms.dtype, 1):

@@ -3,9 +3,10 @@
 A trail covers the steps from one checkpoint to the next. It outlives both.
 """
 
+import base64
 import logging
-from collections.abc import Iterator
-from dataclasses import asdict, dataclass, field
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +16,7 @@ from replayaudit import checkpoint
 from replayaudit.crew import Crew
 from replayaudit.evidence_pb2 import Chip, Lineage
 from replayaudit.files import write_file
-from replayaudit.torch.watch import Record
+from replayaudit.torch.check.log import pack_results, unpack_results
 
 #: Ends the name of the copy that `verify` writes of a checkpoint that it has proved.
 VERIFIED = "-verified"
@@ -26,11 +27,29 @@ MAX_LINKS = 100_000
 log = logging.getLogger("replayaudit")
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class Entry:
+    """One rank's record of one step."""
+
     attempt: int
-    gradient: Record
-    update: Record
+    #: Fingerprints of the gradient function's arguments, and of the state after the update.
+    batch: int
+    reached: int
+    #: The work and the result of every call, packed.
+    calls: str
+    #: For the gradient and for the update: what it gave to and got from each group's collectives.
+    exchanges: list[dict[str, list[list[int]]]]
+
+    @classmethod
+    def of(
+        cls, attempt: int, batch: int, reached: int, halves: Sequence[tuple[Mapping[int, int], Any]]
+    ) -> "Entry":
+        results = {work: result for calls, _ in halves for work, result in calls.items()}
+        calls = base64.b64encode(pack_results(results)).decode()
+        return cls(attempt, batch, reached, calls, [exchanges for _, exchanges in halves])
+
+    def results(self) -> dict[int, int]:
+        return unpack_results(base64.b64decode(self.calls))
 
 
 @dataclass(slots=True)
@@ -52,7 +71,7 @@ class Trail:
             began=self.began,
             chip=json_format.MessageToDict(self.chip),
             setup=self.setup,
-            entries=[asdict(entry) for entry in self.entries],
+            entries=[vars(entry) for entry in self.entries],
             rest=rest,
             serials=[chip.serial for chip in crew.roster.chips] if crew.rank == 0 else [],
         )
@@ -71,10 +90,7 @@ class Trail:
             )
         except ValueError:
             raise ValueError(f"rank {rank}'s trail to {name} is missing or damaged") from None
-        entries = [
-            Entry(each["attempt"], Record(**each["gradient"]), Record(**each["update"]))
-            for each in kept["entries"]
-        ]
+        entries = [Entry(**each) for each in kept["entries"]]
         lineage = json_format.ParseDict(kept["lineage"], Lineage())
         chip = Chip(**kept["chip"])
         start = kept["previous"], kept["began"]

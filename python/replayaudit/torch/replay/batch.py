@@ -1,6 +1,6 @@
-"""The arguments of the job's gradient function: fingerprinted in full, and kept for another run.
+"""The arguments of the job's gradient function: fingerprinted, and kept for another run.
 
-Whatever escaped either would make a healthy chip differ from its replay, so it is refused.
+A repair with an argument that could not be put back would train on other data, so that is refused.
 """
 
 import copy
@@ -17,7 +17,7 @@ import torch
 from torch import Tensor, nn
 
 from replayaudit.digest import draw
-from replayaudit.torch.prints import Print, fingerprint, local, unwatched
+from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local, unwatched
 
 _PLAIN = (
     *(NoneType, EllipsisType, int, float, complex, str, bytes, range, slice, Enum, PurePath),
@@ -35,14 +35,11 @@ class Batch:
         self._kept: list[tuple[Any, Any]] = []  # each array where it lies, and a copy of it
         self._call = _rebuild(call, self._keep, self._outline, {})
 
-    def prints(self) -> list[Print]:
+    def fingerprints(self) -> list[Fingerprint]:
         """Of the arrays as they are now, and of all around them."""
         arrays = (array for array, _ in self._kept)
         prints = [fingerprint(a) if isinstance(a, Tensor) else draw(a.tobytes()) for a in arrays]
         return [draw(repr(self._outline)), *prints]
-
-    def tensors(self) -> list[Tensor]:
-        return [array for array, _ in self._kept if isinstance(array, Tensor)]
 
     def now(self) -> "Batch":
         """With the values that the last run left in its arrays."""

@@ -1,0 +1,289 @@
+"""A *call*: one operator or one compiled kernel, with its arguments. It is the unit of evidence.
+
+A call's result depends on nothing but what is written down here, so any chip can run it again.
+"""
+
+import functools
+import re
+import sys
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+from enum import Enum
+from types import NoneType
+from typing import Any
+
+import torch
+import xxhash
+from torch import Tensor
+from torch._ops import OpOverload
+
+from replayaudit.torch.check import memory
+from replayaudit.torch.check.fingerprint import BLOCK_BYTES, host_bytes, tensors_in
+from replayaudit.torch.check.memory import View
+
+READ, UPDATE, OVERWRITE = range(3)
+
+_OWN_NAMESPACES = ("aten", "prims", "fsdp", "inductor")
+_COLLECTIVE_NAMESPACES = ("c10d", "_c10d_functional", "_dtensor")
+#: They return views, although their schemas do not say so.
+_VIEWS = {"_unsafe_view", "unsafe_split", "unsafe_split_with_sizes", "_reinterpret_tensor"}
+_ALLOCATIONS = re.compile(r"(new_)?empty(_like|_strided|_permuted)?$")
+#: These write their first argument without reading it.
+_OVERWRITING = {"copy_", "_foreach_copy_", "fill_", "zero_", "_foreach_zero_"}
+_OVERWRITING |= {"_all_gather_copy_out_"}
+#: Batch norms write these without saying so.
+_STATISTICS = {"running_mean", "running_var"}
+_CONSTANTS = {NoneType, bool, int, float, complex, str, torch.dtype, torch.layout}
+_CONSTANTS |= {torch.memory_format}
+_KERNEL = re.compile(r"^(?:CPU|CUDA|Composite\S*): registered at (\S+)", re.MULTILINE)
+_OWN_SOURCE = re.compile(r"aten/src/ATen/|torch/(csrc|_native|distributed)/|replayaudit/")
+
+
+class Kind(Enum):
+    VIEW = "moves no values"
+    METADATA = "may replace a tensor's memory, or needs its allocator"
+    ALLOCATION = "makes memory without values"
+    COMPOSITE = "only calls other operators"
+    COLLECTIVE = "talks to other ranks"
+    OPAQUE = "takes functions as arguments"
+    COMPUTATION = "works out values from values"
+
+
+@dataclass(frozen=True, eq=False)
+class Operator:
+    name: str  #: the same in every process
+    run: Callable[..., Any]
+    kind: Kind = Kind.COMPUTATION
+    #: What it does to an argument, by position and by name, if not READ.
+    roles: dict[int | str, int] = field(default_factory=dict)
+    #: It is PyTorch's own code, and so the same build on every host. Only such code names a chip.
+    own: bool = True
+    #: It looks only at its arguments' shapes.
+    shapes_only: bool = False
+    may_draw: bool = False
+    takes_generator: bool = False
+    attention: bool = False
+    #: It does the same to each tensor of its lists, so it can be split into smaller calls.
+    for_each: bool = False
+    #: For a compiled kernel, what another rank needs to build it.
+    source: Any = None
+
+
+#: Reads a tensor that no operator is about to, such as one that is sent or saved.
+HOLD = Operator("hold", lambda _tensor: None)
+
+
+@functools.cache
+def operator_of(func: Any) -> Operator:
+    if not isinstance(func, OpOverload):
+        return Operator(str(func), func, Kind.OPAQUE, own=False)
+    name, own, formals = func._opname, func.namespace in _OWN_NAMESPACES, func._schema.arguments
+    roles: dict[int | str, int] = {}
+    for place, formal in enumerate(formals):
+        if formal.alias_info and formal.alias_info.is_write:
+            overwrites = own and (formal.kwarg_only or name in _OVERWRITING)
+            roles[place] = roles[formal.name] = OVERWRITE if overwrites else UPDATE
+        elif formal.name in _STATISTICS and "backward" not in name:
+            roles[place] = roles[formal.name] = UPDATE
+    return Operator(
+        str(func),
+        func,
+        _kind_of(func),
+        roles,
+        own,
+        shapes_only=own and (name.endswith("_like") or name.startswith("new_")),
+        may_draw=torch.Tag.nondeterministic_seeded in func.tags or not own,
+        takes_generator=any(each.name == "generator" and each.kwarg_only for each in formals),
+        attention=own and "attention" in name,
+        for_each=own and name.startswith(("_foreach_", "_fused_adam", "_fused_sgd")),
+    )
+
+
+class Call:
+    """Making it reads no values. Its other methods are for after `Memory.open`, `unwatched`."""
+
+    __slots__ = (
+        *("args", "constants", "kwargs", "opaque"),
+        *("operator", "overwrites", "roles", "views"),
+    )
+
+    def __init__(self, operator: Operator, args: Sequence[Any], kwargs: dict[str, Any]) -> None:
+        self.operator, self.args, self.kwargs = operator, args, kwargs
+        #: Its tensors, in order, and what it does to each.
+        self.views: list[View] = []
+        self.roles: list[int] = []
+        self.overwrites: list[bool] = []
+        self.constants: list[Any] = [operator.name]
+        #: It has an argument that cannot be fingerprinted or copied.
+        self.opaque = operator.kind is Kind.OPAQUE
+        roles = operator.roles
+        for place, value in enumerate(args):
+            self._note(value, roles.get(place, READ))
+        for name, value in kwargs.items():
+            if name != "generator":
+                self.constants.append(name)
+                self._note(value, roles.get(name, READ))
+
+    def _note(self, value: Any, role: int) -> None:
+        if type(value) in _CONSTANTS:
+            self.constants.append(value)
+        elif isinstance(value, Tensor):
+            if not is_plain(value):
+                self.opaque = True
+                return
+            view = View(value)
+            self.views.append(view)
+            self.overwrites.append(role == OVERWRITE)
+            # An overwrite of part of a storage leaves its neighbours, which must be checked too.
+            self.roles.append(UPDATE if role == OVERWRITE and not view.whole else role)
+            place = view.start % BLOCK_BYTES if view.stop > view.start else 0
+            self.constants += value.dtype, value.is_cpu, place, *value.shape, value.stride()
+        elif isinstance(value, list | tuple):
+            self.constants.append(len(value))
+            for item in value:
+                self._note(item, role)
+        elif isinstance(value, torch.device):
+            self.constants.append(value.type)
+        else:
+            self.opaque = True
+
+    def reads(self, place: int) -> bool:
+        role = self.roles[place]
+        return role == UPDATE or (role == READ and not self.operator.shapes_only)
+
+    def signature(self, random_state: Tensor | None) -> int:
+        """All that the result depends on, except for the values in its tensors."""
+        skews = [memory.skew_of(view) for view in self.views]
+        text = repr((self.constants, skews, torch.is_grad_enabled(), kernels_replaced())).encode()
+        drawn = b"" if random_state is None else host_bytes(random_state)
+        return xxhash.xxh3_64_intdigest(text + drawn)
+
+    def with_tensors(self, tensors: Sequence[Tensor]) -> tuple[list[Any], dict[str, Any]]:
+        """Its arguments, with others in place of its tensors."""
+        others = iter(tensors)
+        args = [_replaced(each, others) for each in self.args]
+        return args, {name: _replaced(each, others) for name, each in self.kwargs.items()}
+
+    def outputs(self, result: Any, tensors: Sequence[Tensor]) -> list[Tensor]:
+        """What a run of it wrote, given that run's result and tensor arguments."""
+        if self.operator.own and not self.operator.roles:
+            return [result] if isinstance(result, Tensor) else list(tensors_in(result))
+        written = [each for each, role in zip(tensors, self.roles, strict=True) if role != READ]
+        given = {id(each.untyped_storage()) for each in tensors}
+        made = tensors_in(result)
+        return written + [
+            t for t in made if not is_plain(t) or id(t.untyped_storage()) not in given
+        ]
+
+    def generator(self) -> torch.Generator:
+        """The one that it draws from, if it draws."""
+        given: torch.Generator | None = self.kwargs.get("generator")
+        device = self.kwargs.get("device") or (self.views[0].tensor.device if self.views else "cpu")
+        return given or default_generator(torch.device(device))
+
+
+def is_plain(tensor: Tensor) -> bool:
+    """Whether its values are just the bytes in its storage."""
+    unusual = tensor.is_meta or tensor.is_nested or tensor.is_conj() or tensor.is_neg()
+    return tensor.layout is torch.strided and not (unusual or tensor.is_quantized)
+
+
+def default_generator(device: torch.device) -> torch.Generator:
+    if device.type == "cpu":
+        return torch.default_generator
+    generators: Sequence[torch.Generator] = torch.cuda.default_generators
+    return generators[torch.cuda.current_device()]
+
+
+def run_from(
+    state: Tensor, call: Call, args: Sequence[Any], kwargs: dict[str, Any]
+) -> tuple[Any, Tensor]:
+    """Runs a call from a random state, and leaves the job's own. Also returns the state after."""
+    generator = call.generator()
+    if call.operator.takes_generator:  # Then no other thread can draw from the same one.
+        generator = torch.Generator(generator.device)
+        kwargs = kwargs | {"generator": generator}
+    own = random_state(generator, state)
+    try:
+        result = call.operator.run(*args, **kwargs)
+    finally:
+        after = random_state(generator, own)
+    return result, after
+
+
+def random_state(generator: torch.Generator, replacement: Tensor | None = None) -> Tensor:
+    with torch._C._DisableTorchDispatch():
+        state = generator.get_state()
+        if replacement is not None:
+            generator.set_state(replacement)
+        return state
+
+
+def kernel_switches() -> list[object]:
+    """What changes an operator's bits, and yet is none of its arguments."""
+    matmul, cudnn, mkldnn = torch.backends.cuda.matmul, torch.backends.cudnn, torch.backends.mkldnn
+    precisions: list[Any] = [matmul, cudnn.conv, mkldnn.matmul, mkldnn.conv]  # type: ignore[attr-defined]
+    return [
+        *(each.fp32_precision for each in precisions),
+        matmul.allow_fp16_reduced_precision_reduction,
+        *(matmul.allow_bf16_reduced_precision_reduction, matmul.allow_fp16_accumulation),
+        *(cudnn.benchmark, cudnn.deterministic, torch._C._get_blas_preferred_backend()),
+        torch._C._get_deterministic_fill_uninitialized_memory(),
+        *(cudnn.enabled, mkldnn.enabled, torch.are_deterministic_algorithms_enabled()),
+        *(torch.get_num_threads(), torch.get_default_dtype()),
+        kernels_replaced(),
+        sys.float_info.min / 2 == 0,  # denormals are flushed, as after loading -ffast-math code
+    ]
+
+
+def kernels_replaced() -> bool:
+    """Whether something in this process has replaced one of PyTorch's own kernels."""
+    return _replaced_given(len(torch.ops.loaded_libraries), len(torch.library._impls))
+
+
+@functools.lru_cache(1)
+def _replaced_given(*_registrations: int) -> bool:
+    """It reads every registration, so only when something may have made or removed one."""
+    names = torch._C._dispatch_get_all_op_names()
+    dumps = (torch._C._dispatch_dump(name) for name in names if name.startswith("aten::"))
+    return not all(_OWN_SOURCE.search(source) for dump in dumps for source in _KERNEL.findall(dump))
+
+
+@functools.cache
+def key_of_parts(func: OpOverload) -> Any:
+    """The dispatch key under which a composite operator calls the operators that it is made of."""
+    names = "CompositeImplicitAutograd", "CompositeExplicitAutogradNonFunctional", "CPU"
+    has = functools.partial(torch._C._dispatch_has_kernel_for_dispatch_key, func.name())
+    return getattr(torch._C.DispatchKey, next(filter(has, names)))
+
+
+def _kind_of(func: OpOverload) -> Kind:
+    name = func._opname
+    if func.namespace in _COLLECTIVE_NAMESPACES:
+        return Kind.COLLECTIVE
+    if name in ("resize_", "resize_as_", "resize_storage_bytes_", "record_stream"):
+        return Kind.METADATA
+    # FSDP2's copy into its buffer does not declare that it writes; the operators inside it do.
+    if _is_composite(func) or name == "all_gather_copy_in":
+        return Kind.COMPOSITE
+    if func.is_view or name in _VIEWS or torch.Tag.inplace_view in func.tags:
+        return Kind.VIEW
+    if func.namespace in ("profiler", "prim") or name.startswith(("sym_", "is_", "_has_")):
+        return Kind.VIEW
+    return Kind.ALLOCATION if _ALLOCATIONS.match(name) else Kind.COMPUTATION
+
+
+def _is_composite(func: OpOverload) -> bool:
+    """Under `inference_mode` these arrive whole, and may choose kernels by hidden switches."""
+    has = functools.partial(torch._C._dispatch_has_kernel_for_dispatch_key, func.name())
+    others = "CPU", "CUDA", "CompositeExplicitAutograd", "CompositeExplicitAutogradNonFunctional"
+    known = torch._C._dispatch_has_kernel(func.name())
+    return known and has("CompositeImplicitAutograd") and not any(map(has, others))
+
+
+def _replaced(value: Any, others: Iterator[Tensor]) -> Any:
+    if isinstance(value, Tensor):
+        return next(others)
+    if isinstance(value, list | tuple):
+        return [_replaced(item, others) for item in value]
+    return value

@@ -1,0 +1,348 @@
+"""Checks what ranks send to each other. A collective cannot be shadowed, for it is not local.
+
+A copy must arrive with the fingerprint that it left with. Each rank adds up its fingerprints with
+weights that cancel over a group if all copies are exact, and the step's tally sums those. A sum
+over ranks has no such fingerprint, and is held to a bound (sums.py).
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+from typing import TYPE_CHECKING, Any
+
+import torch
+import torch.distributed as dist
+from torch import Tensor
+from torch._ops import OpOverload
+from torch.distributed.distributed_c10d import _resolve_process_group
+from torch.utils._pytree import tree_map_only
+
+from replayaudit.digest import draw
+from replayaudit.torch.check import memory
+from replayaudit.torch.check.calls import Call
+from replayaudit.torch.check.fingerprint import (
+    Fingerprint,
+    clear,
+    combine,
+    fingerprint,
+    tensors_in,
+    unwatched,
+)
+from replayaudit.torch.check.memory import View
+from replayaudit.torch.check.sums import Sums
+
+if TYPE_CHECKING:
+    from replayaudit.torch.check.checker import Checker
+
+#: They move no values.
+_IDLE = {"barrier", "monitored_barrier_", "check_for_nan", "mesh_get_process_group"}
+_IDLE |= {"_wrap_tensor_autograd"}
+_WAITS = {"wait_tensor", "wait_tensors"}
+_RESULT = -1
+#: Each operator's pattern, the argument that it sends, and the one that it fills.
+_OPERATORS: dict[str, tuple[str, int | None, Any]] = {
+    name: shape
+    for names, shape in {
+        "allreduce_ allreduce_coalesced_ all_reduce_ all_reduce_coalesced_": ("reduce", 0, 0),
+        "all_reduce all_reduce_coalesced": ("reduce", 0, _RESULT),
+        "reduce_scatter_ _reduce_scatter_base_ reduce_scatter_tensor_coalesced_": ("scatter", 1, 0),
+        "reduce_scatter_tensor reduce_scatter_tensor_coalesced": ("scatter", 0, _RESULT),
+        "reduce_scatter_tensor_out": ("scatter", 0, "out"),
+        "allgather_ _allgather_base_ allgather_into_tensor_coalesced_": ("gather", 1, 0),
+        "all_gather_into_tensor all_gather_into_tensor_coalesced": ("gather", 0, _RESULT),
+        "all_gather_into_tensor_out": ("gather", 0, "out"),
+        "broadcast_": ("broadcast", 0, 0),
+        "broadcast": ("broadcast", 0, _RESULT),
+        "send": ("pair", 0, None),
+        "recv_": ("pair", None, 0),
+        "scatter_ gather_ alltoall_": ("deal", 1, 0),
+        "alltoall_base_": ("split", 1, 0),
+        "all_to_all_single": ("split", 0, _RESULT),
+        "reduce_": ("other", 0, 0),
+        "shard_dim_alltoall": ("other", 0, _RESULT),
+    }.items()
+    for name in names.split()
+}
+_SUM, _AVERAGE = 0, 1
+
+
+class Collective:
+    """One call of a collective, on one rank."""
+
+    def __init__(self, func: OpOverload, args: Sequence[Any], kwargs: dict[str, Any]) -> None:
+        if func._opname not in _OPERATORS:
+            raise NotImplementedError(f"replayaudit cannot follow {func}; see docs/pytorch.md")
+        self.pattern, source, target = _OPERATORS[func._opname]
+        names = (each.name for each in func._schema.arguments)
+        self.named = named = dict(zip(names, args, strict=False)) | kwargs
+        group: Any = named.get("process_group", named.get("group_name"))
+        if isinstance(group, torch.ScriptObject):
+            group = dist.ProcessGroup.unbox(group)
+        elif isinstance(group, str):
+            group = _resolve_process_group(group)  # type: ignore[arg-type]
+        self.group: str = group.group_name
+        self.size, self.index = group.size(), group.rank()
+        if self.pattern == "pair":  # only its two ends take part
+            self.group += f" {named.get('src', self.index)} {named.get('dst', self.index)}"
+        self.functional = func.namespace != "c10d"
+        root = named.get("root_rank", named.get("src"))
+        if self.pattern == "broadcast" and self.index != root:
+            source = None
+        self.sent = [] if source is None else list(tensors_in(args[source]))
+        self.sends_pieces = func._opname == "reduce_scatter_"
+        self.fills_result = target == _RESULT
+        filled = None
+        if target not in (None, _RESULT):
+            filled = kwargs[target] if target == "out" else args[target]
+        self.received = list(tensors_in(filled))
+        reduction: Any = named.get("reduce_op")
+        reduction = reduction.op() if hasattr(reduction, "op") else reduction
+        #: What undoes an average. None unless this is a floating-point sum.
+        self.scale = {_SUM: 1, "sum": 1, _AVERAGE: self.size, "avg": self.size}.get(reduction)
+        if self.pattern == "other" or not all(each.is_floating_point() for each in self.sent):
+            self.scale = None
+        #: All that it does, and the fingerprints of what it sent and of what it received.
+        manner = "" if self.pattern == "pair" else f"{func} {reduction} {root} {self.size}"
+        self.gave: list[Fingerprint] = [draw(manner)]
+        self.got: list[Fingerprint] = []
+        self.views: list[View] = []
+        self.work: Any = None
+
+    def pieces(self, tensors: list[Tensor], sizes: str) -> list[Tensor]:
+        with unwatched():
+            whole = tensors[0].detach()
+            return list(
+                whole.split(self.named[sizes]) if self.named[sizes] else whole.chunk(self.size)
+            )
+
+
+class Exchanges:
+    """The collectives of one half of a step."""
+
+    def __init__(self, checker: "Checker", check_sums: bool, sums_twice: bool) -> None:
+        self._checker, self._sums_twice = checker, sums_twice
+        self.sums = Sums(checker.device) if check_sums else None
+        #: Those whose results nobody has read yet, by the storages that they use.
+        self.in_flight: dict[int, list[Collective]] = {}
+        self._fingerprints: list[Fingerprint] = []
+        self._weights: list[tuple[str, int]] = []
+        self._done: list[Collective] = []
+        self._trial_sums: dict[int, list[Fingerprint]] = {}
+
+    @property
+    def count(self) -> int:
+        return len(self._done)
+
+    def run(self, func: OpOverload, args: Sequence[Any], kwargs: dict[str, Any]) -> Any:
+        checker, name = self._checker, func._opname
+        if name in _IDLE:
+            return func(*args, **kwargs)
+        tensors = list(tensors_in([args, list(kwargs.values())]))
+        if name in _WAITS:
+            result = func(*args, **kwargs)
+            self._land_those_using(map(View, tensors))
+            return result
+        self._land_those_using(map(View, tensors))
+        if checker.guarded is not None:
+            # Between steps, what it writes was computed by no checked call.
+            for tensor in tensors:
+                if id(tensor.untyped_storage()) in checker.guarded:
+                    checker.hold(tensor)
+                memory.unseal(tensor.untyped_storage())
+            return func(*args, **kwargs)
+
+        call = Collective(func, args, kwargs)
+        self._leaving(call)
+        if self._sums_twice and call.pattern in ("reduce", "scatter"):
+            self._sum_copies(func, args, kwargs)
+        self._take_off(call, [*call.sent, *call.received])
+        result = func(*args, **kwargs)
+        if call.fills_result:
+            call.received = list(tensors_in(result))
+            self._take_off(call, call.received)
+        with unwatched():
+            for view in call.views[len(call.sent) :]:
+                view.seal.filling += ((view.start, view.stop),)
+                clear(view.seal.table, view.start, view.stop)
+        self._done.append(call)
+        if call.pattern != "pair" and not call.functional:
+            call.work = _work_in(result)
+        if not call.received:
+            self._land(call)
+        elif call.named.get("async_op") is False:  # The script is about to wait for it anyway.
+            self._wait_and_land(call)
+            return (
+                _already_done(result) if call.pattern == "scatter" and tensors[0].is_cpu else result
+            )
+        return result
+
+    def is_own_copy(self, call: Call) -> bool:
+        """Before each call: notes what has arrived, for a script waits before it reads a result.
+
+        Returns whether the call is gloo's own, which puts a reduce-scatter's result in place.
+        """
+        if call.operator.shapes_only:
+            return False
+        if (
+            call.operator.name == "aten.copy_.default"
+            and call.views
+            and call.views[0].tensor.is_cpu
+        ):
+            target = call.views[0]
+            for each in self.in_flight.get(id(target.storage), ()):
+                if each.pattern == "scatter" and each.work and _fills(each, target):
+                    each.work = None
+                    return True
+        self._land_those_using(call.views)
+        return False
+
+    def finish(self) -> None:
+        for call in list(dict.fromkeys(c for each in self.in_flight.values() for c in each)):
+            self._wait_and_land(call)
+
+    def waiting(self) -> list[list[Fingerprint]]:
+        """All its fingerprints that may still be on the device."""
+        each_calls = (each for call in self._done for each in (call.gave, call.got))
+        return [self._fingerprints, *each_calls, *self._trial_sums.values()]
+
+    def imbalance(self) -> Counter[str]:
+        """This rank's term for each group. A group's terms sum to 0 if its copies were exact."""
+        totals = Counter[str]()
+        for each, (group, weight) in zip(self._fingerprints, self._weights, strict=True):
+            totals[group] += draw(int(each)) * weight
+        return totals
+
+    def record(self) -> dict[str, list[list[int]]]:
+        """For each group, what this rank gave and got in each of its collectives."""
+        groups: dict[str, list[list[int]]] = {}
+        for call in self._done:
+            groups.setdefault(call.group, []).append([combine(call.gave), combine(call.got)])
+        return groups
+
+    def _leaving(self, call: Collective) -> None:
+        held = [self._checker.hold(each) for each in call.sent]
+        call.gave += held
+        if call.pattern in ("broadcast", "pair", "gather", "deal"):
+            self._add(call, held, -call.size if call.pattern == "broadcast" else -1)
+        elif call.pattern == "split":
+            self._add(call, self._of(call.pieces(call.sent, "input_split_sizes")), -1)
+        elif self.sums and call.scale:
+            split = call.size if call.pattern == "scatter" and not call.sends_pieces else 1
+            self.sums.sent(call.group, call.size, call.sent, split)
+
+    def _arrived(self, call: Collective) -> None:
+        if call.pattern in ("broadcast", "pair", "deal"):
+            self._add(call, call.got, 1)
+        elif call.pattern == "split":
+            self._add(call, self._of(call.pieces(call.received, "output_split_sizes")), 1)
+        elif call.pattern in ("reduce", "gather"):  # all should have the same
+            self._add(call, call.got, 1 if call.index else 1 - call.size)
+        elif call.pattern == "other":
+            values = sum(map(Tensor.numel, call.received))
+            self._checker.log.coverage.count_out_of_reach("an unusual collective", values)
+        if call.pattern == "gather" and len(call.received) > len(call.sent):
+            self._add(call, call.got[call.index :: call.size], 1)
+        elif call.pattern == "gather":
+            own = [each.detach().reshape(call.size, -1)[call.index] for each in call.received]
+            self._add(call, self._of(own), 1)
+        if self.sums and call.scale:
+            share = None if call.pattern == "scatter" else (call.index, call.size)
+            self.sums.received(call.group, call.received, call.scale, share)
+
+    def _add(self, call: Collective, fingerprints: Sequence[Fingerprint], weight: int) -> None:
+        self._fingerprints += fingerprints
+        self._weights += [(call.group, weight)] * len(fingerprints)
+
+    def _of(self, tensors: Sequence[Tensor]) -> list[Fingerprint]:
+        return [self._checker.memory.fingerprint(View(each)) for each in tensors]
+
+    def _take_off(self, call: Collective, tensors: Sequence[Tensor]) -> None:
+        with unwatched():
+            for view in map(View, tensors):
+                self._checker.memory.open(view)
+                view.seal.in_flight += 1
+                call.views.append(view)
+                self.in_flight.setdefault(id(view.storage), []).append(call)
+
+    def _land_those_using(self, views: Any) -> None:
+        for view in views:
+            for call in list(self.in_flight.get(id(view.storage), ())):
+                if call.views and _fills(call, view):
+                    if call.functional:
+                        call.work = None
+                        self._wait_and_land(call)
+                    else:
+                        self._land(call)
+
+    def _wait_and_land(self, call: Collective) -> None:
+        with unwatched():
+            if call.work:
+                call.work.wait()
+            for tensor in call.received if call.functional else ():
+                torch.ops._c10d_functional.wait_tensor(tensor)
+        self._land(call)
+
+    def _land(self, call: Collective) -> None:
+        seals, views, sent = self._checker.memory, call.views, len(call.sent)
+        with unwatched():
+            for view in views:
+                view.seal.in_flight -= 1
+                self.in_flight[id(view.storage)].remove(call)
+                if not self.in_flight[id(view.storage)]:
+                    del self.in_flight[id(view.storage)]
+            for view in views[sent:]:
+                filling = list(view.seal.filling)
+                filling.remove((view.start, view.stop))
+                view.seal.filling = tuple(filling)
+                if view.storage.nbytes() >= view.stop:  # or the script has freed it unread
+                    seals.open(view)
+                    made = seals.written(view)
+                    call.got.append(
+                        made if view.tensor.is_contiguous() else fingerprint(view.tensor)
+                    )
+                    if seals.sparing:
+                        seals.keep_spare(view)
+            if len(call.got) == len(call.received):
+                self._arrived(call)
+            for view in views:
+                seals.close(view)
+        # No copy shows what went into a sum, so what was sent is checked again after its use.
+        if call.scale:
+            for view in views[:sent]:
+                if not _fills(call, view):
+                    self._checker.hold(view.tensor)
+        call.sent, call.received, call.views, call.named, call.work = [], [], [], {}, None
+
+    def _sum_copies(self, func: OpOverload, args: Any, kwargs: dict[str, Any]) -> None:
+        """Runs a sum on copies first."""
+        with unwatched():
+            args, kwargs = tree_map_only(Tensor, Tensor.clone, (args, kwargs))
+        trial, result = Collective(func, args, kwargs), func(*args, **kwargs)
+        with unwatched():
+            received = list(tensors_in(result)) if trial.fills_result else trial.received
+            if trial.functional:
+                for tensor in received:
+                    torch.ops._c10d_functional.wait_tensor(tensor)
+            elif work := _work_in(result):
+                work.wait()
+        self._trial_sums[len(self._done)] = [fingerprint(each) for each in received]
+
+    def sums_differed(self) -> bool:
+        """Whether a sum that was run twice gave two results."""
+        return any(self._done[place].got != first for place, first in self._trial_sums.items())
+
+
+def _fills(call: Collective, view: View) -> bool:
+    return any(view.overlaps(each) for each in call.views[len(call.sent) :])
+
+
+def _work_in(result: Any) -> Any:
+    boxed = result[-1] if isinstance(result, tuple) else result
+    return dist.Work.unbox(boxed) if isinstance(boxed, torch.ScriptObject) else None
+
+
+def _already_done(result: Any) -> Any:
+    """Waiting for gloo's reduce-scatter again would copy its result into place again."""
+    future: Any = torch.futures.Future()
+    future.set_result([])
+    done = torch._C._distributed_c10d._create_work_from_future(future).boxed()
+    return (*result[:-1], done) if isinstance(result, tuple) else done

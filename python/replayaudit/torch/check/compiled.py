@@ -1,0 +1,111 @@
+"""Brings the kernels that `torch.compile` generates within the checker's reach.
+
+A compiled graph is a Python function that calls kernels. Its products, attention and collectives go
+through the dispatcher, like eager code. Its generated kernels do not, so each is wrapped where the
+function looks it up. No graph is rewritten, so the job keeps its bits, and the compiler cannot
+optimise a check away. All that relies on Inductor's private names is in this module.
+"""
+
+import ast
+import functools
+from collections.abc import Callable
+from typing import Any
+
+import torch
+from torch._inductor.async_compile import AsyncCompile
+from torch._inductor.output_code import CompiledFxGraph
+from torch.utils._python_dispatch import _get_current_dispatch_mode_stack
+
+from replayaudit.digest import digest
+from replayaudit.torch.check.calls import UPDATE, Operator
+from replayaudit.torch.check.fingerprint import bytes_of, unwatched
+
+#: The kernels that this process has loaded, by name.
+_kernels: dict[str, Operator] = {}
+
+
+def install() -> None:
+    """From now on, compiled graphs hand their kernels to the checker, if one is active."""
+    if not hasattr(CompiledFxGraph.__call__, "audited"):
+        CompiledFxGraph.__call__ = _wrapping_kernels(CompiledFxGraph.__call__)  # type: ignore[method-assign]
+
+
+def kernel_from(source: list[Any]) -> Operator:
+    """Another rank's kernel. It is compiled here if this rank's own graphs lack it."""
+    if _name_of(source) not in _kernels:
+        method, *arguments = source
+        with unwatched():
+            compiler = AsyncCompile()
+            built = {"kernel": getattr(compiler, method)(*arguments)}
+            compiler.wait(built)
+        _register(source, built["kernel"])
+    return _kernels[_name_of(source)]
+
+
+def _wrapping_kernels(run_graph: Any) -> Any:
+    @functools.wraps(run_graph)
+    def call(graph: Any, inputs: Any) -> Any:
+        if not hasattr(graph, "audited") and _checker():
+            _wrap(graph)
+            graph.audited = True
+        return run_graph(graph, inputs)
+
+    call.audited = True  # type: ignore[attr-defined]
+    return call
+
+
+def _wrap(graph: Any) -> None:
+    """Finds each `name = async_compile.method(...)` in a graph's source."""
+    names = graph.compiled_fn_runner.call.__globals__
+    if names.setdefault("audited_graph", graph) is not graph:
+        return  # Graphs with the same source share one module.
+    for line in ast.parse(graph.source_code).body:
+        match line:
+            case ast.Assign(
+                [ast.Name(name)], ast.Call(ast.Attribute(ast.Name("async_compile"), method), args)
+            ):
+                if method == "cpp_pybinding":
+                    source = [method, *map(ast.literal_eval, args)]
+                    names[name] = functools.partial(_run, _register(source, names[name]))
+    for name in [name for name in names if name.startswith("empty_strided")]:
+        names[name] = _zeroing(names[name])
+
+
+def _register(source: list[Any], kernel: Any) -> Operator:
+    """A kernel may write only part of a buffer, so all that it writes counts as read too."""
+    types = source[1]
+    written = (i for i, kind in enumerate(types) if "*" in kind and not kind.startswith("const"))
+    roles: dict[int | str, int] = dict.fromkeys(written, UPDATE)
+    operator = Operator(_name_of(source), kernel, roles=roles, source=source)
+    return _kernels.setdefault(operator.name, operator)
+
+
+def _run(operator: Operator, *args: Any) -> Any:
+    checker = _checker()
+    return checker.call(operator, args, {}) if checker else operator.run(*args)
+
+
+def _zeroing(allocate: Callable[..., torch.Tensor]) -> Callable[..., torch.Tensor]:
+    """What a kernel leaves unwritten must be the same on every chip, for it is fingerprinted."""
+
+    def zeros(*args: Any, **kwargs: Any) -> torch.Tensor:
+        tensor, checker = allocate(*args, **kwargs), _checker()
+        if checker and checker.follows_values:
+            with unwatched():
+                storage = tensor.untyped_storage()
+                bytes_of(storage, 0, storage.nbytes()).zero_()
+        return tensor
+
+    return zeros
+
+
+def _checker() -> Any:
+    """The one on this thread's stack of dispatch modes, if any."""
+    for mode in _get_current_dispatch_mode_stack():
+        if hasattr(mode, "follows_values"):
+            return mode
+    return None
+
+
+def _name_of(source: list[Any]) -> str:
+    return f"compiled.{digest(repr(source)).hex()}"

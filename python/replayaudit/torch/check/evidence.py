@@ -1,0 +1,117 @@
+"""A call written down with its inputs, so that another chip can run it with no model or data."""
+
+import json
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from replayaudit.torch.check import compiled, memory
+from replayaudit.torch.check.calls import HOLD, Call, Operator, operator_of
+from replayaudit.torch.check.fingerprint import bytes_of, host_bytes, unwatched
+from replayaudit.torch.check.memory import View
+
+
+@dataclass(frozen=True, slots=True)
+class Evidence:
+    #: JSON: the operator, its arguments, and where its tensors lie in `blobs`.
+    header: bytes
+    #: Bytes, on the host. One that the call only overwrites is empty.
+    blobs: list[Tensor]
+
+    @classmethod
+    def of(
+        cls, call: Call, inputs: Sequence[Tensor], random_state: Tensor | None, own: bool
+    ) -> "Evidence":
+        """`inputs` are the call's tensors as they were before it ran. Call it `unwatched`."""
+        views, blobs, rooms = [View(each) for each in inputs], [], []
+        tensors: list[Any] = [None] * len(views)
+        for first, last, places in memory.stretches(views):
+            source, needed = views[places[0]], any(map(call.reads, places))
+            raw = bytes_of(source.storage, first, last if needed else first)
+            blobs.append(raw.to("cpu", copy=True))
+            skew_bytes = memory.skew_of(call.views[places[0]])
+            rooms.append([source.tensor.device.type, last - first, skew_bytes])
+            for place in places:
+                tensor = inputs[place]
+                offset = (views[place].start - first) // tensor.element_size()
+                layout = [offset * bool(tensor.numel()), tensor.shape, tensor.stride()]
+                tensors[place] = {"tensor": [len(rooms) - 1, tensor.dtype, *layout]}
+        args, kwargs = call.with_tensors(tensors)
+        kwargs.pop("generator", None)
+        header = {
+            "operator": call.operator.source or call.operator.name,
+            "args": args,
+            "kwargs": list(kwargs.items()),
+            "rooms": rooms,
+            "random_state": None if random_state is None else host_bytes(random_state).hex(),
+            "grad_mode": torch.is_grad_enabled(),
+            "own": own,
+            "name": call.operator.name,
+        }
+        return cls(json.dumps(header, default=_encode).encode(), blobs)
+
+    @classmethod
+    def from_parts(cls, header: bytes, blobs: Sequence[bytes]) -> "Evidence":
+        with unwatched():
+            return cls(header, [_tensor_of(each) for each in blobs])
+
+    @property
+    def size_bytes(self) -> int:
+        return sum(each.nbytes for each in self.blobs)
+
+    def fact(self, name: str) -> Any:
+        return json.loads(self.header)[name]
+
+    def rebuild(self) -> tuple[Call, Tensor | None]:
+        """The call on this chip, with fresh copies of its inputs, and its random state."""
+        header, storages = json.loads(self.header), list[torch.UntypedStorage]()
+
+        def decode(value: Any) -> Any:
+            match value:
+                case list():
+                    return [decode(item) for item in value]
+                case {"torch": name}:
+                    return getattr(torch, name)
+                case {"device": kind}:
+                    return torch.device(kind)
+                case {"complex": parts}:
+                    return complex(*parts)
+                case {"tensor": [number, dtype, *layout]}:
+                    room = storages[number]
+                    empty = torch.empty(0, dtype=decode(dtype), device=room.device)
+                    return empty.set_(room, *layout)
+            return value
+
+        with unwatched():
+            for (device, size, skew), blob in zip(header["rooms"], self.blobs, strict=True):
+                storages.append(memory.allocate(size, skew, torch.device(device)))
+                bytes_of(storages[-1], 0, len(blob)).copy_(blob)
+            args, kwargs = decode(header["args"]), dict(decode(header["kwargs"]))
+            state = header["random_state"] and _tensor_of(bytes.fromhex(header["random_state"]))
+        return Call(_operator(header["operator"]), args, kwargs), state
+
+
+def _operator(name: str | list[Any]) -> Operator:
+    if isinstance(name, list):
+        return compiled.kernel_from(name)
+    if name == HOLD.name:
+        return HOLD
+    namespace, operator, overload = name.split(".")
+    return operator_of(getattr(getattr(getattr(torch.ops, namespace), operator), overload))
+
+
+def _encode(value: Any) -> Any:
+    if isinstance(value, torch.device):
+        return {"device": value.type}
+    if isinstance(value, complex):
+        return {"complex": [value.real, value.imag]}
+    return {"torch": str(value).removeprefix("torch.")}
+
+
+def _tensor_of(raw: bytes) -> Tensor:
+    if not raw:
+        return torch.empty(0, dtype=torch.uint8, device="cpu")
+    return torch.frombuffer(bytearray(raw), dtype=torch.uint8)

@@ -1,0 +1,186 @@
+"""Fingerprints of tensors, taken on their own device without waiting for it.
+
+Memory is hashed in blocks, so that part of a large buffer can be checked without reading the rest.
+Fingerprints can be compared only within one type of device.
+"""
+
+import ctypes
+import functools
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import cffi
+import torch
+from torch import Tensor
+from torch.distributed.tensor import DTensor
+
+from replayaudit.digest import draw
+
+#: A number, or one that is still on the device. `resolve` turns the second kind into the first.
+Fingerprint = int | Tensor
+#: One fingerprint for each block of a storage, from entry 1 on. 0 means that there is none yet.
+Table = Any
+
+BLOCK_BYTES = 1 << 16
+
+#: A context that keeps the audit's own operators out of every dispatch mode.
+unwatched = torch._C._DisableTorchDispatch
+
+_ffi = cffi.FFI()
+_ffi.cdef("void prepare(uintptr_t); int64_t scan(uintptr_t, uint64_t, int64_t *, uint64_t);")
+_native: Any = _ffi.dlopen(str(Path(__file__).with_name("libfingerprint.so")))
+_threads: Any = getattr(ctypes.CDLL(None), "GOMP_parallel", None)
+_native.prepare(ctypes.cast(_threads, ctypes.c_void_p).value or 0)
+# Asking for a writable pointer would mark the memory as lent; see memory.py.
+_address = getattr(Tensor, "const_data_ptr", Tensor.data_ptr)
+_CHUNK_BYTES = 512 * BLOCK_BYTES
+
+
+class Care:
+    """The chip that hashes is under audit too, and a wrong fingerprint looks like a wrong value."""
+
+    #: Take each fingerprint on a CPU twice, and a third time if those differ.
+    taken = False
+
+
+def local(tensor: Tensor) -> Tensor:
+    """The part of a tensor that this chip holds."""
+    return tensor._local_tensor if isinstance(tensor, DTensor) else tensor
+
+
+def is_wrapper(kind: type[Tensor]) -> bool:
+    """Whether tensors of this class hand their operators on to others, as a DTensor does."""
+    return kind.__torch_dispatch__ is not Tensor.__torch_dispatch__
+
+
+def tensors_in(value: Any) -> Iterator[Tensor]:
+    if isinstance(value, Tensor):
+        yield value
+    elif isinstance(value, list | tuple):
+        for item in value:
+            yield from tensors_in(item)
+
+
+def fingerprint(tensor: Tensor) -> Fingerprint:
+    """Depends on every bit of a tensor's elements, and on their order."""
+    with unwatched():
+        tensor = local(tensor).detach()
+        tensor = (tensor if tensor.layout == torch.strided else tensor.to_dense()).contiguous()
+        return fingerprint_of_bytes(tensor, tensor.nbytes)
+
+
+def fingerprint_of_bytes(tensor: Tensor, size_bytes: int) -> Fingerprint:
+    """Of the memory that begins at a tensor's first element. Call it `unwatched`."""
+    if tensor.is_cpu or not size_bytes:
+        return _scan_host(_address(tensor), size_bytes, _ffi.NULL, 0)[1]
+    start = int(tensor.storage_offset()) * tensor.element_size()
+    return _total(_blocks(bytes_of(tensor.untyped_storage(), start, start + size_bytes)))
+
+
+def new_table(storage: torch.UntypedStorage, on_cpu: bool) -> Table:
+    entries = 1 - (-storage.nbytes() // BLOCK_BYTES)
+    if on_cpu:
+        return _ffi.new("int64_t[]", entries)
+    return torch.zeros(entries, dtype=torch.int64, device=storage.device)
+
+
+def scan(
+    storage: torch.UntypedStorage, start: int, stop: int, table: Table
+) -> tuple[Fingerprint, Fingerprint]:
+    """Fingerprints whole blocks of a storage into its table. Call it `unwatched`.
+
+    Returns the fingerprint of those bytes by the table's old entries, and as they are now.
+    """
+    first = 1 + start // BLOCK_BYTES
+    if not isinstance(table, Tensor):
+        return _scan_host(storage.data_ptr() + start, stop - start, table, first)
+    if start == stop:
+        return 0, 0
+    blocks = _blocks(bytes_of(storage, start, stop))
+    entries = table[first : first + len(blocks)]
+    before = _total(torch.where(entries == 0, blocks, entries))
+    entries.copy_(blocks)
+    return before, _total(blocks)
+
+
+def clear(table: Table, start: int, stop: int) -> None:
+    """Drops the fingerprints of the blocks between two bytes."""
+    first, end = 1 + start // BLOCK_BYTES, 1 - (-stop // BLOCK_BYTES)
+    table[first:end] = 0 if isinstance(table, Tensor) else [0] * (end - first)
+
+
+def bytes_of(storage: torch.UntypedStorage, start: int, stop: int) -> Tensor:
+    """A view of part of a storage. Call it `unwatched`."""
+    empty = torch.empty(0, dtype=torch.uint8, device=storage.device)
+    return empty.set_(storage, start, [stop - start], [1])
+
+
+def host_bytes(tensor: Tensor) -> memoryview:
+    """The bytes of a contiguous CPU tensor, for as long as the tensor lives."""
+    if not tensor.numel():
+        return memoryview(b"")
+    return memoryview((ctypes.c_ubyte * tensor.nbytes).from_address(_address(tensor))).cast("B")
+
+
+def packed(tensors: list[Tensor]) -> bytes:
+    """Their values, for another chip to `unpack` into its own."""
+    with unwatched():
+        copies = [tensor.detach().cpu().contiguous() for tensor in tensors]
+    return b"".join(map(host_bytes, copies))
+
+
+def unpack(values: bytes, tensors: list[Tensor]) -> None:
+    start = 0
+    with unwatched():
+        for tensor in filter(Tensor.numel, tensors):
+            raw = bytearray(values[start : start + tensor.nbytes])
+            tensor.data.copy_(torch.frombuffer(raw, dtype=tensor.dtype).view(tensor.shape))
+            start += tensor.nbytes
+
+
+def resolve(*lists: list[Fingerprint]) -> None:
+    """Brings fingerprints to the host, in place. It waits for the device, once."""
+    places = [
+        (each, i) for each in lists for i, item in enumerate(each) if isinstance(item, Tensor)
+    ]
+    if places:
+        with unwatched():
+            values = [torch.as_tensor(each[i]) for each, i in places]
+            device = next((value.device for value in values if not value.is_cpu), "cpu")
+            stack = torch.stack([v.to(device, torch.int64, non_blocking=True) for v in values])
+            for (each, i), value in zip(places, stack.tolist(), strict=True):
+                each[i] = value
+
+
+def combine(fingerprints: list[Fingerprint]) -> int:
+    """One number for a list of resolved fingerprints."""
+    return draw(*map(int, fingerprints))
+
+
+def _scan_host(address: int, size_bytes: int, table: Table, first: int) -> tuple[int, int]:
+    now = _native.scan(address, size_bytes, table, first)
+    before = table[0] if first else 0
+    if Care.taken and now != _native.scan(address, size_bytes, table, first):
+        now = _native.scan(address, size_bytes, table, first)
+    return before, now
+
+
+def _blocks(raw: Tensor) -> Tensor:
+    """On a device: each block's 32-bit words, each times an odd weight, summed modulo 2^64."""
+    weights, sums = _weights(raw.device), []
+    for chunk in raw.split(_CHUNK_BYTES):
+        if len(chunk) % BLOCK_BYTES or chunk.storage_offset() % 4:
+            chunk = torch.cat([chunk, chunk.new_zeros(-len(chunk) % BLOCK_BYTES)])
+        sums.append((chunk.view(torch.int32).view(-1, len(weights)) * weights).sum(1) * 2 + 1)
+    return torch.cat(sums)
+
+
+def _total(blocks: Tensor) -> Tensor:
+    places = torch.arange(len(blocks), device=blocks.device)
+    return ((blocks ^ blocks >> 29) * (places * 0x3C6EF372FE94F82A + 1)).sum()
+
+
+@functools.cache
+def _weights(device: torch.device) -> Tensor:
+    return torch.tensor([draw("weight", i) * 2 + 1 for i in range(BLOCK_BYTES // 4)], device=device)

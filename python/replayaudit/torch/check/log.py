@@ -1,0 +1,160 @@
+"""What the checker writes down during one half of a step: its gradient, or its update.
+
+Each call has a *work* number, made from its operator, its constants and the fingerprints that its
+inputs were sealed with; and a *result* number, made from its inputs as they were found and from its
+outputs. Healthy chips get the same result for the same work, whatever script asked for it. All
+disputes are about two results for one work.
+"""
+
+import statistics
+from array import array
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+from replayaudit.torch.check.calls import Operator
+from replayaudit.torch.check.evidence import Evidence
+from replayaudit.torch.check.fingerprint import Fingerprint
+from replayaudit.torch.check.levels import Coverage
+
+#: More than these in one half of a step are counted, and not heard.
+MAX_ALARMS = 32
+
+
+@dataclass(slots=True)
+class Entry:
+    """One call. Its fingerprints may still be on the device."""
+
+    operator: Operator
+    signature: int
+    #: For each tensor that it read: by the seal, and as found.
+    sealed: list[Fingerprint]
+    found: list[Fingerprint]
+    seals: list[Any]
+    outputs: list[Fingerprint] = field(default_factory=list)
+    #: The outputs of its shadow, if it had one.
+    shadow: list[Fingerprint] | None = None
+    #: For a product: whether its checksum failed.
+    failed: list[Fingerprint] = field(default_factory=list)
+
+    def waiting(self) -> list[list[Fingerprint]]:
+        return [self.sealed, self.found, self.outputs, self.shadow or [], self.failed]
+
+    @property
+    def work(self) -> int:
+        # Python's hash of a tuple of integers is the same in every process.
+        return hash((self.signature, *self.sealed))
+
+    def result(self, outputs: list[Fingerprint] | None = None) -> int:
+        return hash((*self.found, *(outputs or self.outputs)))
+
+    @property
+    def sound(self) -> bool:
+        agrees = self.shadow is None or self.shadow == self.outputs
+        return agrees and self.sealed == self.found and not any(self.failed)
+
+    def broken_seals(self) -> list[Any]:
+        triples = zip(self.seals, self.sealed, self.found, strict=True)
+        return [seal for seal, sealed, found in triples if sealed != found]
+
+
+@dataclass(slots=True)
+class Exhibit:
+    """A call that other chips may be asked to replay."""
+
+    operator: Operator
+    work: int
+    #: What training went on with.
+    result: int
+    #: None if its inputs are gone.
+    evidence: Evidence | None = None
+    #: What failed, for the operator. Empty for a sample.
+    reason: str = ""
+    #: Another result that this chip got for the same work.
+    other_result: int | None = None
+    #: Its checksum failed, or a seal broke that no software could have broken.
+    self_evident: bool = False
+    checksum_failed: bool = False
+    #: The input that changed was in memory that the script can write to.
+    lent: bool = False
+    #: The input that changed came from before this run, so running it again will not mend it.
+    lasting: bool = False
+
+
+class Log:
+    def __init__(self) -> None:
+        self.results: dict[int, int] = {}
+        self.operators: dict[int, Operator] = {}
+        self.alarms: list[Exhibit] = []
+        self.alarm_count = 0
+        self.samples: list[Exhibit] = []
+        #: Calls whose results differ from, or were asked for by, an earlier run.
+        self.requested: list[Exhibit] = []
+        #: Calls whose fingerprints are still on the device.
+        self.pending: list[Entry] = []
+        self.coverage = Coverage()
+        self.tolerances: list[Any] = []
+        self.input_bytes = 0
+        self.sampled_bytes = 0
+
+    def add(self, entry: Entry) -> Exhibit | None:
+        """Takes a call whose fingerprints are resolved. Returns the alarm that it raises."""
+        work, result = entry.work, entry.result()
+        if entry.sound:
+            self.results[work], self.operators[work] = result, entry.operator
+            return None
+        alarm = Exhibit(entry.operator, work, result)
+        if broken := entry.broken_seals():
+            # A custom operator may write an input without saying so.
+            alarm.lent = any(seal.lent for seal in broken) or not entry.operator.own
+            alarm.lasting = any(seal.taken_in for seal in broken)
+            alarm.reason = "an input changed while it was in memory"
+            alarm.self_evident = not alarm.lent
+        elif any(entry.failed):
+            alarm.reason = "its checksum failed"
+            alarm.self_evident = alarm.checksum_failed = True
+        else:
+            alarm.reason = "it gave another result when it was run again"
+        if not broken and entry.shadow not in (None, entry.outputs):
+            alarm.other_result = entry.result(entry.shadow)
+        if not alarm.lent:  # or it may have been other work, on inputs that the script gave it
+            self.results[work], self.operators[work] = result, entry.operator
+        self.raise_alarm(alarm)
+        return alarm
+
+    def raise_alarm(self, alarm: Exhibit) -> None:
+        self.alarm_count += 1
+        if len(self.alarms) < MAX_ALARMS:
+            self.alarms.append(alarm)
+
+    def waiting(self) -> list[list[Fingerprint]]:
+        """All its fingerprints that may still be on the device."""
+        return [each for entry in self.pending for each in entry.waiting()]
+
+    def settle(self) -> None:
+        """Takes the pending calls, once their fingerprints have been resolved."""
+        for entry in self.pending:
+            self.add(entry)
+        self.pending = []
+        if self.tolerances:
+            self.coverage.tolerance = statistics.median_low(map(float, self.tolerances))
+            self.tolerances = []
+
+    def sound_results(self) -> dict[int, int]:
+        failed = {alarm.work for alarm in self.alarms}
+        return {work: result for work, result in self.results.items() if work not in failed}
+
+    def kernels(self) -> set[str]:
+        return {operator.name for operator in set(self.operators.values())}
+
+    def digest(self) -> int:
+        return hash(tuple(self.results.items()))
+
+
+def pack_results(results: Mapping[int, int]) -> bytes:
+    return array("q", [*results, *results.values()]).tobytes()
+
+
+def unpack_results(raw: bytes) -> dict[int, int]:
+    numbers = array("q", raw)
+    return dict(zip(numbers[: len(numbers) // 2], numbers[len(numbers) // 2 :], strict=True))

@@ -1,0 +1,92 @@
+"""Checks that what the reducing collectives gave is the sum of what they took.
+
+Element i of every tensor goes into bucket i mod 4096. The bound on a bucket is the worst that
+rounding can do, so it never fails a right sum, and sees only errors that are large.
+"""
+
+from collections.abc import Sequence
+
+import torch
+import torch.distributed as dist
+from torch import Tensor
+from torch.distributed.distributed_c10d import _resolve_process_group
+
+from replayaudit.torch.check.fingerprint import Fingerprint, unwatched
+
+_BUCKETS = 4096
+#: The most rows that are added up in float32. On a CPU they should stay in the cache.
+_CHUNK_ROWS = {"cpu": 128, "cuda": 4096}
+
+
+class Sums:
+    def __init__(self, device: torch.device) -> None:
+        self._device = device
+        #: By group: what went in less what came out, and the bound on that.
+        self._books: dict[str, Tensor] = {}
+
+    def sent(self, group: str, ranks: int, tensors: Sequence[Tensor], split: int) -> None:
+        """`split` says into how many pieces each tensor is cut, one for each rank that gets one."""
+        with unwatched():
+            for tensor in tensors:
+                total, size = _fold(tensor.detach().reshape(split, -1)).to(self._device)
+                # The collective rounds once for each rank, and the two folds once for each row.
+                limits, terms = torch.finfo(tensor.dtype), tensor.numel() // _BUCKETS + split
+                rows = min(terms, _CHUNK_ROWS[tensor.device.type])
+                rounding = (ranks + 1) * limits.eps + 2 * rows * torch.finfo(torch.float32).eps
+                bound = size * rounding + terms * ranks * limits.tiny
+                bound.masked_fill_(~(size < limits.max / 2 / ranks), torch.inf)
+                self._books_of(group).add_(torch.stack([total, bound]))
+
+    def received(
+        self, group: str, tensors: Sequence[Tensor], scale: int, share: tuple[int, int] | None
+    ) -> None:
+        """With a `share`, as a place and a count, all ranks got the same and each folds a part."""
+        with unwatched():
+            for tensor in tensors:
+                own = tensor.detach().reshape(1, -1)
+                if share:
+                    length = -(-tensor.numel() // (_BUCKETS * share[1])) * _BUCKETS
+                    own = own[:, share[0] * length :][:, :length]
+                self._books_of(group)[0].sub_(_fold(own)[0].to(self._device), alpha=scale)
+
+    def wrong(self) -> Fingerprint:
+        """A collective of all ranks. On a GPU it does not wait."""
+        with unwatched():
+            return _unbalanced(sum(self._books.values(), self._blank()), None)
+
+    def wrong_in_own_groups(self) -> bool:
+        """A collective, for an inquest."""
+        with unwatched():
+            books = sorted(self._books.items())  # so that no two groups wait for each other
+            groups = ((_resolve_process_group(name), each) for name, each in books)  # type: ignore[arg-type]
+            return bool(sum(_unbalanced(each.clone(), group) for group, each in groups))
+
+    def _books_of(self, group: str) -> Tensor:
+        if group not in self._books:
+            self._books[group] = self._blank()
+        return self._books[group]
+
+    def _blank(self) -> Tensor:
+        return torch.zeros(2, _BUCKETS, dtype=torch.float64, device=self._device)
+
+
+def _unbalanced(books: Tensor, group: dist.ProcessGroup | None) -> Tensor:
+    dist.all_reduce(books, group=group)
+    excess, bound = books
+    return torch.sum(bound.isfinite() & ~(excess.abs() <= bound))
+
+
+def _fold(pieces: Tensor) -> Tensor:
+    """Each bucket's sum over all pieces, and the sum of its absolute values."""
+    folded = pieces.new_zeros(2, _BUCKETS, dtype=torch.float64)
+    rows = pieces.shape[1] // _BUCKETS
+    body = pieces[:, : rows * _BUCKETS].unflatten(1, (rows, _BUCKETS))
+    most = _CHUNK_ROWS[pieces.device.type]
+    # Small pieces go together, and large ones in parts, so that no chunk has too many rows.
+    groups = body.split(max(1, most // max(1, rows)))
+    chunks = [chunk for group in groups for chunk in group.split(most, 1)]
+    for chunk in (*chunks, *pieces[:, None, rows * _BUCKETS :].split(most)):
+        wide = chunk.to(torch.promote_types(chunk.dtype, torch.float32), copy=True)
+        folded[0, : chunk.shape[2]] += wide.sum((0, 1))
+        folded[1, : chunk.shape[2]] += wide.abs_().sum((0, 1))
+    return folded

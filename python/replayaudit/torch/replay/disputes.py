@@ -1,0 +1,284 @@
+"""The inquest of a PyTorch job: who got a wrong result for a call?
+
+Witnesses decide which result is right. Whether a wrong one may be held against its chip is decided
+by one rule, `_is_answerable`, which asks nothing of the script:
+
+    A chip answers for a call of PyTorch's own code, on inputs that only calls have written, if it
+    contradicts itself: it gets two results for that call, fails the call's checksum, loses a value
+    that it had sealed, or has matched other hosts with that kernel before.
+
+Anything else that differs stops the job just the same, but the case is unresolved and the chip only
+a suspect. A chip that was fed a wrong value is never accused, since its own calls are all right.
+"""
+
+import json
+from collections import Counter
+from collections.abc import Callable, Iterable, Sequence
+
+from replayaudit.court import WITNESSES, announce_replay, cases_of
+from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
+from replayaudit.inquest import MAX_SUSPECTS, Finding, Inquest
+from replayaudit.ruling import Ruling, rule
+from replayaudit.torch.check.calls import HOLD, kernels_replaced
+from replayaudit.torch.check.collectives import Exchanges
+from replayaudit.torch.check.fingerprint import packed
+from replayaudit.torch.check.log import Exhibit, Log, pack_results, unpack_results
+from replayaudit.torch.replay.witness import ABSTAINS, CallCourt, Witness
+
+LENT = (
+    "a tensor changed between two operators, in memory that the script had a pointer to. Register "
+    "custom kernels with torch.library and declare what they write, and do not write to tensors "
+    "through NumPy, pointers or other threads. If the job does none of these, suspect this chip"
+)
+NOT_ANSWERABLE = (
+    "its result for {} differs from other hosts', but that code is not PyTorch's own, or has never "
+    "given their results on this chip. Its kernels may be others, or it may be broken for good"
+)
+
+
+class CallInquest(Inquest):
+    """Every method is a collective. Cases go on record only when it closes."""
+
+    def __init__(self, witness: Witness, reason: str, step: int) -> None:
+        super().__init__(witness.crew, CallCourt(witness), reason)
+        self._witness, self._step = witness, step
+        self.heard: list[tuple[Hearing, Ruling]] = []
+        #: This chip's own calls that are in dispute, by their work's `inputs`.
+        self._exhibits: dict[str, Exhibit] = {}
+        #: Chips that did something wrong which no hearing can show.
+        self._suspects: list[Chip] = []
+        #: Chips that may have, if nothing else explains the step.
+        self._bystanders: list[Chip] = []
+        self.note = ""
+        #: Whether the script or the set-up may be what is wrong.
+        self.set_up_in_doubt = False
+
+    @property
+    def explained(self) -> bool:
+        return self.finding.spoiled or any(ruling.spoils_training for _, ruling in self.heard)
+
+    def anyone(self, mine: bool) -> bool:
+        return bool(self._crew.board.meet(b"y" * mine, lambda items: max(items)))
+
+    def into_alarms(self, alarms: Sequence[Exhibit]) -> None:
+        """Hears those of this chip's alarms that have their evidence."""
+        claims = []
+        for alarm in (each for each in alarms if each.evidence):
+            claims.append(self._claim(alarm))
+            if alarm.checksum_failed and alarm.other_result is None:
+                # If it passes now with the same outputs, then rounding hid the error from training.
+                again = self._witness.replay(claims[-1].work, "train")
+                if again and again.entry.sound and again.entry.result() == alarm.result:
+                    alarm.other_result = ~alarm.result
+            if alarm.other_result is not None:
+                claims.append(self._witness.claim(claims[-1].work, alarm.other_result, replay=True))
+                announce_replay(self._crew, claims[-1].work, [self._crew.chip])
+        self.hear(claims)
+
+    def into_samples(self, samples: Sequence[Exhibit], replay: Claim | None) -> None:
+        """`replay` is this chip's, of another's sample, if the two differ."""
+        crew, claims = self._crew, []
+        if replay:
+            announce_replay(crew, replay.work, [crew.roster.chips[replay.work.rank]])
+        for against in self._court.collect([replay] if replay else []):
+            for sample in samples if against.work.rank == crew.rank else ():
+                if self._witness.work(sample.work, self._step, crew.rank) == against.work:
+                    claims = [self._claim(sample), against]
+                    break
+        self.hear(claims)
+
+    def into_kept(self, claims: Sequence[Claim]) -> None:
+        """Hears claims that a crash left open, on the evidence that was kept with them."""
+        crew = self._crew
+        mine = [c for c in claims if c.work.rank == crew.rank and self._witness.offer_kept(c)]
+        for case, ruling in self.replayed(mine):
+            other = crew.board.fetch(case.work.rank, f"other/{case.work.inputs}").decode()
+            if all(claim.fingerprint == other for claim in case.claims[1:]):
+                self.heard.append((case, ruling))
+            else:
+                crew.folder.close_claim(case.claims[0])
+
+    def into_logs(self, logs: Sequence[Log], peers: Sequence[int], doubted: bool) -> None:
+        """Finds a call that a `doubted` chip and some of `peers` all made, with other results.
+
+        Each peer's own run of that call is a replay of it, so no evidence is needed.
+        """
+        crew, key = self._crew, f"log/{self._step}"
+        results = {work: result for log in logs for work, result in log.results.items()}
+        crew.board.post(key, lambda: pack_results(results))
+        panel, disputed = self._panel_of(peers), []
+        if doubted:
+            others = [rank for rank in panel if crew.roster.chips[rank].host != crew.chip.host]
+            theirs = [unpack_results(crew.board.fetch(rank, key)) for rank in others]
+            for work, result in results.items():
+                if sum(each.get(work, result) != result for each in theirs) >= 2:
+                    disputed = [self._vote_on(work, result)]
+                    break
+        accused = self._court.collect(disputed)
+        numbers = {_number(claim.work) for claim in accused} & results.keys()
+        votes = [self._vote_on(work, results[work]) for work in numbers if crew.rank in panel]
+        alarms = {each.work: each for log in logs for each in log.alarms}
+        operators = {work: each for log in logs for work, each in log.operators.items()}
+
+        def answerable(claim: Claim) -> str:
+            number = _number(claim.work)
+            operator = operators[number]
+            known = operator is HOLD or operator.name in self._witness.proven
+            usual = operator.own and not (kernels_replaced() or self._witness.switches_changed)
+            usual &= operator.takes_generator or not operator.may_draw
+            evident = number in alarms and alarms[number].self_evident
+            return "" if usual and (known or evident) else NOT_ANSWERABLE.format(operator.name)
+
+        for case in cases_of([*accused, *self._court.collect(votes, room=WITNESSES)]):
+            ruling = rule(case.claims, crew.named)
+            if self._all_answer(case, ruling, answerable):
+                for claim in (each for each in ruling.convicted if each.chip == crew.chip):
+                    crew.folder.keep_open(claim)
+                crew.board.meet(b"")
+                self._hear_replicas(case.claims)
+
+    def into_open_votes(
+        self, claims: Sequence[Claim], logs: Sequence[Log], peers: Sequence[int]
+    ) -> None:
+        """Holds votes that a crash cut short, on calls that have just been made again."""
+        results = {work: result for log in logs for work, result in log.results.items()}
+        for claim in claims:
+            number = _number(claim.work)
+            mine = self._vote_on(number if number in results else 0, results.get(number, 0))
+            self._vote_again(mine, peers, [claim])
+
+    def suspect(self, reason: str, chip: Chip | None = None) -> None:
+        """With a reason, this chip, or another `chip`, erred in a way that no hearing shows."""
+        self._suspects += self._gather(reason, chip)
+
+    def may_be_at_fault(self, reason: str, chip: Chip | None = None) -> list[Chip]:
+        """With a reason, it is a suspect unless a hearing shows who spoiled the step."""
+        chips = self._gather(reason, chip)
+        self._bystanders += chips
+        return chips
+
+    def blame_exchange(self, exchanges: Exchanges) -> None:
+        """A collective hides whose error it is, but its group narrows that down.
+
+        A group that was fed a wrong value still sums and copies it rightly, so it is spared.
+        """
+        mine = exchanges.imbalance()
+        totals = json.loads(self._crew.board.meet(json.dumps(mine).encode(), _add))
+        wrong = bool(exchanges.sums and exchanges.sums.wrong_in_own_groups())
+        reason = "a collective gave a wrong result, and hides whose it is"
+        self.may_be_at_fault(reason * (wrong or any(totals[group] for group in mine)))
+        self.note = self.note or reason
+
+    def hear(self, mine: Sequence[Claim]) -> None:
+        for claim in mine:
+            if not claim.replay:
+                self._witness.keep(claim, self._exhibits[claim.work.inputs])
+        for case, ruling in self.replayed(mine):
+            if self._all_answer(case, ruling, self._is_answerable):
+                self.heard.append((case, ruling))
+            else:
+                self._crew.folder.close_claim(case.claims[0])
+
+    def replayed(self, mine: Sequence[Claim]) -> list[tuple[Hearing, Ruling]]:
+        """Has witnesses replay every rank's disputed calls. It puts nothing on record."""
+        crew, cases = self._crew, self._cases(mine)
+        self._court.hear(cases, on_record=False)
+        abstained = crew.claim(Work(), ABSTAINS).fingerprint
+        cases = cases_of(c for case in cases for c in case.claims if c.fingerprint != abstained)
+        return [(case, rule(case.claims, crew.named)) for case in cases]
+
+    def repairs(self) -> dict[int, bytes]:
+        """The witnesses' outputs for the calls that this chip was found to get wrong."""
+        crew, right = self._crew, {}
+        for case, ruling in self.heard:
+            ranks = (crew.roster.rank_of.get(claim.chip.serial) for claim in ruling.right)
+            source = next((r for r in ranks if r not in (None, case.work.rank)), None)
+            if source is None or not ruling.spoils_training:
+                continue
+            key, agreed = f"repair/{case.work.inputs}", ruling.right[0].fingerprint
+            if crew.rank == source:
+                replay = self._witness.replay(case.work)
+                claim = replay and self._witness.claim(case.work, replay.entry.result())
+                right_again = replay and claim and claim.fingerprint == agreed
+                crew.board.post(key, packed(replay.outputs) if replay and right_again else b"")
+            elif crew.rank == case.work.rank and (values := crew.board.fetch(source, key)):
+                right[_number(case.work)] = values
+        return right
+
+    def close(self) -> Finding:
+        crew, finding = self._crew, self.finding
+        # A witness's claim reaches the judge by relay, so all must have told of theirs by then.
+        crew.board.meet(b"")
+        convicted = {c.chip.serial for _, ruling in self.heard for c in ruling.convicted}
+        if 2 * len(convicted) > len(crew.roster.chips):
+            for case, _ in self.heard:
+                crew.folder.close_claim(case.claims[0])
+            self.heard, self.note = [], "most chips differ from replays; is the job repeatable?"
+        for case, ruling in self.heard:
+            self._record(case, ruling)
+        known = finding.convicted.keys() | set(crew.lineage.convicted) if finding.spoiled else ()
+        suspects = [chip for chip in self._suspects if chip.serial not in known]
+        if suspects or (self.note and not finding.spoiled):
+            distinct = {chip.serial: chip for chip in suspects or self._bystanders}
+            self._record_untraced(self.note, list(distinct.values()))
+        return finding
+
+    def _claim(self, exhibit: Exhibit) -> Claim:
+        work = self._witness.offer(exhibit, self._step)
+        self._exhibits[work.inputs] = exhibit
+        return self._witness.claim(work, exhibit.result)
+
+    def _vote_on(self, number: int, result: int) -> Claim:
+        work = self._witness.work(number, self._step, 0)
+        work.kind = Work.update  # which tells the judge that each claim is a replay of the others
+        return self._witness.claim(work, result)
+
+    def _is_answerable(self, claim: Claim) -> str:
+        """Says why this chip's outvoted claim may be no fault of the chip, or gives ""."""
+        witness, exhibit = self._witness, self._exhibits.get(claim.work.inputs)
+        evidence = witness.fetch(claim.work)
+        if evidence.fact("own"):
+            if exhibit and (exhibit.self_evident or exhibit.other_result is not None):
+                return ""
+            if again := witness.replay(claim.work, "replay" if claim.replay else "train"):
+                other = witness.claim(claim.work, again.entry.result()).fingerprint
+                known = again.entry.operator.name in witness.proven
+                if other != claim.fingerprint or not again.entry.sound or known:
+                    return ""
+        return NOT_ANSWERABLE.format(evidence.fact("name"))
+
+    def _all_answer(self, case: Hearing, ruling: Ruling, excuse: Callable[[Claim], str]) -> bool:
+        """Whether a case may go on record. If not, the chips that it is against become suspects."""
+        against = ruling.convicted + (ruling.unproven if ruling.right else [])
+        mine = [claim for claim in against if claim.chip == self._crew.chip]
+        excused = self._gather(next(filter(None, map(excuse, mine)), ""))
+        if excused:
+            self._suspects += [claim.chip for claim in against]
+            self.set_up_in_doubt = True
+        return not excused
+
+    def _gather(self, reason: str, chip: Chip | None = None) -> list[Chip]:
+        """The chips that give a reason. The first reason becomes the note for the operator."""
+        chip = chip or self._crew.chip
+        mine = Hearing(suspects=[chip], note=f"{chip.name}: {reason}") if reason else Hearing()
+        everyones = Hearing.FromString(self._crew.board.meet(mine.SerializeToString(), _first))
+        self.note = self.note or everyones.note
+        return list(everyones.suspects)
+
+
+def _number(work: Work) -> int:
+    return int.from_bytes(bytes.fromhex(work.inputs), "big", signed=True)
+
+
+def _first(items: Iterable[bytes]) -> bytes:
+    hearings = list(map(Hearing.FromString, items))
+    suspects = [chip for each in hearings for chip in each.suspects][:MAX_SUSPECTS]
+    note = next((each.note for each in hearings if each.note), "")
+    return Hearing(suspects=suspects, note=note).SerializeToString()
+
+
+def _add(items: list[bytes]) -> bytes:
+    totals = Counter[str]()
+    for item in items:
+        totals.update(json.loads(item))
+    return json.dumps(totals).encode()

@@ -1,0 +1,180 @@
+"""`replayaudit verify`: other chips run a job's steps again, and must get its trail bit for bit."""
+
+import json
+from pathlib import Path
+
+from replayaudit.crew import Crew
+from replayaudit.evidence_pb2 import Grade
+from replayaudit.inquest import Finding
+from replayaudit.steward import StoppedError
+from replayaudit.torch import preflight
+from replayaudit.torch.check.checker import Plan
+from replayaudit.torch.check.fingerprint import combine
+from replayaudit.torch.check.levels import Level
+from replayaudit.torch.check.log import Log
+from replayaudit.torch.checkpoint.state import State
+from replayaudit.torch.replay.disputes import CallInquest
+from replayaudit.torch.replay.rerun import Gradient
+from replayaudit.torch.replay.trail import VERIFIED, Entry, Trail, has_proof, unproved
+from replayaudit.torch.replay.witness import Beneath
+from replayaudit.torch.settings import TorchSettings
+from replayaudit.torch.step import Half, Stepper
+
+
+class Proof:
+    """The way from the last proved checkpoint, or from step 0, to the one that is to be proved."""
+
+    def __init__(self, crew: Crew, target: Path, setup: dict[str, str]) -> None:
+        self.target, problem, self.trails = target, "", []
+        try:
+            if target.parent != crew.folder.path:
+                raise ValueError(f"{target} is not in this job's folder, {crew.folder.path}")
+            self.trails = [trail for _, trail in unproved(target.parent, target.name, crew.rank)]
+            self.trails.reverse()
+            problem = self._objection(crew, setup)
+        except ValueError as error:
+            problem = str(error)
+        preflight.refuse(crew, problem)
+        start = target.parent / self.trails[0].previous
+        self.start = start.with_name(start.name + VERIFIED) if has_proof(start) else start
+        self.lineage = self.trails[-1].lineage
+        self._steps = [(trail, entry) for trail in self.trails for entry in trail.entries]
+
+    def at(self, step: int) -> tuple[Trail, Entry]:
+        return self._steps[step - self.lineage.step - 1]
+
+    def gap(self, loaded: str) -> str:
+        """Trails name checkpoints of this folder, but a job may have resumed from another's."""
+        ends = [loaded, *(trail.lineage.state for trail in self.trails)]
+        for trail, state in zip(self.trails, ends, strict=False):
+            if trail.began != state:
+                return f"the job went on from another {trail.previous} than this folder's"
+        return ""
+
+    def _objection(self, crew: Crew, setup: dict[str, str]) -> str:
+        if not self.trails:
+            return f"{self.target} needs no proof: it has one, or it is the start"
+        if self.trails[-1].lineage.grade == Grade.tainted:
+            return f"{self.target} is tainted; verify an earlier checkpoint"
+        if crew.rank == 0 and len(self.trails[-1].serials) != crew.group.size:
+            return "start as many ranks as the original job had"
+        for trail in self.trails:
+            if crew.chip.host == trail.chip.host or crew.chip.serial == trail.chip.serial:
+                return f"its host computed rank {crew.rank} before; give that rank to another host"
+            if differs := preflight.difference(setup, trail.setup, "the original run"):
+                return differs
+        return "it has been named; leave it out" if crew.chip.serial in crew.named else ""
+
+
+class Verifier(Stepper):
+    """A proof needs only the same state after each step, so its own alarms do not stop it.
+
+    If a state differs, the question is whose error that is. A call whose result differs from the
+    trail's is replayed by witnesses, on inputs that they hold to the trail's own fingerprints. So
+    no fault of the verifier's, and no change to the script or the data, can count against a chip.
+    """
+
+    def __init__(
+        self,
+        crew: Crew,
+        state: State,
+        settings: TorchSettings,
+        level: Level,
+        beneath: Beneath,
+        trail: Trail,
+        proof: Proof,
+    ) -> None:
+        # With every call checked, a difference from the trail is unlikely to be the verifier's own.
+        super().__init__(crew, state, settings, Level(wide=level.wide, vote=False), beneath, trail)
+        self._proof, self._trail_is_complete = proof, level.memory
+
+    def _plan(self, step: int) -> Plan:
+        return Plan(expected=self._proof.at(step)[1].results(), sums_twice=True)
+
+    def _sound_gradient(self, gradient: Gradient) -> tuple[Half, bool]:
+        return self._run(gradient, self._plan(gradient.step)), False
+
+    def _limit_samples(self, half: Half) -> None:
+        """It takes no samples, for the trail says more than any would."""
+
+    def _strays(self, step: int) -> bool:
+        halves = filter(None, (self._gradient, self._update))
+        return self._reached_another_state(step) or any(half.log.requested for half in halves)
+
+    def _reached_another_state(self, step: int) -> bool:
+        return self._reached() != self._proof.at(step)[1].reached
+
+    def _examine_update(self, gradient: Half, update: Half) -> bool:
+        if "strays" not in update.reasons:
+            return False
+        trail, entry = self._proof.at(update.step)
+        self.crew.lineage.attempt = entry.attempt
+        inquest = CallInquest(self._witness, "strays", update.step)
+        self._hear_contradictions(inquest, trail, entry, [gradient.log, update.log])
+        if not (inquest.heard or inquest.note):
+            if not inquest.anyone(self._reached_another_state(update.step)):
+                return False
+            self._find_untraced_error(inquest, trail, entry, [gradient, update])
+        if not (inquest.heard or inquest.note):
+            why = "the job's data, random state or code is not what it was, or a verifier erred"
+            reason = f"step {update.step} differs from the original run: {why}. Nothing is recorded"
+            raise StoppedError(Finding(unresolved=reason))
+        finding = inquest.close()
+        finding.unresolved = f"step {update.step} differs from the original run: {inquest.note}"
+        raise StoppedError(finding)
+
+    def _hear_contradictions(
+        self, inquest: CallInquest, trail: Trail, entry: Entry, logs: list[Log]
+    ) -> None:
+        witness, crew, original = self._witness, self.crew, entry.results()
+        for log in logs:
+            alike = (work for work, result in log.results.items() if original.get(work) == result)
+            witness.proven.update(log.operators[work].name for work in alike)
+        differing = (each for log in logs for each in log.requested if each.evidence)
+        mine = []
+        if first := next((e for e in differing if e.evidence and e.evidence.fact("own")), None):
+            mine.append(witness.claim(witness.offer(first, crew.step), original[first.work]))
+            mine[0].chip.CopyFrom(trail.chip)
+        for case, ruling in inquest.replayed(mine):
+            accused = case.claims[0]
+            if ruling.right and accused.fingerprint != ruling.right[0].fingerprint:
+                # The original's machine is gone, so only a match with its trail shows that it had
+                # the same kernel. Without one, the step is spoilt but nobody is named.
+                if inquest.anyone(witness.fetch(case.work).fact("name") in witness.proven):
+                    inquest.heard.append((case, ruling))
+                else:
+                    reason = "other hosts get another result for one of its calls"
+                    inquest.suspect(reason * (crew.rank == case.work.rank), accused.chip)
+
+    def _find_untraced_error(
+        self, inquest: CallInquest, trail: Trail, entry: Entry, halves: list[Half]
+    ) -> None:
+        """For what no call shows. It counts only if the verifiers' own step was beyond doubt."""
+        own_doubts = any(set(half.reasons) - {"strays"} for half in halves)
+        if inquest.anyone(own_doubts or any(half.exchanges.sums_differed() for half in halves)):
+            return
+        gave_other, got_other = set(), set()
+        for index, (half, original) in enumerate(zip(halves, entry.exchanges, strict=True)):
+            for group, own in half.exchanges.record().items():
+                theirs = original.get(group, [])
+                for place, (gave, got) in enumerate(own):
+                    key = f"{index}:{group}:{place}"
+                    if place >= len(theirs) or theirs[place][0] != gave:
+                        gave_other.add(key)
+                    elif theirs[place][1] != got:
+                        got_other.add(key)
+        anyones = json.loads(self.crew.board.meet(json.dumps(sorted(gave_other)).encode(), _union))
+        # Gloo's order of addition depends on the ranks alone. NCCL's depends on the network too, so
+        # there it must have given the original's results in an earlier step.
+        if self._state.device.type == "cpu" or self.crew.step > self._first_step:
+            reason = "a collective gave it another result, although all ranks sent the same"
+            inquest.may_be_at_fault(reason * bool(got_other - set(anyones)), trail.chip)
+        # At a level that logs only products, the batch is all that shows the step to be the same.
+        if not (self._trail_is_complete or inquest.anyone(entry.batch != combine(self._batch))):
+            inquest.may_be_at_fault(
+                "it reached another state" * self._reached_another_state(halves[0].step), trail.chip
+            )
+
+
+def _union(items: list[bytes]) -> bytes:
+    return json.dumps(sorted({each for item in items for each in json.loads(item)})).encode()

@@ -1,0 +1,148 @@
+"""One chip offers the evidence of a call on the side channel, and chips on other hosts run it."""
+
+import json
+import logging
+from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager
+from zipfile import BadZipFile, ZipFile
+
+from replayaudit.court import Court
+from replayaudit.crew import Crew
+from replayaudit.digest import digest
+from replayaudit.evidence_pb2 import Claim, Work
+from replayaudit.job import Outcome
+from replayaudit.torch.check.checker import Checker, Replay
+from replayaudit.torch.check.evidence import Evidence
+from replayaudit.torch.check.log import Exhibit
+
+#: Gives the context that a step's "train", "update" or "replay" work runs in, beneath the audit's
+#: own dispatch mode. "replay" is work done for another chip. A drill's injector lives there.
+Beneath = Callable[[int, str], AbstractContextManager[object]]
+
+#: What a witness says if it cannot run a call, or was not given the inputs that the work names.
+ABSTAINS = Outcome(b"abstains", 0, Claim.failed)
+#: A hearing waits while its evidence is written to the run's folder, so only up to this size.
+MAX_KEPT_BYTES = 1 << 30
+
+_CRASHES = RuntimeError, IndexError, AttributeError, KeyError, TypeError, ValueError
+
+log = logging.getLogger("replayaudit")
+
+
+def outcome_of(result: int) -> Outcome:
+    return Outcome(digest(result), result % 2**64, Claim.unchecked)
+
+
+class Witness:
+    def __init__(self, crew: Crew, checker: Checker, beneath: Beneath) -> None:
+        self.crew, self._checker, self._beneath = crew, checker, beneath
+        #: Kernels with which this chip has got another host's result.
+        self.proven: set[str] = set()
+        self._rounds = 0
+
+    @property
+    def switches_changed(self) -> bool:
+        return self._checker.switches_changed
+
+    def work(self, number: int, step: int, rank: int) -> Work:
+        """The judge's name for a call. `rank` is where its evidence is to be had."""
+        work = self.crew.work(Work.micro_batch, number.to_bytes(8, "big", signed=True), rank)
+        work.step = step
+        return work
+
+    def claim(self, work: Work, result: int, replay: bool = False) -> Claim:
+        return self.crew.claim(work, outcome_of(result), replay)
+
+    def offer(self, exhibit: Exhibit, step: int) -> Work:
+        work = self.work(exhibit.work, step, self.crew.rank)
+        if exhibit.evidence:
+            self._post(work, exhibit.evidence)
+        return work
+
+    def fetch(self, work: Work) -> Evidence:
+        board, key = self.crew.board, f"call/{work.inputs}"
+        count, _, header = board.fetch(work.rank, key).partition(b" ")
+        blobs = [board.fetch(work.rank, f"{key}/{number}") for number in range(int(count))]
+        return Evidence.from_parts(header, blobs)
+
+    def replay(self, work: Work, during: str = "replay") -> Replay | None:
+        """None if this chip abstains. It works out the work's number for itself, from the bytes
+        that it holds, so evidence that was damaged anywhere cannot turn it against anyone."""
+        evidence = self.fetch(work)
+        try:
+            with self._checker.lifted(), self._beneath(work.step, during):
+                replay = self._checker.replay(evidence)
+        except _CRASHES as error:
+            log.warning("cannot replay a call of rank %d: %s", work.rank, error)
+            return None
+        same = self.work(replay.entry.work, work.step, work.rank).inputs == work.inputs
+        return replay if same and not self.switches_changed else None
+
+    def cross_check(self, samples: Sequence[Exhibit], step: int, pairing: int) -> Claim | None:
+        """A collective. Replays another host's samples. Returns its first replay that differs."""
+        crew = self.crew
+        self._rounds += 1
+        for each in samples:
+            self.offer(each, step)
+        claimed = [(each.work, each.result) for each in samples if each.evidence]
+        crew.board.post(f"samples/{self._rounds}", json.dumps(claimed).encode())
+        audited = crew.roster.audited_by(crew.rank, pairing)
+        for number, result in json.loads(crew.board.fetch(audited, f"samples/{self._rounds}")):
+            work = self.work(number, step, audited)
+            if replay := self.replay(work):
+                if replay.entry.result() != result:
+                    return self.claim(work, replay.entry.result(), replay=True)
+                self.proven.add(replay.entry.operator.name)
+        return None
+
+    def keep(self, claim: Claim, exhibit: Exhibit) -> None:
+        """Saves a claim with its evidence, so that the next job can hear it if this one dies.
+
+        That job's kernels may be others. So it is kept only with another result that this chip got
+        for the same call, and counts only if every witness gets that one.
+        """
+        folder, evidence = self.crew.folder, exhibit.evidence
+        if not evidence or evidence.size_bytes > MAX_KEPT_BYTES or not evidence.fact("own"):
+            return
+        other = exhibit.other_result
+        if other is None and (replay := self.replay(claim.work, "train")):
+            other = replay.entry.result()
+        if other in (None, exhibit.result, ~exhibit.result) or folder.evidence_path(claim).exists():
+            return
+        assert other is not None
+        folder.keep_open(claim)
+        try:
+            with ZipFile(folder.evidence_path(claim), "w") as file:
+                file.writestr("other", self.claim(claim.work, other).fingerprint)
+                file.writestr("header", evidence.header)
+                for number, blob in enumerate(evidence.blobs):
+                    file.writestr(str(number), blob.numpy().tobytes())
+        except OSError as error:
+            log.warning("this case may be lost in a crash: %s", error)
+
+    def offer_kept(self, claim: Claim) -> bool:
+        """Offers what `keep` saved. Returns whether it is whole."""
+        try:
+            with ZipFile(self.crew.folder.evidence_path(claim)) as file:  # It has checksums.
+                blobs = [file.read(str(number)) for number in range(len(file.namelist()) - 2)]
+                self.crew.board.post(f"other/{claim.work.inputs}", file.read("other"))
+                self._post(claim.work, Evidence.from_parts(file.read("header"), blobs))
+        except (OSError, EOFError, KeyError, BadZipFile):
+            return False
+        return True
+
+    def _post(self, work: Work, evidence: Evidence) -> None:
+        board, key = self.crew.board, f"call/{work.inputs}"
+        for number, blob in enumerate(evidence.blobs):
+            board.post(f"{key}/{number}", blob.numpy())
+        board.post(key, b"%d %s" % (len(evidence.blobs), evidence.header))
+
+
+class CallCourt(Court):
+    def __init__(self, witness: Witness) -> None:
+        super().__init__(witness.crew)
+        self._witness = witness
+
+    def _redo(self, work: Work) -> Outcome:
+        replay = self._witness.replay(work)
+        return outcome_of(replay.entry.result()) if replay else ABSTAINS

@@ -1,0 +1,542 @@
+"""An audited step: its gradient, one tally, and its update.
+
+The tally comes between the gradient and the update, so that a wrong gradient is never applied. An
+update is therefore judged at the next step's tally, or at a checkpoint's.
+"""
+
+import contextlib
+import logging
+import random
+import statistics
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, replace
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from replayaudit import joining
+from replayaudit.crew import Crew
+from replayaudit.digest import draw
+from replayaudit.evidence_pb2 import Chip, Claim, Grade, Screening, Work
+from replayaudit.inquest import Finding, reasons_in
+from replayaudit.sampling import MAX_WINDOW_STEPS, Sampling
+from replayaudit.steward import Steward, StoppedError
+from replayaudit.torch import preflight
+from replayaudit.torch.check import memory
+from replayaudit.torch.check.checker import Checker, Plan
+from replayaudit.torch.check.collectives import Exchanges
+from replayaudit.torch.check.fingerprint import (
+    Care,
+    Fingerprint,
+    combine,
+    fingerprint,
+    local,
+    resolve,
+    unwatched,
+)
+from replayaudit.torch.check.levels import Coverage, Level
+from replayaudit.torch.check.log import Log
+from replayaudit.torch.checkpoint import saving
+from replayaudit.torch.checkpoint.state import State
+from replayaudit.torch.preflight import refuse
+from replayaudit.torch.replay.disputes import LENT, CallInquest
+from replayaudit.torch.replay.replicas import Replicas
+from replayaudit.torch.replay.rerun import Gradient
+from replayaudit.torch.replay.trail import Entry, Trail, advice
+from replayaudit.torch.replay.witness import Beneath, Witness
+from replayaudit.torch.settings import TorchSettings
+
+#: Unless `replay_share` asks for more, a sample is this share of one step's calls.
+SAMPLED_SHARE = 1 / 8
+#: Each costs an inquest. A chip that needs more is not worth keeping.
+MAX_REPAIR_RUNS = 5
+
+log = logging.getLogger("replayaudit")
+
+
+@dataclass(slots=True)
+class Half:
+    """One run of a step's gradient, or its update, on this rank."""
+
+    step: int
+    log: Log
+    exchanges: Exchanges
+    sampled: bool
+    #: What the job's function returned.
+    result: Any = None
+    #: This rank's replay of another's sample, if the two differ.
+    dispute: Claim | None = None
+    #: Why the tally says that it is not sound. The same on every rank.
+    reasons: Sequence[str] = ()
+
+
+class Stepper:
+    """Every rank makes the same calls, in the same order, with the checker on the mode stack."""
+
+    def __init__(
+        self,
+        crew: Crew,
+        state: State,
+        settings: TorchSettings,
+        level: Level,
+        beneath: Beneath,
+        trail: Trail,
+    ) -> None:
+        self.crew, self.trail, self._state, self._settings = crew, trail, state, settings
+        self.checker = Checker(level, state.device)
+        self._witness, self._beneath = Witness(crew, self.checker, beneath), beneath
+        self._replicas = Replicas(crew, state)
+        unheard = [] if settings.verify else joining.open_claims(crew)
+        votes = [claim for claim in unheard if claim.work.kind == Work.update]
+        self._unheard = [claim for claim in unheard if claim.work.kind != Work.update]
+        self.steward = Steward(crew, settings, self._write, votes, bool(trail.previous))
+        self.steward.spared = "attempt-*-step-0"  # a proof starts there, or from an earlier proof
+        self._key, self._first_step = crew.folder.key(), crew.step
+        self._sampling = Sampling(self._key, 1, settings.replay_share, settings.checkpoint_every)
+        self._sample_share = 1.0 if settings.replay_share else SAMPLED_SHARE
+        #: The fingerprints of the state's tensors, as of the last tally.
+        self.held: list[Fingerprint] = []
+        #: A copy of `state.rest()` as of the committed step, for its checkpoint.
+        self.rest: dict[str, Any] = {}
+        #: What was checked in the last step's gradient, and in all since the last checkpoint.
+        self.coverage: Coverage | None = None
+        self._coverages: list[Coverage] = []
+        # The step whose update is under way or awaits its tally, and what is known of it.
+        self._gradient: Half | None = None
+        self._update: Half | None = None
+        self._batch: list[Fingerprint] = []
+        self._buffers: list[Fingerprint] = []
+        self._grade = Grade.pending
+        self._voted: set[str] = set()
+        self._misuse = ""
+        self._has_updated = False
+        #: The first step cannot always be run again, and after an alarm more are likely.
+        self._careful_until_step = crew.step
+        self._context: contextlib.ExitStack | None = None
+        self._to_step: set[int] = set()
+
+    def gradient(self, function: Callable[..., Any], call: Any) -> Any:
+        """Runs the job's gradient function, commits the step before, and begins the update."""
+        crew, state = self.crew, self._state
+        if self._unheard:
+            inquest = CallInquest(self._witness, "reopened", crew.step)
+            inquest.into_kept(self._unheard)
+            self._unheard = []
+            self._respond(inquest.close(), repairable=True)
+        crew.board.turn_page()
+        Care.taken = crew.step <= self._careful_until_step
+        self._hold_state()
+        gradient = Gradient(state, crew.step + bool(self._update), function, call)
+        batch = gradient.batch.fingerprints()
+        half, spoiled = self._sound_gradient(gradient)
+        if gradient.step == self._first_step > 1 and preflight.uses_ddp(state) and not spoiled:
+            # DDP sums its first step in other buckets than later ones, so an unbroken job's bits
+            # come only from a second run.
+            half, spoiled = self._sound_gradient(gradient)
+        self._gradient, self._batch, self.coverage = half, batch, half.log.coverage
+        self._coverages.append(half.log.coverage)
+        self._grade = min(self._grade, Grade.tainted) if spoiled else self._grade
+        if half.step == self._first_step:
+            self._limit_samples(half)
+            preflight.warn_of_other_bits(half.log.kernels())
+        self._begin_update(half.step)
+        return half.result
+
+    def stepped(self, optimizer: torch.optim.Optimizer) -> None:
+        if self._update and id(optimizer) not in self._to_step:
+            raise RuntimeError("step each optimizer at most once after each audited gradient")
+        self._to_step.discard(id(optimizer))
+        if not self._to_step:
+            self.end_update()
+
+    def end_update(self) -> None:
+        """From here to the next step, only calls that write the state are checked."""
+        if self._context:
+            self.checker.exchanges.finish()
+            self._state.pending = bool(self._to_step)
+            self._guard()
+            with self.checker.lifted():
+                self._context.close()
+            self._context = None
+
+    def tally_state(self) -> None:
+        """Takes a tally of the state alone, as a checkpoint and the job's end need."""
+        self._hold_state()
+        self._tally(None)
+
+    def _sound_gradient(self, gradient: Gradient) -> tuple[Half, bool]:
+        """Under `repair`, runs the gradient until it is sound. Also says if it is spoiled."""
+        crew, attempt = self.crew, self.crew.lineage.attempt
+        half = self._run(gradient, self._plan(gradient.step))
+        if attempt != crew.lineage.attempt:  # Its tally repaired the weights that it used.
+            half = self._run(gradient, self._plan(gradient.step))
+        repairs: dict[int, bytes] = {}
+        lasting: set[int] = set()
+        for runs in range(MAX_REPAIR_RUNS):
+            if not half.reasons or self.steward.quiet:
+                return half, bool(half.reasons)
+            lasting |= {alarm.work for alarm in half.log.alarms if alarm.lasting}
+            inquest, finding = self._examine_gradient(gradient, half, lasting)
+            # DDP would sum step 1 in other buckets now, and so leave the unaudited trajectory.
+            self._respond(finding, gradient.step > 1 or not preflight.uses_ddp(self._state))
+            if not finding.spoiled or self._settings.on_error != "repair":
+                return half, finding.spoiled
+            repairs |= inquest.repairs()
+            joining.begin_attempt(crew)  # The cases on record are about the runs before this one.
+            if runs + 1 < MAX_REPAIR_RUNS:
+                half, same_step = self._run_again(gradient, lasting, repairs=repairs)
+                if not same_step:
+                    break
+        self.steward.rescue(last_chance=True)
+        raise StoppedError(finding)
+
+    def _examine_gradient(
+        self, gradient: Gradient, half: Half, lasting: set[int]
+    ) -> tuple[CallInquest, Finding]:
+        inquest, alarms = CallInquest(self._witness, half.reasons[0], half.step), half.log.alarms
+        missing = {alarm.work for alarm in alarms if not (alarm.evidence or alarm.lent)}
+        confirmed = None
+        if inquest.anyone(bool(missing)):
+            again, confirmed = self._confirm(gradient, lasting, missing)
+            found = {each.work: each.evidence for each in (*again.alarms, *again.requested)}
+            for alarm in alarms:
+                alarm.evidence = alarm.evidence or (None if alarm.lent else found.get(alarm.work))
+        finding = self._hear(inquest, half, lambda: None)
+        policy, tainted = self._settings.on_error, self.crew.lineage.grade == Grade.tainted
+        matters = policy == "continue" or (policy == "stop" and not finding.convicted)
+        if not finding.spoiled or tainted or not matters:
+            return inquest, finding
+        if self._confirm(gradient, lasting)[1] if confirmed is None else confirmed:
+            joining.begin_attempt(self.crew)  # The case on record is about the first run.
+            finding = Finding(convicted=finding.convicted)
+        return inquest, finding
+
+    def _confirm(
+        self, gradient: Gradient, lasting: set[int], wanted: Iterable[int] = ()
+    ) -> tuple[Log, bool]:
+        """Runs the gradient again, and leaves all as it was. Returns that run's log, and whether
+        it was sound and left the very same bytes: then what failed in the first did no harm."""
+        with gradient.keep():
+            left = [fingerprint(each) for each in gradient.outputs()]
+            again, same_step = self._run_again(gradient, {*lasting, *wanted}, lasting)
+            now = [fingerprint(each) for each in gradient.outputs()]
+        resolve(left, now)
+        differs = self.crew.tally.take(differs=left != now)["differs"]
+        return again.log, same_step and not (differs or again.reasons)
+
+    def _run_again(
+        self,
+        gradient: Gradient,
+        wanted: set[int],
+        lasting: set[int] | None = None,
+        repairs: dict[int, bytes] | None = None,
+    ) -> tuple[Half, bool]:
+        """Also returns whether it began from what the first run was given, on every rank.
+
+        It did not if the state is damaged, or if a `lasting` alarm's work does not come again.
+        """
+        intact = self._restore_state()
+        plan = replace(self._plan(gradient.step), wanted=wanted, repairs=repairs or {})
+        half = self._run(gradient, plan)
+        came_again = (wanted if lasting is None else lasting) <= half.log.results.keys()
+        return half, not self.crew.tally.take(differs=not (intact and came_again))["differs"]
+
+    def _hear(self, inquest: CallInquest, half: Half, vote: Callable[[], None]) -> Finding:
+        alarms = half.log.alarms
+        inquest.into_samples(half.log.samples, half.dispute)
+        inquest.into_alarms(alarms)
+        vote()
+        lent = any(alarm.lent for alarm in alarms)
+        unheard = [f"{a.operator.name}: {a.reason}" for a in alarms if not a.evidence]
+        unheard += ["too many of its calls failed"] * (half.log.alarm_count > len(alarms))
+        inquest.suspect(LENT if lent else next(iter(unheard), ""))
+        if "exchange" in half.reasons:
+            inquest.blame_exchange(half.exchanges)
+        # In step 1 nothing is lost by stopping, and the script is far likelier to be at fault.
+        if half.step == 1 and (inquest.anyone(lent) or inquest.set_up_in_doubt):
+            raise preflight.SetupError(inquest.note)
+        return inquest.close()
+
+    def _run(self, gradient: Gradient, plan: Plan) -> Half:
+        """Runs the gradient under the checks, and takes its tally."""
+        checker, state = self.checker, self._state
+        torch.utils.deterministic.fill_uninitialized_memory = True  # type: ignore[attr-defined]
+        checker.begin(Plan())
+        run = gradient.prepare()
+        checker.memory.begin_period(self._own_tensors(gradient.outputs()))
+        checker.memory.sparing = False
+        half = Half(gradient.step, checker.begin(plan), checker.exchanges, bool(plan.sample_share))
+        context, guarded, checker.guarded = self._enter(half.step, "train"), checker.guarded, None
+        try:
+            half.result = run()
+            half.exchanges.finish()
+        finally:
+            checker.guarded = guarded
+            with checker.lifted():
+                context.close()
+        checker.begin(Plan())
+        if preflight.holds_back_gradients(state):
+            self._misuse = "FSDP2 must reduce its gradients in the function's last backward pass"
+        with unwatched():
+            added_to = [was.any() for now, was in gradient.stale() if memory.was_taken_in(now)]
+        self._tally(half, added_to)
+        return half
+
+    def _begin_update(self, step: int) -> None:
+        checker, state = self.checker, self._state
+        self._buffers = [fingerprint(each) for each in state.buffers().values()]
+        gradients = [local(each) for each in state.gradients()]
+        kept = self._own_tensors([*gradients, *state.buffers().values()])
+        checker.memory.begin_period(kept)
+        # An update works in place and cannot be run again, so its evidence must be taken at once.
+        plan = replace(self._plan(step), waits=True, voted=self._voted)
+        self._update = Half(step, checker.begin(plan), checker.exchanges, bool(plan.sample_share))
+        if sum(each.nbytes for each in kept) <= self._settings.max_spare_bytes:
+            checker.memory.begin_sparing(gradients)
+        self._to_step = set(map(id, state.optimizers))
+        self._context, checker.guarded = self._enter(step, "update"), None
+
+    def _plan(self, step: int) -> Plan:
+        plan = Plan(draws=random.Random(draw(self._key, "calls", step)))
+        if step == self._first_step or self._sampling.at(step):
+            plan.sample_share = self._sample_share
+            plan.sample_bytes = self._settings.max_sample_bytes
+            plan.tried = set(self._witness.proven)
+        return plan
+
+    def _hold_state(self) -> None:
+        """Reads the whole state, as the last part of the update that made it."""
+        checker = self.checker
+        if not self._update:
+            checker.begin(Plan())
+        checker.plan.waits = False
+        with checker.lifted():
+            self.held = [checker.hold(local(each)) for each in self._state.tensors().values()]
+        self._guard()
+
+    def _tally(self, gradient: Half | None, added_to: Sequence[Tensor] = ()) -> None:
+        """Waits for the device, takes the tally, and commits the last update if there is one."""
+        crew, update = self.crew, self._update
+        halves = {name: h for name, h in (("update", update), ("gradient", gradient)) if h}
+        with self.checker.paused():
+            sums_ = [h.exchanges.sums for h in halves.values()]
+            flags: list[Fingerprint] = [each.wrong() if each else 0 for each in sums_]
+            carried: list[Fingerprint] = list(added_to)
+            waiting = [self.held, self._batch, self._buffers, flags, carried]
+            waiting += [each for half in halves.values() for each in half.exchanges.waiting()]
+            resolve(*waiting, *(each for half in halves.values() for each in half.log.waiting()))
+        if any(carried):
+            self._misuse = "zero the gradients after each update"
+        if self.checker.switches_changed:
+            self._misuse = preflight.SWITCHES_CHANGED
+        fields = {}
+        for (name, half), wrong_sum in zip(halves.items(), flags, strict=True):
+            half.log.settle()
+            if half.sampled:
+                pairing = draw(self._key, "pairing", half.step)
+                half.dispute = self._witness.cross_check(half.log.samples, half.step, pairing)
+            for alarm in half.log.alarms[:1]:
+                where = f"{crew.chip.name}, step {half.step}, {alarm.operator.name}"
+                log.warning("%s: %s", where, alarm.reason)
+            fields[f"{name} alarms"] = half.log.alarm_count
+            fields[f"{name} disputes"] = bool(half.dispute)
+            fields[f"{name} exchange"] = half.exchanges.imbalance().total() + int(wrong_sum)
+            fields[f"{name} uncovered"] = bool(half.log.coverage.shortfall())
+        if update:
+            fields["update replicas"] = self._replicas.vote(self.held)
+            fields["update calls"] = self._replicas.vote_on(update.log.digest())
+            fields["update strays"] = self._strays(update.step)
+        sums, state = self._count(fields)
+        if sums["misuse"]:
+            refuse(crew, self._misuse)
+        for name, half in halves.items():
+            half.reasons = reasons_in({k.removeprefix(f"{name} "): v for k, v in sums.items()})
+            if not sums[f"{name} disputes"]:
+                self._witness.proven.update(each.operator.name for each in half.log.samples)
+            if half.reasons:
+                Care.taken, self._careful_until_step = True, crew.step + MAX_WINDOW_STEPS
+            if half.sampled and not half.reasons:
+                self.steward.replays_agreed()
+        if update:
+            self._note_coverage(update, bool(sums["update uncovered"]))
+            self._commit(update, state, alike=not sums["update calls"])
+        elif crew.lineage.state not in ("", state):
+            refuse(crew, "the weights or the optimizer's state are not those that were voted")
+        else:
+            crew.lineage.state = state
+        if gradient:
+            self._grade = Grade.screened if self._settings.screen else Grade.sampled
+            self._note_coverage(gradient, bool(sums["gradient uncovered"]))
+
+    def _count(self, fields: dict[str, int]) -> tuple[dict[str, int], str]:
+        """Also returns the fingerprint of the whole job's state."""
+        state = draw(self.crew.rank, combine(self.held))
+        sums = self.steward.count(b"", state=state, misuse=bool(self._misuse), **fields)
+        return sums, f"{sums['state']:016x}"
+
+    def _commit(self, update: Half, state: str, alike: bool) -> None:
+        """`alike` says that each rank's replicas made the very same calls in this update."""
+        crew, gradient = self.crew, self._gradient
+        assert gradient
+        if open_votes := self.steward.reopen():
+            inquest = CallInquest(self._witness, "reopened", update.step)
+            inquest.into_open_votes(open_votes, [gradient.log, update.log], self._replicas.peers)
+            self._respond(inquest.close(), repairable=True)
+        voted = alike and self._replicas.can_vote and not update.reasons
+        self._voted = update.log.kernels() if voted and self.checker.level.vote else set()
+        if voted:
+            self._witness.proven |= update.log.kernels()
+        if update.reasons and (self.steward.quiet or self._examine_update(gradient, update)):
+            self._grade = Grade.tainted
+        if update.reasons:
+            state = self._count({})[1]  # which a repair changes
+        self._has_updated |= state != crew.lineage.state
+        crew.advance(state, self._grade, state)
+        halves = [
+            (each.log.sound_results(), each.exchanges.record()) for each in (gradient, update)
+        ]
+        batch, reached = combine(self._batch), self._reached()
+        self.trail.entries.append(Entry.of(crew.lineage.attempt, batch, reached, halves))
+        crew.spool.note(f"{crew.lineage.attempt} {update.step} {crew.rank} {reached:016x}\n")
+        self._gradient = self._update = None
+
+    def _examine_update(self, gradient: Half, update: Half) -> bool:
+        """Returns whether the job goes on from a wrong state."""
+        crew, replicas = self.crew, self._replicas
+        inquest = CallInquest(self._witness, update.reasons[0], update.step)
+        dissenters: set[int] = set()
+        never_agreed = self._first_step == 1 and not self._has_updated
+
+        def vote() -> None:
+            differs = "replicas" in update.reasons and replicas.dissents()
+            unheard = any(not alarm.evidence for alarm in update.log.alarms)
+            if not inquest.explained:
+                inquest.into_logs([gradient.log, update.log], replicas.peers, differs or unheard)
+            if never_agreed and update.reasons == ["replicas"] and not inquest.explained:
+                advice = "replicas differ; sync their gradients inside the audited function"
+                raise preflight.SetupError(inquest.note or advice)
+            chips = inquest.may_be_at_fault("its state differs from its replicas'" * differs)
+            dissenters.update(crew.roster.rank_of[chip.serial] for chip in chips)
+
+        finding = self._hear(inquest, update, vote)
+        if finding.spoiled and self._repair_update(update, finding, dissenters):
+            finding = Finding(convicted=finding.convicted)
+        elif "replicas" in update.reasons:
+            replicas.split_off(dissenters)
+        self._respond(finding, repairable=False)
+        return finding.spoiled
+
+    def _repair_update(self, update: Half, finding: Finding, dissenters: set[int]) -> bool:
+        """Makes all replicas' states the majority's, as a new attempt, if that one is right."""
+        crew, state, replicas = self.crew, self._state, self._replicas
+        proved = {crew.roster.rank_of.get(serial) for serial in finding.convicted}
+        if dissenters and (self._settings.on_error != "repair" or not dissenters <= proved):
+            return False
+        # The error may have spread: to the majority by a collective, or to an average of weights.
+        buffers = [fingerprint(each) for each in self.rest["buffers"].values()]
+        resolve(buffers)
+        others = state.extra_tensors() or state.stateful_modules() or buffers != self._buffers
+        unsafe = update.exchanges.count or others or not replicas.can_vote
+        if crew.tally.take(unsafe=bool(unsafe))["unsafe"]:
+            return False
+        replicas.restore(dissenters)
+        self.checker.begin(Plan())
+        self._hold_state()
+        resolve(self.held)
+        if crew.tally.take(replicas=replicas.vote(self.held))["replicas"]:
+            return False
+        update.log.results.clear()  # A proof must not find the error again.
+        joining.begin_attempt(crew)
+        return True
+
+    def _restore_state(self) -> bool:
+        """Whether the state is that of the last tally, taken from its spare copy if need be."""
+        tensors = [local(each) for each in self._state.tensors().values()]
+        for _ in range(2):
+            now = [fingerprint(each) for each in tensors]
+            resolve(now)
+            if now == self.held:
+                return True
+            memory.restore_spares(tensors)
+        return False
+
+    def _write(self, rescue: bool, accused: Sequence[Chip]) -> bool:
+        crew, trail = self.crew, self.trail
+        if self._update:  # It worked in place, so the committed state is gone.
+            return False
+        if rescue and crew.tally.take(damaged=not self._restore_state())["damaged"]:
+            return False
+        path = crew.folder.checkpoint_path(crew.lineage.attempt, crew.lineage.step)
+        self._enter_coverage()
+        with self.checker.paused(), memory.borrowed(self._own_tensors([])):
+            trail.write(crew, path.name, saving.rest_print(self.rest))
+            saving.save(crew, self._state, self.held, self.rest, path, rescue)
+        self.trail = replace(trail, previous=path.name, began=crew.lineage.state, entries=[])
+        return True
+
+    def _respond(self, finding: Finding, repairable: bool) -> None:
+        crew = self.crew
+        self.steward.respond(finding, repairable)
+        if finding.convicted and crew.rank == 0:  # a job that stops says so in its error
+            names = ", ".join(chip.name for chip in finding.convicted.values())
+            touched = advice(crew, self._settings.run, self.trail.previous, finding.convicted)
+            log.warning("replays went against %s. %s", names, touched)
+
+    def _strays(self, step: int) -> bool:
+        """Whether the state differs from an earlier run's. Only `verify` has one."""
+        return False
+
+    def _reached(self) -> int:
+        return combine([*self.held, *self._buffers])
+
+    def _note_coverage(self, half: Half, short: bool) -> None:
+        if short and self._grade == Grade.screened:
+            self._grade = Grade.sampled
+            if self.crew.lineage.grade == Grade.screened and (why := half.log.coverage.shortfall()):
+                name = self.crew.chip.name
+                log.warning(
+                    "%s: %s. From step %d on, checkpoints are only `sampled`", name, why, half.step
+                )
+
+    def _enter_coverage(self) -> None:
+        """A collective. A lineage is as weak as its least checked chip and stretch of steps."""
+        steps, lineage, self._coverages = self._coverages, self.crew.lineage, []
+        if steps and self._settings.screen:
+            mine = Screening(
+                coverage=statistics.fmean(each.values for each in steps),
+                arithmetic=statistics.fmean(each.arithmetic for each in steps),
+                # The median, since a step whose gradients are all but 0 has no typical value.
+                tolerance=statistics.median_low(each.tolerance for each in steps),
+            )
+            known = [mine, lineage.screening] if lineage.HasField("screening") else [mine]
+            worst = self.crew.board.meet(_worst(each.SerializeToString() for each in known), _worst)
+            lineage.screening.CopyFrom(Screening.FromString(worst))
+
+    def _limit_samples(self, half: Half) -> None:
+        """Lowers the share of calls in a sample until they fit in `max_sample_bytes`."""
+        fits = self._settings.max_sample_bytes / max(1, half.log.input_bytes)
+        mine = f"{min(fits, self._sample_share):.9f}".encode()
+        self._sample_share = float(self.crew.board.meet(mine, min))
+        self.crew.note_replay_share(self._sampling.share * self._sample_share)
+
+    def _own_tensors(self, others: Iterable[Tensor]) -> list[Tensor]:
+        return [local(each) for each in (*self._state.tensors().values(), *others)]
+
+    def _guard(self) -> None:
+        self.checker.guarded = {id(each.untyped_storage()) for each in self._own_tensors([])}
+
+    def _enter(self, step: int, during: str) -> contextlib.ExitStack:
+        context = contextlib.ExitStack()
+        with self.checker.lifted():
+            context.enter_context(self._beneath(step, during))
+        return context
+
+
+def _worst(items: Iterable[bytes]) -> bytes:
+    figures = [Screening.FromString(item) for item in items]
+    return Screening(
+        coverage=min(each.coverage for each in figures),
+        arithmetic=min(each.arithmetic for each in figures),
+        tolerance=max(each.tolerance for each in figures),
+    ).SerializeToString()
