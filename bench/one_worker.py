@@ -13,6 +13,7 @@ import resource
 import sys
 import tempfile
 import time
+import zlib
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
@@ -44,8 +45,9 @@ class Echoes:
     def gather(self, item: bytes) -> list[bytes]:
         start_s, mine, items = time.process_time(), chip_of(0), []
         for chip in map(chip_of, range(self.size)):
-            text = item.decode().replace(mine.name, chip.name).replace(mine.host, chip.host)
-            items.append(text.replace(mine.serial, chip.serial).encode())
+            text = item[:-4].decode().replace(mine.name, chip.name).replace(mine.host, chip.host)
+            greeting = text.replace(mine.serial, chip.serial).encode()
+            items.append(greeting + zlib.crc32(greeting).to_bytes(4, "little"))
         counts["bytes gathered"] += sum(map(len, items))
         counts["ms"] -= 1000 * (time.process_time() - start_s)
         return items

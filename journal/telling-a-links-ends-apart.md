@@ -47,7 +47,7 @@ arrival tells that from damage on the link. That is one pass over 7/8 of the gra
 | fingerprint | hashing, ms | the whole exchange, ms of CPU |
 |---|---|---|
 | none | 0 | 130 |
-| **of each whole message** | 13 | **147** |
+| **of all that has arrived, megabytes at a time** | 13 | **147** |
 | of pieces of 256 KiB, while they are in cache (ae4eaa8) | 6 | 163 |
 
 We expected the pieces to win, as the hash runs at 52 GB/s in cache and 14 out of it. The 455 small reads cost more than they saved.
@@ -79,6 +79,6 @@ lets each chip draw its own messages.
 
 | run | result |
 |---|---|
-| `scenarios/links.toml`, seeds 2 and 3, to step 5,200. Nine jobs each: `received`, and `sent` to 1 and 3 peers, under each policy. Faults every 5,000 steps from step 100, and the leader crashes every 30 s | All 18 chips were named at step 5,100, and no other |
+| `scenarios/links.toml`, seed 1 to step 20,100, and seeds 2 and 3 to step 5,200. Nine jobs each: `received`, and `sent` to 1 and 3 peers, under each policy. Faults every 5,000 steps from step 100, and the leader crashes every 30 s | All 27 chips were named at step 5,100, and no other. Under `continue` the resume point stayed at step 99 |
 | `replayaudit supervise` on three such jobs | Each was named at step 5,100, its host left out, and the job finished |
 | `bench/campaign.py --outputs sent received --injections 512` | 512 handled rightly |
