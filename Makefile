@@ -148,8 +148,11 @@ review: torch
 review-pytorch: torch
 	.venv/bin/python review/run.py review/llama-scenarios/*.toml
 	.venv/bin/python review/torch_jobs.py
-	.venv/bin/python review/screen_edges.py
-	.venv/bin/python review/screen_scales.py
+	.venv/bin/python review/product_edges.py
+	.venv/bin/python review/product_scales.py
+	.venv/bin/python review/odd_scripts.py
+	.venv/bin/python -m pip install -q --disable-pip-version-check expecttest
+	.venv/bin/python review/operators.py
 	PYTHONPATH=python/tests .venv/bin/pytest -q -n 2 review/lowest_bits.py
 
 # Tiny jobs whose groups break at any call, judged by a real service. About a seed a second.

@@ -16,7 +16,9 @@ FLIPS += [(each, "reduction_sum", 1) for each in PARALLEL if each != "pp"]  # wh
 def test_nothing_after_a_lowest_bit_is_clean(tmp_path, service, parallel, output, elements):
     job = Job(tmp_path, service, parallel, steps=4, model_seed=7310)
     spare_from_samples(job, 3)
-    trained = job.train(fault("h2w0", 3, output=output, bits=[0], elements=elements))
+    # It repeats, or the shadow would see it at once.
+    how = {"output": output, "bits": [0], "elements": elements, "on_recompute": "identical"}
+    trained = job.train(fault("h2w0", 3, **how))
     assert (trained.codes, trained.of("alarm")) == ({FINISHED}, [])
     record = job.train(verify="attempt-1-step-4")
     if (record.codes, output, elements) == ({FINISHED}, "weight_grad", 1):

@@ -57,24 +57,17 @@ class CloneLentToNumpy(HiddenFlipAfterRestart):
 
 
 class LogitsLentToNumpy(CloneLentToNumpy):
-    """The chip need not be named, since NumPy may have written. But the error must be found."""
+    """NumPy may have written to them, but only after the call whose result was wrong."""
 
     def lent(self, logits):
         return logits
 
     def check(self, run):
-        whole, flipped = run.train(), run.train("r", "attempt-1-step-3")
-        if whole == flipped:
-            yield "the flip changed nothing, so this case is wrong"
-        if not flipped[0].startswith("finished"):
-            run.missed_its_aim = True  # a sample saw it first
-        elif "step 5 differs" not in run.verify("attempt-2-step-6")[0]:
-            yield "the proof did not stop at the corruption"
+        yield from super().check(run)
         if "clean" in run.grades().values():
             yield "a corruption is clean"
         if run.verify("attempt-1-step-6", "w")[0] != "proved":
             yield "the same steps without the flip were not proved"
-        yield from innocents(run, "r2")
 
 
 class LoudFlipInLentLogits(LogitsLentToNumpy):

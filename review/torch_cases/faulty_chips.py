@@ -1,5 +1,7 @@
 """A chip errs in a low bit. It alone must be named, by the vote or by `verify`."""
 
+from typing import ClassVar
+
 import torch
 from torch import nn
 from torch.distributed.fsdp import fully_shard
@@ -47,6 +49,23 @@ class HiddenFlipAfterRestart(Job):
             yield "the faulty chip alone was not named"
         if "attempt-2-step-6" in run.offered():
             yield "a later checkpoint is still offered"
+
+
+class RepeatedFlipBelowTheTolerance(HiddenFlipAfterRestart):
+    """At the default level. The shadows err alike, and the checksums cannot see so low a bit."""
+
+    options: ClassVar = {}
+
+    def fault(self, step, during):
+        if (self.host, step, during) == ("r2", self.at, self.half):
+            return Flip(self.operator, 2, repeats=True)
+
+
+class RepeatedFlipInShardsUpdate(RepeatedFlipBelowTheTolerance):
+    operator, half = "sqrt", "update"
+
+    def wrap(self, layers):
+        return fully_shard(layers)
 
 
 class HiddenFlipInShardsUpdate(HiddenFlipAfterRestart):

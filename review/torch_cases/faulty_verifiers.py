@@ -35,7 +35,7 @@ class VerifierSumsWronglyOnce(DataChangedInTensor):
     def fault(self, step, during):
         if self.host[0] == "v" and (step, during) == (self.at, self.half) and self.at:
             self.at = 0
-            return Flip("allreduce_")
+            return Flip("allreduce_", spared=1)  # A verifier sums twice, and keeps the second.
 
     def wrap(self, layers):
         return nn.ModuleDict({"inner": layers})
@@ -81,4 +81,4 @@ class VerifierIsFaulty(DataChangedInTensor):
 
     def fault(self, step, during):
         if self.host == "v1" and step in (0, 5) and during != "update":
-            return Flip("mm", 8)
+            return Flip("mm", 8, repeats=True)

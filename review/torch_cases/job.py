@@ -1,6 +1,7 @@
 """The plain job that every case varies, and the parts that several share."""
 
 import contextlib
+import ctypes
 from dataclasses import dataclass
 from typing import ClassVar
 
@@ -28,24 +29,33 @@ third.register_autograd(lambda _, gradient: third(gradient))
 
 
 class Flip(TorchDispatchMode):
-    """Flips a low bit of what the first such operator gives. A sum is wrong on all ranks."""
+    """Flips a low bit of what the first such operator gives. A sum is wrong on all ranks.
 
-    def __init__(self, operator, bit=0):
+    It lets `spared` calls pass first. One that `repeats` is in every call, and so in a shadow too.
+    """
+
+    def __init__(self, operator, bit=0, spared=0, repeats=False):
         super().__init__()
-        self.operator, self.bit = operator, 1 << bit
+        self.operator, self.bit, self.spared, self.repeats = operator, 1 << bit, spared, repeats
 
     def __torch_dispatch__(self, func, types, args=(), kwargs=None):
         if any(kind is not torch.Tensor for kind in types):
             return NotImplemented
         out = result = func(*args, **(kwargs or {}))
-        if func._opname == self.operator:
-            self.operator = None
+        self.spared -= func._opname == self.operator
+        if func._opname == self.operator and self.spared < 0:
+            self.operator = self.operator if self.repeats else None
             with torch._C._DisableTorchDispatch():
                 if func.namespace == "c10d":
                     dist.Work.unbox(result[1]).wait()
                     out = args[0][0]
                 out.view(torch.int32).view(-1)[1] ^= self.bit
         return result
+
+
+def rot(tensor, bit):
+    """Flips a bit of a tensor's second float as failing memory does, with no word to PyTorch."""
+    ctypes.c_uint32.from_address(tensor.const_data_ptr() + 4).value ^= 1 << bit
 
 
 class Job:

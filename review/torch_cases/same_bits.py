@@ -10,7 +10,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 from .job import Batch, Flip, Job, Loader, innocents
 
-OTHER_BITS = "rounds differently"
+OTHER_BITS = "round differently"
 
 
 class Same(Job):

@@ -1,4 +1,4 @@
-"""Healthy chips whose results depend on something that neither the course nor the tape holds."""
+"""Healthy chips whose results depend on something that no evidence holds."""
 
 import contextlib
 import itertools
@@ -146,7 +146,7 @@ def gather_neighbours(edges: torch.Tensor, x: torch.Tensor) -> torch.Tensor:
 
 
 class CustomOperatorOnSparseTensor(Job):
-    """The tape leaves out a call with such an argument. Another chip's error brings an inquest."""
+    """No evidence can hold a call with such an argument. Another chip's error brings an inquest."""
 
     def batch(self):
         edges = torch.ones(8, 8) if (self.rank, self.step) == (0, 5) else torch.eye(8)

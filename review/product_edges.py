@@ -1,16 +1,17 @@
-"""The screen at the edges of its tiles: no alarm without a fault, and one for a large fault."""
+"""Checksums at the edges of their tiles: no alarm without a fault, and one for a large fault.
+
+The fault is in every run of the product, so that a shadow cannot see it.
+"""
 
 import itertools
 import math
-import os
 import sys
 
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 
-os.environ["REPLAYAUDIT_FUSE_FROM"] = str(1 << 40)  # compiling so many shapes would take hours
-
-from replayaudit.torch.screen import Screen
+from replayaudit.torch.check.checker import Checker, Plan
+from replayaudit.torch.check.levels import LEVELS
 
 SHAPES = [(1, 64, 64), (257, 1025, 128), (130, 2051, 193), (1100, 300, 2112), (513, 515, 64)]
 LAYOUTS = {
@@ -43,11 +44,17 @@ class Spoil(TorchDispatchMode):
         return result
 
 
-def alarms(work, *args, place=(0, 0), value=None):
-    screen = Screen("full")
-    with Spoil(place, value), screen:
+def checked(work, *args, place=(0, 0), value=None):
+    checker = Checker(LEVELS["standard"], torch.device("cpu"))
+    log, checker.guarded = checker.begin(Plan()), None
+    with Spoil(place, value), checker:
         work(*args)
-    return bool(screen.finish().findings)
+    log.settle()
+    return log
+
+
+def alarms(work, *args, **fault):
+    return bool(checked(work, *args, **fault).alarms)
 
 
 def products(dtype):

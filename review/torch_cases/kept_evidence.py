@@ -1,4 +1,4 @@
-"""The witnesses die as a one-off is heard. The next job, on other hosts, gets its kept tape."""
+"""The witnesses die as a one-off is heard. The next job, on other hosts, gets its evidence."""
 
 from typing import ClassVar
 
@@ -7,7 +7,7 @@ from torch.distributed.fsdp import fully_shard
 from .job import Flip, Job, innocents
 
 
-class KeptTapeOnOtherHosts(Job):
+class KeptEvidenceOnOtherHosts(Job):
     """It starts again from step 0, and no chip of the first job is left."""
 
     options: ClassVar = {"deadline_s": 15}
@@ -23,16 +23,16 @@ class KeptTapeOnOtherHosts(Job):
         if self.host in ("h0", "h1", "h3") and (step, during) == (5, "replay"):
             raise SystemExit
 
-    def meanwhile(self, tape):
+    def meanwhile(self, file):
         pass
 
     def check(self, run):
         plain, _ = run.unaudited(), run.train()
-        tapes = list(run.root.glob("run/**/*.tape"))
-        if not tapes:
+        files = list(run.root.glob("run/**/*.call"))
+        if not files:
             run.missed_its_aim = True  # a sample killed the witnesses first
             return
-        self.meanwhile(tapes[0])
+        self.meanwhile(files[0])
         ended = run.train("r")
         if self.named and run.named() != ["h2"]:
             yield "the faulty chip alone was not named"
@@ -41,23 +41,23 @@ class KeptTapeOnOtherHosts(Job):
         yield from innocents(run, "h2")
 
 
-class KeptTapeRots(KeptTapeOnOtherHosts):
+class KeptEvidenceRots(KeptEvidenceOnOtherHosts):
     named = False
 
-    def meanwhile(self, tape):
-        held = bytearray(tape.read_bytes())
+    def meanwhile(self, file):
+        held = bytearray(file.read_bytes())
         held[len(held) // 2] ^= 1
-        tape.write_bytes(held)
+        file.write_bytes(held)
 
 
-class KeptTapeMeetsOtherKernels(KeptTapeOnOtherHosts):
+class KeptEvidenceMeetsOtherKernels(KeptEvidenceOnOtherHosts):
     """All new hosts round a product differently from the old ones. That proves nothing."""
 
     named = False
 
     def fault(self, step, during):
         if self.host[0] == "r" and during != "update":
-            return Flip("mm")
+            return Flip("mm", repeats=True)
         return super().fault(step, during)
 
     def check(self, run):

@@ -1,6 +1,7 @@
-"""The screen's folds on odd numbers: no alarm without a fault, and one for a large fault.
+"""Checksums of odd numbers: no alarm without a fault, and one for a large fault.
 
-A fault may be missed only where the report says that it could be.
+Where no checksum can judge the numbers, the product must be run again. So only there may a fault
+be missed that is in every run.
 """
 
 import itertools
@@ -8,8 +9,8 @@ import random
 import sys
 
 import torch
-from replayaudit.torch.screen import Screen
-from screen_edges import LAYOUTS, alarms
+from product_edges import LAYOUTS, alarms
+from torch.utils._python_dispatch import TorchDispatchMode
 
 SHAPES = [(131, 128, 192), (256, 4096, 64), (64, 192, 1024)]
 NUMBERS = {
@@ -26,13 +27,21 @@ SCALES = [(1, 1), (1e-12, 1e-12), (1e-25, 1), (1e-20, 1e-20), (1e22, 1e-22), (1e
 NEAR_THE_LIMIT = [(1e16, 1e-16), (1e-16, 1e16)]
 
 
+class Count(TorchDispatchMode):
+    products = 0
+
+    def __torch_dispatch__(self, func, types, args=(), kwargs=None):
+        self.products += func._opname == "mm"
+        return func(*args, **(kwargs or {}))
+
+
 def admits_blindness(a, b):
-    """The squares of a row or of a tile overflow, and the report claims no tolerance."""
+    """The squares of a row or of a tile overflow, and the product gets a shadow instead."""
     tiles = b.double().square().sum(0).view(-1, 64)
     squares = max(a.double().square().sum(1).max(), tiles.sum(1).max())
-    with (screen := Screen("full")):
-        torch.mm(a, b)
-    return squares > torch.finfo(torch.float32).max and screen.finish().tolerance > 1e30
+    with Count() as count:
+        alarms(torch.mm, a, b)
+    return squares > torch.finfo(torch.float32).max and count.products > 1
 
 
 def findings():
