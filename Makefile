@@ -75,7 +75,7 @@ campaign: all
 bitflips: all
 	.venv/bin/python -m bitflip $(ARGS)
 
-# Damages every buffer of a small model, in every bit, at every moment. About 5 minutes on 8 cores.
+# Damages every buffer of a small model, in every bit, at every moment. About 6 minutes on 8 cores.
 .PHONY: sweep
 sweep: all
 	.venv/bin/python python/tests/sweep.py $(ARGS)

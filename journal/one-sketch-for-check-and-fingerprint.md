@@ -46,6 +46,7 @@ The fingerprint is therefore a hash of the sketches. It has 43 bits of strength 
 - **A slip in the check reached the fingerprint.** A flipped "malformed" flag in the sketch of the
   accumulated gradient left a record in the fingerprint, though the second look passed. A chip with right
   results would have differed from its witnesses. Injecting into the checks' own results found it.
+- **A flipped zero opened a gate,** and the product that was to show it [rounded it away](after-the-last-use.md).
 - **Built by Zig's compiler, the kernels were seven times slower.** `__builtin_cpu_supports` found no
   features there, so the plain loops ran. We now read `cpuid`.
 
