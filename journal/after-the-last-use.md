@@ -48,7 +48,9 @@ process with its products stubbed out, 25 steps of each version in turn, on a bu
 - **So the next momentum goes where the weights as used were,** and their last reading does that fetch. The price is that there is no second
   look at them. Each tile is compared on its own, and read twice if it differs, so that a slip in the sketch still taints nothing.
 
-BENCH
+With eight workers on EPYC cores, the gradient and the update together add 28 ms a step more than before, with the seal on the keys
+included. [Whole rounds of `make bench`](../docs/measurements.md#after-the-fixes-for-faults-from-outside-the-injector) read 3.6%, beside 3.9% before, which shows only
+that they cannot resolve 0.3%.
 
 **Not built.** The errors could be read just before the next micro-batch overwrites them, for perhaps 9 ms. But a micro-batch's outcome would
 then wait for the next one. Reading the old momentum just *before* the update would cost least, and would leave exactly the kind of gap that
