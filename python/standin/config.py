@@ -23,7 +23,7 @@ _CHOICES = {
     "dtype": ("float32", "bfloat16", "float16"),
     "parallel": ("ddp", "fsdp", "hsdp", "tp", "pp", "fsdp+tp", "ep"),
     "model": ("dense", "moe"),
-    "arithmetic": ("float", "float8"),
+    "arithmetic": ("float", "float8", "int8"),
     "exchange": ("sockets", "torch"),
     "retention": ("honour_pin", "newest"),
     "on_named": ("continue", "repair", "replace_and_resume"),

@@ -165,7 +165,7 @@ func (r *Run) check(p *problems) {
 	p.oneOf("dtype", r.Dtype, "float32", "bfloat16", "float16")
 	p.oneOf("parallel", r.Parallel, "ddp", "fsdp", "hsdp", "tp", "pp", "fsdp+tp", "ep")
 	p.oneOf("model", r.Model, "dense", "moe")
-	p.oneOf("arithmetic", r.Arithmetic, "float", "float8")
+	p.oneOf("arithmetic", r.Arithmetic, "float", "float8", "int8")
 	if r.Level != "" {
 		p.oneOf("level", r.Level, "products", "standard", "full")
 	}

@@ -1,0 +1,186 @@
+"""Linear layers and experts whose products are integer ones, forward and backward.
+
+An integer product has one right answer, so another chip can check it without doing it again.
+
+    int8.convert(model)  # before DDP, FSDP2 or torch.compile
+
+The parameters, their names and the optimizer stay as they are. All else is computed by ordinary
+operators in each forward and backward pass, and nothing outlives the pass. See docs/int8.md.
+"""
+
+import functools
+from collections.abc import Collection, Sequence
+from types import MethodType
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.distributed.tensor import DTensor, Partial, Placement, Replicate, Shard
+from torch.nn import functional
+
+#: The output head and the routers of experts. They are a small share of the work, and sensitive.
+KEPT_IN_FLOAT = ("lm_head", "gate", "router")
+
+_LARGEST = 127
+#: No sum of this many terms overflows 32 bits. A longer product is cut into several.
+_LONGEST_SUM = 1 << 16
+#: CUDA takes more than 16 rows, and only multiples of 8 for the other two sizes.
+_FEWEST_ROWS, _MULTIPLE = 17, 8
+
+
+def convert(model: nn.Module, skip: Collection[str] = KEPT_IN_FLOAT) -> None:
+    """Changes every `nn.Linear` in `model`, and the experts of a `transformers` model, in place.
+
+    `skip` holds the modules to leave alone, by their whole name or by its last part.
+    """
+    converted = 0
+    for name, module in model.named_modules():
+        if name in skip or name.rpartition(".")[2] in skip:
+            continue
+        if type(module) in (nn.Linear, Int8Linear):
+            module.__class__ = Int8Linear
+        elif hasattr(module, "down_proj") and hasattr(module, "is_transposed"):
+            module.forward = MethodType(_experts_forward, module)
+        else:
+            continue
+        converted += 1
+    if not converted:
+        raise ValueError("the model has no nn.Linear and no experts to convert to int8")
+
+
+class Int8Linear(nn.Linear):
+    def forward(self, input: Tensor) -> Tensor:
+        return linear(input, self.weight, self.bias)
+
+
+def linear(input: Tensor, weight: Tensor, bias: Tensor | None = None) -> Tensor:
+    """As `torch.nn.functional.linear`."""
+    if not input.numel():
+        return functional.linear(input, weight, bias)
+    output = (_split_linear if isinstance(weight, DTensor) else _whole_linear)(input, weight)
+    return output if bias is None else output + bias.to(output.dtype)
+
+
+def grouped_linear(rows: Tensor, weights: Tensor, counts: Sequence[int]) -> Tensor:
+    """The first `counts[0]` rows go through `weights[0]`, the next through `weights[1]`, etc."""
+    groups = zip(torch.split(rows, list(counts)), weights.unbind(), strict=True)
+    return torch.cat([linear(group, weight) for group, weight in groups])
+
+
+def _whole_linear(input: Tensor, weight: Tensor) -> Tensor:
+    device = input.device.type
+    dtype = torch.get_autocast_dtype(device) if torch.is_autocast_enabled(device) else input.dtype
+    rows: Tensor = _Linear.apply(input.reshape(-1, input.shape[-1]), weight, dtype)
+    return rows.view(*input.shape[:-1], weight.shape[0])
+
+
+def _split_linear(input: Any, weight: Any) -> Tensor:
+    """Under tensor parallelism, each rank rounds and multiplies its own part."""
+    mesh, by_features = weight.device_mesh, Shard(input.dim() - 1)
+    taken: Placement
+    gradient: Placement
+    given: Placement
+    if weight.placements == (Shard(0),):
+        taken, gradient, given = Replicate(), Partial(), by_features
+    elif weight.placements == (Shard(1),):
+        taken, gradient, given = by_features, by_features, Partial()
+    else:
+        raise ValueError(f"an int8 weight is split by rows or by columns, not {weight.placements}")
+    mine = input.redistribute(mesh, [taken]).to_local(grad_placements=[gradient])
+    output = _whole_linear(mine, weight.to_local())
+    whole = torch.empty(*input.shape[:-1], weight.shape[0], device="meta")
+    return DTensor.from_local(output, mesh, [given], shape=whole.shape, stride=whole.stride())
+
+
+class _Linear(torch.autograd.Function):
+    """The input and the weight are rounded once, and serve the backward pass as they are.
+
+    Each has a scale for every row. In the backward products those rows lie along the sum, where a
+    scale cannot be taken out. So it is moved into the gradient, before that is rounded.
+    """
+
+    @staticmethod
+    def forward(context: Any, rows: Tensor, weight: Tensor, dtype: torch.dtype) -> Tensor:
+        x, token_scales = _round(rows, along=1)
+        w, weight_scales = _round(weight, along=1)
+        context.save_for_backward(x, token_scales, w, weight_scales)
+        context.dtypes = rows.dtype, weight.dtype
+        return (_multiply(x, w.T) * token_scales * weight_scales.T).to(dtype)
+
+    @staticmethod
+    def backward(context: Any, gradient: Tensor) -> tuple[Tensor | None, Tensor | None, None]:
+        x, token_scales, w, weight_scales = context.saved_tensors
+        for_rows = for_weight = None
+        if context.needs_input_grad[0]:
+            g, scales = _round(gradient * weight_scales.T, along=1)
+            for_rows = (_multiply(g, w) * scales).to(context.dtypes[0])
+        if context.needs_input_grad[1]:
+            g, scales = _round(gradient * token_scales, along=0)
+            for_weight = (_multiply(g.T, x) * scales.T).to(context.dtypes[1])
+        return for_rows, for_weight, None
+
+
+def _round(values: Tensor, along: int) -> tuple[Tensor, Tensor]:
+    """Integers, and their float32 scales. A NaN or an infinity lives on in its scale."""
+    largest = values.abs().amax(along, keepdim=True).float().clamp(min=1e-30)
+    scaled = values * (_LARGEST / largest)
+    return scaled.round().clamp(-_LARGEST, _LARGEST).to(torch.int8), largest / _LARGEST
+
+
+def _multiply(a: Tensor, b: Tensor) -> Tensor:
+    """`a @ b` for int8 matrices of any size."""
+    (rows, inner), columns = a.shape, b.shape[1]
+    if inner > _LONGEST_SUM:
+        half = inner // 2 // _MULTIPLE * _MULTIPLE
+        return _multiply(a[:, :half], b[:half]).float() + _multiply(a[:, half:], b[half:])
+    more_rows = max(0, _FEWEST_ROWS - rows)
+    if more_rows or inner % _MULTIPLE or columns % _MULTIPLE:
+        a = functional.pad(a, (0, -inner % _MULTIPLE, 0, more_rows))
+        b = functional.pad(b, (0, -columns % _MULTIPLE, 0, -inner % _MULTIPLE))
+        return _multiply(a, b)[:rows, :columns]
+    if not a.is_cpu:  # cuBLAS takes the left operand by rows, and the right one by columns.
+        return torch._int_mm(a.contiguous(), b.T.contiguous().T)
+    if _cpu_saturates():  # The same bits, from two products whose right operands are small enough.
+        return 2 * torch._int_mm(a, b >> 1) + torch._int_mm(a, b & 1)
+    return torch._int_mm(a, b)
+
+
+@torch.compiler.assume_constant_result  # type: ignore[untyped-decorator]
+def _cpu_saturates() -> bool:
+    """Without VNNI, oneDNN adds pairs of terms in 16 bits, and silently clips them."""
+    return _probe()
+
+
+@functools.cache
+def _probe() -> bool:
+    """Not at import, since a process that has started OpenMP's threads hangs if it forks."""
+    with torch._C._DisableTorchDispatch():
+        full = torch.full((64, 64), _LARGEST, dtype=torch.int8, device="cpu")
+        return bool((torch._int_mm(full, full) != 64 * _LARGEST**2).any())
+
+
+@torch.compiler.disable  # type: ignore[untyped-decorator]  # its shapes change with each batch
+def _experts_forward(
+    experts: Any, hidden_states: Tensor, top_k_index: Tensor, top_k_weights: Tensor
+) -> Tensor:
+    """For any class under `transformers.integrations.moe.use_experts_implementation`."""
+    expert_of_row, order = top_k_index.flatten().sort(stable=True)
+    counts = expert_of_row.bincount(minlength=len(experts.down_proj)).tolist()
+
+    def project(rows: Tensor, name: str) -> Tensor:
+        weights = getattr(experts, name)
+        output = grouped_linear(rows, weights.mT if experts.is_transposed else weights, counts)
+        if experts.has_bias:
+            output = output + getattr(experts, f"{name}_bias")[expert_of_row]
+        return output
+
+    rows: Tensor = hidden_states[order // top_k_index.shape[-1]]
+    if experts.has_gate:
+        rows = experts._apply_gate(project(rows, "gate_up_proj"))
+    else:
+        rows = experts.act_fn(project(rows, "up_proj"))
+    rows = project(rows, "down_proj")
+    if getattr(experts, "has_post_expert_norm", False):
+        rows = experts._apply_post_expert_norm(rows, expert_of_row)
+    rows = rows[order.argsort()].unflatten(0, top_k_index.shape)
+    return (rows * top_k_weights[..., None]).sum(1).to(hidden_states.dtype)
