@@ -103,7 +103,8 @@ class Trials:
             signal.alarm(PATIENCE_S)
             leave_gloo()
             when, drawn = ("written", "at_rest")[number % 2], DRAWS[number // 2 % len(DRAWS)]
-            self.trial = {"step": step, "when": when, "uniform": not drawn, "kind": None}
+            self.trial = {"number": number, "step": step, "when": when, "uniform": not drawn}
+            self.trial["kind"] = None
             self.plan(step, number, when=when, buffer=KINDS.get(drawn))
             return
         for child in running:
@@ -121,7 +122,7 @@ class Trials:
 
     def end(self, outcome):
         result = {**self.trial, "outcome": outcome, "digests": self.digests}
-        (self.folder / f"{os.getpid()}.result").write_text(json.dumps(result))
+        (self.folder / f"{self.trial['number']}.result").write_text(json.dumps(result))
         os._exit(0)
 
     def collect(self):
