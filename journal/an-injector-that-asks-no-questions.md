@@ -45,3 +45,17 @@ A new `Audit` for each trial would spend most of its time starting. So `make scr
 steps, lets the fork take one flip, and ends it at the first alarm. The unforked job supplies the right gradient and state.
 Products and attention get trials of their own, which the row "all" leaves out. `sdcguard` gets the same distribution of flips, not the same flips.
 
+The engine of 8223030, measured at 471d3f5, where its checks were unchanged: width 512, bfloat16, eager, its default level. Each cell is the share
+caught of the flips that changed the gradient or the state, and their number. That engine refuses compiled jobs.
+
+| | dense, audit | float8, audit | moe, audit | dense, sdcguard | float8, sdcguard | moe, sdcguard |
+|---|---|---|---|---|---|---|
+| all | 71.7% (322) | 49.7% (195) | 67.1% (228) | 3.6% (56) | 0.0% (156) | 8.3% (24) |
+| all, as written | 93.2% (161) | 65.2% (92) | 90.9% (110) | 4.5% (22) | 0.0% (83) | 7.1% (14) |
+| all, at rest | 50.3% (161) | 35.9% (103) | 44.9% (118) | 2.9% (34) | 0.0% (73) | 10.0% (10) |
+| products | 37.8% (98) | 1.7% (58) | 32.9% (70) | 24.4% (78) | 0.0% (52) | 33.3% (51) |
+| attention | 3.9% (76) | 7.9% (38) | 2.1% (48) | 0.0% (70) | 0.0% (39) | 0.0% (46) |
+| update | 97.9% (94) | 96.9% (32) | 100.0% (55) | 0.0% (12) | 0.0% (32) | 0.0% (7) |
+
+Every kind is in `bench/results/flips-old-engine-471d3f5.jsonl`. In `make python-time` it added 243 ms of processor time for each layer, to 13 ms, on a machine
+loaded three times over; an earlier run there gave 195 ms.
