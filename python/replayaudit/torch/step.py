@@ -137,8 +137,9 @@ class Stepper:
         self._gradient, self._batch, self.coverage = half, batch, half.log.coverage
         self._coverages.append(half.log.coverage)
         self._grade = min(self._grade, Grade.tainted) if spoiled else self._grade
-        if half.step == self._first_step:
+        if half.sampled:
             self._limit_samples(half)
+        if half.step == self._first_step:
             preflight.warn_of_other_bits(half.log.kernels())
         self._begin_update(half.step)
         return half.result
@@ -516,7 +517,7 @@ class Stepper:
     def _limit_samples(self, half: Half) -> None:
         """Lowers the share of calls in a sample until they fit in `max_sample_bytes`."""
         fits = self._settings.max_sample_bytes / max(1, half.log.input_bytes)
-        mine = f"{min(fits, self._sample_share):.9f}".encode()
+        mine = f"{min(fits, 1 if self._settings.replay_share else SAMPLED_SHARE):.9f}".encode()
         self._sample_share = float(self.crew.board.meet(mine, min))
         self.crew.note_replay_share(self._sampling.share * self._sample_share)
 

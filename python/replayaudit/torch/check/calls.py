@@ -17,8 +17,9 @@ import xxhash
 from torch import Tensor
 from torch._ops import OpOverload
 
-from replayaudit.torch.check import memory
-from replayaudit.torch.check.fingerprint import BLOCK_BYTES, host_bytes, tensors_in
+from replayaudit.digest import draw
+from replayaudit.torch.check import memory, products
+from replayaudit.torch.check.fingerprint import host_bytes, tensors_in
 from replayaudit.torch.check.memory import View
 
 READ, UPDATE, OVERWRITE = range(3)
@@ -65,6 +66,11 @@ class Operator:
     attention: bool = False
     #: It does the same to each tensor of its lists, so it can be split into smaller calls.
     for_each: bool = False
+    #: It does the same to each element, so it can be split likewise.
+    pointwise: bool = False
+    product: bool = False
+    #: As the dispatcher knows it.
+    func: Any = None
     #: For a compiled kernel, what another rank needs to build it.
     source: Any = None
 
@@ -73,11 +79,19 @@ class Operator:
 HOLD = Operator("hold", lambda _tensor: None)
 
 
-@functools.cache
+_operators: dict[int, Operator] = {}
+
+
 def operator_of(func: Any) -> Operator:
+    """Hashing an operator is slow, and they live for ever, so they are looked up by address."""
+    return _operators.get(id(func)) or _operators.setdefault(id(func), _describe(func))
+
+
+def _describe(func: Any) -> Operator:
     if not isinstance(func, OpOverload):
-        return Operator(str(func), func, Kind.OPAQUE, own=False)
+        return Operator(str(func), func, Kind.OPAQUE, own=False, func=func)
     name, own, formals = func._opname, func.namespace in _OWN_NAMESPACES, func._schema.arguments
+    seeded = torch.Tag.nondeterministic_seeded in func.tags
     roles: dict[int | str, int] = {}
     for place, formal in enumerate(formals):
         if formal.alias_info and formal.alias_info.is_write:
@@ -87,76 +101,80 @@ def operator_of(func: Any) -> Operator:
             roles[place] = roles[formal.name] = UPDATE
     return Operator(
         str(func),
-        func,
+        func._op,
         _kind_of(func),
         roles,
         own,
         shapes_only=own and (name.endswith("_like") or name.startswith("new_")),
-        may_draw=torch.Tag.nondeterministic_seeded in func.tags or not own,
+        may_draw=seeded or not own,
         takes_generator=any(each.name == "generator" and each.kwarg_only for each in formals),
         attention=own and "attention" in name,
         for_each=own and name.startswith(("_foreach_", "_fused_adam", "_fused_sgd")),
+        pointwise=own and (torch.Tag.pointwise in func.tags or name == "copy_") and not seeded,
+        product=func in products.OPERATORS,
+        func=func,
     )
 
 
 class Call:
-    """Making it reads no values. Its other methods are for after `Memory.open`, `unwatched`."""
+    """Making it reads no values."""
 
-    __slots__ = (
-        *("args", "constants", "kwargs", "opaque"),
-        *("operator", "overwrites", "roles", "views"),
-    )
+    #: It has an argument that cannot be fingerprinted or copied.
+    opaque = False
 
     def __init__(self, operator: Operator, args: Sequence[Any], kwargs: dict[str, Any]) -> None:
         self.operator, self.args, self.kwargs = operator, args, kwargs
         #: Its tensors, in order, and what it does to each.
         self.views: list[View] = []
         self.roles: list[int] = []
-        self.overwrites: list[bool] = []
-        self.constants: list[Any] = [operator.name]
-        #: It has an argument that cannot be fingerprinted or copied.
-        self.opaque = operator.kind is Kind.OPAQUE
+        #: A number for its operator, and for each constant and each tensor's form.
+        self._numbers = [_number_for(operator.name)]
         roles = operator.roles
         for place, value in enumerate(args):
-            self._note(value, roles.get(place, READ))
+            self._note(value, roles.get(place, READ) if roles else READ)
         for name, value in kwargs.items():
             if name != "generator":
-                self.constants.append(name)
+                self._numbers.append(_number_for(name))
                 self._note(value, roles.get(name, READ))
 
     def _note(self, value: Any, role: int) -> None:
-        if type(value) in _CONSTANTS:
-            self.constants.append(value)
-        elif isinstance(value, Tensor):
-            if not is_plain(value):
+        if isinstance(value, Tensor):
+            if is_plain(value):
+                view = View(value)
+                self.views.append(view)
+                self.roles.append(role)
+                self._numbers.append(view.form + value.is_cpu)
+            else:
                 self.opaque = True
-                return
-            view = View(value)
-            self.views.append(view)
-            self.overwrites.append(role == OVERWRITE)
-            # An overwrite of part of a storage leaves its neighbours, which must be checked too.
-            self.roles.append(UPDATE if role == OVERWRITE and not view.whole else role)
-            place = view.start % BLOCK_BYTES if view.stop > view.start else 0
-            self.constants += value.dtype, value.is_cpu, place, *value.shape, value.stride()
+        elif type(value) in _CONSTANTS:
+            # Zeros of either sign are equal, so they would share an entry in the cache.
+            self._numbers.append(_number_for(value if value else repr(value)))
         elif isinstance(value, list | tuple):
-            self.constants.append(len(value))
+            self._numbers.append(len(value))
             for item in value:
                 self._note(item, role)
         elif isinstance(value, torch.device):
-            self.constants.append(value.type)
+            self._numbers.append(_number_for(value.type))
         else:
             self.opaque = True
 
-    def reads(self, place: int) -> bool:
-        role = self.roles[place]
-        return role == UPDATE or (role == READ and not self.operator.shapes_only)
+    def places_read(self) -> Sequence[int]:
+        """The tensors whose blocks its result depends on. Those that it overwrites are among them
+        if they share blocks with other values, since their seals cover those too."""
+        if self.operator.shapes_only:
+            return ()
+        if OVERWRITE not in self.roles:
+            return range(len(self.views))
+        pairs = enumerate(zip(self.views, self.roles, strict=True))
+        return [place for place, (view, role) in pairs if role != OVERWRITE or not view.whole]
 
     def signature(self, random_state: Tensor | None) -> int:
-        """All that the result depends on, except for the values in its tensors."""
-        skews = [memory.skew_of(view) for view in self.views]
-        text = repr((self.constants, skews, torch.is_grad_enabled(), kernels_replaced())).encode()
-        drawn = b"" if random_state is None else host_bytes(random_state)
-        return xxhash.xxh3_64_intdigest(text + drawn)
+        """All that its result depends on but the values in its tensors, which must be open."""
+        numbers = [*self._numbers, torch.is_grad_enabled(), kernels_replaced()]
+        numbers += [memory.skew_of(view) if view.seal.lent else 0 for view in self.views]
+        if random_state is not None:
+            numbers.append(xxhash.xxh3_64_intdigest(host_bytes(random_state)))
+        return hash(tuple(numbers))
 
     def with_tensors(self, tensors: Sequence[Tensor]) -> tuple[list[Any], dict[str, Any]]:
         """Its arguments, with others in place of its tensors."""
@@ -184,8 +202,8 @@ class Call:
 
 def is_plain(tensor: Tensor) -> bool:
     """Whether its values are just the bytes in its storage."""
-    unusual = tensor.is_meta or tensor.is_nested or tensor.is_conj() or tensor.is_neg()
-    return tensor.layout is torch.strided and not (unusual or tensor.is_quantized)
+    unusual = tensor.is_meta or tensor.is_nested or tensor.is_quantized
+    return tensor.layout is torch.strided and not (unusual or tensor.is_conj() or tensor.is_neg())
 
 
 def default_generator(device: torch.device) -> torch.Generator:
@@ -255,6 +273,11 @@ def key_of_parts(func: OpOverload) -> Any:
     names = "CompositeImplicitAutograd", "CompositeExplicitAutogradNonFunctional", "CPU"
     has = functools.partial(torch._C._dispatch_has_kernel_for_dispatch_key, func.name())
     return getattr(torch._C.DispatchKey, next(filter(has, names)))
+
+
+@functools.lru_cache(4096, typed=True)
+def _number_for(constant: Any) -> int:
+    return draw(repr(constant))
 
 
 def _kind_of(func: OpOverload) -> Kind:

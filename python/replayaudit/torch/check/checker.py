@@ -1,12 +1,7 @@
 """The checker: a dispatch mode that sees every call of a job, and checks each as it is made.
 
-    1. The call runs, as the job asked.
-    2. Its outputs are sealed (memory.py).
-    3. A product is held to a checksum (products/). Any other call is run again, on copies of what
-       it changes in place, and the two are compared bit for bit. That second run is its *shadow*.
-    4. Its inputs are held to their seals, after their use.
-
-No operator needs a formula of its own, so one that we have never seen costs time and not coverage.
+execution.py has what is done to one call. No operator needs a formula of its own, so one that we
+have never seen costs time, and not coverage.
 """
 
 import contextlib
@@ -17,25 +12,25 @@ from typing import Any
 
 import torch
 from torch import Tensor
+from torch._C._dynamo.eval_frame import _FrameAction, _FrameExecStrategy, set_code_exec_strategy
 from torch.utils._python_dispatch import TorchDispatchMode, _pop_mode, _push_mode
 
-from replayaudit.digest import draw
-from replayaudit.torch.check import calls, memory, products
-from replayaudit.torch.check.calls import HOLD, OVERWRITE, READ, Call, Kind, Operator
+from replayaudit.torch.check import calls, memory, products, splitting
+from replayaudit.torch.check.calls import HOLD, READ, Call, Kind, Operator
 from replayaudit.torch.check.collectives import Exchanges
 from replayaudit.torch.check.evidence import Evidence
-from replayaudit.torch.check.fingerprint import Fingerprint, resolve, tensors_in, unpack, unwatched
+from replayaudit.torch.check.execution import Execution
+from replayaudit.torch.check.fingerprint import Fingerprint, resolve, unwatched
 from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.log import MAX_ALARMS, Entry, Exhibit, Log
 from replayaudit.torch.check.memory import Memory, View
 
-#: A call on lists of tensors is split into parts of this size, since its shadow needs copies.
-MAX_LIST_BYTES = 64 << 20
 #: A product with fewer operations than this costs so little that it gets a shadow as well.
 SMALL_PRODUCT = 1 << 21
 #: No more evidence is kept for one half of a step, once it has this much.
 MAX_EVIDENCE_BYTES = 4 << 30
 
+_UNSEEN = "kernels that are not registered with torch.library"
 _FAKE = torch._C._TorchDispatchModeKey.FAKE
 _PLAIN_DISPATCH = Tensor.__torch_dispatch__
 
@@ -79,20 +74,24 @@ class Checker(TorchDispatchMode):
     def ignore_compile_internals(cls) -> bool:
         return True  # or PyTorch would run compiled code uncompiled
 
+    @classmethod
+    def _should_skip_dynamo(cls) -> bool:
+        return False  # The end of this module does that once, and not at every call.
+
     def __init__(self, level: Level, device: torch.device) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
         self.level, self.device, self.memory = level, device, Memory()
         #: Between steps, only calls that write these storages are checked. None checks all.
         self.guarded: Collection[int] | None = ()
         self._switches = calls.kernel_switches()
-        self._paused = False
+        self._paused, self._on_cpu = False, device.type == "cpu"
         self.begin(Plan())
 
     def begin(self, plan: Plan) -> Log:
         self.log, self.plan = Log(), plan
         self.exchanges = Exchanges(self, self.level.products, plan.sums_twice)
         self._attentive = bool(plan.wanted or plan.expected or plan.repairs)
-        self._waits = plan.waits or self._attentive or self.device.type == "cpu"
+        self._waits = plan.waits or self._attentive or self._on_cpu
         return self.log
 
     @property
@@ -142,9 +141,10 @@ class Checker(TorchDispatchMode):
             return self.exchanges.run(func, args, kwargs)
         if kind is Kind.ALLOCATION:
             return self._allocated(func(*args, **kwargs))
-        if operator.for_each and (parts := _split(args)):
-            made = [self.call(operator, part, kwargs) for part in parts]
-            return None if made[0] is None else [each for part in made for each in part]
+        if operator.pointwise and self.follows_values:
+            return splitting.run_pointwise(self.call, operator, args, kwargs)
+        if operator.for_each and self.follows_values:
+            return splitting.run_for_each(self.call, operator, args, kwargs)
         return self.call(operator, args, kwargs)
 
     def call(self, operator: Operator, args: Sequence[Any], kwargs: dict[str, Any]) -> Any:
@@ -155,7 +155,7 @@ class Checker(TorchDispatchMode):
         if self.exchanges.in_flight and self.exchanges.is_own_copy(call):
             with unwatched():
                 return operator.run(*args, **kwargs)
-        if call.opaque or operator.kind is Kind.METADATA or not self._concerns(call):
+        if call.opaque or operator.kind is not Kind.COMPUTATION or not self._concerns(call):
             return self._unchecked(call)
         return self._checked(call)[0]
 
@@ -173,7 +173,8 @@ class Checker(TorchDispatchMode):
         witness.begin(Plan(waits=True))
         with torch.set_grad_enabled(evidence.fact("grad_mode")), torch._C._DisableAutocast():
             call, random_state = evidence.rebuild()
-            return witness._checked(call, random_state, replaying=True)[1]
+            execution = witness._checked(call, random_state, replaying=True)[1]
+        return Replay(execution.entry, [view.tensor for view in execution.made])
 
     def _concerns(self, call: Call) -> bool:
         if self.guarded is not None:
@@ -184,11 +185,11 @@ class Checker(TorchDispatchMode):
             return True
         if call.operator.attention:
             return level.attention > 0
-        return products.arithmetic(call.operator.run, call.args) > 0
+        return call.operator.product
 
     def _unchecked(self, call: Call) -> Any:
         operator, views = call.operator, call.views
-        sealed = [view for view in views if self.memory.is_sealed(view.tensor)]
+        sealed = [view for view in views if self.memory.is_sealed(view)]
         with unwatched():
             for view in sealed:
                 self.memory.open(view)
@@ -201,7 +202,7 @@ class Checker(TorchDispatchMode):
                 memory.unseal(view.storage)
         if self.guarded is None and operator.kind is not Kind.METADATA:
             values = sum(map(Tensor.numel, call.outputs(result, [view.tensor for view in views])))
-            if call.opaque:
+            if call.opaque or operator.kind is Kind.OPAQUE:
                 self.log.coverage.count_out_of_reach(operator.name, values)
             else:
                 self.log.coverage.count(values, _arithmetic(call) or values, checked=False)
@@ -219,25 +220,29 @@ class Checker(TorchDispatchMode):
 
     def _checked(
         self, call: Call, random_state: Tensor | None = None, replaying: bool = False
-    ) -> tuple[Any, Replay]:
-        operator, views, log, level = call.operator, call.views, self.log, self.level
+    ) -> tuple[Any, Execution]:
+        operator, log, level, plan = call.operator, self.log, self.level, self.plan
         share = level.attention if operator.attention else level.others
-        drawn = share >= 1 or self.plan.draws.random() < share
-        voted = operator.name in self.plan.voted
+        voted = operator.name in plan.voted
+        shadowed = (share >= 1 or plan.draws.random() < share) and not voted
         # A shadow also shows whether another thread drew random numbers in the meantime.
-        shadowed = ((drawn and not voted) or operator.takes_generator) and operator is not HOLD
-        sampled = self._draw_sample(call)
-        arithmetic = _arithmetic(call)
+        shadowed = (shadowed or operator.takes_generator) and operator is not HOLD
+        sampled = plan.sample_share > 0 and self._draw_sample(call)
+        arithmetic = _arithmetic(call) if operator.product or operator.attention else 0
+        if not level.memory:
+            self.memory.begin_period()
         with unwatched():
             if operator.may_draw and not replaying:
                 random_state = calls.random_state(call.generator())
-            keep_inputs = shadowed or sampled or self._attentive or arithmetic > 0
-            inputs, changing, scans = self._before(call, keep_inputs)
-            signature = call.signature(random_state)
+            execution = Execution(call, self.memory, random_state)
+            if operator.roles:
+                # A gradient can be run again for its evidence, and an update cannot.
+                as_evidence = sampled or self._attentive or (plan.waits and shadowed)
+                execution.prepare(shadowed or operator.product, as_evidence)
 
         product = None
-        if arithmetic and level.products and not operator.attention:
-            product = products.multiply(operator.run, call.args, call.kwargs, wide=level.wide)
+        if operator.product and level.products:
+            product = products.multiply(operator.func, call.args, call.kwargs, wide=level.wide)
             # A checksum sees an error that repeats, and a shadow the lowest bit of any other.
             shadowed = product is None or (arithmetic < SMALL_PRODUCT and not level.wide)
         if product:
@@ -247,136 +252,33 @@ class Checker(TorchDispatchMode):
         else:
             result = operator.run(*call.args, **call.kwargs)
 
-        outputs = call.outputs(result, [view.tensor for view in views])
+        outputs, entry = call.outputs(result, [view.tensor for view in call.views]), execution.entry
         if not all(map(calls.is_plain, outputs)):
             return self._give_up(call, outputs, result)
-        entry = Entry(operator, signature, [], [], [])
         with unwatched():
-            made = [View(each) for each in outputs]
-            for view in made:
-                self.memory.open(view)
-                entry.outputs.append(self.memory.written(view))
-        if not outputs:
-            entry.outputs.append(_number_for(result))
-        after = None if random_state is None else calls.random_state(call.generator())
-        twins: list[Tensor] = []
+            execution.seal_outputs(result, outputs)
         if product:
             entry.failed.append(product.check()[0])
             log.tolerances.append(product.tolerance)
-        if shadowed and not replaying:
-            twins = self._shadow(call, entry, inputs, changing, random_state, after)
-            if entry.shadow is None:
-                return self._give_up(call, outputs, result)
+        if shadowed and not replaying and not execution.run_shadow():
+            return self._give_up(call, outputs, result)
 
         with unwatched():
-            self._after(call, entry, scans)
-            if self.guarded is None:
-                values = sum(map(Tensor.numel, outputs))
-                checked = bool(product or shadowed or voted)
-                log.coverage.count(values, arithmetic or values, checked)
+            execution.check_inputs()
             if self._waits or sampled:
-                if self.device.type != "cpu":
+                if not self._on_cpu:
                     resolve(*entry.waiting())
-                if entry.sound and not (sampled or self._attentive):
-                    log.add(entry)
-                elif not replaying:
-                    # The default generator is shared, so a thread may have raced with such a call.
-                    raced = after is not None and not operator.takes_generator
-                    raced = raced and not torch.equal(after, random_state)  # type: ignore[arg-type]
-                    ran = _Ran(call, inputs, made, twins, changing, random_state, raced)
-                    self._examine(entry, ran, sampled)
+                if not replaying and (sampled or self._attentive or not log.add_if_sound(entry)):
+                    self._examine(execution, sampled)
             else:
                 log.pending.append(entry)
-            for view in made:
-                if self.memory.sparing:
-                    self.memory.keep_spare(view)
-                self.memory.close(view)
-            for view in views:
-                self.memory.close(view)
-        return result, Replay(entry, outputs)
-
-    def _before(
-        self, call: Call, keep_inputs: bool
-    ) -> tuple[list[Tensor], list[int], dict[Any, tuple[Fingerprint, Fingerprint]]]:
-        """Deals with the inputs that the call is about to change, and seals those that are new.
-
-        Returns the inputs as they are now, the places of those that share a storage with what the
-        call writes, and their scans.
-        """
-        views, roles, inputs = call.views, call.roles, [view.tensor for view in call.views]
-        if not self.level.memory:
-            self.memory.begin_period()
-        for place, view in enumerate(views):
-            self.log.input_bytes += view.last - view.first
-            had_seal, seal = self.memory.open(view), view.seal
-            if seal.taken_in is None:
-                seal.taken_in = not (call.overwrites[place] or seal.blank)
-            if seal.blank and seal.lent and call.reads(place) and view.tensor.is_floating_point():
-                maker = "kernels that are not registered with torch.library"
-                self.log.coverage.count_out_of_reach(maker, view.tensor.numel())
-                seal.blank = False
-            if not had_seal and roles[place] == READ and call.reads(place):
-                self.memory.scan(view)
-        changing: list[int] = []
-        scans: dict[Any, tuple[Fingerprint, Fingerprint]] = {}
-        if call.operator.roles:
-            written = {id(view.storage) for view, role in zip(views, roles, strict=True) if role}
-            changing = [place for place, view in enumerate(views) if id(view.storage) in written]
-            if keep_inputs and any(roles[place] != OVERWRITE for place in changing):
-                self._copy(call, views, changing, inputs)
-            for place in filter(call.reads, changing):
-                self._scan(views[place], scans)
-        return inputs, changing, scans
-
-    def _after(self, call: Call, entry: Entry, scans: dict[Any, Any]) -> None:
-        for place, view in enumerate(call.views):
-            if call.reads(place):
-                sealed, found = self._scan(view, scans)
-                entry.sealed.append(sealed)
-                entry.found.append(found)
-                entry.seals.append(view.seal)
-
-    def _scan(self, view: View, scans: dict[Any, Any]) -> tuple[Fingerprint, Fingerprint]:
-        """Scans each input once, however often it is passed."""
-        key = id(view.storage), view.first, view.last
-        if key not in scans:
-            scans[key] = self.memory.scan(view)
-        return scans[key]  # type: ignore[no-any-return]
-
-    def _copy(
-        self, call: Call, views: Sequence[View], places: list[int], tensors: list[Tensor]
-    ) -> None:
-        """Replaces some of `tensors` with copies of `views`."""
-        blank = [call.roles[place] == OVERWRITE for place in places]
-        copies = memory.copies([views[place] for place in places], blank)
-        for place, copy in zip(places, copies, strict=True):
-            tensors[place] = copy
-
-    def _shadow(
-        self,
-        call: Call,
-        entry: Entry,
-        inputs: list[Tensor],
-        changing: list[int],
-        random_state: Tensor | None,
-        state_after: Tensor | None,
-    ) -> list[Tensor]:
-        """Runs a call again. Leaves `entry.shadow` None if the two runs drew other numbers."""
-        args, kwargs, tensors = call.args, call.kwargs, inputs
-        if changing:
-            with unwatched():
-                tensors = list(inputs)
-                self._copy(call, [View(each) for each in inputs], changing, tensors)
-            args, kwargs = call.with_tensors(tensors)
-        if random_state is None:
-            result, after = call.operator.run(*args, **kwargs), None
-        else:
-            result, after = calls.run_from(random_state, call, args, kwargs)
-        twins = call.outputs(result, tensors)
-        with unwatched():
-            if after is None or torch.equal(after, state_after):  # type: ignore[arg-type]
-                entry.shadow = [View(each).fingerprint() for each in twins] or [_number_for(result)]
-        return twins
+            execution.close()
+        if self.guarded is None:
+            values = sum(map(Tensor.numel, outputs))
+            log.coverage.count(values, arithmetic or values, bool(product or shadowed or voted))
+            if execution.unseen_values:
+                log.coverage.count_out_of_reach(_UNSEEN, execution.unseen_values)
+        return result, execution
 
     def _give_up(self, call: Call, outputs: list[Tensor], result: Any) -> tuple[Any, Any]:
         with unwatched():
@@ -389,12 +291,13 @@ class Checker(TorchDispatchMode):
 
     def _draw_sample(self, call: Call) -> bool:
         plan, name = self.plan, call.operator.name
-        if not plan.sample_share or call.operator is HOLD:
+        if call.operator is HOLD:
             return False
+        size_bytes = sum(view.last - view.first for view in call.views)
+        self.log.input_bytes += size_bytes
         untried = plan.tried is not None and name not in plan.tried
         if not (plan.draws.random() < plan.sample_share or untried):
             return False
-        size_bytes = sum(view.last - view.first for view in call.views)
         if self.log.sampled_bytes + size_bytes > plan.sample_bytes:
             return False
         self.log.sampled_bytes += size_bytes
@@ -402,15 +305,12 @@ class Checker(TorchDispatchMode):
             plan.tried.add(name)
         return True
 
-    def _examine(self, entry: Entry, ran: "_Ran", sampled: bool) -> None:
+    def _examine(self, execution: Execution, sampled: bool) -> None:
         """The slow path, for a call that failed or whose evidence may be wanted."""
-        log, plan = self.log, self.plan
-        slip = None if entry.sound else self._take_fingerprints_again(entry, ran)
+        log, plan, entry = self.log, self.plan, execution.entry
+        slip = None if entry.sound else execution.take_fingerprints_again()
         if entry.work in plan.repairs and entry.sealed == entry.found:
-            unpack(plan.repairs[entry.work], [view.tensor for view in ran.made])
-            entry.outputs = [self.memory.written(view) for view in ran.made]
-            entry.shadow, entry.failed = None, []
-            resolve(entry.outputs)
+            execution.replace_outputs(plan.repairs[entry.work])
         work, result = entry.work, entry.result()
         exhibit = log.add(entry)
         if not exhibit:
@@ -422,92 +322,28 @@ class Checker(TorchDispatchMode):
                 log.requested.append(exhibit)
             elif sampled and not self.switches_changed:
                 log.samples.append(exhibit)
-                exhibit.evidence = self._evidence(entry, ran)
+                exhibit.evidence = execution.evidence(self._has_usual_kernels())
                 return
             else:
                 return
         kept = [each.evidence for each in (*log.alarms, *log.requested) if each.evidence]
         room = len(kept) < MAX_ALARMS and sum(each.size_bytes for each in kept) < MAX_EVIDENCE_BYTES
         if room and not exhibit.lent:
-            exhibit.evidence = self._evidence(entry, ran)
+            exhibit.evidence = execution.evidence(self._has_usual_kernels())
 
-    def _take_fingerprints_again(self, entry: Entry, ran: "_Ran") -> int | None:
-        """The chip that hashes is under audit too. If only a fingerprint was wrong, this corrects
-        the entry, and returns the result that the wrong one would have given."""
-        call, was = ran.call, replace(entry, found=list(entry.found))
-        read = [place for place in range(len(call.views)) if call.reads(place)]
-        for index, place in enumerate(read):
-            if entry.sealed[index] != entry.found[index] and place not in ran.changing:
-                again = list(self.memory.scan(call.views[place]))
-                resolve(again)
-                if again[1] == entry.sealed[index]:
-                    entry.found[index] = again[1]
-        if ran.made and entry.shadow is not None and entry.shadow != entry.outputs:
-            outputs = [self.memory.written(view) for view in ran.made]
-            shadow = [View(each).fingerprint() for each in ran.twins]
-            resolve(outputs, shadow)
-            if outputs == shadow:
-                entry.outputs = entry.shadow = outputs
-        if not entry.sound:
-            return None
-        return was.result(was.shadow if was.result() == entry.result() else None)
-
-    def _evidence(self, entry: Entry, ran: "_Ran") -> Evidence | None:
-        """None unless the inputs that the work was sealed with are still to be had."""
-        call, inputs = ran.call, list(ran.inputs)
-        read = [place for place in range(len(inputs)) if call.reads(place)]
-        for place, sealed, found in zip(read, entry.sealed, entry.found, strict=True):
-            view, tensor = call.views[place], call.views[place].tensor
-            if sealed != found and view.seal.spare is not None:
-                layout = tensor.storage_offset(), tensor.shape, tensor.stride()
-                inputs[place] = tensor.new_empty(0).set_(view.seal.spare.untyped_storage(), *layout)
-        now = [View(inputs[place]).fingerprint_of_blocks() for place in read]
-        resolve(now)
-        if now != entry.sealed:
-            return None
-        unusual = ran.raced or self.switches_changed or calls.kernels_replaced()
-        return Evidence.of(call, inputs, ran.random_state, call.operator.own and not unusual)
-
-
-@dataclass(slots=True)
-class _Ran:
-    """What is at hand just after a call."""
-
-    call: Call
-    inputs: list[Tensor]  #: as they were before it
-    made: list[View]
-    twins: list[Tensor]  #: its shadow's outputs
-    changing: list[int]
-    random_state: Tensor | None
-    raced: bool
-
-
-def _number_for(result: Any) -> int:
-    """For a call that makes no tensor, such as `item`."""
-    return 0 if any(True for _ in tensors_in(result)) else draw(repr(result))
+    def _has_usual_kernels(self) -> bool:
+        return not (self.switches_changed or calls.kernels_replaced())
 
 
 def _arithmetic(call: Call) -> int:
     """The floating-point operations of a product or of attention. 0 for any other call."""
     if not call.operator.attention:
-        return products.arithmetic(call.operator.run, call.args)
+        return products.arithmetic(call.operator.func, call.args)
     backward = "backward" in call.operator.name
     queries, keys = call.views[backward].tensor, call.views[backward + 1].tensor
     return (10 if backward else 4) * queries.numel() * keys.shape[-2]
 
 
-def _split(args: Sequence[Any]) -> list[list[Any]]:
-    """The arguments of smaller calls that do the same as one on lists. Empty if it is small."""
-    count, cuts, size_bytes = len(args[0]), [0], 0
-    for place, tensor in enumerate(tensors_in(args[0])):
-        if size_bytes and size_bytes + tensor.nbytes > MAX_LIST_BYTES:
-            cuts.append(place)
-            size_bytes = 0
-        size_bytes += tensor.nbytes
-    # A tensor of scalars has one for each place in the lists.
-    if len(cuts) == 1 or any(isinstance(each, Tensor) and each.numel() > 1 for each in args):
-        return []
-    return [
-        [a[start:stop] if isinstance(a, list | tuple) and len(a) == count else a for a in args]
-        for start, stop in zip(cuts, [*cuts[1:], count], strict=True)
-    ]
+# Within compiled code, Dynamo would otherwise try to compile the checker itself.
+_NEVER = _FrameExecStrategy(_FrameAction.SKIP, _FrameAction.SKIP)
+set_code_exec_strategy(Checker.__torch_dispatch__.__code__, _NEVER)

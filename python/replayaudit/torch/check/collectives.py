@@ -296,9 +296,8 @@ class Exchanges:
                 if view.storage.nbytes() >= view.stop:  # or the script has freed it unread
                     seals.open(view)
                     made = seals.written(view)
-                    call.got.append(
-                        made if view.tensor.is_contiguous() else fingerprint(view.tensor)
-                    )
+                    in_order = view.whole and view.tensor.is_contiguous()
+                    call.got.append(made if in_order else fingerprint(view.tensor))
                     if seals.sparing:
                         seals.keep_spare(view)
             if len(call.got) == len(call.received):

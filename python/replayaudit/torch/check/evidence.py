@@ -27,9 +27,10 @@ class Evidence:
     ) -> "Evidence":
         """`inputs` are the call's tensors as they were before it ran. Call it `unwatched`."""
         views, blobs, rooms = [View(each) for each in inputs], [], []
+        read = set(call.places_read())
         tensors: list[Any] = [None] * len(views)
         for first, last, places in memory.stretches(views):
-            source, needed = views[places[0]], any(map(call.reads, places))
+            source, needed = views[places[0]], not read.isdisjoint(places)
             raw = bytes_of(source.storage, first, last if needed else first)
             blobs.append(raw.to("cpu", copy=True))
             skew_bytes = memory.skew_of(call.views[places[0]])

@@ -1,12 +1,15 @@
-// Fingerprints of CPU memory, one for each block of 64 KiB. See fingerprint.py.
+// Passes over CPU memory: a fingerprint for each block of 64 KiB (fingerprint.py), and the sums by
+// which a sum over ranks is checked (sums.py).
 #include <stdint.h>
 #include <string.h>
 
 #define BLOCK_BYTES 65536
 #define ROW_BYTES 64
 #define ROWS_PER_ROUND 16
-// Blocks that a thread takes at a time. Less than twice this is not worth starting threads for.
-#define BLOCKS_PER_TASK 8
+// Less than this is not worth starting threads for.
+#define PARALLEL_BYTES (8 * BLOCK_BYTES)
+#define BUCKETS 4096
+#define ROWS_IN_FLOAT 128
 #define ODD 0x9E3779B97F4A7C15ull
 
 typedef uint64_t row __attribute__((vector_size(ROW_BYTES), aligned(1)));
@@ -16,6 +19,7 @@ typedef void parallel_function(void (*)(void *), void *, unsigned, unsigned);
 static row keys[ROWS_PER_ROUND];
 static block_function *hash_block;
 static parallel_function *parallel;
+static int (*thread_number)(void), (*thread_count)(void);
 
 static inline uint64_t mix(uint64_t x) {
     x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9ull;
@@ -59,9 +63,11 @@ __attribute__((target("avx512f,avx512dq"))) static uint64_t hash_avx512(const ui
 }
 #endif
 
-// `gomp_parallel` runs a function on PyTorch's own threads. It may be null.
-void prepare(uintptr_t gomp_parallel) {
+// Takes the OpenMP functions that PyTorch has loaded, to run on its own threads. They may be null.
+void prepare(uintptr_t gomp_parallel, uintptr_t get_thread_num, uintptr_t get_num_threads) {
     parallel = (parallel_function *)gomp_parallel;
+    thread_number = (int (*)(void))get_thread_num;
+    thread_count = (int (*)(void))get_num_threads;
     for (int i = 0; i < ROWS_PER_ROUND; i++)
         for (int j = 0; j < ROW_BYTES / 8; j++)
             keys[i][j] = mix((i * 8 + j + 1) * ODD);
@@ -74,37 +80,86 @@ void prepare(uintptr_t gomp_parallel) {
 #endif
 }
 
+// This thread's share of `count` things. PyTorch divides its work in the same way, so a thread
+// finds in its own cache what it has just computed.
+static void share(uint64_t count, int in_parallel, uint64_t *first, uint64_t *end) {
+    uint64_t threads = in_parallel ? thread_count() : 1, number = in_parallel ? thread_number() : 0;
+    *first = count * number / threads;
+    *end = count * (number + 1) / threads;
+}
+
 struct scan {
     const uint8_t *bytes;
-    uint64_t size, *table, next_block, before, after;
+    uint64_t size, *table;
+    int in_parallel;
+    uint64_t before, after;
 };
 
 static void scan_blocks(void *shared) {
-    struct scan *scan = shared;
-    uint64_t blocks = (scan->size + BLOCK_BYTES - 1) / BLOCK_BYTES, before = 0, after = 0, first;
-    while ((first = __atomic_fetch_add(&scan->next_block, BLOCKS_PER_TASK, __ATOMIC_RELAXED)) < blocks)
-        for (uint64_t i = first; i < first + BLOCKS_PER_TASK && i < blocks; i++) {
-            uint64_t left = scan->size - i * BLOCK_BYTES;
-            uint64_t now = hash_block(scan->bytes + i * BLOCK_BYTES, left < BLOCK_BYTES ? left : BLOCK_BYTES);
-            after += mix(now + i * ODD);
-            if (scan->table) {
-                before += mix((scan->table[i] ? scan->table[i] : now) + i * ODD);
-                scan->table[i] = now;
-            }
+    struct scan *job = shared;
+    uint64_t before = 0, after = 0, first, end;
+    share((job->size + BLOCK_BYTES - 1) / BLOCK_BYTES, job->in_parallel, &first, &end);
+    for (uint64_t i = first; i < end; i++) {
+        uint64_t left = job->size - i * BLOCK_BYTES;
+        uint64_t now = hash_block(job->bytes + i * BLOCK_BYTES, left < BLOCK_BYTES ? left : BLOCK_BYTES);
+        after += mix(now + i * ODD);
+        if (job->table) {
+            before += mix((job->table[i] ? job->table[i] : now) + i * ODD);
+            job->table[i] = now;
         }
-    __atomic_fetch_add(&scan->before, before, __ATOMIC_RELAXED);
-    __atomic_fetch_add(&scan->after, after, __ATOMIC_RELAXED);
+    }
+    __atomic_fetch_add(&job->before, before, __ATOMIC_RELAXED);
+    __atomic_fetch_add(&job->after, after, __ATOMIC_RELAXED);
 }
 
 // Returns the fingerprint of `size` bytes. If there is a `table`, the blocks' own fingerprints
 // replace its entries from `first_entry` on, and table[0] gets what the old entries added up to.
 int64_t scan(uintptr_t address, uint64_t size, int64_t *table, uint64_t first_entry) {
-    struct scan job = {(const uint8_t *)address, address ? size : 0, table ? (uint64_t *)table + first_entry : 0};
-    if (parallel && size >= 2 * BLOCKS_PER_TASK * BLOCK_BYTES)
-        parallel(scan_blocks, &job, 0, 0);
-    else
-        scan_blocks(&job);
+    uint64_t *entries = table ? (uint64_t *)table + first_entry : 0;
+    struct scan job = {(const uint8_t *)address, address ? size : 0, entries, parallel && size >= PARALLEL_BYTES, 0, 0};
+    job.in_parallel ? parallel(scan_blocks, &job, 0, 0) : scan_blocks(&job);
     if (table)
         table[0] = job.before;
     return job.after;
+}
+
+struct fold {
+    const uint8_t *bytes;
+    uint64_t count, width;
+    double *sums;
+    int in_parallel;
+    char lock;
+};
+
+static void add_row(const uint8_t *row, uint64_t count, uint64_t width, float *restrict sums) {
+    for (uint64_t i = 0; i < count; i++) {
+        union { uint32_t bits; float value; } each;
+        each.bits = width == 2 ? (uint32_t)((const uint16_t *)row)[i] << 16 : ((const uint32_t *)row)[i];
+        sums[i] += each.value;
+        sums[BUCKETS + i] += __builtin_fabsf(each.value);
+    }
+}
+
+static void fold_rows(void *shared) {
+    struct fold *job = shared;
+    uint64_t first, end;
+    share((job->count + BUCKETS - 1) / BUCKETS, job->in_parallel, &first, &end);
+    for (; first < end; first += ROWS_IN_FLOAT) {
+        float sums[2 * BUCKETS] = {0};
+        for (uint64_t row = first; row < end && row < first + ROWS_IN_FLOAT; row++) {
+            uint64_t left = job->count - row * BUCKETS;
+            add_row(job->bytes + row * BUCKETS * job->width, left < BUCKETS ? left : BUCKETS, job->width, sums);
+        }
+        while (__atomic_test_and_set(&job->lock, __ATOMIC_ACQUIRE)) {}
+        for (int i = 0; i < 2 * BUCKETS; i++)
+            job->sums[i] += sums[i];
+        __atomic_clear(&job->lock, __ATOMIC_RELEASE);
+    }
+}
+
+// Adds element i to sums[i % BUCKETS], and its absolute value to sums[BUCKETS + i % BUCKETS].
+// Elements are bfloat16 if `width` is 2, and float32 if it is 4.
+void fold(uintptr_t address, uint64_t count, uint64_t width, uintptr_t sums) {
+    struct fold job = {(const uint8_t *)address, count, width, (double *)sums, parallel && count * width >= PARALLEL_BYTES, 0};
+    job.in_parallel ? parallel(fold_rows, &job, 0, 0) : fold_rows(&job);
 }

@@ -28,10 +28,16 @@ BLOCK_BYTES = 1 << 16
 unwatched = torch._C._DisableTorchDispatch
 
 _ffi = cffi.FFI()
-_ffi.cdef("void prepare(uintptr_t); int64_t scan(uintptr_t, uint64_t, int64_t *, uint64_t);")
+_ffi.cdef("""
+    void prepare(uintptr_t, uintptr_t, uintptr_t);
+    int64_t scan(uintptr_t, uint64_t, int64_t *, uint64_t);
+    void fold(uintptr_t, uint64_t, uint64_t, uintptr_t);
+""")
 _native: Any = _ffi.dlopen(str(Path(__file__).with_name("libfingerprint.so")))
-_threads: Any = getattr(ctypes.CDLL(None), "GOMP_parallel", None)
-_native.prepare(ctypes.cast(_threads, ctypes.c_void_p).value or 0)
+_openmp = ("GOMP_parallel", "omp_get_thread_num", "omp_get_num_threads")
+_loaded: list[Any] = [getattr(ctypes.CDLL(None), name, None) for name in _openmp]
+_native.prepare(*(ctypes.cast(each, ctypes.c_void_p).value or 0 for each in _loaded))
+_TABLE, _fold = _ffi.typeof("int64_t[]"), _native.fold
 # Asking for a writable pointer would mark the memory as lent; see memory.py.
 _address = getattr(Tensor, "const_data_ptr", Tensor.data_ptr)
 _CHUNK_BYTES = 512 * BLOCK_BYTES
@@ -81,7 +87,7 @@ def fingerprint_of_bytes(tensor: Tensor, size_bytes: int) -> Fingerprint:
 def new_table(storage: torch.UntypedStorage, on_cpu: bool) -> Table:
     entries = 1 - (-storage.nbytes() // BLOCK_BYTES)
     if on_cpu:
-        return _ffi.new("int64_t[]", entries)
+        return _ffi.new(_TABLE, entries)
     return torch.zeros(entries, dtype=torch.int64, device=storage.device)
 
 
@@ -93,7 +99,7 @@ def scan(
     Returns the fingerprint of those bytes by the table's old entries, and as they are now.
     """
     first = 1 + start // BLOCK_BYTES
-    if not isinstance(table, Tensor):
+    if type(table) is not Tensor:
         return _scan_host(storage.data_ptr() + start, stop - start, table, first)
     if start == stop:
         return 0, 0
@@ -114,6 +120,11 @@ def bytes_of(storage: torch.UntypedStorage, start: int, stop: int) -> Tensor:
     """A view of part of a storage. Call it `unwatched`."""
     empty = torch.empty(0, dtype=torch.uint8, device=storage.device)
     return empty.set_(storage, start, [stop - start], [1])
+
+
+def fold_on_host(values: Tensor, sums: Tensor) -> None:
+    """For sums.py. `values` is contiguous, and of bfloat16 or float32."""
+    _fold(_address(values), values.numel(), values.element_size(), sums.data_ptr())
 
 
 def host_bytes(tensor: Tensor) -> memoryview:

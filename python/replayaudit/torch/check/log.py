@@ -9,7 +9,7 @@ disputes are about two results for one work.
 import statistics
 from array import array
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any
 
 from replayaudit.torch.check.calls import Operator
@@ -31,11 +31,11 @@ class Entry:
     sealed: list[Fingerprint]
     found: list[Fingerprint]
     seals: list[Any]
-    outputs: list[Fingerprint] = field(default_factory=list)
+    outputs: list[Fingerprint]
+    #: For a product: whether its checksum failed.
+    failed: list[Fingerprint]
     #: The outputs of its shadow, if it had one.
     shadow: list[Fingerprint] | None = None
-    #: For a product: whether its checksum failed.
-    failed: list[Fingerprint] = field(default_factory=list)
 
     def waiting(self) -> list[list[Fingerprint]]:
         return [self.sealed, self.found, self.outputs, self.shadow or [], self.failed]
@@ -97,12 +97,18 @@ class Log:
         self.input_bytes = 0
         self.sampled_bytes = 0
 
+    def add_if_sound(self, entry: Entry) -> bool:
+        if not entry.sound:
+            return False
+        work = entry.work
+        self.results[work], self.operators[work] = entry.result(), entry.operator
+        return True
+
     def add(self, entry: Entry) -> Exhibit | None:
         """Takes a call whose fingerprints are resolved. Returns the alarm that it raises."""
-        work, result = entry.work, entry.result()
-        if entry.sound:
-            self.results[work], self.operators[work] = result, entry.operator
+        if self.add_if_sound(entry):
             return None
+        work, result = entry.work, entry.result()
         alarm = Exhibit(entry.operator, work, result)
         if broken := entry.broken_seals():
             # A custom operator may write an input without saying so.

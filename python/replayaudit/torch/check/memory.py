@@ -11,72 +11,78 @@ cleared has been *lent*, and a change in it never counts against the chip.
 """
 
 import contextlib
+import ctypes
 import functools
+import mmap
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 import torch
 from torch import Tensor
 
+from replayaudit.digest import draw
 from replayaudit.torch.check import fingerprint
 from replayaudit.torch.check.fingerprint import BLOCK_BYTES, Fingerprint, bytes_of, unwatched
 
 ALIGNMENT_BYTES = 64
 
-_is_copy_on_write = torch._C._is_cow_tensor
+_HUGE_PAGE_BYTES = 2 << 20
+
+_is_copy_on_write, _set_copy_on_write = torch._C._is_cow_tensor, torch._lazy_clone
+_madvise = ctypes.CDLL(None).madvise
 
 
 class Seal:
     """What is known of one storage. It is an attribute of that storage, and goes when it goes."""
 
-    __slots__ = (
-        *("armed", "blank", "filling", "in_flight", "lent"),
-        *("period", "size_bytes", "spare", "table", "taken_in"),
-    )
-
-    def __init__(self, lent: bool) -> None:
-        self.lent = lent
-        #: We have set its copy-on-write flag.
-        self.armed = False
-        #: The table counts only while this is the memory's current period.
-        self.period = -1
-        self.table: fingerprint.Table = None
-        self.size_bytes = 0
-        #: It was allocated, and no call has written it.
-        self.blank = False
-        #: Whether this period's first call read it or overwrote it. None before that call.
-        self.taken_in: bool | None = None
-        #: How many collectives are using it, and the bytes that they are writing.
-        self.in_flight = 0
-        self.filling: tuple[tuple[int, int], ...] = ()
-        #: A second copy of its bytes, if it holds values that cannot be computed again.
-        self.spare: Tensor | None = None
+    #: Software may hold a pointer to it.
+    lent = False
+    #: We have set its copy-on-write flag.
+    armed = False
+    #: Its table of fingerprints counts only while this is the memory's current period.
+    period = -1
+    table: fingerprint.Table = None
+    size_bytes = 0
+    #: It was allocated, and no call has written it.
+    blank = False
+    #: Whether this period's first call read it or overwrote it. None before that call.
+    taken_in: bool | None = None
+    #: How many collectives are using it, and the bytes that they are writing.
+    in_flight = 0
+    filling: tuple[tuple[int, int], ...] = ()
+    #: A second copy of its bytes, if it holds values that cannot be computed again.
+    spare: torch.UntypedStorage | None = None
 
 
 class View:
     """Where a tensor lies in its storage. All sizes are in bytes."""
 
-    __slots__ = ("dense", "first", "last", "seal", "start", "stop", "storage", "tensor", "whole")
+    __slots__ = (
+        *("dense", "first", "form", "last", "seal"),
+        *("start", "stop", "storage", "tensor", "whole"),
+    )
     seal: Seal
+    #: The bounds of its elements, and of the blocks that they touch.
+    start: int
+    stop: int
+    first: int
+    last: int
+    #: It has no gaps; and nothing else lies in those blocks.
+    dense: bool
+    whole: bool
+    #: A number for its type, shape, strides and place within a block.
+    form: int
 
     def __init__(self, tensor: Tensor) -> None:
-        self.tensor, self.storage = tensor, tensor.untyped_storage()
-        width, total = tensor.element_size(), self.storage.nbytes()
-        self.start = start = int(tensor.storage_offset()) * width
-        if tensor.is_contiguous():
-            self.stop, self.dense = start + tensor.nbytes, True
-        else:
-            extent, self.dense = _extent(tensor.shape, tensor.stride())
-            self.stop = start + extent * width
-        #: It is all that the storage holds.
-        self.whole = self.dense and self.stop - start == total
-        #: The bounds of the blocks that it touches.
-        self.first, self.last = 0, total
-        if not self.whole:
-            self.last = min(total, self.stop + -self.stop % BLOCK_BYTES)
-            self.first = min(self.last, start - start % BLOCK_BYTES)
-            if start == self.stop:
-                self.first = self.last = 0
+        self.tensor = tensor
+        self.storage: Any = tensor.untyped_storage()
+        self.start, self.stop, self.first, self.last, self.dense, self.whole, self.form = _layout(
+            tensor.dtype,
+            tensor.shape,
+            tensor.stride(),
+            tensor.storage_offset(),
+            self.storage.nbytes(),
+        )
 
     def fingerprint(self) -> Fingerprint:
         """Of its own elements, without its neighbours in the same blocks."""
@@ -86,6 +92,8 @@ class View:
 
     def fingerprint_of_blocks(self) -> Fingerprint:
         """What a scan of it would find."""
+        if self.whole:
+            return fingerprint.fingerprint_of_bytes(self.tensor, self.stop - self.start)
         blocks = bytes_of(self.storage, self.first, self.last)
         return fingerprint.fingerprint_of_bytes(blocks, len(blocks))
 
@@ -104,32 +112,32 @@ class Memory:
     def begin_period(self, kept: Iterable[Tensor] = ()) -> None:
         """Drops all seals but those of `kept`. Between steps, loaders may refill any other."""
         self._period += 1
-        for tensor in kept:
-            seal = vars(tensor.untyped_storage()).get("seal")
+        for seal in map(_seal_of, kept):
             if seal and seal.period == self._period - 1:
                 seal.period, seal.taken_in = self._period, None
 
-    def is_sealed(self, tensor: Tensor) -> bool:
-        seal = vars(tensor.untyped_storage()).get("seal")
+    def is_sealed(self, view: View) -> bool:
+        seal = view.storage.replayaudit_seal
         return bool(seal and seal.period == self._period)
 
     def open(self, view: View) -> bool:
         """Readies a storage for a call. Returns whether it had a seal."""
         storage = view.storage
-        seal = vars(storage).get("seal")
+        view.seal = seal = storage.replayaudit_seal
         if seal is None:
+            view.seal = seal = storage.replayaudit_seal = Seal()
             # NumPy's memory, mapped files and shared memory cannot be resized.
-            seal = vars(storage)["seal"] = Seal(lent=not storage.resizable())
+            seal.lent = not storage.resizable()
         elif seal.armed:
             seal.armed = False
             seal.lent |= not _is_copy_on_write(view.tensor)
             storage.data_ptr()  # Some kernels would fail on clearing the flag from their threads.
-        view.seal = seal
-        if seal.period == self._period and seal.size_bytes == storage.nbytes():
+        size_bytes = storage.nbytes()
+        if seal.period == self._period and seal.size_bytes == size_bytes:
             return True
-        seal.period, seal.size_bytes = self._period, storage.nbytes()
-        seal.table, seal.spare = fingerprint.new_table(storage, view.tensor.is_cpu), None
-        seal.taken_in = None
+        seal.period, seal.size_bytes = self._period, size_bytes
+        seal.table = fingerprint.new_table(storage, view.tensor.is_cpu)
+        seal.spare = seal.taken_in = None
         return False
 
     def scan(self, view: View) -> tuple[Fingerprint, Fingerprint]:
@@ -141,12 +149,10 @@ class Memory:
         return both
 
     def written(self, view: View) -> Fingerprint:
-        """Seals what a call has written, and returns the fingerprint of just those elements."""
-        blocks = self.scan(view)[1]
-        view.seal.blank = False
-        if view.seal.taken_in is None:
-            view.seal.taken_in = False
-        return blocks if view.whole else view.fingerprint()
+        """Seals what a call has written, and returns the fingerprint of its blocks."""
+        seal = view.seal
+        seal.blank, seal.taken_in = False, bool(seal.taken_in)
+        return self.scan(view)[1]
 
     def fingerprint(self, view: View) -> Fingerprint:
         """Of a view's elements in their logical order. It opens and closes the view itself."""
@@ -165,18 +171,22 @@ class Memory:
                 self.keep_spare(view)
                 self.close(view)
 
-    def keep_spare(self, view: View) -> None:
-        seal, now = view.seal, bytes_of(view.storage, 0, view.seal.size_bytes)
-        if seal.spare is None:
-            seal.spare = now.clone()
+    def keep_spare(self, view: View, twin: Tensor | None = None) -> None:
+        """`twin` is a tensor with the same values, whose memory may be taken over."""
+        seal = view.seal
+        if twin is not None and twin.untyped_storage().nbytes() == seal.size_bytes:
+            seal.spare = twin.untyped_storage()
+        elif seal.spare is None:
+            seal.spare = view.storage.clone()
         else:
-            seal.spare[view.first : view.last] = now[view.first : view.last]
+            bounds = view.first, view.last
+            bytes_of(seal.spare, *bounds).copy_(bytes_of(view.storage, *bounds))
 
     def close(self, view: View) -> None:
         seal = view.seal
         if not (seal.armed or seal.lent or seal.in_flight) and seal.size_bytes:
             try:
-                torch._lazy_clone(view.tensor)
+                _set_copy_on_write(view.tensor)
                 seal.armed = True
             except RuntimeError:  # It is not of PyTorch's own allocator.
                 seal.lent = True
@@ -185,23 +195,23 @@ class Memory:
 @contextlib.contextmanager
 def borrowed(tensors: Sequence[Tensor]) -> Iterator[None]:
     """Lets the audit's own code, which only reads them, take pointers without leaving a mark."""
-    seals = ((each, vars(each.untyped_storage()).get("seal")) for each in tensors)
+    seals = ((each, _seal_of(each)) for each in tensors)
     armed = [each for each, seal in seals if seal and seal.armed and _is_copy_on_write(each)]
     yield
     with unwatched():
         for tensor in armed:
-            torch._lazy_clone(tensor)
+            _set_copy_on_write(tensor)
 
 
 def was_taken_in(tensor: Tensor) -> bool:
     """Whether this period's calls read what the tensor held before the period began."""
-    seal = vars(tensor.untyped_storage()).get("seal")
+    seal = _seal_of(tensor)
     return bool(seal and seal.taken_in)
 
 
-def unseal(storage: torch.UntypedStorage) -> None:
+def unseal(storage: Any) -> None:
     """For a storage that is about to be written or replaced, and not by a checked call."""
-    if seal := vars(storage).get("seal"):
+    if seal := storage.replayaudit_seal:
         if seal.armed:
             storage.data_ptr()
         seal.period, seal.armed, seal.spare = -1, False, None
@@ -210,11 +220,11 @@ def unseal(storage: torch.UntypedStorage) -> None:
 def restore_spares(tensors: Sequence[Tensor]) -> None:
     """Undoes whatever has happened to these since a call last wrote them."""
     with borrowed(tensors), unwatched():
-        for storage in (tensor.untyped_storage() for tensor in tensors):
-            seal = vars(storage).get("seal")
+        for tensor in tensors:
+            storage, seal = tensor.untyped_storage(), _seal_of(tensor)
             if seal and seal.spare is not None:
-                bytes_of(storage, 0, len(seal.spare)).copy_(seal.spare)
-                fingerprint.scan(storage, 0, len(seal.spare), seal.table)
+                storage.copy_(seal.spare)
+                fingerprint.scan(storage, 0, seal.size_bytes, seal.table)
 
 
 def stretches(views: Sequence[View]) -> list[tuple[int, int, list[int]]]:
@@ -235,6 +245,14 @@ def stretches(views: Sequence[View]) -> list[tuple[int, int, list[int]]]:
 def allocate(size_bytes: int, skew_bytes: int, device: torch.device) -> torch.UntypedStorage:
     """`skew_bytes` misaligns it, since a kernel may choose its order of addition by the address."""
     room = torch.UntypedStorage(skew_bytes + size_bytes, device=device)
+    if (
+        size_bytes > 16 * _HUGE_PAGE_BYTES
+        and device.type == "cpu"
+        and hasattr(mmap, "MADV_HUGEPAGE")
+    ):
+        # Most of the cost of filling fresh memory is its page faults.
+        start = ctypes.c_void_p(room.data_ptr() & -mmap.PAGESIZE)
+        _madvise(start, ctypes.c_size_t(size_bytes), mmap.MADV_HUGEPAGE)
     return room[skew_bytes:] if skew_bytes else room
 
 
@@ -245,7 +263,10 @@ def skew_of(view: View) -> int:
 
 def copies(views: Sequence[View], blank: Sequence[bool]) -> list[Tensor]:
     """Copies that overlap and are aligned as the originals are. `blank` ones need no values."""
-    made = [view.tensor for view in views]
+    made, only = [view.tensor for view in views], views[0]
+    small = len(views) == 1 and only.whole and only.last <= BLOCK_BYTES
+    if small and only.tensor.is_contiguous() and not skew_of(only):
+        return [only.tensor.clone()]
     for first, last, places in stretches(views):
         source = views[places[0]]
         room = allocate(last - first, skew_of(source), source.tensor.device)
@@ -258,15 +279,26 @@ def copies(views: Sequence[View], blank: Sequence[bool]) -> list[Tensor]:
     return made
 
 
-@functools.lru_cache(4096)
-def _extent(shape: Sequence[int], strides: Sequence[int]) -> tuple[int, bool]:
-    """How many elements lie between a view's first and last, and whether all belong to it."""
-    extent, dense = 1, True
+@functools.lru_cache(1 << 16)
+def _layout(
+    dtype: torch.dtype, shape: Sequence[int], strides: Sequence[int], offset: int, total_bytes: int
+) -> tuple[int, int, int, int, bool, bool, int]:
+    """The fields of a `View`."""
+    extent, dense = int(0 not in shape), True
     for stride, size in sorted(zip(strides, shape, strict=True)):
-        if stride and size > 1:
+        if extent and stride and size > 1:
             dense &= stride == extent
             extent += (size - 1) * stride
-    return extent, dense
+    start = offset * dtype.itemsize if extent else 0
+    stop = start + extent * dtype.itemsize
+    last = min(total_bytes, stop + -stop % BLOCK_BYTES)
+    first = min(last, start - start % BLOCK_BYTES)
+    form = draw(repr((dtype, tuple(shape), strides, start - first)))
+    return start, stop, first, last, dense, dense and (start, stop) == (first, last), form
+
+
+def _seal_of(tensor: Tensor) -> Seal | None:
+    return tensor.untyped_storage().replayaudit_seal  # type: ignore[attr-defined,no-any-return]
 
 
 def _unsealing(resize: Any) -> Any:
@@ -278,5 +310,6 @@ def _unsealing(resize: Any) -> Any:
     return resize_
 
 
+torch.UntypedStorage.replayaudit_seal = None  # type: ignore[attr-defined]
 # FSDP2 frees and reallocates its gathered weights this way, and no dispatch mode is told.
 torch.UntypedStorage.resize_ = _unsealing(torch.UntypedStorage.resize_)  # type: ignore[method-assign]

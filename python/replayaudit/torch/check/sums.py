@@ -11,10 +11,10 @@ import torch.distributed as dist
 from torch import Tensor
 from torch.distributed.distributed_c10d import _resolve_process_group
 
-from replayaudit.torch.check.fingerprint import Fingerprint, unwatched
+from replayaudit.torch.check.fingerprint import Fingerprint, fold_on_host, unwatched
 
 _BUCKETS = 4096
-#: The most rows that are added up in float32. On a CPU they should stay in the cache.
+#: The most rows that are added up in float32. fingerprint.c has the same number for a CPU.
 _CHUNK_ROWS = {"cpu": 128, "cuda": 4096}
 
 
@@ -79,6 +79,10 @@ def _unbalanced(books: Tensor, group: dist.ProcessGroup | None) -> Tensor:
 def _fold(pieces: Tensor) -> Tensor:
     """Each bucket's sum over all pieces, and the sum of its absolute values."""
     folded = pieces.new_zeros(2, _BUCKETS, dtype=torch.float64)
+    if pieces.is_cpu and pieces.dtype in (torch.bfloat16, torch.float32):
+        for piece in pieces:
+            fold_on_host(piece.contiguous(), folded)
+        return folded
     rows = pieces.shape[1] // _BUCKETS
     body = pieces[:, : rows * _BUCKETS].unflatten(1, (rows, _BUCKETS))
     most = _CHUNK_ROWS[pieces.device.type]

@@ -94,9 +94,6 @@ class Verifier(Stepper):
     def _sound_gradient(self, gradient: Gradient) -> tuple[Half, bool]:
         return self._run(gradient, self._plan(gradient.step)), False
 
-    def _limit_samples(self, half: Half) -> None:
-        """It takes no samples, for the trail says more than any would."""
-
     def _strays(self, step: int) -> bool:
         halves = filter(None, (self._gradient, self._update))
         return self._reached_another_state(step) or any(half.log.requested for half in halves)

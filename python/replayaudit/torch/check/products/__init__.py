@@ -23,7 +23,7 @@ from replayaudit.torch.check.products.terms import (
     terms_of,
 )
 
-__all__ = ["Product", "arithmetic", "check_only", "multiply"]
+__all__ = ["OPERATORS", "Product", "arithmetic", "check_only", "multiply"]
 
 #: Up to this inner size, no sum of an int8 product overflows 32 bits.
 _LONGEST_EXACT = 1 << 16

@@ -1,0 +1,203 @@
+"""One call, from before it runs until it has been checked.
+
+1. Inputs that the call will change are copied, and held to their seals (memory.py).
+2. It runs, as the job asked, and its outputs are sealed.
+3. A product is held to a checksum (products/). Any other call is run again, and the two are
+   compared bit for bit. That second run is its *shadow*.
+4. Its other inputs are held to their seals, after their use.
+"""
+
+from dataclasses import replace
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from replayaudit.digest import draw
+from replayaudit.torch.check import calls, memory
+from replayaudit.torch.check.calls import READ, Call
+from replayaudit.torch.check.evidence import Evidence
+from replayaudit.torch.check.fingerprint import Fingerprint, resolve, tensors_in, unpack, unwatched
+from replayaudit.torch.check.log import Entry
+from replayaudit.torch.check.memory import Memory, View
+
+#: An input of up to this size is copied twice, once for the shadow and once as evidence.
+SMALL_BYTES = 4 << 20
+
+
+class Execution:
+    """Call its methods `unwatched`, but for `run_shadow`."""
+
+    #: The places of the tensors that share a storage with one that the call writes.
+    changing: list[int] = []  # noqa: RUF012
+    #: Whether `inputs` still hold what the call was given.
+    inputs_kept = True
+    #: Its shadow's tensor arguments, and its outputs.
+    _shadow_inputs: list[Tensor] | None = None
+    twins: list[Tensor] = []  # noqa: RUF012
+    #: The random state after it, if it may draw.
+    _state_after: Tensor | None = None
+
+    def __init__(self, call: Call, seals: Memory, random_state: Tensor | None) -> None:
+        self.call, self._seals, self.random_state = call, seals, random_state
+        self.inputs = [view.tensor for view in call.views]
+        self._read = read = call.places_read()
+        self._scans: dict[tuple[int, int, int], tuple[Fingerprint, Fingerprint]] = {}
+        #: How many of its input values were written by something that the audit cannot see.
+        self.unseen_values = 0
+        for place, view in enumerate(call.views):
+            had_seal, seal = seals.open(view), view.seal
+            if seal.taken_in is None:
+                seal.taken_in = call.roles[place] != calls.OVERWRITE and not seal.blank
+            if seal.blank and seal.lent and place in read and view.tensor.is_floating_point():
+                self.unseen_values += view.tensor.numel()
+                seal.blank = False
+            if not had_seal and call.roles[place] == READ and place in read:
+                seals.scan(view)
+        self.entry = Entry(call.operator, call.signature(random_state), [], [], [], [], [])
+
+    def prepare(self, shadowed: bool, as_evidence: bool) -> None:
+        """For a call that writes some of its arguments: step 1."""
+        views, roles = self.call.views, self.call.roles
+        written = {id(view.storage) for view, role in zip(views, roles, strict=True) if role}
+        self.changing = [place for place, view in enumerate(views) if id(view.storage) in written]
+        at_risk = [place for place in self.changing if place in self._read]
+        if at_risk:
+            small = sum(views[place].last - views[place].first for place in at_risk) <= SMALL_BYTES
+            self.inputs_kept = as_evidence or (shadowed and small)
+            if self.inputs_kept:
+                self.inputs = self._copies(views)
+            elif shadowed:
+                self._shadow_inputs = self._copies(views)
+            for place in at_risk:
+                self._scan(views[place])
+
+    def seal_outputs(self, result: Any, outputs: list[Tensor]) -> None:
+        self.made = [View(each) for each in outputs]
+        self._given = len(self.call.roles) - self.call.roles.count(READ)
+        for view in self.made:
+            self._seals.open(view)
+        self.entry.outputs = self._seal_made() or [_number_for(result)]
+        if self.random_state is not None:
+            self._state_after = calls.random_state(self.call.generator())
+
+    def run_shadow(self) -> bool:
+        """Returns False if the runs drew other numbers, as when another thread draws in between."""
+        call, args, kwargs, tensors = self.call, self.call.args, self.call.kwargs, self.inputs
+        if self.changing:
+            with unwatched():
+                tensors = self._shadow_inputs or self._copies(list(map(View, self.inputs)))
+            args, kwargs = call.with_tensors(tensors)
+        if self.random_state is None:
+            result, after = call.operator.run(*args, **kwargs), None
+        else:
+            result, after = calls.run_from(self.random_state, call, args, kwargs)
+        self.twins = call.outputs(result, tensors)
+        with unwatched():
+            if after is not None and not torch.equal(after, self._state_after):  # type: ignore[arg-type]
+                return False
+            self.entry.shadow = self._fingerprint_twins() or [_number_for(result)]
+        return True
+
+    def check_inputs(self) -> None:
+        entry, views = self.entry, self.call.views
+        for place in self._read:
+            sealed, found = self._scan(views[place])
+            entry.sealed.append(sealed)
+            entry.found.append(found)
+            entry.seals.append(views[place].seal)
+
+    def close(self) -> None:
+        seals = self._seals
+        if seals.sparing:
+            alike = self.entry.shadow == self.entry.outputs and len(self.made) == 1
+            for view in self.made:
+                seals.keep_spare(view, self.twins[0] if alike and view.whole else None)
+        for view in (*self.made, *self.call.views):
+            seals.close(view)
+
+    def replace_outputs(self, values: bytes) -> None:
+        """Puts a witness's outputs in place of its own."""
+        unpack(values, [view.tensor for view in self.made])
+        self.entry.outputs, self.entry.shadow, self.entry.failed = self._seal_made(), None, []
+        resolve(self.entry.outputs)
+
+    def take_fingerprints_again(self) -> int | None:
+        """The chip that hashes is under audit too. If only a fingerprint was wrong, this corrects
+        the entry, and returns the result that the wrong one would have given."""
+        entry, was = self.entry, replace(self.entry, found=list(self.entry.found))
+        for index, place in enumerate(self._read):
+            if entry.sealed[index] != entry.found[index] and self._has_input(place):
+                again = [View(self.inputs[place]).fingerprint_of_blocks()]
+                resolve(again)
+                if again[0] == entry.sealed[index] and self._may_trust_input(place):
+                    entry.found[index] = again[0]
+        if self.made and entry.shadow is not None and entry.shadow != entry.outputs:
+            outputs, shadow = self._seal_made(), self._fingerprint_twins()
+            resolve(outputs, shadow)
+            if outputs == shadow:
+                entry.outputs = entry.shadow = outputs
+        if not entry.sound:
+            return None
+        return was.result(was.shadow if was.result() == entry.result() else None)
+
+    def evidence(self, usual_kernels: bool) -> Evidence | None:
+        """None unless the inputs that its work was sealed with are still to be had."""
+        call, entry, inputs = self.call, self.entry, list(self.inputs)
+        for index, place in enumerate(self._read):
+            spare, tensor = call.views[place].seal.spare, call.views[place].tensor
+            if spare is not None and (
+                entry.sealed[index] != entry.found[index] or not self._has_input(place)
+            ):
+                layout = tensor.storage_offset(), tensor.shape, tensor.stride()
+                inputs[place] = tensor.new_empty(0).set_(spare, *layout)
+        now = [View(inputs[place]).fingerprint_of_blocks() for place in self._read]
+        resolve(now)
+        if now != entry.sealed:
+            return None
+        # The default generator is shared, so another thread may have raced with a draw from it.
+        raced = self._state_after is not None and not call.operator.takes_generator
+        raced = raced and not torch.equal(self._state_after, self.random_state)  # type: ignore[arg-type]
+        own = call.operator.own and usual_kernels and not raced
+        return Evidence.of(call, inputs, self.random_state, own)
+
+    def _has_input(self, place: int) -> bool:
+        return self.inputs_kept or place not in self.changing
+
+    def _may_trust_input(self, place: int) -> bool:
+        """If it is a copy, a shadow that agrees shows that the original had the same values."""
+        return place not in self.changing or self.entry.shadow == self.entry.outputs
+
+    def _seal_made(self) -> list[Fingerprint]:
+        """An argument is fingerprinted with its neighbours, which are part of the work. Around a
+        fresh output there may be anything."""
+        blocks = [self._seals.written(view) for view in self.made]
+        for place in range(self._given, len(blocks)):
+            if not self.made[place].whole:
+                blocks[place] = self.made[place].fingerprint()
+        return blocks
+
+    def _fingerprint_twins(self) -> list[Fingerprint]:
+        return [
+            view.fingerprint_of_blocks() if place < self._given else view.fingerprint()
+            for place, view in enumerate(map(View, self.twins))
+        ]
+
+    def _scan(self, view: View) -> tuple[Fingerprint, Fingerprint]:
+        """Scans each input once, however often it is passed."""
+        key = id(view.storage), view.first, view.last
+        return self._scans.get(key) or self._scans.setdefault(key, self._seals.scan(view))
+
+    def _copies(self, views: list[View]) -> list[Tensor]:
+        """The call's tensors, with copies in place of those that it changes."""
+        tensors = [view.tensor for view in views]
+        blank = [place not in self._read for place in self.changing]
+        copies = memory.copies([views[place] for place in self.changing], blank)
+        for place, copy in zip(self.changing, copies, strict=True):
+            tensors[place] = copy
+        return tensors
+
+
+def _number_for(result: Any) -> int:
+    """For a call that makes no tensor, such as `item`."""
+    return 0 if result is None or any(True for _ in tensors_in(result)) else draw(repr(result))
