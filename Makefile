@@ -70,7 +70,7 @@ clean:
 campaign: all
 	.venv/bin/python bench/campaign.py
 
-# 20,000 bit flips in running workers, from another process. About 15 minutes on 6 cores. Linux only.
+# 20,000 bit flips in running workers, from another process. About 15 minutes on 7 cores. Linux only.
 .PHONY: bitflips
 bitflips: all
 	.venv/bin/python -m bitflip $(ARGS)

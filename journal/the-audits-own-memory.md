@@ -12,7 +12,7 @@ All of this is at 8223030:
 
 | damage | what happened |
 |---|---|
-| 3,060 flips in any array, in 286 jobs | Two runs halted. Three more had a wrong `clean`, from activations that changed at rest |
+| 3,060 flips in any array, in 286 jobs | Two runs halted. Three more had a wrong `clean`, each after a flip in a buffer of an activation's shape |
 | The key for a batch's rows, zeroed | A forward product filled with 900 passed |
 | The same flip in a key on two hosts of three | They agreed with each other, and **the healthy third was named** |
 | A dropout mask, before its checksums were taken | Nothing compared it with another chip's |
@@ -49,6 +49,8 @@ is also wrong names the chip and spoils the step, but does not halt.
 An operator can lift a halt. That is an entry in the run's own stream, fenced like any other, so each certificate is clearly before or after it.
 Unlike a repair it needs no second stream, as it concerns one run.
 
+After these changes, and the checks of buffers at rest, two runs of 20,000 flips broke no promise.
+
 ## Building the second injector
 
 - **Finding arrays.** NumPy's allocator hook misses arrays over other buffers. Walking the garbage collector's graph needs code in the worker, runs only
@@ -56,6 +58,6 @@ Unlike a repair it needs no second stream, as it concerns one run.
   The whole harness spends about 12 ms on a flip.
 - **Speed.** Workers are forked with their modules imported, so a job of four starts, trains ten steps and ends in 0.25 s of CPU. The rest is training:
   about seven steps and a checkpoint for each flip.
-- **We guessed** that a quarter of the flips would change the state. It is about one in twenty: most arrays, at most moments, are dead or are read-only tables.
+- **We guessed** that a quarter of the flips would change the state. Under `continue` it is about one in 25: most arrays, at most moments, are dead or are read-only tables.
 - **It missed one table.** A flip in the roster's table of places left a chip without an auditor, which breaks a promise only together with a second fault in
   a job that has no self-check. We found that by listing the library's long-lived arrays.
