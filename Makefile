@@ -65,7 +65,7 @@ lock:
 clean:
 	rm -rf .venv bin build dist out python/*/*.so python/*/*/*.so
 
-# Over 10,000 single injections, and a million fault-free worker-steps. About 15 minutes on 8 cores.
+# Over 17,000 single injections, and a million fault-free worker-steps. About 45 minutes on 8 cores.
 .PHONY: campaign
 campaign: all
 	.venv/bin/python bench/campaign.py
