@@ -24,6 +24,7 @@ from replayaudit.sampling import MAX_WINDOW_STEPS, Sampling
 from replayaudit.steward import Steward, StoppedError
 from replayaudit.torch import preflight
 from replayaudit.torch.check import memory
+from replayaudit.torch.check.calls import is_plain
 from replayaudit.torch.check.checker import Checker, Plan
 from replayaudit.torch.check.collectives import Exchanges
 from replayaudit.torch.check.fingerprint import (
@@ -31,6 +32,7 @@ from replayaudit.torch.check.fingerprint import (
     Fingerprint,
     combine,
     fingerprint,
+    is_wrapper,
     local,
     resolve,
     unwatched,
@@ -38,7 +40,7 @@ from replayaudit.torch.check.fingerprint import (
 from replayaudit.torch.check.levels import Coverage, Level
 from replayaudit.torch.check.log import Log
 from replayaudit.torch.checkpoint import saving
-from replayaudit.torch.checkpoint.state import State
+from replayaudit.torch.checkpoint.state import State, prints_of, resolved
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay.disputes import LENT, CallInquest
 from replayaudit.torch.replay.replicas import Replicas
@@ -115,6 +117,11 @@ class Stepper:
         self._careful_until_step = crew.step
         self._context: contextlib.ExitStack | None = None
         self._to_step: set[int] = set()
+        # PyTorch's own optimizers do the same on every replica, and send nothing.
+        for each in state.optimizers:
+            if type(each).__module__.startswith("torch.optim."):
+                each.register_step_pre_hook(lambda *_: self._vote_on_calls(True))
+                each.register_step_post_hook(lambda *_: self._vote_on_calls(False))
 
     def gradient(self, function: Callable[..., Any], call: Any) -> Any:
         """Runs the job's gradient function, commits the step before, and begins the update."""
@@ -265,13 +272,20 @@ class Stepper:
         torch.utils.deterministic.fill_uninitialized_memory = True  # type: ignore[attr-defined]
         checker.begin(Plan())
         run = gradient.prepare()
-        checker.memory.begin_period(self._own_tensors(gradient.outputs()))
+        checker.memory.begin_period(self._own_tensors(self._other_tensors()))
         checker.memory.sparing = False
+        with checker.lifted():
+            for each in filter(is_plain, gradient.batch.tensors()):
+                checker.hold(each)
         half = Half(gradient.step, checker.begin(plan), checker.exchanges, bool(plan.sample_share))
         context, guarded, checker.guarded = self._enter(half.step, "train"), checker.guarded, None
         try:
             half.result = run()
             half.exchanges.finish()
+            if checker.level.memory:
+                for each in map(local, state.gradients()):
+                    if not checker.memory.is_sealed(memory.View(each)):
+                        half.log.coverage.count_out_of_reach("another thread", each.numel())
         finally:
             checker.guarded = guarded
             with checker.lifted():
@@ -288,15 +302,19 @@ class Stepper:
         checker, state = self.checker, self._state
         self._buffers = [fingerprint(each) for each in state.buffers().values()]
         gradients = [local(each) for each in state.gradients()]
-        kept = self._own_tensors([*gradients, *state.buffers().values()])
-        checker.memory.begin_period(kept)
+        kept = self._own_tensors(gradients)
+        checker.memory.begin_period([*kept, *self._other_tensors()])
         # An update works in place and cannot be run again, so its evidence must be taken at once.
-        plan = replace(self._plan(step), waits=True, voted=self._voted)
+        plan = replace(self._plan(step), waits=True)
         self._update = Half(step, checker.begin(plan), checker.exchanges, bool(plan.sample_share))
         if sum(each.nbytes for each in kept) <= self._settings.max_spare_bytes:
             checker.memory.begin_sparing(gradients)
         self._to_step = set(map(id, state.optimizers))
         self._context, checker.guarded = self._enter(step, "update"), None
+
+    def _vote_on_calls(self, begin: bool) -> None:
+        voting = begin and self._context and len(self._replicas.ranks) > 1
+        self.checker.plan.voted = self._voted if voting else None
 
     def _plan(self, step: int) -> Plan:
         plan = Plan(draws=random.Random(draw(self._key, "calls", step)))
@@ -309,11 +327,15 @@ class Stepper:
     def _hold_state(self) -> None:
         """Reads the whole state, as the last part of the update that made it."""
         checker = self.checker
-        if not self._update:
-            checker.begin(Plan())
+        if self.held and not self._update:
+            return  # A checkpoint has just read it, and the step's own calls will do so again.
         checker.plan.waits = False
+        others = self._other_tensors()
+        memory.forget_if_lent(others)
         with checker.lifted():
             self.held = [checker.hold(local(each)) for each in self._state.tensors().values()]
+            for each in others:
+                checker.hold(each)
         self._guard()
 
     def _tally(self, gradient: Half | None, added_to: Sequence[Tensor] = ()) -> None:
@@ -346,7 +368,8 @@ class Stepper:
             fields[f"{name} uncovered"] = bool(half.log.coverage.shortfall())
         if update:
             fields["update replicas"] = self._replicas.vote(self.held)
-            fields["update calls"] = self._replicas.vote_on(update.log.digest())
+            if self._replicas.can_vote:
+                fields["update replicas"] += self._replicas.vote_on(update.log.ballot())
             fields["update strays"] = self._strays(update.step)
         sums, state = self._count(fields)
         if sums["misuse"]:
@@ -361,7 +384,7 @@ class Stepper:
                 self.steward.replays_agreed()
         if update:
             self._note_coverage(update, bool(sums["update uncovered"]))
-            self._commit(update, state, alike=not sums["update calls"])
+            self._commit(update, state)
         elif crew.lineage.state not in ("", state):
             refuse(crew, "the weights or the optimizer's state are not those that were voted")
         else:
@@ -376,18 +399,19 @@ class Stepper:
         sums = self.steward.count(b"", state=state, misuse=bool(self._misuse), **fields)
         return sums, f"{sums['state']:016x}"
 
-    def _commit(self, update: Half, state: str, alike: bool) -> None:
-        """`alike` says that each rank's replicas made the very same calls in this update."""
+    def _commit(self, update: Half, state: str) -> None:
         crew, gradient = self.crew, self._gradient
         assert gradient
         if open_votes := self.steward.reopen():
             inquest = CallInquest(self._witness, "reopened", update.step)
             inquest.into_open_votes(open_votes, [gradient.log, update.log], self._replicas.peers)
             self._respond(inquest.close(), repairable=True)
-        voted = alike and self._replicas.can_vote and not update.reasons
-        self._voted = update.log.kernels() if voted and self.checker.level.vote else set()
-        if voted:
-            self._witness.proven |= update.log.kernels()
+        if self._replicas.can_vote and not update.reasons:
+            agreed = {entry.operator.name for entry in update.log.voted}
+            self._witness.proven |= agreed
+            self._voted |= agreed if self.checker.level.vote else set()
+        else:
+            self._voted = set()
         if update.reasons and (self.steward.quiet or self._examine_update(gradient, update)):
             self._grade = Grade.tainted
         if update.reasons:
@@ -412,12 +436,16 @@ class Stepper:
         def vote() -> None:
             differs = "replicas" in update.reasons and replicas.dissents()
             unheard = any(not alarm.evidence for alarm in update.log.alarms)
+            # If all states are alike, then calls differed, and a collective hid that.
+            nobody = "replicas" in update.reasons and not inquest.anyone(differs)
+            doubted = differs or unheard or nobody
             if not inquest.explained:
-                inquest.into_logs([gradient.log, update.log], replicas.peers, differs or unheard)
+                inquest.into_logs([gradient.log, update.log], replicas.peers, doubted)
             if never_agreed and update.reasons == ["replicas"] and not inquest.explained:
                 advice = "replicas differ; sync their gradients inside the audited function"
                 raise preflight.SetupError(inquest.note or advice)
             chips = inquest.may_be_at_fault("its state differs from its replicas'" * differs)
+            inquest.may_be_at_fault("its update differs from its replicas'" * nobody)
             dissenters.update(crew.roster.rank_of[chip.serial] for chip in chips)
 
         finding = self._hear(inquest, update, vote)
@@ -439,7 +467,8 @@ class Stepper:
         resolve(buffers)
         others = state.extra_tensors() or state.stateful_modules() or buffers != self._buffers
         unsafe = update.exchanges.count or others or not replicas.can_vote
-        if crew.tally.take(unsafe=bool(unsafe))["unsafe"]:
+        numbers = combine(resolved(prints_of([state.settings(), state.counters()])))
+        if any(crew.tally.take(unsafe=bool(unsafe), numbers=replicas.vote_on(numbers)).values()):
             return False
         replicas.restore(dissenters)
         self.checker.begin(Plan())
@@ -524,8 +553,17 @@ class Stepper:
     def _own_tensors(self, others: Iterable[Tensor]) -> list[Tensor]:
         return [local(each) for each in (*self._state.tensors().values(), *others)]
 
+    def _other_tensors(self) -> list[Tensor]:
+        """Those beside the state's that last from step to step."""
+        state = self._state
+        others = [*state.buffers().values(), *state.gradients(), *state.extra_tensors()]
+        return [
+            each for each in map(local, others) if is_plain(each) and not is_wrapper(type(each))
+        ]
+
     def _guard(self) -> None:
-        self.checker.guarded = {id(each.untyped_storage()) for each in self._own_tensors([])}
+        tensors = self._own_tensors(self._other_tensors())
+        self.checker.guarded = {id(each.untyped_storage()) for each in tensors}
 
     def _enter(self, step: int, during: str) -> contextlib.ExitStack:
         context = contextlib.ExitStack()

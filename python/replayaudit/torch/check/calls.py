@@ -29,11 +29,13 @@ _COLLECTIVE_NAMESPACES = ("c10d", "_c10d_functional", "_dtensor")
 #: They return views, although their schemas do not say so.
 _VIEWS = {"_unsafe_view", "unsafe_split", "unsafe_split_with_sizes", "_reinterpret_tensor"}
 _ALLOCATIONS = re.compile(r"(new_)?empty(_like|_strided|_permuted)?$")
+_MULTIPLYING = re.compile(r"conv|rnn|attention|mm$|mv$|dot$|linalg_")
+_TINY = sys.float_info.min
 #: These write their first argument without reading it.
 _OVERWRITING = {"copy_", "_foreach_copy_", "fill_", "zero_", "_foreach_zero_"}
 _OVERWRITING |= {"_all_gather_copy_out_"}
-#: Batch norms write these without saying so.
-_STATISTICS = {"running_mean", "running_var"}
+#: These write some arguments without saying so: batch norms, and recurrent layers going backward.
+_STATISTICS, _WORKSPACES = {"running_mean", "running_var"}, {"workspace", "reserve"}
 _CONSTANTS = {NoneType, bool, int, float, complex, str, torch.dtype, torch.layout}
 _CONSTANTS |= {torch.memory_format}
 _KERNEL = re.compile(r"^(?:CPU|CUDA|Composite\S*): registered at (\S+)", re.MULTILINE)
@@ -69,6 +71,8 @@ class Operator:
     #: It does the same to each element, so it can be split likewise.
     pointwise: bool = False
     product: bool = False
+    #: It has products inside it, whose precision PyTorch lets a script choose.
+    multiplies: bool = False
     #: As the dispatcher knows it.
     func: Any = None
     #: For a compiled kernel, what another rank needs to build it.
@@ -97,7 +101,7 @@ def _describe(func: Any) -> Operator:
         if formal.alias_info and formal.alias_info.is_write:
             overwrites = own and (formal.kwarg_only or name in _OVERWRITING)
             roles[place] = roles[formal.name] = OVERWRITE if overwrites else UPDATE
-        elif formal.name in _STATISTICS and "backward" not in name:
+        elif formal.name in (_WORKSPACES if "backward" in name else _STATISTICS):
             roles[place] = roles[formal.name] = UPDATE
     return Operator(
         str(func),
@@ -112,6 +116,7 @@ def _describe(func: Any) -> Operator:
         for_each=own and name.startswith(("_foreach_", "_fused_adam", "_fused_sgd")),
         pointwise=own and (torch.Tag.pointwise in func.tags or name == "copy_") and not seeded,
         product=func in products.OPERATORS,
+        multiplies=own and (func in products.OPERATORS or bool(_MULTIPLYING.search(name))),
         func=func,
     )
 
@@ -171,6 +176,10 @@ class Call:
     def signature(self, random_state: Tensor | None) -> int:
         """All that its result depends on but the values in its tensors, which must be open."""
         numbers = [*self._numbers, torch.is_grad_enabled(), kernels_replaced()]
+        # Reading every switch is slow, and most operators depend on these alone.
+        numbers += torch.get_num_threads(), torch._C._get_mkldnn_enabled(), _TINY / 2 == 0
+        if self.operator.multiplies:
+            numbers.append(_number_for(_precisions(self.views[0].tensor.is_cpu)))
         numbers += [memory.skew_of(view) if view.seal.lent else 0 for view in self.views]
         if random_state is not None:
             numbers.append(xxhash.xxh3_64_intdigest(host_bytes(random_state)))
@@ -239,19 +248,27 @@ def random_state(generator: torch.Generator, replacement: Tensor | None = None) 
 
 def kernel_switches() -> list[object]:
     """What changes an operator's bits, and yet is none of its arguments."""
-    matmul, cudnn, mkldnn = torch.backends.cuda.matmul, torch.backends.cudnn, torch.backends.mkldnn
-    precisions: list[Any] = [matmul, cudnn.conv, mkldnn.matmul, mkldnn.conv]  # type: ignore[attr-defined]
     return [
-        *(each.fp32_precision for each in precisions),
-        matmul.allow_fp16_reduced_precision_reduction,
-        *(matmul.allow_bf16_reduced_precision_reduction, matmul.allow_fp16_accumulation),
-        *(cudnn.benchmark, cudnn.deterministic, torch._C._get_blas_preferred_backend()),
+        *(_precisions(on_cpu=True), _precisions(on_cpu=False)),
         torch._C._get_deterministic_fill_uninitialized_memory(),
-        *(cudnn.enabled, mkldnn.enabled, torch.are_deterministic_algorithms_enabled()),
-        *(torch.get_num_threads(), torch.get_default_dtype()),
-        kernels_replaced(),
-        sys.float_info.min / 2 == 0,  # denormals are flushed, as after loading -ffast-math code
+        *(torch._C._get_mkldnn_enabled(), torch.are_deterministic_algorithms_enabled()),
+        *(torch.get_num_threads(), torch.get_default_dtype(), kernels_replaced()),
+        _TINY / 2 == 0,  # denormals are flushed, as after loading -ffast-math code
     ]
+
+
+def _precisions(on_cpu: bool) -> tuple[object, ...]:
+    precision = torch._C._get_fp32_precision_getter
+    if on_cpu:
+        return precision("mkldnn", "matmul"), precision("mkldnn", "conv")
+    matmul, cudnn = torch.backends.cuda.matmul, torch.backends.cudnn
+    return (
+        *(precision("cuda", "matmul"), precision("cuda", "conv"), matmul.allow_fp16_accumulation),
+        matmul.allow_fp16_reduced_precision_reduction,
+        matmul.allow_bf16_reduced_precision_reduction,
+        *(cudnn.enabled, cudnn.benchmark, cudnn.deterministic),
+        str(torch._C._get_blas_preferred_backend()),
+    )
 
 
 def kernels_replaced() -> bool:

@@ -30,7 +30,7 @@ SMALL_PRODUCT = 1 << 21
 #: No more evidence is kept for one half of a step, once it has this much.
 MAX_EVIDENCE_BYTES = 4 << 30
 
-_UNSEEN = "kernels that are not registered with torch.library"
+_UNSEEN = "NumPy, or kernels that are not registered with torch.library"
 _FAKE = torch._C._TorchDispatchModeKey.FAKE
 _PLAIN_DISPATCH = Tensor.__torch_dispatch__
 
@@ -43,8 +43,8 @@ class Plan:
     draws: random.Random = field(default_factory=random.Random)
     #: Wait for the device after each call, so that an alarm's inputs are still there.
     waits: bool = False
-    #: Kernels that need no shadow, since replicas vote on their results.
-    voted: Collection[str] = ()
+    #: Set while calls are made that replicas vote on: the kernels that therefore need no shadow.
+    voted: Collection[str] | None = None
     #: The share of calls to keep for a sampled replay, and the room for them.
     sample_share: float = 0.0
     sample_bytes: float = 0.0
@@ -193,6 +193,7 @@ class Checker(TorchDispatchMode):
         with unwatched():
             for view in sealed:
                 self.memory.open(view)
+                view.seal.lent |= not operator.own
         result = operator.run(*call.args, **call.kwargs)
         with unwatched():
             for view in sealed:
@@ -223,7 +224,7 @@ class Checker(TorchDispatchMode):
     ) -> tuple[Any, Execution]:
         operator, log, level, plan = call.operator, self.log, self.level, self.plan
         share = level.attention if operator.attention else level.others
-        voted = operator.name in plan.voted
+        voted = plan.voted is not None and operator.name in plan.voted
         shadowed = (share >= 1 or plan.draws.random() < share) and not voted
         # A shadow also shows whether another thread drew random numbers in the meantime.
         shadowed = (shadowed or operator.takes_generator) and operator is not HOLD
@@ -273,10 +274,12 @@ class Checker(TorchDispatchMode):
             else:
                 log.pending.append(entry)
             execution.close()
+        if plan.voted is not None:
+            log.voted.append(entry)
         if self.guarded is None:
             values = sum(map(Tensor.numel, outputs))
             log.coverage.count(values, arithmetic or values, bool(product or shadowed or voted))
-            if execution.unseen_values:
+            if execution.unseen_values and operator is not HOLD:
                 log.coverage.count_out_of_reach(_UNSEEN, execution.unseen_values)
         return result, execution
 
@@ -326,6 +329,9 @@ class Checker(TorchDispatchMode):
                 return
             else:
                 return
+        exhibit.written = [execution.call.views[place].seal for place in execution.changing]
+        if exhibit.damaged is not None:
+            exhibit.damaged = execution.damaged
         kept = [each.evidence for each in (*log.alarms, *log.requested) if each.evidence]
         room = len(kept) < MAX_ALARMS and sum(each.size_bytes for each in kept) < MAX_EVIDENCE_BYTES
         if room and not exhibit.lent:

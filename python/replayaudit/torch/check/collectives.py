@@ -63,6 +63,7 @@ _OPERATORS: dict[str, tuple[str, int | None, Any]] = {
     for name in names.split()
 }
 _SUM, _AVERAGE = 0, 1
+MAX_REPEATED_BYTES = 1 << 20
 
 
 class Collective:
@@ -152,8 +153,14 @@ class Exchanges:
 
         call = Collective(func, args, kwargs)
         self._leaving(call)
-        if self._sums_twice and call.pattern in ("reduce", "scatter"):
-            self._sum_copies(func, args, kwargs)
+        if call.pattern in ("reduce", "scatter") and (self._sums_twice or self.sums):
+            # No bound holds for a maximum, say. Those are small, and can be done twice.
+            small = sum(each.nbytes for each in call.sent) <= MAX_REPEATED_BYTES
+            if self._sums_twice or (small and not call.scale):
+                self._sum_copies(func, args, kwargs)
+            elif not call.scale:
+                values = sum(map(Tensor.numel, call.sent))
+                checker.log.coverage.count(values, values, checked=False)
         self._take_off(call, [*call.sent, *call.received])
         result = func(*args, **kwargs)
         if call.fills_result:
@@ -209,6 +216,8 @@ class Exchanges:
         totals = Counter[str]()
         for each, (group, weight) in zip(self._fingerprints, self._weights, strict=True):
             totals[group] += draw(int(each)) * weight
+        for place, first in self._trial_sums.items():
+            totals[self._done[place].group] += self._done[place].got != first
         return totals
 
     def record(self) -> dict[str, list[list[int]]]:
@@ -324,10 +333,6 @@ class Exchanges:
             elif work := _work_in(result):
                 work.wait()
         self._trial_sums[len(self._done)] = [fingerprint(each) for each in received]
-
-    def sums_differed(self) -> bool:
-        """Whether a sum that was run twice gave two results."""
-        return any(self._done[place].got != first for place, first in self._trial_sums.items())
 
 
 def _fills(call: Collective, view: View) -> bool:

@@ -19,6 +19,7 @@ from torch.utils._python_dispatch import _get_current_dispatch_mode_stack
 from replayaudit.digest import digest
 from replayaudit.torch.check.calls import UPDATE, Operator
 from replayaudit.torch.check.fingerprint import bytes_of, unwatched
+from replayaudit.torch.preflight import SetupError
 
 #: The kernels that this process has loaded, by name.
 _kernels: dict[str, Operator] = {}
@@ -56,6 +57,13 @@ def _wrapping_kernels(run_graph: Any) -> Any:
 
 def _wrap(graph: Any) -> None:
     """Finds each `name = async_compile.method(...)` in a graph's source."""
+    if (
+        getattr(graph, "compiled_fn_runner", None) is None
+        or "CppWrapperCodeCache" in graph.source_code
+    ):
+        raise SetupError("the audit cannot see inside a graph that is compiled with cpp_wrapper")
+    if graph.cudagraph_info:
+        raise SetupError("the audit cannot see inside CUDA graphs; use another compile mode")
     names = graph.compiled_fn_runner.call.__globals__
     if names.setdefault("audited_graph", graph) is not graph:
         return  # Graphs with the same source share one module.
@@ -64,9 +72,10 @@ def _wrap(graph: Any) -> None:
             case ast.Assign(
                 [ast.Name(name)], ast.Call(ast.Attribute(ast.Name("async_compile"), method), args)
             ):
-                if method == "cpp_pybinding":
-                    source = [method, *map(ast.literal_eval, args)]
-                    names[name] = functools.partial(_run, _register(source, names[name]))
+                if method != "cpp_pybinding":
+                    raise SetupError(f"the audit cannot check compiled kernels of type {method}")
+                source = [method, *map(ast.literal_eval, args)]
+                names[name] = functools.partial(_run, _register(source, names[name]))
     for name in [name for name in names if name.startswith("empty_strided")]:
         names[name] = _zeroing(names[name])
 

@@ -17,7 +17,14 @@ from replayaudit.digest import draw
 from replayaudit.torch.check import calls, memory
 from replayaudit.torch.check.calls import READ, Call
 from replayaudit.torch.check.evidence import Evidence
-from replayaudit.torch.check.fingerprint import Fingerprint, resolve, tensors_in, unpack, unwatched
+from replayaudit.torch.check.fingerprint import (
+    Fingerprint,
+    bytes_of,
+    resolve,
+    tensors_in,
+    unpack,
+    unwatched,
+)
 from replayaudit.torch.check.log import Entry
 from replayaudit.torch.check.memory import Memory, View
 
@@ -35,6 +42,8 @@ class Execution:
     #: Its shadow's tensor arguments, and its outputs.
     _shadow_inputs: list[Tensor] | None = None
     twins: list[Tensor] = []  # noqa: RUF012
+    #: The bytes of each input whose seal was found broken, by its place.
+    damaged: dict[int, Tensor] = {}  # noqa: RUF012
     #: The random state after it, if it may draw.
     _state_after: Tensor | None = None
 
@@ -47,6 +56,8 @@ class Execution:
         self.unseen_values = 0
         for place, view in enumerate(call.views):
             had_seal, seal = seals.open(view), view.seal
+            if not had_seal and seal.lent and place in read and view.tensor.is_floating_point():
+                self.unseen_values += view.tensor.numel() * (not view.storage.resizable())
             if seal.taken_in is None:
                 seal.taken_in = call.roles[place] != calls.OVERWRITE and not seal.blank
             if seal.blank and seal.lent and place in read and view.tensor.is_floating_point():
@@ -114,6 +125,7 @@ class Execution:
             for view in self.made:
                 seals.keep_spare(view, self.twins[0] if alike and view.whole else None)
         for view in (*self.made, *self.call.views):
+            view.seal.lent |= not self.call.operator.own  # It may have kept a pointer.
             seals.close(view)
 
     def replace_outputs(self, values: bytes) -> None:
@@ -186,7 +198,12 @@ class Execution:
     def _scan(self, view: View) -> tuple[Fingerprint, Fingerprint]:
         """Scans each input once, however often it is passed."""
         key = id(view.storage), view.first, view.last
-        return self._scans.get(key) or self._scans.setdefault(key, self._seals.scan(view))
+        if key not in self._scans:
+            sealed, found = self._scans[key] = self._seals.scan(view)
+            if type(found) is int and sealed != found:  # on a CPU, where it is known at once
+                damaged = bytes_of(view.storage, view.first, view.last).clone()
+                self.damaged = self.damaged | {self.call.views.index(view): damaged}
+        return self._scans[key]
 
     def _copies(self, views: list[View]) -> list[Tensor]:
         """The call's tensors, with copies in place of those that it changes."""

@@ -8,9 +8,11 @@ disputes are about two results for one work.
 
 import statistics
 from array import array
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
+
+from torch import Tensor
 
 from replayaudit.torch.check.calls import Operator
 from replayaudit.torch.check.evidence import Evidence
@@ -72,9 +74,13 @@ class Exhibit:
     reason: str = ""
     #: Another result that this chip got for the same work.
     other_result: int | None = None
-    #: Its checksum failed, or a seal broke that no software could have broken.
-    self_evident: bool = False
+    #: Training went on with that one too.
+    used_both: bool = False
     checksum_failed: bool = False
+    #: If a seal was broken: the bytes that were found, by the input's place. They may be missing.
+    damaged: dict[int, Tensor] | None = None
+    #: The seals of the arguments that it writes in place.
+    written: Sequence[Any] = ()
     #: The input that changed was in memory that the script can write to.
     lent: bool = False
     #: The input that changed came from before this run, so running it again will not mend it.
@@ -92,6 +98,7 @@ class Log:
         self.requested: list[Exhibit] = []
         #: Calls whose fingerprints are still on the device.
         self.pending: list[Entry] = []
+        self.voted: list[Entry] = []
         self.coverage = Coverage()
         self.tolerances: list[Any] = []
         self.input_bytes = 0
@@ -100,9 +107,9 @@ class Log:
     def add_if_sound(self, entry: Entry) -> bool:
         if not entry.sound:
             return False
-        work = entry.work
-        self.results[work], self.operators[work] = entry.result(), entry.operator
-        return True
+        work, result = entry.work, entry.result()
+        self.operators[work] = entry.operator
+        return self.results.setdefault(work, result) == result
 
     def add(self, entry: Entry) -> Exhibit | None:
         """Takes a call whose fingerprints are resolved. Returns the alarm that it raises."""
@@ -110,21 +117,27 @@ class Log:
             return None
         work, result = entry.work, entry.result()
         alarm = Exhibit(entry.operator, work, result)
+        if entry.sound:  # as when activation checkpointing makes a call again
+            alarm.reason = "it gave another result than earlier in the step"
+            alarm.other_result, alarm.used_both = self.results[work], True
+            self.raise_alarm(alarm)
+            return alarm
         if broken := entry.broken_seals():
             # A custom operator may write an input without saying so.
             alarm.lent = any(seal.lent for seal in broken) or not entry.operator.own
             alarm.lasting = any(seal.taken_in for seal in broken)
             alarm.reason = "an input changed while it was in memory"
-            alarm.self_evident = not alarm.lent
+            alarm.damaged = {}
         elif any(entry.failed):
             alarm.reason = "its checksum failed"
-            alarm.self_evident = alarm.checksum_failed = True
+            alarm.checksum_failed = True
         else:
             alarm.reason = "it gave another result when it was run again"
         if not broken and entry.shadow not in (None, entry.outputs):
             alarm.other_result = entry.result(entry.shadow)
         if not alarm.lent:  # or it may have been other work, on inputs that the script gave it
-            self.results[work], self.operators[work] = result, entry.operator
+            self.results.setdefault(work, result)
+            self.operators[work] = entry.operator
         self.raise_alarm(alarm)
         return alarm
 
@@ -153,8 +166,9 @@ class Log:
     def kernels(self) -> set[str]:
         return {operator.name for operator in set(self.operators.values())}
 
-    def digest(self) -> int:
-        return hash(tuple(self.results.items()))
+    def ballot(self) -> int:
+        """A digest of the calls that replicas vote on."""
+        return hash(tuple((entry.work, entry.result()) for entry in self.voted))
 
 
 def pack_results(results: Mapping[int, int]) -> bytes:

@@ -17,6 +17,7 @@ import mmap
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor
 
@@ -225,6 +226,23 @@ def restore_spares(tensors: Sequence[Tensor]) -> None:
             if seal and seal.spare is not None:
                 storage.copy_(seal.spare)
                 fingerprint.scan(storage, 0, seal.size_bytes, seal.table)
+
+
+def only_bits_flipped(right: View, found: Tensor) -> bool:
+    """Whether no element of a view's blocks differs from the `found` bytes in more than one bit."""
+    with unwatched():
+        changes = bytes_of(right.storage, right.first, right.last).cpu().numpy() ^ found.numpy()
+    counts = np.bitwise_count(changes).reshape(-1, right.tensor.element_size()).sum(1)
+    return bool(counts.max(initial=0) <= 1)
+
+
+def forget_if_lent(tensors: Iterable[Tensor]) -> None:
+    """For tensors that a script may well write by its own means between steps."""
+    for tensor in tensors:
+        seal = _seal_of(tensor)
+        if seal and (seal.lent or (seal.armed and not _is_copy_on_write(tensor))):
+            unseal(tensor.untyped_storage())
+            seal.lent = True
 
 
 def stretches(views: Sequence[View]) -> list[tuple[int, int, list[int]]]:

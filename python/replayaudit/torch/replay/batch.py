@@ -17,7 +17,13 @@ import torch
 from torch import Tensor, nn
 
 from replayaudit.digest import draw
-from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local, unwatched
+from replayaudit.torch.check.fingerprint import (
+    Fingerprint,
+    fingerprint,
+    is_wrapper,
+    local,
+    unwatched,
+)
 
 _PLAIN = (
     *(NoneType, EllipsisType, int, float, complex, str, bytes, range, slice, Enum, PurePath),
@@ -40,6 +46,10 @@ class Batch:
         arrays = (array for array, _ in self._kept)
         prints = [fingerprint(a) if isinstance(a, Tensor) else draw(a.tobytes()) for a in arrays]
         return [draw(repr(self._outline)), *prints]
+
+    def tensors(self) -> list[Tensor]:
+        plain = (local(array) for array, _ in self._kept if isinstance(array, Tensor))
+        return [each for each in plain if not is_wrapper(type(each))]
 
     def now(self) -> "Batch":
         """With the values that the last run left in its arrays."""

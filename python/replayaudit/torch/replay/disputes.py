@@ -4,8 +4,8 @@ Witnesses decide which result is right. Whether a wrong one may be held against 
 by one rule, `_is_answerable`, which asks nothing of the script:
 
     A chip answers for a call of PyTorch's own code, on inputs that only calls have written, if it
-    contradicts itself: it gets two results for that call, fails the call's checksum, loses a value
-    that it had sealed, or has matched other hosts with that kernel before.
+    contradicts itself: it gets two results for that call, fails the call's checksum, has bits
+    flipped in an input that it had sealed, or has matched other hosts with that kernel before.
 
 Anything else that differs stops the job just the same, but the case is unresolved and the chip only
 a suspect. A chip that was fed a wrong value is never accused, since its own calls are all right.
@@ -19,14 +19,15 @@ from replayaudit.court import WITNESSES, announce_replay, cases_of
 from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
 from replayaudit.inquest import MAX_SUSPECTS, Finding, Inquest
 from replayaudit.ruling import Ruling, rule
-from replayaudit.torch.check.calls import HOLD, kernels_replaced
+from replayaudit.torch.check.calls import kernels_replaced
 from replayaudit.torch.check.collectives import Exchanges
 from replayaudit.torch.check.fingerprint import packed
 from replayaudit.torch.check.log import Exhibit, Log, pack_results, unpack_results
+from replayaudit.torch.check.memory import only_bits_flipped
 from replayaudit.torch.replay.witness import ABSTAINS, CallCourt, Witness
 
 LENT = (
-    "a tensor changed between two operators, in memory that the script had a pointer to. Register "
+    "a tensor changed between two operators, in a way that the script may have caused. Register "
     "custom kernels with torch.library and declare what they write, and do not write to tensors "
     "through NumPy, pointers or other threads. If the job does none of these, suspect this chip"
 )
@@ -71,8 +72,9 @@ class CallInquest(Inquest):
                 if again and again.entry.sound and again.entry.result() == alarm.result:
                     alarm.other_result = ~alarm.result
             if alarm.other_result is not None:
-                claims.append(self._witness.claim(claims[-1].work, alarm.other_result, replay=True))
-                announce_replay(self._crew, claims[-1].work, [self._crew.chip])
+                work, replay = claims[-1].work, not alarm.used_both
+                claims.append(self._witness.claim(work, alarm.other_result, replay))
+                announce_replay(self._crew, work, [self._crew.chip] * replay)
         self.hear(claims)
 
     def into_samples(self, samples: Sequence[Exhibit], replay: Claim | None) -> None:
@@ -123,11 +125,12 @@ class CallInquest(Inquest):
         def answerable(claim: Claim) -> str:
             number = _number(claim.work)
             operator = operators[number]
-            known = operator is HOLD or operator.name in self._witness.proven
+            known = operator.name in self._witness.proven
             usual = operator.own and not (kernels_replaced() or self._witness.switches_changed)
             usual &= operator.takes_generator or not operator.may_draw
-            evident = number in alarms and alarms[number].self_evident
-            return "" if usual and (known or evident) else NOT_ANSWERABLE.format(operator.name)
+            if number in alarms and _may_be_software(alarms[number]):
+                return LENT
+            return "" if usual and known else NOT_ANSWERABLE.format(operator.name)
 
         for case in cases_of([*accused, *self._court.collect(votes, room=WITNESSES)]):
             ruling = rule(case.claims, crew.named)
@@ -171,8 +174,9 @@ class CallInquest(Inquest):
 
     def hear(self, mine: Sequence[Claim]) -> None:
         for claim in mine:
-            if not claim.replay:
-                self._witness.keep(claim, self._exhibits[claim.work.inputs])
+            exhibit = self._exhibits.get(claim.work.inputs)
+            if exhibit and not (claim.replay or exhibit.used_both or _may_be_software(exhibit)):
+                self._witness.keep(claim, exhibit)
         for case, ruling in self.replayed(mine):
             if self._all_answer(case, ruling, self._is_answerable):
                 self.heard.append((case, ruling))
@@ -237,8 +241,10 @@ class CallInquest(Inquest):
         """Says why this chip's outvoted claim may be no fault of the chip, or gives ""."""
         witness, exhibit = self._witness, self._exhibits.get(claim.work.inputs)
         evidence = witness.fetch(claim.work)
+        if exhibit and _may_be_software(exhibit):
+            return LENT
         if evidence.fact("own"):
-            if exhibit and (exhibit.self_evident or exhibit.other_result is not None):
+            if exhibit and (exhibit.damaged or exhibit.checksum_failed or exhibit.other_result):
                 return ""
             if again := witness.replay(claim.work, "replay" if claim.replay else "train"):
                 other = witness.claim(claim.work, again.entry.result()).fingerprint
@@ -264,6 +270,22 @@ class CallInquest(Inquest):
         everyones = Hearing.FromString(self._crew.board.meet(mine.SerializeToString(), _first))
         self.note = self.note or everyones.note
         return list(everyones.suspects)
+
+
+def _may_be_software(exhibit: Exhibit) -> bool:
+    """Whether the script may have written a call's memory, though we saw it take no pointer.
+
+    It may have taken one before the audit began, or on another thread while the call ran. But what
+    software writes are other numbers, and not the same ones with single bits flipped.
+    """
+    if exhibit.lent or any(seal.lent for seal in exhibit.written):
+        return True
+    if exhibit.damaged is None:
+        return False
+    if not (exhibit.damaged and exhibit.evidence):
+        return True
+    views = exhibit.evidence.rebuild()[0].views
+    return not all(only_bits_flipped(views[place], raw) for place, raw in exhibit.damaged.items())
 
 
 def _number(work: Work) -> int:

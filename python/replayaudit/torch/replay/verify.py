@@ -148,7 +148,7 @@ class Verifier(Stepper):
     ) -> None:
         """For what no call shows. It counts only if the verifiers' own step was beyond doubt."""
         own_doubts = any(set(half.reasons) - {"strays"} for half in halves)
-        if inquest.anyone(own_doubts or any(half.exchanges.sums_differed() for half in halves)):
+        if inquest.anyone(own_doubts):
             return
         gave_other, got_other = set(), set()
         for index, (half, original) in enumerate(zip(halves, entry.exchanges, strict=True)):
