@@ -1,5 +1,6 @@
 """Products keep the job's bits, pass when they are right, and fail when one bit is not."""
 
+import itertools
 import math
 import random
 
@@ -257,3 +258,18 @@ def test_integer_products_are_checked_exactly(layout):
     assert not product.check()[0]
     flip(product.result, (0, 0), 0)
     assert product.check()[0]
+
+
+@pytest.mark.parametrize("isa", native._WORK)
+@pytest.mark.parametrize("dtype", [torch.int8, torch.int32])
+def test_projections_are_exact_at_every_edge(dtype, isa, monkeypatch):
+    monkeypatch.setattr(native, "_PROJECT", native._WORK[isa][-1])
+    for rows, inner in itertools.product([0, 1, 3, 65, 4200], [0, 1, 7, 33, 64, 200]):
+        part = torch.randint(-(1 << 31), 1 << 31, (rows + 2, inner + 3)).to(dtype)[2:, 3:]
+        for each in part, part.T:
+            key = torch.randint(-(1 << 63), (1 << 63) - 1, each.shape[1:])
+            assert torch.equal(native.project(each, key), (each * key).sum(1))
+    for inner in 1 << 16, 70_000:  # The largest sums of bytes, and longer ones.
+        lowest, key = torch.full((3, inner), -128, dtype=dtype), torch.full((inner,), -1)
+        for each in lowest, lowest.T.contiguous().T:
+            assert native.project(each, key).tolist() == [128 * inner] * 3

@@ -8,6 +8,9 @@
 #include <math.h>
 #include <stdint.h>
 #include <string.h>
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
 
 #define ROWS 8      // of A, and
 #define PANEL 32    // checksums, whose sums stay in registers
@@ -262,11 +265,94 @@ INLINE void project_band(Job *job, int64_t z, int64_t top) {
     memcpy(job->result.values + 8 * top, to, 8 * height);
 }
 
+#ifdef __x86_64__
+// The same sums, at nearly the speed of memory. VNNI multiplies int8 values by one byte of the key at
+// a time, so `bias` has a row for each of the key's 8 bytes, padded with zeros to whole vectors.
+#define VNNI __attribute__((target("avx512f,avx512dq,avx512bw,avx512vl,avx512vnni")))
+#define LONGEST_SUM 65536  // this many products of two bytes fit in 32 bits
+#define SLAB 32            // columns that are interleaved at a time
+
+VNNI INLINE __m512i load_up_to(const char *from, int64_t bytes) {
+    __builtin_prefetch(from + 512);
+    return bytes >= 64 ? _mm512_loadu_si512(from) : _mm512_maskz_loadu_epi8(bytes > 0 ? ~0ull >> (64 - bytes) : 0, from);
+}
+
+VNNI INLINE void project_int8_rows(Job *job, int64_t top, int64_t height, uint64_t *to) {
+    for (int64_t i = 0; i < height; i += 2) {
+        int64_t rows[2] = {i, least(i + 1, height - 1)};
+        __m512i sums[2][8] = {0};
+        for (int64_t k = 0; k < job->k; k += 64) UNROLL FOR(r, 2) {
+            __m512i values = load_up_to(at(job->a, 0, top + rows[r], 0) + k, job->k - k);
+            UNROLL FOR(byte, 8) sums[r][byte] = _mm512_dpbusd_epi32(sums[r][byte], _mm512_loadu_si512(at(job->bias, 0, byte, 0) + k), values);
+        }
+        UNROLL FOR(r, 2) {
+            to[rows[r]] = 0;
+            UNROLL FOR(byte, 8) to[rows[r]] += (uint64_t)_mm512_reduce_add_epi32(sums[r][byte]) << 8 * byte;
+        }
+    }
+}
+
+VNNI INLINE void project_int8_columns(Job *job, int64_t top, int64_t height, uint64_t *to) {
+    __m512i sums[pieces(height, 64)][4][8], fours[SLAB / 4][4];
+    memset(sums, 0, sizeof sums);
+    for (int64_t k = 0; k < job->k; k += SLAB) for (int64_t i = 0; i < height; i += 64) {
+        UNROLL FOR(f, SLAB / 4) {  // Each 32-bit lane gets four neighbours of one row.
+            __m512i x[4];
+            UNROLL FOR(j, 4) x[j] = load_up_to(at(job->a, 0, top + i, least(k + 4 * f + j, job->k - 1)), height - i);
+            __m512i low[] = {_mm512_unpacklo_epi8(x[0], x[1]), _mm512_unpackhi_epi8(x[0], x[1])};
+            __m512i high[] = {_mm512_unpacklo_epi8(x[2], x[3]), _mm512_unpackhi_epi8(x[2], x[3])};
+            UNROLL FOR(j, 2) fours[f][2 * j] = _mm512_unpacklo_epi16(low[j], high[j]), fours[f][2 * j + 1] = _mm512_unpackhi_epi16(low[j], high[j]);
+        }
+        FOR(byte, 8) {
+            __m512i sum[4];
+            UNROLL FOR(q, 4) sum[q] = sums[i / 64][q][byte];
+            UNROLL FOR(f, SLAB / 4) UNROLL FOR(q, 4)
+                sum[q] = _mm512_dpbusd_epi32(sum[q], _mm512_set1_epi32(*(int32_t *)(at(job->bias, 0, byte, 0) + k + 4 * f)), fours[f][q]);
+            UNROLL FOR(q, 4) sums[i / 64][q][byte] = sum[q];
+        }
+    }
+    FOR(i, height) {  // Unpacking works within groups of 16 bytes, which shuffles the rows.
+        to[i] = 0;
+        FOR(byte, 8) to[i] += (uint64_t)((int32_t *)&sums[i / 64][i / 4 % 4][byte])[i / 16 % 4 * 4 + i % 4] << 8 * byte;
+    }
+}
+
+// A 64-bit multiplication is slow, so the key is taken as a signed lower half and an upper one.
+VNNI INLINE void project_int32_rows(Job *job, int64_t top, int64_t height, uint64_t *to) {
+    for (int64_t i = 0; i < height; i += 4) {
+        __m512i lower[4] = {0}, upper[4] = {0};
+        for (int64_t k = 0; k < job->k; k += 8) {
+            __mmask8 present = 0xff >> (8 - least(8, job->k - k));
+            __m512i key = _mm512_maskz_loadu_epi64(present, job->b.values + 8 * k);
+            __m512i key_upper = _mm512_srli_epi64(_mm512_add_epi64(key, _mm512_set1_epi64(1ll << 31)), 32);
+            UNROLL FOR(r, 4) {
+                const char *from = at(job->a, 0, top + least(i + r, height - 1), 0) + 4 * k;
+                __builtin_prefetch(from + 1024);
+                __m512i values = _mm512_cvtepi32_epi64(_mm256_maskz_loadu_epi32(present, from));
+                lower[r] = _mm512_add_epi64(lower[r], _mm512_mul_epi32(values, key));
+                upper[r] = _mm512_add_epi64(upper[r], _mm512_mul_epu32(values, key_upper));
+            }
+        }
+        UNROLL FOR(r, 4) to[least(i + r, height - 1)] = _mm512_reduce_add_epi64(_mm512_add_epi64(lower[r], _mm512_slli_epi64(upper[r], 32)));
+    }
+}
+
+VNNI static void project_band_avx512(Job *job, int64_t z, int64_t top) {
+    Matrix a = job->a;
+    int64_t height = least(job->width, job->m - top);
+    uint64_t *to = (uint64_t *)job->result.values + top;
+    if (a.kind == INT8 && job->k <= LONGEST_SUM && a.across == 1) project_int8_rows(job, top, height, to);
+    else if (a.kind == INT8 && job->k <= LONGEST_SUM && a.down == 1) project_int8_columns(job, top, height, to);
+    else if (a.kind == INT32 && a.across == 4) project_int32_rows(job, top, height, to);
+    else project_band(job, z, top);
+}
+#endif
+
 // Every thread runs one of these, and takes pieces of the job until none is left.
 #define EACH(rows, height)                                                \
     for (int64_t each = pieces(rows, height), piece, z, top;              \
          (piece = ADD(job->next, 1)) < job->batches * each && (z = piece / each, top = piece % each * (height), 1);)
-#define DEFINE(name, target, lanes, vectors)                                                                     \
+#define DEFINE(name, target, lanes, vectors, project)                                                            \
     target static void kernel_##name(const float *a, int64_t down, int64_t along, const float *b, int64_t depth, \
                                      float *sums, int64_t width) {                                               \
         typedef float Vector __attribute__((vector_size(4 * lanes), aligned(4)));                                \
@@ -281,12 +367,12 @@ INLINE void project_band(Job *job, int64_t z, int64_t top) {
     target void fold_##name(Job *job) { EACH(job->k, DEPTH) fold_b(job, z, top); }                               \
     target void check_##name(Job *job) { EACH(job->m, job->band) check_band(job, kernel_##name, z, top); }       \
     target void hash_##name(Job *job) { EACH(job->m, job->band) hash_band(job, z, top); }                        \
-    target void project_##name(Job *job) { EACH(job->m, job->width) project_band(job, z, top); }
+    target void project_##name(Job *job) { EACH(job->m, job->width) project(job, z, top); }
 
-DEFINE(portable, , 4, 1)
+DEFINE(portable, , 4, 1, project_band)
 #ifdef __x86_64__
-DEFINE(avx2, __attribute__((target("avx2,fma"))), 8, 1)
-DEFINE(avx512, __attribute__((target("avx512f,avx512dq,avx512bw,avx512vl"))), 16, 2)
+DEFINE(avx2, __attribute__((target("avx2,fma"))), 8, 1, project_band)
+DEFINE(avx512, __attribute__((target("avx512f,avx512dq,avx512bw,avx512vl"))), 16, 2, project_band_avx512)
 #endif
 
 // Runs `first` and then `second`, either of which may be null, on PyTorch's own OpenMP threads.

@@ -75,7 +75,9 @@ def project(matrix: Tensor, key: Tensor) -> Tensor:
     rows, inner = matrix.shape
     image = key.new_empty(rows)
     band = 64 if matrix.stride(1) == 1 else min(2048, 1 + rows // torch.get_num_threads())
-    _run(job((image, None, matrix, key), (rows, 1), inner, band), None, _PROJECT)
+    key_bytes = torch.constant_pad_nd(key.view(torch.uint8).view(-1, 8).T, (0, -inner % 64))
+    key_bytes = key_bytes.contiguous()
+    _run(job((image, None, matrix, key, key_bytes), (rows, 1), inner, band), None, _PROJECT)
     return image
 
 
