@@ -115,6 +115,15 @@ python-time: torch
 pytorch-overhead: torch
 	.venv/bin/python bench/screen/overhead.py $(ARGS)
 
+# What an int8 job that earns clean costs, and whether it learns; see docs/int8.md.
+# The first needs about 100 GB, and the second half an hour on 6 cores. Each takes ARGS=--help.
+.PHONY: int8-overhead int8-learning
+int8-overhead: torch
+	.venv/bin/python bench/screen/int8_overhead.py $(ARGS)
+
+int8-learning: torch
+	.venv/bin/python bench/screen/int8_learning.py $(ARGS)
+
 # The judge under seeded faults. A failure prints the command that replays it.
 SCHEDULES ?= 100000
 .PHONY: simulate fuzz-judge

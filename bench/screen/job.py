@@ -14,7 +14,7 @@ import torch
 import torch.distributed as dist
 
 from replayaudit.evidence_pb2 import Chip
-from replayaudit.torch import Audit
+from replayaudit.torch import Audit, int8
 from standin import llama, llama_float8
 
 MODELS, MODES = ["dense", "moe", "float8"], ["eager", "compiled"]
@@ -57,6 +57,8 @@ class Job:
         self.layers = whole.model.layers
         if model == "float8":
             llama_float8.convert(self.layers)
+        elif model == "int8":
+            int8.convert(whole)
         self.model = wrap(whole)
         self.optimizer = torch.optim.AdamW(self.model.parameters(), 0.25 / options.width)
 

@@ -47,15 +47,19 @@ def measure(options, parallel, mode):
     record(options, job=f"{parallel}, {mode}", **results)
 
 
-if __name__ == "__main__":
-    parser = arguments(__doc__, width=8192, rows=4, length=1024)
+def whole_step_arguments(about):
+    parser = arguments(about, width=8192, rows=4, length=1024)
     turns.add_arguments(parser)
     parser.add_argument("--parallel", nargs="+", default=["ddp", "fsdp"], choices=["ddp", "fsdp"])
     parser.add_argument("--threads", type=int, default=len(os.sched_getaffinity(0)) // turns.RANKS)
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--warm", type=int, default=1, help="whole steps that are not timed")
     parser.set_defaults(pin=True)
-    options = parser.parse_args()
+    return parser
+
+
+if __name__ == "__main__":
+    options = whole_step_arguments(__doc__).parse_args()
     for parallel, mode in product(options.parallel, options.modes):
         print(f"{parallel}, {mode}, width {options.width}, {options.threads} cores a rank")
         measure(options, parallel, mode)

@@ -9,13 +9,15 @@ import os
 import re
 import tempfile
 import time
+from collections import Counter
 from contextlib import ExitStack, contextmanager, nullcontext
 from pathlib import Path
 from typing import NamedTuple
 
 import torch
 import torch.distributed as dist
-from job import Job
+from job import MODELS, Job
+from parts import account
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
@@ -31,9 +33,11 @@ class Step(NamedTuple):
     peak_bytes: int
     replayed: bool  #: work was done for another chip
     parameters: int
+    parts: dict[str, float]  #: seconds, as a mean over the ranks
 
 
 def add_arguments(parser):
+    parser.add_argument("--model", default="dense", choices=[*MODELS, "int8"])
     parser.add_argument("--micro-batches", type=int, default=1)
     parser.add_argument("--fill", action="store_true", help="the audited job fills new memory")
 
@@ -41,28 +45,39 @@ def add_arguments(parser):
 @contextmanager
 def jobs(options, parallel, mode, sampled_steps=()):
     """Gives two functions, which each run one step: of the unaudited job, and of the audited."""
+    with (
+        job(options, parallel, mode, audited=False) as plain,
+        job(options, parallel, mode, audited=True, sampled_steps=sampled_steps) as audited,
+    ):
+        yield plain, audited
+
+
+@contextmanager
+def job(options, parallel, mode, audited, sampled_steps=()):
+    """Gives a function that runs one step. With `accounted` it also says where the time went."""
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
-        spawn, pipes = multiprocessing.get_context("spawn"), {False: [], True: []}
-        for audited in pipes:
-            for rank in range(RANKS):
-                mine, theirs = spawn.Pipe()
-                args = options, parallel, mode, sampled_steps, folder, audited, rank, theirs
-                process = spawn.Process(target=train, args=args)
-                process.start()
-                theirs.close()
-                stack.callback(process.join)
-                stack.callback(process.kill)
-                pipes[audited].append(mine)
-        for pipe in pipes[False] + pipes[True]:
+        spawn, pipes = multiprocessing.get_context("spawn"), []
+        for rank in range(RANKS):
+            mine, theirs = spawn.Pipe()
+            args = options, parallel, mode, sampled_steps, folder, audited, rank, theirs
+            process = spawn.Process(target=train, args=args)
+            process.start()
+            theirs.close()
+            stack.callback(process.join)
+            stack.callback(process.kill)
+            pipes.append(mine)
+        for pipe in pipes:
             pipe.recv()
 
-        def step(pipes):
+        def step(accounted=False):
             for pipe in pipes:
-                pipe.send("go")
-            return Step(*map(max, zip(*[pipe.recv() for pipe in pipes], strict=True)))
+                pipe.send(accounted)
+            *figures, accounts = zip(*[pipe.recv() for pipe in pipes], strict=True)
+            parts = {name: each / RANKS for name, each in sum(accounts, Counter()).items()}
+            return Step(*map(max, figures), parts)
 
-        yield (lambda: step(pipes[False])), (lambda: step(pipes[True]))
+        yield step
 
 
 def train(options, parallel, mode, sampled_steps, folder, audited, rank, pipe):
@@ -71,9 +86,9 @@ def train(options, parallel, mode, sampled_steps, folder, audited, rank, pipe):
         os.sched_setaffinity(0, cores[rank * options.threads :][: options.threads])
     torch.set_num_threads(options.threads)
     torch.utils.deterministic.fill_uninitialized_memory = audited and options.fill
-    store = dist.FileStore(f"{folder}/store-{audited}", RANKS)
+    store = dist.FileStore(f"{folder}/store", RANKS)
     dist.init_process_group("gloo", store=store, rank=rank, world_size=RANKS)
-    job = Job(options, wrap=DistributedDataParallel if parallel == "ddp" else shard)
+    job = Job(options, options.model, DistributedDataParallel if parallel == "ddp" else shard)
     if mode == "compiled":
         job.compile()
     steps, gradient, labels = iter(range(10**9)), job.gradient, set()
@@ -85,20 +100,22 @@ def train(options, parallel, mode, sampled_steps, folder, audited, rank, pipe):
     parameters = sum(weight.numel() for weight in job.model.parameters())
     done = next(steps)
     pipe.send("ready")
-    while pipe.recv():
+    while True:
+        accounted = pipe.recv()
         indices = range(rank * options.micro_batches, (rank + 1) * options.micro_batches)
         batches = [job.batch(done, index) for index in indices]
         if done == 0:  # The audit tries the first step several times, so that one is short.
             batches = [tokens[:1, :32].clone() for tokens in batches]
         labels.clear()
         Path("/proc/self/clear_refs").write_text("5")  # forgets the peak so far
-        start_s, start_cpu_s = time.perf_counter(), time.process_time()
-        gradient(*batches)
-        job.update()
-        done = next(steps)
-        spent = time.perf_counter() - start_s, time.process_time() - start_cpu_s
+        with account() if accounted else nullcontext(Counter()) as parts:
+            start_s, start_cpu_s = time.perf_counter(), time.process_time()
+            gradient(*batches)
+            job.update()
+            done = next(steps)
+            spent = time.perf_counter() - start_s, time.process_time() - start_cpu_s
         peak_kb = int(re.search(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[1])
-        pipe.send(Step(*spent, peak_kb << 10, "replay" in labels, parameters))
+        pipe.send(Step(*spent, peak_kb << 10, "replay" in labels, parameters, parts))
 
 
 def shard(model):

@@ -1,0 +1,59 @@
+"""Where a step's time goes by the clock, from looking at the training thread's stack."""
+
+import linecache
+import re
+import sys
+import threading
+import time
+import traceback
+from collections import Counter
+from contextlib import contextmanager
+
+EVERY_S = 0.005
+#: The first pattern that matches a stack names its part. A stack has a line for each frame, the
+#: innermost first, of the form "file:function:source".
+PARTS = {
+    "checking integer products": r":_inexact:",
+    "fingerprints": r"check/fingerprint\.py:fingerprint|check/memory\.py:(scan|written|fingerp)",
+    "copies of what a call changes": r"check/memory\.py:copies",
+    "zeroing new buffers": r"check/compiled\.py:zeros",
+    "shadow on the same chip": r"checker\.py:_shadow",
+    "messages, and waiting for them": r"replayaudit/(board|torch/group)\.py",
+    "peer: redoing calls": r"\A(.*_ops\.py.*\n)?.*checker\.py:_checked:(?s:.*)peer/mirror\.py",
+    "peer: the rest": r"peer/mirror\.py",
+    "sums in a fixed order": r"check/ordered\.py",
+    "the audit's other work": r"\A.*replayaudit/(?!torch/int8)(?!.*(operator\.run|func)\()",
+    "products": r"extern_kernels\.|int8\.py:_multiply",
+    "attention": r"aten\._scaled_dot_product",
+    "compiled kernels": r":call:\s*cpp_fused",
+    "update": r"job\.py:update",
+    "the job's other work, and its exchange": r"",
+}
+
+
+@contextmanager
+def account():
+    """Gives seconds by part, which are filled in when the block ends."""
+    watched, done = threading.get_ident(), threading.Event()
+    stacks, parts = Counter(), Counter()
+
+    def watch():
+        last_s = time.perf_counter()
+        while not done.wait(EVERY_S):
+            frames = traceback.walk_stack(sys._current_frames()[watched])
+            stack = tuple((frame.f_code, line) for frame, line in frames)
+            stacks[stack] -= last_s - (last_s := time.perf_counter())
+
+    watcher = threading.Thread(target=watch)
+    watcher.start()
+    yield parts
+    done.set()
+    watcher.join()
+    for stack, spent_s in stacks.items():
+        text = "".join(describe(code, line) for code, line in stack)
+        parts[next(name for name, pattern in PARTS.items() if re.search(pattern, text))] += spent_s
+
+
+def describe(code, line):
+    source = linecache.getline(code.co_filename, line or 0).strip()
+    return f"{code.co_filename}:{code.co_name}:{source}\n"
