@@ -12,6 +12,8 @@ import struct
 import sys
 import threading
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 
 from replayaudit.channel import Address, BadMessageError, Channel
 from replayaudit.digest import raw_bytes
@@ -21,8 +23,10 @@ FAN_OUT = 8
 MAX_CONNECTIONS = 64
 #: A reply that arrives damaged is asked for again, this many times in all.
 MAX_TRIES = 3
+#: Bulk is fetched over several connections at once, if each gets at least this much.
+MIN_STREAM_BYTES = 1 << 20
 
-_REQUEST = struct.Struct("<96sqq")  # key, first byte, end or -1
+_REQUEST = struct.Struct("<96sqq?")  # key, first byte, end or -1, whether to sign the reply
 _IP_BIND_ADDRESS_NO_PORT = 24
 
 Post = bytes | Array | Callable[[], bytes]
@@ -37,7 +41,7 @@ class Board:
         self._changed = threading.Condition()
         self._closed = False
         self._served: set[socket.socket] = set()
-        self._dialled: dict[int, tuple[socket.socket, Channel]] = {}
+        self._dialled: dict[tuple[int, int], tuple[socket.socket, Channel]] = {}
         self._meetings = 0
         self._listener = socket.create_server((listen_host, 0), backlog=1024)
         self.address: Address = self._listener.getsockname()[:2]
@@ -75,15 +79,40 @@ class Board:
     def fetch(self, rank: int, key: str, start: int = 0, stop: int = -1) -> bytes:
         """Waits until `rank` has posted `key`, and returns those bytes of it."""
         try:
-            request = _REQUEST.pack(key.encode(), start, stop)
+            request = _REQUEST.pack(key.encode(), start, stop, True)
             for _ in range(MAX_TRIES - 1):
                 try:
                     return self._ask(rank, request)
                 except BadMessageError:
-                    self._dialled.pop(rank)[0].close()
+                    self._hang_up(rank)
             return self._ask(rank, request)
         except OSError as error:
             raise PeerLostError(f"rank {rank} did not give {key}: {error}") from error
+
+    def fetch_unsigned(self, rank: int, key: str, into: Array, streams: int = 1) -> None:
+        """Like `fetch`, for gigabytes: the bytes go straight into a contiguous array.
+
+        They are not authenticated, which would cost more than moving them. The caller must have
+        its own check of them, and one that holds against a forger.
+        """
+        buffer = raw_bytes(into)
+        count = max(1, min(streams, MAX_CONNECTIONS, len(buffer) // MIN_STREAM_BYTES))
+        cuts = [len(buffer) * stream // count for stream in range(count + 1)]
+        try:
+            channels = [self._channel(rank, stream) for stream in range(count)]
+            for channel, (start, stop) in zip(channels, pairwise(cuts), strict=True):
+                channel.send(_REQUEST.pack(key.encode(), start, stop, False))
+            first, *parts = (buffer[start:stop] for start, stop in pairwise(cuts))
+            with ThreadPoolExecutor(count) as pool:
+                others = pool.map(Channel.receive_unsigned, channels[1:], parts)
+                channels[0].receive_unsigned(first)
+                list(others)
+        except OSError as error:
+            for stream in range(count):
+                self._hang_up(rank, stream)
+            if not isinstance(error, BadMessageError):
+                raise PeerLostError(f"rank {rank} did not give {key}: {error}") from error
+            buffer[:] = self.fetch(rank, key)
 
     def ask_children(self, key: str) -> list[bytes]:
         """Fetches `key` from all children at once. Any thread may call it."""
@@ -92,7 +121,7 @@ class Board:
                 channels = []
                 for peer, channel in map(self._connect, self._children):
                     stack.enter_context(peer)
-                    channel.send(_REQUEST.pack(key.encode(), 0, -1))
+                    channel.send(_REQUEST.pack(key.encode(), 0, -1, True))
                     channels.append(channel)
                 return [channel.receive() for channel in channels]
         except OSError as error:
@@ -128,13 +157,21 @@ class Board:
             each.close()
 
     def _ask(self, rank: int, request: bytes) -> bytes:
-        if rank not in self._dialled:
-            if len(self._dialled) >= MAX_CONNECTIONS:
-                self._dialled.pop(next(iter(self._dialled)))[0].close()
-            self._dialled[rank] = self._connect(rank)
-        _, channel = self._dialled[rank]
+        channel = self._channel(rank)
         channel.send(request)
         return channel.receive()
+
+    def _channel(self, rank: int, stream: int = 0) -> Channel:
+        """Connections stay open. The one that has been idle longest makes room for a new one."""
+        known = self._dialled.pop((rank, stream), None)
+        if len(self._dialled) >= MAX_CONNECTIONS:
+            self._hang_up(*next(iter(self._dialled)))
+        self._dialled[rank, stream] = _, channel = known or self._connect(rank)
+        return channel
+
+    def _hang_up(self, rank: int, stream: int = 0) -> None:
+        if known := self._dialled.pop((rank, stream), None):
+            known[0].close()
 
     def _connect(self, rank: int) -> tuple[socket.socket, Channel]:
         peer = dial(self._peers[rank], self._deadline_s)
@@ -157,10 +194,11 @@ class Board:
             peer.settimeout(self._deadline_s)  # a stranger may not hold a thread for good
             channel = Channel(peer, self._secret, self.address, dialled=False)
             while not self._closed:
-                key, start, stop = _REQUEST.unpack(channel.receive())
+                key, start, stop, signed = _REQUEST.unpack(channel.receive())
                 peer.settimeout(None)
                 value = self._await(key.rstrip(b"\0").decode(errors="replace"))
-                channel.send(value[start:] if stop < 0 else value[start:stop])
+                send = channel.send if signed else channel.send_unsigned
+                send(value[start:] if stop < 0 else value[start:stop])
         with self._changed:
             self._served.discard(peer)
 

@@ -55,6 +55,19 @@ class Channel:
         (size_bytes,) = _NUMBER.unpack(self._verified(length, length_tag))
         return self._verified(self._read(size_bytes), tag)
 
+    def send_unsigned(self, message: memoryview) -> None:
+        """Only the length is authenticated. It is for bulk that the receiver checks by itself."""
+        self.send(_NUMBER.pack(len(message)))
+        self._peer.sendall(message)
+
+    def receive_unsigned(self, into: memoryview) -> None:
+        if self.receive() != _NUMBER.pack(len(into)):
+            raise ConnectionError("the message has another size than its buffer")
+        while into:
+            if not (arrived_bytes := self._peer.recv_into(into)):
+                raise ConnectionResetError("the peer hung up")
+            into = into[arrived_bytes:]
+
     def _verified(self, data: bytes, tag: bytes) -> bytes:
         if not hmac.compare_digest(tag, _tag(self._receive_key, self._received, data)):
             raise BadMessageError("the message was damaged, or its sender lacks the run's secret")

@@ -4,6 +4,7 @@ import contextlib
 import socket
 import threading
 
+import numpy as np
 import pytest
 
 from replayaudit import PeerLostError, board
@@ -95,3 +96,28 @@ def test_a_stranger_gets_nothing(boards):
     with pytest.raises(PeerLostError):
         stranger.fetch(1, "key")
     stranger.close()
+
+
+def test_bulk_arrives_whole_over_several_streams(boards):
+    posted = np.arange(3 * board.MIN_STREAM_BYTES + 1, dtype=np.int32)
+    boards[1].post("bulk", posted)
+    for streams in 1, 5:
+        boards[0].fetch_unsigned(1, "bulk", found := np.zeros_like(posted), streams)
+        assert np.array_equal(found, posted)
+    with pytest.raises(PeerLostError, match="another size"):
+        boards[0].fetch_unsigned(1, "key", found, 5)
+    assert boards[0].fetch(1, "key") == VALUE
+
+
+def test_bulk_whose_header_is_damaged_is_fetched_again(boards, monkeypatch):
+    length, damaged = len(VALUE).to_bytes(8, "little"), []
+
+    def once(data):
+        if length in data and not damaged:
+            damaged.append(data := data.replace(length, bytes(8)))
+        return data
+
+    wiretap(monkeypatch, once)
+    boards[0].fetch_unsigned(1, "key", found := np.zeros(len(VALUE), np.uint8))
+    assert damaged
+    assert found.tobytes() == VALUE
