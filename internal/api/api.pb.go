@@ -585,7 +585,9 @@ type NewestCleanResponse struct {
 	// When it was graded.
 	Time *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=time,proto3" json:"time,omitempty"`
 	// For `screened`: the measured coverage and tolerance.
-	Screening     *pb.Screening `protobuf:"bytes,13,opt,name=screening,proto3" json:"screening,omitempty"`
+	Screening *pb.Screening `protobuf:"bytes,13,opt,name=screening,proto3" json:"screening,omitempty"`
+	// For `clean`, if a peer shadow earned it.
+	PeerShadow    *pb.PeerShadow `protobuf:"bytes,30,opt,name=peer_shadow,json=peerShadow,proto3" json:"peer_shadow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -711,6 +713,13 @@ func (x *NewestCleanResponse) GetScreening() *pb.Screening {
 	return nil
 }
 
+func (x *NewestCleanResponse) GetPeerShadow() *pb.PeerShadow {
+	if x != nil {
+		return x.PeerShadow
+	}
+	return nil
+}
+
 type CheckpointStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -727,8 +736,9 @@ type CheckpointStatus struct {
 	// When it was graded, by the clock of the node that wrote that. Not set in a Watch.
 	Time *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=time,proto3" json:"time,omitempty"`
 	// Where its attempt began. Absent if that was at step 0.
-	ResumedFrom *pb.Point     `protobuf:"bytes,11,opt,name=resumed_from,json=resumedFrom,proto3" json:"resumed_from,omitempty"`
-	Screening   *pb.Screening `protobuf:"bytes,12,opt,name=screening,proto3" json:"screening,omitempty"`
+	ResumedFrom *pb.Point      `protobuf:"bytes,11,opt,name=resumed_from,json=resumedFrom,proto3" json:"resumed_from,omitempty"`
+	Screening   *pb.Screening  `protobuf:"bytes,12,opt,name=screening,proto3" json:"screening,omitempty"`
+	PeerShadow  *pb.PeerShadow `protobuf:"bytes,30,opt,name=peer_shadow,json=peerShadow,proto3" json:"peer_shadow,omitempty"`
 	// Evidence against it came after its certificate, so it is no longer offered. `problem` says what.
 	Disputed      bool `protobuf:"varint,13,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -845,6 +855,13 @@ func (x *CheckpointStatus) GetResumedFrom() *pb.Point {
 func (x *CheckpointStatus) GetScreening() *pb.Screening {
 	if x != nil {
 		return x.Screening
+	}
+	return nil
+}
+
+func (x *CheckpointStatus) GetPeerShadow() *pb.PeerShadow {
+	if x != nil {
+		return x.PeerShadow
 	}
 	return nil
 }
@@ -3147,7 +3164,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x06accept\x18\x02 \x01(\x0e2\x12.replayaudit.GradeR\x06accept\x12\x1d\n" +
 	"\n" +
 	"with_files\x18\x03 \x01(\bR\twithFiles\x126\n" +
-	"\bunusable\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\bunusable\"\xcc\x03\n" +
+	"\bunusable\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\bunusable\"\x86\x04\n" +
 	"\x13NewestCleanResponse\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -3163,7 +3180,9 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	" \x03(\v2!.replayaudit.api.CheckpointStatusR\x04lost\x12'\n" +
 	"\x05files\x18\v \x03(\v2\x11.replayaudit.FileR\x05files\x12.\n" +
 	"\x04time\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x124\n" +
-	"\tscreening\x18\r \x01(\v2\x16.replayaudit.ScreeningR\tscreening\"\xbe\x03\n" +
+	"\tscreening\x18\r \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x128\n" +
+	"\vpeer_shadow\x18\x1e \x01(\v2\x17.replayaudit.PeerShadowR\n" +
+	"peerShadow\"\xf8\x03\n" +
 	"\x10CheckpointStatus\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -3178,7 +3197,9 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x04time\x18\n" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x125\n" +
 	"\fresumed_from\x18\v \x01(\v2\x12.replayaudit.PointR\vresumedFrom\x124\n" +
-	"\tscreening\x18\f \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x12\x1a\n" +
+	"\tscreening\x18\f \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x128\n" +
+	"\vpeer_shadow\x18\x1e \x01(\v2\x17.replayaudit.PeerShadowR\n" +
+	"peerShadow\x12\x1a\n" +
 	"\bdisputed\x18\r \x01(\bR\bdisputed\"_\n" +
 	"\x0fVerdictsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
@@ -3435,11 +3456,12 @@ var file_replayaudit_api_proto_goTypes = []any{
 	(*pb.File)(nil),               // 44: replayaudit.File
 	(*timestamppb.Timestamp)(nil), // 45: google.protobuf.Timestamp
 	(*pb.Screening)(nil),          // 46: replayaudit.Screening
-	(*pb.Point)(nil),              // 47: replayaudit.Point
-	(*pb.Work)(nil),               // 48: replayaudit.Work
-	(pb.Claim_Checks)(0),          // 49: replayaudit.Claim.Checks
-	(*pb.Activity)(nil),           // 50: replayaudit.Activity
-	(*pb.Chip)(nil),               // 51: replayaudit.Chip
+	(*pb.PeerShadow)(nil),         // 47: replayaudit.PeerShadow
+	(*pb.Point)(nil),              // 48: replayaudit.Point
+	(*pb.Work)(nil),               // 49: replayaudit.Work
+	(pb.Claim_Checks)(0),          // 50: replayaudit.Claim.Checks
+	(*pb.Activity)(nil),           // 51: replayaudit.Activity
+	(*pb.Chip)(nil),               // 52: replayaudit.Chip
 }
 var file_replayaudit_api_proto_depIdxs = []int32{
 	6,  // 0: replayaudit.api.SubmitRequest.checked:type_name -> replayaudit.api.FileCheck
@@ -3455,74 +3477,76 @@ var file_replayaudit_api_proto_depIdxs = []int32{
 	44, // 10: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
 	45, // 11: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
 	46, // 12: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
-	43, // 13: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
-	45, // 14: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
-	47, // 15: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
-	46, // 16: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
-	12, // 17: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
-	13, // 18: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
-	48, // 19: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
-	49, // 20: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
-	45, // 21: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
-	9,  // 22: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
-	12, // 23: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
-	19, // 24: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
-	45, // 25: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
-	45, // 26: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
-	45, // 27: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
-	24, // 28: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
-	45, // 29: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
-	50, // 30: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
-	32, // 31: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
-	35, // 32: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
-	36, // 33: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
-	9,  // 34: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
-	37, // 35: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
-	37, // 36: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
-	21, // 37: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
-	47, // 38: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
-	9,  // 39: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
-	43, // 40: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
-	9,  // 41: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
-	50, // 42: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
-	48, // 43: replayaudit.api.Case.work:type_name -> replayaudit.Work
-	51, // 44: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
-	12, // 45: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
-	9,  // 46: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	37, // 47: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
-	9,  // 48: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
-	50, // 49: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
-	1,  // 50: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
-	7,  // 51: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
-	10, // 52: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
-	14, // 53: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
-	16, // 54: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
-	18, // 55: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
-	20, // 56: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
-	28, // 57: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
-	22, // 58: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
-	25, // 59: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
-	30, // 60: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
-	33, // 61: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
-	38, // 62: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
-	4,  // 63: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
-	8,  // 64: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
-	11, // 65: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
-	15, // 66: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
-	17, // 67: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
-	17, // 68: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
-	21, // 69: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
-	29, // 70: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
-	23, // 71: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
-	26, // 72: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
-	31, // 73: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
-	34, // 74: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
-	39, // 75: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
-	63, // [63:76] is the sub-list for method output_type
-	50, // [50:63] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	47, // 13: replayaudit.api.NewestCleanResponse.peer_shadow:type_name -> replayaudit.PeerShadow
+	43, // 14: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
+	45, // 15: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
+	48, // 16: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
+	46, // 17: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
+	47, // 18: replayaudit.api.CheckpointStatus.peer_shadow:type_name -> replayaudit.PeerShadow
+	12, // 19: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
+	13, // 20: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
+	49, // 21: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
+	50, // 22: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
+	45, // 23: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
+	9,  // 24: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
+	12, // 25: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
+	19, // 26: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
+	45, // 27: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
+	45, // 28: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
+	45, // 29: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
+	24, // 30: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
+	45, // 31: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
+	51, // 32: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
+	32, // 33: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
+	35, // 34: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
+	36, // 35: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
+	9,  // 36: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
+	37, // 37: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
+	37, // 38: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
+	21, // 39: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
+	48, // 40: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
+	9,  // 41: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
+	43, // 42: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
+	9,  // 43: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
+	51, // 44: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
+	49, // 45: replayaudit.api.Case.work:type_name -> replayaudit.Work
+	52, // 46: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
+	12, // 47: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
+	9,  // 48: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	37, // 49: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
+	9,  // 50: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
+	51, // 51: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
+	1,  // 52: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
+	7,  // 53: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
+	10, // 54: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
+	14, // 55: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
+	16, // 56: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
+	18, // 57: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
+	20, // 58: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
+	28, // 59: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
+	22, // 60: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
+	25, // 61: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
+	30, // 62: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
+	33, // 63: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
+	38, // 64: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
+	4,  // 65: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
+	8,  // 66: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
+	11, // 67: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
+	15, // 68: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
+	17, // 69: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
+	17, // 70: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
+	21, // 71: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
+	29, // 72: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
+	23, // 73: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
+	26, // 74: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
+	31, // 75: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
+	34, // 76: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
+	39, // 77: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
+	65, // [65:78] is the sub-list for method output_type
+	52, // [52:65] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_api_proto_init() }

@@ -117,6 +117,8 @@ func (j *Judge) draft(r *pb.Report, d digest, senders []string) *pb.Certificate 
 		c.MissChance = 1 - l.ReplayShare
 	case pb.Grade_screened:
 		c.Screening = l.Screening
+	case pb.Grade_clean:
+		c.PeerShadow = l.PeerShadow
 	}
 	if c.Reason = flaw(r); c.Reason != "" {
 		c.Grade = pb.Grade_tainted

@@ -128,7 +128,7 @@ func (r *run) bestResume(ctx context.Context) (resume *api.CheckpointStatus, los
 		if lost = c.Lost; c.Available {
 			return &api.CheckpointStatus{
 				Attempt: c.Attempt, Step: c.Step, Grade: c.Grade, Path: c.Path, Available: true, State: c.State, MissChance: c.MissChance,
-				Screening: c.Screening, Time: c.Time,
+				Screening: c.Screening, PeerShadow: c.PeerShadow, Time: c.Time,
 			}, lost
 		}
 	}

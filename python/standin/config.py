@@ -65,6 +65,7 @@ class Config:
     arithmetic: str = "float"
     compile: bool = False
     level: str | None = None  #: of the self-check; None leaves it to the library
+    peer: str | None = None  #: where a peer shadow runs; None leaves it to the library
     exchange: str = "sockets"
     audit: str = "full"
     replay_share: float | None = None  #: None leaves it to the library
@@ -138,6 +139,11 @@ class Config:
     @property
     def uses_torch(self) -> bool:
         return self.workload == "llama" or self.exchange == "torch"
+
+    @property
+    def orders_sums(self) -> bool:
+        """Whether a Llama sums over ranks as the peer shadow does, audited or not."""
+        return self.arithmetic == "int8" or bool(self.peer)
 
     @property
     def rows_per_step(self) -> int:

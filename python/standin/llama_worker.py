@@ -13,7 +13,7 @@ import torch
 import torch.distributed as dist
 
 from replayaudit import Lineage, PeerLostError, RunFolder, StoppedError
-from replayaudit.torch import Audit
+from replayaudit.torch import Audit, OrderedSums
 from replayaudit.torch.checkpoint.state import State
 from standin import gloo
 from standin.config import Config
@@ -62,6 +62,8 @@ class LlamaWorker(Seat):
         else:
             options = {**vars(self.settings()), "resume": self.host.resume}
             options |= {"screen": config.level} if config.level else {}
+            options |= {"peer": config.peer} if config.peer and config.audit == "full" else {}
+            options |= {"ordered_sums": config.orders_sums}
             options |= {"screen": None} if config.audit == "replay" else {}
             trainer = Audit(
                 job.model,
@@ -102,6 +104,8 @@ class LlamaWorker(Seat):
                 stack.enter_context(FaultyMessages(self._injector))
             for table in audit_tables() if "checker" in self._outputs else ():
                 self._injector.strike("checker", table)
+            if self.config.audit == "off" and self.config.orders_sums:
+                stack.enter_context(OrderedSums())  # type: ignore[no-untyped-call]
             yield
 
 

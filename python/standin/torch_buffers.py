@@ -20,11 +20,13 @@ from replayaudit.job import Array
 from replayaudit.torch.group import GlooGroup
 from standin.torch_injector import TorchInjector
 from standin.torch_memory import tensors_in
-from standin.torch_work import LocalMode
+from standin.torch_work import LocalMode, labelled
 
-#: All that this knows of the audit's insides: where it hashes, and where its keys and tables are.
+#: All that this knows of the audit's insides: where it hashes, where its keys and tables are.
 HASHING_KERNELS = "replayaudit.torch.check.fingerprint._native"
 TABLES_PACKAGE = "replayaudit.torch"
+#: And where a chip adds up its slice of an ordered sum.
+ORDERED_SUM = "replayaudit.torch.check.ordered.add_up"
 
 MESSAGES = {"grad_after_evidence", "reduction_sum", "sent", "received"}
 
@@ -67,6 +69,10 @@ def faulty_audit(injector: TorchInjector, outputs: Collection[object]) -> Iterat
         "tally": ("replayaudit.torch.group.GlooGroup.tally", tally),
         "evidence": (HASHING_KERNELS, SimpleNamespace(scan=scan)),
         "checkpoint": ("torch.save", save),
+        "reduction_sum": (
+            ORDERED_SUM,
+            labelled("reduction_sum")(pkgutil.resolve_name(ORDERED_SUM)),
+        ),
     }
     with contextlib.ExitStack() as stack:
         for output in patches.keys() & set(outputs):

@@ -31,6 +31,7 @@ type Run struct {
 	Arithmetic      string       `toml:"arithmetic" json:"arithmetic"`
 	Compile         bool         `toml:"compile" json:"compile"`
 	Level           string       `toml:"level" json:"level,omitempty"`
+	Peer            string       `toml:"peer" json:"peer,omitempty"`
 	Exchange        string       `toml:"exchange" json:"exchange"`
 	Audit           string       `toml:"audit" json:"audit"`
 	ReplayShare     *float64     `toml:"replay_share" json:"replay_share,omitempty"`
@@ -51,7 +52,10 @@ type Run struct {
 // Exact tells whether every step is verified bit for bit, so that all four promises hold in full.
 func (r Run) Exact() bool {
 	replaysAll := r.ReplayShare != nil && *r.ReplayShare == 1
-	return r.Workload == "standin" && (r.Audit == "full" || r.Audit == "replay" && replaysAll)
+	if r.Workload == "llama" {
+		return r.Audit == "full" && (r.Arithmetic == "int8" || r.Peer != "")
+	}
+	return r.Audit == "full" || r.Audit == "replay" && replaysAll
 }
 
 // UsesTorch tells whether the workers meet in torch.distributed, where a lost one cannot rejoin.
@@ -169,9 +173,12 @@ func (r *Run) check(p *problems) {
 	if r.Level != "" {
 		p.oneOf("level", r.Level, "products", "standard", "full")
 	}
+	if r.Peer != "" {
+		p.oneOf("peer", r.Peer, "other host", "same host")
+	}
 	p.require(r.Parallel != "ep" || r.Model == "moe", "parallel = \"ep\" spreads experts, so it needs model = \"moe\"")
-	p.require(r.Workload == "llama" || !r.Compile && r.Model == "dense" && r.Arithmetic == "float" && r.Level == "",
-		"compile, model, arithmetic and level go only with workload = \"llama\"")
+	p.require(r.Workload == "llama" || !r.Compile && r.Model == "dense" && r.Arithmetic == "float" && r.Level == "" && r.Peer == "",
+		"compile, model, arithmetic, level and peer go only with workload = \"llama\"")
 	p.oneOf("exchange", r.Exchange, "sockets", "torch")
 	p.oneOf("audit", r.Audit, "off", "replay", "full")
 	p.oneOf("accept", r.Accept, "clean", "screened", "sampled")

@@ -2,6 +2,7 @@
 
 from replayaudit.steward import StoppedError
 from replayaudit.torch.audit import Audit
+from replayaudit.torch.check.ordered import OrderedSums
 from replayaudit.torch.preflight import SetupError
 
-__all__ = ["Audit", "SetupError", "StoppedError"]
+__all__ = ["Audit", "OrderedSums", "SetupError", "StoppedError"]

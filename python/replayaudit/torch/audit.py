@@ -8,6 +8,7 @@ import logging
 import subprocess
 import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, ParamSpec, TypeVar
 
@@ -28,10 +29,12 @@ from replayaudit.spool import Spool, find_command
 from replayaudit.steward import StoppedError
 from replayaudit.torch import preflight
 from replayaudit.torch.check import compiled
-from replayaudit.torch.check.levels import Coverage, level_of
+from replayaudit.torch.check.levels import NO_CHECKS, Coverage, level_of
 from replayaudit.torch.checkpoint import saving
 from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.group import GlooGroup
+from replayaudit.torch.int8 import Int8Linear
+from replayaudit.torch.peer.step import PeerStepper
 from replayaudit.torch.replay import trail
 from replayaudit.torch.replay.trail import Trail
 from replayaudit.torch.replay.verify import Proof, Verifier
@@ -69,14 +72,17 @@ class Audit:
         self._state = state = State(models, optimizers, extra or {})
         self._group = group = GlooGroup(options.get("deadline_s", TorchSettings.deadline_s))
         chip = chip or this_chip(state.device)
-        self._settings = settings = TorchSettings.of(group, chip, folder, options)
+        settings = TorchSettings.of(group, chip, folder, options)
         self._crew = crew = _form_crew(group, chip, settings, observer)
+        self._settings = settings = _with_default_peer(settings, crew, models)
+        if settings.peer:
+            crew.lineage.grade = Grade.clean
         preflight.refuse(crew, preflight.unsupported(state))
         preflight.refuse(crew, preflight.clash(crew, state))
         # What an operator leaves unwritten is fingerprinted too, so it must be the same everywhere.
         torch.utils.deterministic.fill_uninitialized_memory = True  # type: ignore[attr-defined]
         compiled.install()
-        level = level_of(settings.screen)
+        level = NO_CHECKS if settings.peer else level_of(settings.screen)
         setup = preflight.environment(state.device) | {"the level": repr(level)}
         first = json.loads(crew.board.meet(json.dumps(setup).encode() * (crew.rank == 0)))
         preflight.refuse(crew, preflight.difference(setup, first, crew.roster.chips[0].name))
@@ -98,9 +104,11 @@ class Audit:
             log.warning("%s has been named; replace its host", chip.name)
         parts = crew, state, settings, level, beneath
         since = Trail(start.name if start else "", crew.lineage.state, chip, setup)
-        self._stepper = (
-            Verifier(*parts, since, self._proof) if self._proof else Stepper(*parts, since)
-        )
+        self._stepper: Stepper
+        if self._proof:
+            self._stepper = Verifier(*parts, since, self._proof)
+        else:
+            self._stepper = (PeerStepper if settings.peer else Stepper)(*parts, since)
         with self._stepper.checker:
             self._stepper.tally_state()
         self._due = False  # the step has begun, and its gradient is still to come
@@ -200,7 +208,7 @@ class Audit:
     def _finish(self) -> None:
         if not self._proof:
             reporting.report_end(self._crew)
-        if self.report and self._crew.rank == 0:
+        if self.report and self._crew.rank == 0 and not self._settings.peer:
             log.warning("replayaudit: in the last step, the screen %s", self.report.describe())
         self._crew.part()
         with contextlib.suppress(PeerLostError):
@@ -258,6 +266,18 @@ def _form_crew(group: GlooGroup, chip: Chip, settings: TorchSettings, observer: 
     board = Board(settings.listen_host, RunFolder(settings.folder).secret(), settings.deadline_s)
     lineage = Lineage(grade=Grade.screened if settings.screen else Grade.sampled)
     return joining.form_crew(group, board, spool, chip, settings, observer, lineage)[0]
+
+
+def _with_default_peer(
+    settings: TorchSettings, crew: Crew, models: Sequence[nn.Module]
+) -> TorchSettings:
+    """A collective. A peer is cheap only where it can check the products without redoing them."""
+    if settings.peer != "default":
+        return settings
+    mine = any(isinstance(each, Int8Linear) for model in models for each in model.modules())
+    exact = bool(crew.board.meet(b"y" * mine, max))
+    peer = "other host" if exact and settings.screen and crew.roster.host_count > 1 else None
+    return replace(settings, peer=peer, ordered_sums=settings.ordered_sums or exact)
 
 
 def _program(models: Sequence[nn.Module]) -> dict[str, str]:

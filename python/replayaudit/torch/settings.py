@@ -19,6 +19,12 @@ from replayaudit.torch.check.levels import DEFAULT_LEVEL, Level
 class TorchSettings(Settings):
     #: How much the self-check covers. With None only the sampled replay is left.
     screen: str | Level | None = DEFAULT_LEVEL
+    #: Where the chip is that redoes each chip's calls, which earns `clean`: "other host", "same
+    #: host" or None. It replaces the screen. By default a model with int8 layers gets "other host".
+    peer: str | None = "default"
+    #: Sum over ranks in a way that names a chip for a wrong sum. A peer implies it. It changes the
+    #: order of the sums, as `replayaudit.torch.OrderedSums` does for an unaudited job.
+    ordered_sums: bool = False
     #: A checkpoint's path; or "recommended", which asks the service if the run has begun before;
     #: or None, to start at step 0.
     resume: str | Path | None = "recommended"
@@ -31,6 +37,11 @@ class TorchSettings(Settings):
     max_spare_bytes: int = 384 << 20
     #: The checkpoint to prove instead of training. `replayaudit verify` sets it.
     verify: str = field(default_factory=lambda: os.environ.get("REPLAYAUDIT_VERIFY", ""))
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        if self.peer not in ("default", "other host", "same host", None):
+            raise ValueError(f"peer {self.peer!r}: give 'other host', 'same host' or None")
 
     @classmethod
     def of(

@@ -71,6 +71,8 @@ class Half:
     dispute: Claim | None = None
     #: Why the tally says that it is not sound. The same on every rank.
     reasons: Sequence[str] = ()
+    #: Hearings that its peers called for before the tally, and that are not yet on record.
+    hearings: CallInquest | None = None
 
 
 class Stepper:
@@ -84,9 +86,11 @@ class Stepper:
         level: Level,
         beneath: Beneath,
         trail: Trail,
+        checker: Checker | None = None,
     ) -> None:
         self.crew, self.trail, self._state, self._settings = crew, trail, state, settings
-        self.checker = Checker(level, state.device)
+        self.checker = checker or Checker(level, state.device)
+        self.checker.ordered_sums = settings.ordered_sums or bool(settings.peer)
         self._witness, self._beneath = Witness(crew, self.checker, beneath), beneath
         self._replicas = Replicas(crew, state)
         unheard = [] if settings.verify else joining.open_claims(crew)
@@ -274,9 +278,7 @@ class Stepper:
         run = gradient.prepare()
         checker.memory.begin_period(self._own_tensors(self._other_tensors()))
         checker.memory.sparing = False
-        with checker.lifted():
-            for each in filter(is_plain, gradient.batch.tensors()):
-                checker.hold(each)
+        self._take_in(list(filter(is_plain, gradient.batch.tensors())))
         half = Half(gradient.step, checker.begin(plan), checker.exchanges, bool(plan.sample_share))
         context, guarded, checker.guarded = self._enter(half.step, "train"), checker.guarded, None
         try:
@@ -297,6 +299,12 @@ class Stepper:
             added_to = [was.any() for now, was in gradient.stale() if memory.was_taken_in(now)]
         self._tally(half, added_to)
         return half
+
+    def _take_in(self, batch: list[Tensor]) -> None:
+        """Seals a batch, so that a change before its first use shows."""
+        with self.checker.lifted():
+            for each in batch:
+                self.checker.hold(each)
 
     def _begin_update(self, step: int) -> None:
         checker, state = self.checker, self._state

@@ -15,7 +15,7 @@ from torch import Tensor
 from torch._C._dynamo.eval_frame import _FrameAction, _FrameExecStrategy, set_code_exec_strategy
 from torch.utils._python_dispatch import TorchDispatchMode, _pop_mode, _push_mode
 
-from replayaudit.torch.check import calls, memory, products, splitting
+from replayaudit.torch.check import calls, memory, ordered, products, splitting
 from replayaudit.torch.check.calls import HOLD, READ, Call, Kind, Operator
 from replayaudit.torch.check.collectives import Exchanges
 from replayaudit.torch.check.evidence import Evidence
@@ -83,6 +83,8 @@ class Checker(TorchDispatchMode):
         self.level, self.device, self.memory = level, device, Memory()
         #: Between steps, only calls that write these storages are checked. None checks all.
         self.guarded: Collection[int] | None = ()
+        #: Replace each sum over ranks with copies and ordinary calls.
+        self.ordered_sums = False
         self._switches = calls.kernel_switches()
         self._paused, self._on_cpu = False, device.type == "cpu"
         self.begin(Plan())
@@ -138,6 +140,9 @@ class Checker(TorchDispatchMode):
             with self:
                 return func._op_dk(calls.key_of_parts(func), *args, **kwargs)
         if kind is Kind.COLLECTIVE:
+            if self.ordered_sums and (collective := ordered.sum_in(func, args, kwargs)):
+                with self:
+                    return ordered.run(func, collective)
             return self.exchanges.run(func, args, kwargs)
         if kind is Kind.ALLOCATION:
             return self._allocated(func(*args, **kwargs))
@@ -166,6 +171,9 @@ class Checker(TorchDispatchMode):
         if call.views[0].whole and tensor.is_contiguous():
             return found
         return self.memory.fingerprint(call.views[0])
+
+    def zeroed(self, tensor: Tensor) -> None:
+        """Is told of memory that was allocated without an operator, and now holds zeros."""
 
     def replay(self, evidence: Evidence) -> Replay:
         """Runs a call that was written down, as its first run was but without a shadow."""

@@ -97,6 +97,7 @@ class Collective:
         self.received = list(tensors_in(filled))
         reduction: Any = named.get("reduce_op")
         reduction = reduction.op() if hasattr(reduction, "op") else reduction
+        self.reduction = reduction
         #: What undoes an average. None unless this is a floating-point sum.
         self.scale = {_SUM: 1, "sum": 1, _AVERAGE: self.size, "avg": self.size}.get(reduction)
         if self.pattern == "other" or not all(each.is_floating_point() for each in self.sent):
@@ -314,7 +315,7 @@ class Exchanges:
             for view in views:
                 seals.close(view)
         # No copy shows what went into a sum, so what was sent is checked again after its use.
-        if call.scale:
+        if call.scale or call.pattern == "split":
             for view in views[:sent]:
                 if not _fills(call, view):
                     self._checker.hold(view.tensor)
@@ -346,7 +347,11 @@ def _work_in(result: Any) -> Any:
 
 def _already_done(result: Any) -> Any:
     """Waiting for gloo's reduce-scatter again would copy its result into place again."""
-    future: Any = torch.futures.Future()
-    future.set_result([])
-    done = torch._C._distributed_c10d._create_work_from_future(future).boxed()
+    done = finished_work([])
     return (*result[:-1], done) if isinstance(result, tuple) else done
+
+
+def finished_work(results: list[Tensor]) -> Any:
+    future: Any = torch.futures.Future()
+    future.set_result(results)
+    return torch._C._distributed_c10d._create_work_from_future(future).boxed()

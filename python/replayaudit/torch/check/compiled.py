@@ -43,10 +43,14 @@ def kernel_from(source: list[Any]) -> Operator:
     return _kernels[_name_of(source)]
 
 
+def kernel_named(name: str, source: list[Any]) -> Operator:
+    return _kernels.get(name) or kernel_from(source)
+
+
 def _wrapping_kernels(run_graph: Any) -> Any:
     @functools.wraps(run_graph)
     def call(graph: Any, inputs: Any) -> Any:
-        if not hasattr(graph, "audited") and _checker():
+        if not hasattr(graph, "audited") and active_checker():
             _wrap(graph)
             graph.audited = True
         return run_graph(graph, inputs)
@@ -90,7 +94,7 @@ def _register(source: list[Any], kernel: Any) -> Operator:
 
 
 def _run(operator: Operator, *args: Any) -> Any:
-    checker = _checker()
+    checker = active_checker()
     return checker.call(operator, args, {}) if checker else operator.run(*args)
 
 
@@ -98,17 +102,18 @@ def _zeroing(allocate: Callable[..., torch.Tensor]) -> Callable[..., torch.Tenso
     """What a kernel leaves unwritten must be the same on every chip, for it is fingerprinted."""
 
     def zeros(*args: Any, **kwargs: Any) -> torch.Tensor:
-        tensor, checker = allocate(*args, **kwargs), _checker()
+        tensor, checker = allocate(*args, **kwargs), active_checker()
         if checker and checker.follows_values:
             with unwatched():
                 storage = tensor.untyped_storage()
                 bytes_of(storage, 0, storage.nbytes()).zero_()
+            checker.zeroed(tensor)
         return tensor
 
     return zeros
 
 
-def _checker() -> Any:
+def active_checker() -> Any:
     """The one on this thread's stack of dispatch modes, if any."""
     for mode in _get_current_dispatch_mode_stack():
         if hasattr(mode, "follows_values"):

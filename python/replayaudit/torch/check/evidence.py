@@ -1,7 +1,7 @@
 """A call written down with its inputs, so that another chip can run it with no model or data."""
 
 import json
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -52,7 +52,7 @@ class Evidence:
             "own": own,
             "name": call.operator.name,
         }
-        return cls(json.dumps(header, default=_encode).encode(), blobs)
+        return cls(json.dumps(header, default=encode).encode(), blobs)
 
     @classmethod
     def from_parts(cls, header: bytes, blobs: Sequence[bytes]) -> "Evidence":
@@ -70,32 +70,20 @@ class Evidence:
         """The call on this chip, with fresh copies of its inputs, and its random state."""
         header, storages = json.loads(self.header), list[torch.UntypedStorage]()
 
-        def decode(value: Any) -> Any:
-            match value:
-                case list():
-                    return [decode(item) for item in value]
-                case {"torch": name}:
-                    return getattr(torch, name)
-                case {"device": kind}:
-                    return torch.device(kind)
-                case {"complex": parts}:
-                    return complex(*parts)
-                case {"tensor": [number, dtype, *layout]}:
-                    room = storages[number]
-                    empty = torch.empty(0, dtype=decode(dtype), device=room.device)
-                    return empty.set_(room, *layout)
-            return value
+        def tensor(number: int, dtype: Any, *layout: Any) -> Tensor:
+            room = storages[number]
+            return torch.empty(0, dtype=decode(dtype), device=room.device).set_(room, *layout)
 
         with unwatched():
             for (device, size, skew), blob in zip(header["rooms"], self.blobs, strict=True):
                 storages.append(memory.allocate(size, skew, torch.device(device)))
                 bytes_of(storages[-1], 0, len(blob)).copy_(blob)
-            args, kwargs = decode(header["args"]), dict(decode(header["kwargs"]))
+            args, kwargs = decode(header["args"], tensor), dict(decode(header["kwargs"], tensor))
             state = header["random_state"] and _tensor_of(bytes.fromhex(header["random_state"]))
-        return Call(_operator(header["operator"]), args, kwargs), state
+        return Call(operator_named(header["operator"]), args, kwargs), state
 
 
-def _operator(name: str | list[Any]) -> Operator:
+def operator_named(name: str | list[Any]) -> Operator:
     if isinstance(name, list):
         return compiled.kernel_from(name)
     if name == HOLD.name:
@@ -104,12 +92,28 @@ def _operator(name: str | list[Any]) -> Operator:
     return operator_of(getattr(getattr(getattr(torch.ops, namespace), operator), overload))
 
 
-def _encode(value: Any) -> Any:
+def encode(value: Any) -> Any:
     if isinstance(value, torch.device):
         return {"device": value.type}
     if isinstance(value, complex):
         return {"complex": [value.real, value.imag]}
     return {"torch": str(value).removeprefix("torch.")}
+
+
+def decode(value: Any, tensor: Callable[..., Tensor] | None = None) -> Any:
+    """Undoes `encode`. `tensor` makes one from what was written in its place."""
+    match value:
+        case list():
+            return [decode(item, tensor) for item in value]
+        case {"tensor": place} if tensor:
+            return tensor(*place)
+        case {"torch": name}:
+            return getattr(torch, name)
+        case {"device": kind}:
+            return torch.device(kind)
+        case {"complex": parts}:
+            return complex(*parts)
+    return value
 
 
 def _tensor_of(raw: bytes) -> Tensor:

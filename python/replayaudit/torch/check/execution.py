@@ -45,7 +45,7 @@ class Execution:
     #: The bytes of each input whose seal was found broken, by its place.
     damaged: dict[int, Tensor] = {}  # noqa: RUF012
     #: The random state after it, if it may draw.
-    _state_after: Tensor | None = None
+    state_after: Tensor | None = None
 
     def __init__(self, call: Call, seals: Memory, random_state: Tensor | None) -> None:
         self.call, self._seals, self.random_state = call, seals, random_state
@@ -90,7 +90,7 @@ class Execution:
             self._seals.open(view)
         self.entry.outputs = self._seal_made() or [_number_for(result)]
         if self.random_state is not None:
-            self._state_after = calls.random_state(self.call.generator())
+            self.state_after = calls.random_state(self.call.generator())
 
     def run_shadow(self) -> bool:
         """Returns False if the runs drew other numbers, as when another thread draws in between."""
@@ -105,7 +105,7 @@ class Execution:
             result, after = calls.run_from(self.random_state, call, args, kwargs)
         self.twins = call.outputs(result, tensors)
         with unwatched():
-            if after is not None and not torch.equal(after, self._state_after):  # type: ignore[arg-type]
+            if after is not None and not torch.equal(after, self.state_after):  # type: ignore[arg-type]
                 return False
             self.entry.shadow = self._fingerprint_twins() or [_number_for(result)]
         return True
@@ -168,8 +168,8 @@ class Execution:
         if now != entry.sealed:
             return None
         # The default generator is shared, so another thread may have raced with a draw from it.
-        raced = self._state_after is not None and not call.operator.takes_generator
-        raced = raced and not torch.equal(self._state_after, self.random_state)  # type: ignore[arg-type]
+        raced = self.state_after is not None and not call.operator.takes_generator
+        raced = raced and not torch.equal(self.state_after, self.random_state)  # type: ignore[arg-type]
         own = call.operator.own and usual_kernels and not raced
         return Evidence.of(call, inputs, self.random_state, own)
 

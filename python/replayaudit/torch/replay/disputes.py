@@ -61,6 +61,19 @@ class CallInquest(Inquest):
     def anyone(self, mine: bool) -> bool:
         return bool(self._crew.board.meet(b"y" * mine, lambda items: max(items)))
 
+    def collect(self, mine: Claim | None) -> list[Claim]:
+        return self._court.collect([mine] if mine else [])
+
+    def take_over(self, earlier: "CallInquest | None") -> None:
+        """Adds what an inquest into the same step has heard, if that one was not closed."""
+        if earlier:
+            self.heard += earlier.heard
+            self._suspects += earlier._suspects
+            self._bystanders += earlier._bystanders
+            self.finding.spoiled |= earlier.finding.spoiled
+            self.set_up_in_doubt |= earlier.set_up_in_doubt
+            self.note = self.note or earlier.note
+
     def into_alarms(self, alarms: Sequence[Exhibit]) -> None:
         """Hears those of this chip's alarms that have their evidence."""
         claims = []
@@ -82,7 +95,7 @@ class CallInquest(Inquest):
         crew, claims = self._crew, []
         if replay:
             announce_replay(crew, replay.work, [crew.roster.chips[replay.work.rank]])
-        for against in self._court.collect([replay] if replay else []):
+        for against in self.collect(replay):
             for sample in samples if against.work.rank == crew.rank else ():
                 if self._witness.work(sample.work, self._step, crew.rank) == against.work:
                     claims = [self._claim(sample), against]
@@ -207,6 +220,23 @@ class CallInquest(Inquest):
                 crew.board.post(key, packed(replay.outputs) if replay and right_again else b"")
             elif crew.rank == case.work.rank and (values := crew.board.fetch(source, key)):
                 right[_number(case.work)] = values
+        return right
+
+    def corrections(
+        self, heard: Sequence[tuple[Hearing, Ruling]], mine: Claim | None
+    ) -> bytes | None:
+        """If `mine` is a replay that alone was wrong in one of these cases, the right outputs."""
+        crew, right = self._crew, None
+        for case, ruling in heard:
+            if not ruling.complete or ruling.spoils_training:
+                continue
+            source = crew.roster.rank_of[ruling.right[-1].chip.serial]
+            key = f"correction/{case.work.rank}/{case.work.inputs}"
+            if crew.rank == source:
+                replay = self._witness.replay(case.work)
+                crew.board.post(key, packed(replay.outputs) if replay else b"")
+            if mine in ruling.convicted:
+                right = crew.board.fetch(source, key)
         return right
 
     def close(self) -> Finding:

@@ -14,7 +14,7 @@ from google.protobuf import json_format
 
 from replayaudit import checkpoint
 from replayaudit.crew import Crew
-from replayaudit.evidence_pb2 import Chip, Lineage
+from replayaudit.evidence_pb2 import Chip, Grade, Lineage
 from replayaudit.files import write_file
 from replayaudit.torch.check.log import pack_results, unpack_results
 
@@ -115,6 +115,8 @@ def unproved(folder: Path, name: str, rank: int) -> Iterator[tuple[str, Trail]]:
 
 def advice(crew: Crew, run: str, newest: str, convicted: dict[str, Chip]) -> str:
     """Which checkpoints a convicted chip had a hand in, and what would prove them."""
+    if crew.lineage.grade == Grade.clean:
+        return "Its earlier work was verified on other chips, so no checkpoint is affected."
     touched: list[str] = []
     since_touch: list[str] = []
     try:

@@ -1,0 +1,247 @@
+"""The peer's side: it plays another chip's tape on its own copies of that chip's tensors."""
+
+import json
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, replace
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from replayaudit.digest import draw
+from replayaudit.torch.check import compiled, memory, products
+from replayaudit.torch.check.calls import HOLD, Call, Operator
+from replayaudit.torch.check.checker import Checker, Plan
+from replayaudit.torch.check.evidence import decode, operator_named
+from replayaudit.torch.check.execution import Execution
+from replayaudit.torch.check.fingerprint import bytes_of, fingerprint, resolve, unwatched
+from replayaudit.torch.check.levels import NO_CHECKS
+from replayaudit.torch.check.log import Exhibit
+from replayaudit.torch.check.memory import View
+
+#: The fingerprints of whole storages that are known to be right; the oldest are dropped.
+MAX_VOUCHED = 1 << 16
+
+_CRASHES = RuntimeError, IndexError, AttributeError, KeyError, TypeError, ValueError
+
+
+class _Lost(Exception):
+    """The two chips differ, and no call shows which of them is wrong."""
+
+
+@dataclass(slots=True)
+class Difference:
+    """The first call for which the two chips have different results."""
+
+    #: With this chip's result, and the inputs that both chips had sealed.
+    exhibit: Exhibit
+    claimed: int
+    execution: Execution
+
+
+class Mirror(Checker):
+    """It is no dispatch mode here. It only numbers each call just as the audited chip did."""
+
+    def __init__(self, device: torch.device, proven: set[str]) -> None:
+        super().__init__(NO_CHECKS, device)
+        self.begin(Plan(waits=True))
+        self._attentive = True  # so that each call's inputs are kept, as a hearing would need them
+        self._proven = proven
+        self._storages: dict[int, torch.UntypedStorage] = {}
+        self._imported: dict[int, int] = {}  # each storage's last blob, by its fingerprint
+        self._vouched: dict[int, None] = {}
+        #: Whether to keep a second copy of each value, so that it can put right its own memory.
+        self.keeps_spares = False
+        self.load(b'{"events":[]}', lambda _: b"", {}, [])
+
+    def load(
+        self,
+        tape: bytes,
+        fetch: Callable[[int], bytes],
+        own_blobs: Mapping[int, Tensor],
+        own_outsiders: list[int],
+    ) -> None:
+        """Takes the next section. Values that this chip has too are not fetched."""
+        self._tape, self._fetch, self._own_blobs = json.loads(tape), fetch, own_blobs
+        self._next, self._results = 0, list[int]()
+        for each in own_outsiders:
+            self._note_vouched(each)
+        #: Where it has stopped until a hearing says which chip is right.
+        self.difference: Difference | None = None
+        #: Why it cannot go on with this section, or "".
+        self.lost = ""
+        #: What it had to take on the audited chip's word, or "".
+        self.gap = ""
+
+    @property
+    def token(self) -> int:
+        """Of the results that it got itself. It is the audited chip's only if all were redone."""
+        return 0 if self.lost or self.difference else draw(hash(tuple(self._results)))
+
+    def play(self) -> None:
+        """Goes on to the end of the section, or to the first difference."""
+        events = self._tape["events"]
+        try:
+            with torch._C._DisableAutocast():
+                while self._next < len(events) and not (self.difference or self.lost):
+                    name, *arguments = events[self._next]
+                    getattr(self, f"_{name}")(*arguments)
+                    self._next += 1
+        except _Lost as error:
+            self.give_up(str(error))
+        except _CRASHES as error:
+            self.give_up(f"its peer could not redo a call: {error!r}")
+
+    def correct(self, outputs: bytes) -> None:
+        """This chip was the wrong one. It takes a witness's outputs, so that it can go on."""
+        assert self.difference
+        execution, claimed = self.difference.execution, self.difference.claimed
+        memory.restore_spares([view.tensor for view in execution.call.views])
+        execution.entry.found = execution.entry.sealed
+        with unwatched():
+            execution.replace_outputs(outputs)
+        if execution.made and execution.entry.result() != claimed:
+            self.give_up("its peer erred, and could not be put right")
+        else:
+            self._results.append(claimed)
+            self._keep_spares(execution.made)
+            self.difference = None
+
+    def give_up(self, why: str) -> None:
+        self.lost, self.difference = why, None
+        for name, *arguments in self._tape["events"][self._next :]:
+            if name == "free":
+                self._free(*arguments)
+
+    def _free(self, numbers: list[int]) -> None:
+        for number in numbers:
+            self._storages.pop(number, None)
+            self._imported.pop(number, None)
+
+    def _room(self, number: int, size_bytes: int, device: Any, skew_bytes: int) -> None:
+        self._storages[number] = memory.allocate(size_bytes, skew_bytes, decode(device))
+
+    def _allocate(self, number: int, size_bytes: int, device: Any, dtype: Any) -> None:
+        make, kind = (torch.empty, decode(dtype)) if dtype else (torch.zeros, torch.uint8)
+        with unwatched():
+            tensor = make(size_bytes // kind.itemsize, dtype=kind, device=decode(device))
+        self._storages[number] = tensor.untyped_storage()
+
+    def _write(self, number: int, start: int, blob: int) -> None:
+        values = self._blob(blob)
+        with unwatched():
+            view = View(bytes_of(self._storages[number], start, start + len(values)))
+            self.memory.open(view)
+            view.tensor.copy_(values)
+            self.memory.written(view)
+            arrived = [view.fingerprint()]
+        self._keep_spares([view])
+        resolve(arrived)
+        if arrived != [self._tape["blobs"][blob]]:
+            raise _Lost("a value changed on its way to its peer")
+        self._imported[number] = self._tape["blobs"][blob]
+
+    def _vouch(self, number: int, use: str) -> None:
+        """A tensor from outside the step counts if this chip's own job has made the same bytes, or
+        if this chip has verified those bytes before."""
+        if self._imported[number] not in self._vouched:
+            self.gap = self.gap or (
+                f"{use} that was computed outside the audited function and the update, and that "
+                "differs from rank to rank. Compute it there, or pass it as an argument"
+            )
+
+    def _claim(self, place: Any, index: int) -> None:
+        with unwatched():
+            taken = [self.memory.fingerprint(View(decode(place, self._tensor)))]
+        resolve(taken)
+        if taken != [self._tape["claims"][index]]:
+            raise _Lost("it and its peer have different copies of a message")
+
+    def _call(
+        self,
+        index: int,
+        name: str,
+        args: Any,
+        kwargs: Any,
+        grad_mode: bool,
+        drawn: tuple[int, bool] | None,
+        product: int | None,
+        made: list[int],
+    ) -> None:
+        source = self._tape["kernels"].get(name)
+        operator = original = (
+            compiled.kernel_named(name, source) if source else operator_named(name)
+        )
+        if product is not None:
+            operator = self._taking_product(operator, product)
+        with unwatched():
+            call = Call(operator, decode(args, self._tensor), dict(decode(kwargs, self._tensor)))
+            state = self._blob(drawn[0]).clone() if drawn else None
+        with torch.set_grad_enabled(grad_mode):
+            execution = self._checked(call, state, replaying=True)[1]
+            entry, (work, claimed) = execution.entry, self._tape["calls"][index]
+            for number, view in zip(made, execution.made, strict=True):
+                self._storages[number] = view.storage
+            if entry.work != work:
+                raise _Lost(f"it and its peer had different inputs for {name}")
+            if entry.result() == claimed and entry.sound:
+                self._agreed(execution)
+                return
+            if drawn and not drawn[1]:  # It drew nothing, so no thread can have raced with it.
+                execution.state_after = state
+            with unwatched():
+                evidence = execution.evidence(self._has_usual_kernels())
+        if not evidence:
+            raise _Lost(f"its peer lost an input of {name}")
+        exhibit = Exhibit(original, work, entry.result(), evidence)
+        self.difference = Difference(exhibit, claimed, execution)
+
+    def _agreed(self, execution: Execution) -> None:
+        call, entry = execution.call, execution.entry
+        self._results.append(entry.result())
+        self._proven.add(call.operator.name)
+        if call.operator is HOLD and call.views[0].whole:
+            self._note_vouched(int(entry.found[0]))
+        self._keep_spares(execution.made)
+
+    def _keep_spares(self, views: list[View]) -> None:
+        with unwatched():
+            for view in views if self.keeps_spares else ():
+                self.memory.open(view)
+                self.memory.keep_spare(view)
+
+    def _taking_product(self, operator: Operator, blob: int) -> Operator:
+        """If the audited chip's result fails the check, this chip multiplies for itself."""
+
+        def take(*args: Any, **kwargs: Any) -> Any:
+            a, b = args
+            with unwatched():
+                result = kwargs.get("out")
+                if result is None:
+                    result = a.new_empty(len(a), b.shape[1], dtype=torch.int32)
+                result.copy_(self._blob(blob).view(torch.int32).view(result.shape))
+            if products.check_only(operator.func, args, kwargs, result):
+                return result
+            return operator.run(*args, **kwargs)
+
+        return replace(operator, run=take)
+
+    def _tensor(self, number: int, device: Any, dtype: Any, *layout: Any) -> Tensor:
+        empty = torch.empty(0, dtype=decode(dtype), device=decode(device))
+        if number:
+            return empty.set_(self._storages[number], *layout)
+        return empty.set_(empty.untyped_storage(), *layout)
+
+    def _blob(self, index: int) -> Tensor:
+        with unwatched():
+            own = self._own_blobs.get(self._tape["blobs"][index])
+            if own is not None and fingerprint(own) == self._tape["blobs"][index]:
+                return bytes_of(own.untyped_storage(), 0, own.nbytes)
+            raw = bytearray(self._fetch(index))
+            return torch.frombuffer(raw, dtype=torch.uint8) if raw else torch.empty(0).byte()
+
+    def _note_vouched(self, whole: int) -> None:
+        self._vouched.pop(whole, None)
+        self._vouched[whole] = None
+        if len(self._vouched) > MAX_VOUCHED:
+            del self._vouched[next(iter(self._vouched))]

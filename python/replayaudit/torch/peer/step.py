@@ -1,0 +1,329 @@
+"""A step that earns `clean`: before each tally, every chip plays the tape of the chip it audits.
+
+Where the two differ, the first call with two results is an ordinary dispute. If the audited chip
+was wrong the step is spoiled. If its peer was, the peer is put right and goes on.
+"""
+
+import logging
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, replace
+from functools import partial
+
+from torch import Tensor
+from torch.utils._pytree import tree_leaves
+
+from replayaudit.crew import Crew
+from replayaudit.digest import draw
+from replayaudit.evidence_pb2 import Chip, Claim, Grade, Work
+from replayaudit.inquest import Finding
+from replayaudit.steward import StoppedError
+from replayaudit.torch import preflight
+from replayaudit.torch.check import calls
+from replayaudit.torch.check.checker import Plan
+from replayaudit.torch.check.fingerprint import (
+    Fingerprint,
+    fingerprint,
+    is_wrapper,
+    local,
+    packed,
+    resolve,
+    tensors_in,
+)
+from replayaudit.torch.check.levels import NO_CHECKS, Level
+from replayaudit.torch.check.log import Exhibit, Log
+from replayaudit.torch.checkpoint.state import State
+from replayaudit.torch.peer.mirror import Mirror
+from replayaudit.torch.peer.tape import Recorder, Section
+from replayaudit.torch.replay.disputes import CallInquest
+from replayaudit.torch.replay.rerun import Gradient
+from replayaudit.torch.replay.trail import Trail
+from replayaudit.torch.replay.witness import Beneath
+from replayaudit.torch.settings import TorchSettings
+from replayaudit.torch.step import Half, Stepper
+
+log = logging.getLogger("replayaudit")
+
+
+@dataclass(slots=True)
+class Outcome:
+    """What came of all chips' tapes for one half of a step. It is the same on every rank."""
+
+    #: Every peer got every result that the chip it audits had claimed.
+    passed: bool
+    #: The hearings that were held on the way. They are not yet on record.
+    inquest: CallInquest | None
+
+
+class PeerStepper(Stepper):
+    checker: Recorder
+
+    def __init__(
+        self,
+        crew: Crew,
+        state: State,
+        settings: TorchSettings,
+        level: Level,
+        beneath: Beneath,
+        trail: Trail,
+    ) -> None:
+        super().__init__(crew, state, settings, NO_CHECKS, beneath, trail, Recorder(state.device))
+        self._tape, self._mirror = self.checker.tape, Mirror(state.device, self._witness.proven)
+        self._audited = _audited_rank(crew, settings.peer == "same host")
+        self._update_section: Section | None = None
+        self._outcomes: dict[str, Outcome] = {}
+        self._verified_others: list[Fingerprint] = []
+        #: The best grade that the job can still earn.
+        self._best = Grade.clean
+        # A resumed job's state is held to its certificate by the first tally. Its buffers are in no
+        # certificate, so they count as outsiders.
+        start = [] if trail.previous else self._other_tensors()
+        self._tape.give(self._own_tensors(start), whole=True)
+
+    def tally_state(self) -> None:
+        """Also notes what the grade rests on, for the certificates."""
+        super().tally_state()
+        lineage = self.crew.lineage
+        lineage.peer_shadow.same_host |= self._settings.peer == "same host"
+        if lineage.step == 0:
+            lineage.peer_shadow.given_state = lineage.state
+
+    def _plan(self, step: int) -> Plan:
+        return Plan()  # No sample is needed where every call is replayed.
+
+    def _limit_samples(self, half: Half) -> None:
+        """It takes no samples."""
+
+    def _enter_coverage(self) -> None:
+        self._coverages = []
+
+    def _other_tensors(self) -> list[Tensor]:
+        """Integers in `extra`, such as a loader's position, are given, like the data."""
+        state = self._state
+        modules = [each.get_extra_state() for each in state.stateful_modules()]
+        extras = _floats_in([state.extra_tensors(), modules])
+        others = map(local, [*state.buffers().values(), *state.gradients(), *extras])
+        return [each for each in others if calls.is_plain(each) and not is_wrapper(type(each))]
+
+    def _hold_state(self) -> None:
+        if self._update or not self.held:
+            super()._hold_state()
+            with self.checker.lifted():
+                self._verified_others = list(map(self.checker.hold, self._other_tensors()))
+
+    def _run(self, gradient: Gradient, plan: Plan) -> Half:
+        if self._update:
+            self._update_section = self._tape.cut()
+        elif self._tape.section.events:  # so that the state's copy outlasts a spoiled run
+            self._verify_state_alone()
+        first = self._tape.section.number
+        restoring, self.checker.restoring = self.checker.restoring, False
+        try:
+            half = super()._run(gradient, plan)
+        finally:
+            self.checker.restoring = restoring
+        if half.reasons and not (
+            self._outcomes["gradient"].passed and half.reasons == ["disputes"]
+        ):
+            self._tape.forget_since(first)
+        return half
+
+    def _take_in(self, batch: list[Tensor]) -> None:
+        """What an earlier step computed is no input, even if it is passed as one."""
+        known = [self._tape.find(each.untyped_storage()) for each in batch]
+        fresh = (t for t, k in zip(batch, known, strict=True) if not k or k.changed_in < 0)
+        self._tape.give(fresh, whole=False)
+
+    def _confirm(
+        self, gradient: Gradient, lasting: set[int], wanted: Iterable[int] = ()
+    ) -> tuple[Log, bool]:
+        """The peer keeps the second run's gradients, which the job's must then be equal to."""
+        self.checker.restoring, first = True, self._tape.section.number
+        try:
+            again, confirmed = super()._confirm(gradient, lasting, wanted)
+        finally:
+            self.checker.restoring = False
+        if not confirmed:
+            self._tape.forget_since(first)
+        return again, confirmed
+
+    def _tally(self, gradient: Half | None, added_to: Sequence[Tensor] = ()) -> None:
+        self._outcomes = {}
+        if self._update:
+            section, self._update_section = self._update_section or self._tape.cut(), None
+            self._outcomes["update"] = self._verify(section, self._update)
+        if gradient:
+            self._outcomes["gradient"] = self._verify(self._tape.cut(), gradient)
+        elif not self._update:
+            self._verify_state_alone()
+        super()._tally(gradient, added_to)
+
+    def _count(self, fields: dict[str, int]) -> tuple[dict[str, int], str]:
+        for name, outcome in self._outcomes.items():
+            if f"{name} disputes" in fields:
+                fields[f"{name} disputes"] += bool(outcome.inquest or not outcome.passed)
+        return super()._count(fields)
+
+    def _note_coverage(self, half: Half, short: bool) -> None:
+        """Sets the step's grade. An update that did not pass is settled by `_examine_update`."""
+        if half is self._update:
+            self._grade = min(self._grade, self._best)
+        else:
+            self._grade = self._best if self._outcomes["gradient"].passed else Grade.tainted
+
+    def _hear(self, inquest: CallInquest, half: Half, vote: Callable[[], None]) -> Finding:
+        inquest.take_over(half.hearings)
+        return super()._hear(inquest, half, vote)
+
+    def _commit(self, update: Half, state: str) -> None:
+        passed = self._outcomes["update"].passed
+        super()._commit(update, state)
+        if update.reasons and not (passed and update.reasons == ["disputes"]):
+            # The job is tainted, or its replicas have voted for this state. The peers start afresh.
+            self._tape.forget_since(-1)
+            tensors = self._own_tensors([])
+            self._tape.give(tensors, whole=True)
+            for tensor, voted in zip(tensors, self.held, strict=True):
+                self._tape.claim(tensor, voted)
+
+    def _write(self, rescue: bool, accused: Sequence[Chip]) -> bool:
+        """A checkpoint has copies of the buffers and the like, which no call on the tape made."""
+        rest = self.rest
+        copies = _floats_in([rest["gradients"], rest["modules"], rest["extra"]])
+        found = [fingerprint(each) for each in (*rest["buffers"].values(), *copies)]
+        resolve(found, self._verified_others)
+        if self.crew.tally.take(differs=not set(found) <= set(self._verified_others))["differs"]:
+            step = self.crew.lineage.step
+            log.warning("no checkpoint at step %d: a buffer or `extra` is not as verified", step)
+            return False
+        return super()._write(rescue, accused)
+
+    def _verify(self, section: Section, half: Half) -> Outcome:
+        """A collective. Every chip plays one section of the tape of the chip that it audits."""
+        crew, mirror, key = self.crew, self._mirror, f"tape/{section.number}"
+        with self.checker.paused():
+            crew.board.post(key, section.encoded())
+        for index, blob in enumerate(section.blobs):
+            crew.board.post(f"{key}/{index}", partial(packed, [blob]))
+        fingerprints = list(map(int, section.blob_fingerprints))
+        mirror.load(
+            crew.board.fetch(self._audited, key),
+            lambda index: crew.board.fetch(self._audited, f"{key}/{index}"),
+            dict(zip(fingerprints, section.blobs, strict=True)),
+            [fingerprints[index] for index in section.own_outsiders],
+        )
+        state_bytes = sum(each.nbytes for each in self._own_tensors([]))
+        mirror.keeps_spares = state_bytes <= self._settings.max_spare_bytes
+        claimed = draw(hash(tuple(entry.result() for entry in section.entries)))
+        step, inquest = half.step, None
+        while True:
+            with self.checker.lifted(), self._beneath(step, "replay"):
+                mirror.play()
+            sums = crew.tally.take(
+                differences=bool(mirror.difference),
+                gaps=bool(section.gap or mirror.gap),
+                claimed=draw(self._key, key, crew.rank, claimed),
+                redone=draw(self._key, key, self._audited, mirror.token),
+            )
+            passed = sums["claimed"] == sums["redone"]
+            if sums["differences"] or not passed:
+                inquest = inquest or CallInquest(self._witness, "", step)
+            if not (inquest and sums["differences"]):
+                break
+            self._hear_differences(inquest, section, half.log, step)
+        for index in range(len(section.blobs)):  # Every peer has come to that tally.
+            crew.board.post(f"{key}/{index}", b"")
+        if inquest and not passed:
+            chips = crew.roster.chips
+            inquest.may_be_at_fault(mirror.lost, chips[self._audited])
+            inquest.may_be_at_fault(mirror.lost)
+            inquest.note = inquest.note or "its peers did not verify the step"
+        else:
+            self._witness.proven.update(entry.operator.name for entry in section.entries)
+        if sums["gaps"]:
+            self._lower_grade(section.gap, mirror.gap, step)
+        half.hearings = inquest
+        return Outcome(passed, inquest)
+
+    def _hear_differences(
+        self, inquest: CallInquest, section: Section, calls_log: Log, step: int
+    ) -> None:
+        """Each peer that has stopped hands its evidence to the chip that it audits, so that the
+        call is heard like a sample of that chip's."""
+        crew, witness, difference = self.crew, self._witness, self._mirror.difference
+        mine = None
+        if difference:
+            witness.offer(difference.exhibit, step)
+            work = witness.work(difference.exhibit.work, step, self._audited)
+            mine = witness.claim(work, difference.exhibit.result, replay=True)
+        exhibits = [
+            self._own_side(against, section, calls_log)
+            for against in inquest.collect(mine)
+            if against.work.rank == crew.rank
+        ]
+        heard_before = len(inquest.heard)
+        inquest.into_samples([each for each in exhibits if not each.lent], mine)
+        outputs = inquest.corrections(inquest.heard[heard_before:], mine)
+        if outputs is not None:
+            self._mirror.correct(outputs)
+        elif difference:
+            self._mirror.give_up(f"it and its peer differ in {difference.exhibit.operator.name}")
+
+    def _own_side(self, against: Claim, section: Section, calls_log: Log) -> Exhibit:
+        """This chip's result for a call that its peer disputes, with the peer's evidence."""
+        witness, work = self._witness, against.work
+        alike = [e for e in section.entries if witness.work(e.work, work.step, work.rank) == work]
+        others = (e for e in alike if witness.claim(work, e.result()).result != against.result)
+        entry = next(others, alike[0])
+        earlier = section.entries[: next(i for i, e in enumerate(section.entries) if e is entry)]
+        witness.proven.update(each.operator.name for each in earlier)
+        calls_log.settle()
+        alarm = next((each for each in calls_log.alarms if each.work == entry.work), None)
+        if alarm and not alarm.lent:  # It is heard here, and not a second time as an alarm.
+            calls_log.alarms.remove(alarm)
+            calls_log.alarm_count -= 1
+        source = Work()
+        source.CopyFrom(work)
+        source.rank = self.crew.roster.rank_of[against.chip.serial]
+        exhibit = alarm or Exhibit(entry.operator, entry.work, entry.result())
+        return replace(exhibit, evidence=witness.fetch(source))
+
+    def _verify_state_alone(self) -> None:
+        """There is no step to run again, so the job stops if this fails."""
+        half = Half(self.crew.step, self.checker.log, self.checker.exchanges, sampled=False)
+        outcome = self._verify(self._tape.cut(), half)
+        if outcome.inquest:
+            inquest = CallInquest(self._witness, "disputes", self.crew.step)
+            inquest.take_over(half.hearings)
+            finding = inquest.close()
+            if not outcome.passed:
+                raise StoppedError(finding)
+            self._respond(finding, repairable=False)
+
+    def _lower_grade(self, own_gap: str, audited_gap: str, step: int) -> None:
+        crew, chips = self.crew, self.crew.roster.chips
+        whose, why = (crew.chip, own_gap) if own_gap else (chips[self._audited], audited_gap)
+        mine = f"{whose.name}, step {step}: {why}".encode() if why else b""
+        first = crew.board.meet(mine, lambda items: next(filter(None, items), b"")).decode()
+        if min(self._best, crew.lineage.grade) < Grade.clean:
+            self._best = Grade.sampled
+        elif step <= self._first_step and not self._has_updated:
+            raise preflight.SetupError(f"{first}. To train without `clean`, give peer=None")
+        else:
+            self._best = Grade.sampled
+            if crew.rank == 0:
+                log.warning("%s. From here on, checkpoints are only `sampled`", first)
+
+
+def _floats_in(nested: object) -> list[Tensor]:
+    return [each for each in tensors_in(tree_leaves(nested)) if each.is_floating_point()]
+
+
+def _audited_rank(crew: Crew, same_host: bool) -> int:
+    """The rank whose tape this one plays. Each rank's is played by exactly one other."""
+    if not same_host:
+        problem = "a peer on another host needs at least two hosts" * (crew.roster.host_count < 2)
+        preflight.refuse(crew, problem)
+        return crew.roster.audited_by(crew.rank, 0)
+    ranks = [rank for rank, chip in enumerate(crew.roster.chips) if chip.host == crew.chip.host]
+    preflight.refuse(crew, "a peer in the same host needs two chips there" * (len(ranks) < 2))
+    return ranks[ranks.index(crew.rank) - 1]
