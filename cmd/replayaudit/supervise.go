@@ -20,7 +20,8 @@ func init() {
 		Use:   "supervise RUN --hosts A,B,... --need N -- COMMAND...",
 		Short: "Run a job; when a chip is named, restart it without that host from the newest clean checkpoint",
 		Long: `Run a job. When a chip is named, stop the job, leave that host out, and start it again from the
-newest clean checkpoint. A job that fails for another reason is restarted too, up to twice from one place.
+newest clean checkpoint. A job whose training turns out to be tainted is stopped and restarted too, and
+so is one that fails for another reason, up to twice from one place.
 If an unresolved case suspects one host alone, that host is left out without a verdict, while spares last.
 
 COMMAND starts the whole job and ends with it. It finds in its environment:

@@ -96,3 +96,28 @@ func TestASupervisorKnowsWhenToCallAPerson(t *testing.T) {
 	expect(t, supervise("next", "--need 3", "printenv REPLAYAUDIT_HOSTS"), 0, "h0,h1,h3")
 	expect(t, supervise("next", "--need 4", "true"), exitFinding, "only 3 are not named")
 }
+
+func TestALateTaintStopsTheJobThatDescendsFromIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	older, newer := c.certify("run", 10, pb.Grade_clean), c.certify("run", 20, pb.Grade_clean)
+	starts := filepath.Join(c.dir, "starts")
+	args := strings.Fields("supervise run --hosts h0,h1,h2,h3 --need 4 --grace 0s --settle 0s" + c.service + " -- sh -c")
+	supervisor := background(t, append(args, "echo $REPLAYAUDIT_RESUME >>"+starts+"; sleep 600")...)
+	defer func() { _ = supervisor.Process.Signal(os.Interrupt); _ = supervisor.Wait() }()
+	startedFrom := func(paths ...string) bool {
+		log, _ := os.ReadFile(starts)
+		return string(log) == strings.Join(paths, "\n")+"\n"
+	}
+	fixture.Eventually(t, "the job runs", func() bool { return startedFrom(newer.Path) })
+
+	heartbeat := fixture.Reports("run", 21, pb.Grade_clean, nil)
+	lineage := heartbeat[0].GetReport().Lineage
+	lineage.Attempt, lineage.Ancestors = 2, []*pb.Point{{Attempt: 1, Step: 20}}
+	c.write(append(heartbeat, untraced("run", 15, 1)...)...)
+	fixture.Eventually(t, "it starts again from before the bad step", func() bool { return startedFrom(newer.Path, older.Path) })
+	time.Sleep(time.Second)
+	if !startedFrom(newer.Path, older.Path) {
+		t.Error("the new job was stopped for the old one's taint")
+	}
+}

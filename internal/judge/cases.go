@@ -104,6 +104,10 @@ func (j *Judge) review(b *bundle, hasCredit bool) (entries []*pb.Entry, summary 
 	news, note := b.admit(hostsToClose)
 	agreed, _ := j.docket.over.get(key)
 	if agreed != "" {
+		if len(news.Unheard)+len(news.ClosedBy) == 0 && !b.outvotes(agreed) {
+			// One host's copy of the hearing may have been damaged in relay. It waits for a second.
+			return nil, nil
+		}
 		// Two hearings disagree. That spoils the work, but the second cannot outvote the first one's witnesses.
 		news = &pb.Case{Work: news.Work, Unheard: slices.Concat(news.Unheard, news.Heard)}
 	}
@@ -241,7 +245,9 @@ func (j *Judge) firstOpenSteps() map[uint32]uint32 {
 		}
 	}
 	for key := range j.inbox.byWork {
-		note(key.point)
+		if !j.docket.isOver(key) {
+			note(key.point)
+		}
 	}
 	return first
 }

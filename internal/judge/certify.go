@@ -188,7 +188,8 @@ func (j *Judge) proposeCertificates(p *proposal) {
 	// A case that holds up a certificate must be in the ledger before it. Or the next node would
 	// find the certificate, see nothing open, and call it clean.
 	for _, b := range j.inbox.oldestFirst() {
-		if step, ok := awaited[b.work.Attempt]; ok && b.work.Step <= step && j.docket.cases[keyOfWork(b.work)] == nil {
+		key := keyOfWork(b.work)
+		if step, ok := awaited[b.work.Attempt]; ok && b.work.Step <= step && j.docket.cases[key] == nil && !j.docket.isOver(key) {
 			p.add(&pb.Entry{Body: &pb.Entry_Case{Case: &pb.Case{Work: b.work}}})
 		}
 	}

@@ -1,6 +1,18 @@
 package judge
 
-import "github.com/replayaudit/replayaudit/internal/pb"
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// Limits on the postponed records. Those that do not fit are still with their agents, and come again.
+const (
+	maxPostponed      = 1024
+	maxPostponedBytes = 4 << 20
+)
 
 // corroboration keeps one member's word from reaching further than it must. One host may raise an
 // alarm or report a taint, since that errs on the safe side. But it cannot make the job out to be
@@ -15,6 +27,31 @@ type corroboration struct {
 	foremostAttempt uint32
 	// notDeterministic has the first host that reported each attempt as not deterministic.
 	notDeterministic *recent[uint32, string]
+	// postponed are the records about an attempt that only one host has spoken of so far.
+	postponed      []record
+	postponedBytes int
+}
+
+func (c *corroboration) postpone(ev *pb.Evidence) {
+	r, size := record{ev, digestOf(ev)}, proto.Size(ev)
+	known := slices.ContainsFunc(c.postponed, func(other record) bool { return other.digest == r.digest })
+	if !known && len(c.postponed) < maxPostponed && c.postponedBytes+size <= maxPostponedBytes {
+		c.postponed, c.postponedBytes = append(c.postponed, r), c.postponedBytes+size
+	}
+}
+
+// takePostponed takes in the records that count by now. If they waited until their agents sent them
+// again, the second host's report could complete a certificate past the first host's alarm.
+func (j *Judge) takePostponed() {
+	c := &j.corroboration
+	c.postponed = slices.DeleteFunc(c.postponed, func(r record) bool {
+		if !j.Heeds(r.Evidence) {
+			return false
+		}
+		c.postponedBytes -= proto.Size(r.Evidence)
+		j.take(r.Evidence)
+		return true
+	})
 }
 
 func (c *corroboration) apply(e *pb.Entry) {

@@ -177,3 +177,17 @@ func contradicts(h *pb.Hearing, agreed string) bool {
 	_, harmless := b.acquit()
 	return !harmless && slices.ContainsFunc(b.shared, func(fingerprint string) bool { return fingerprint != agreed })
 }
+
+// outvotes reports whether any copy of a hearing has two hosts agree on another output than training
+// used. Damage in relay cannot make two claims agree, so one host's copy is believed in that.
+func (b *bundle) outvotes(agreed string) bool {
+	return slices.ContainsFunc(b.records, func(r record) bool {
+		claims := r.GetHearing().GetClaims()
+		shared := newBench(&pb.Case{Heard: claims}).shared
+		return slices.ContainsFunc(claims, func(w *pb.Claim) bool {
+			// A harmless case may have had such witnesses all along, if the chip only misreported.
+			excuses := func(c *pb.Claim) bool { return misreported(c, []*pb.Claim{w}) }
+			return w.Fingerprint != agreed && slices.Contains(shared, w.Fingerprint) && !slices.ContainsFunc(claims, excuses)
+		})
+	})
+}

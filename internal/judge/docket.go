@@ -96,6 +96,11 @@ func (d *docket) conclude(c *pb.Case) {
 	}
 }
 
+func (d *docket) isOver(key workKey) bool {
+	_, over := d.over.get(key)
+	return over
+}
+
 func (d *docket) spoil(p point) {
 	if first, ok := d.spoiled.get(p.attempt); ok && first <= p.step {
 		return

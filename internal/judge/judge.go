@@ -80,9 +80,15 @@ func (j *Judge) Submit(ev *pb.Evidence) error {
 	if ev.Run != j.run {
 		return errOtherRun(ev.Run, j.run)
 	}
-	if j.corroboration.note(ev); !j.Heeds(ev) {
-		return nil
+	if j.corroboration.note(ev); j.Heeds(ev) {
+		j.take(ev)
+	} else if !j.alone(ev) {
+		j.corroboration.postpone(ev)
 	}
+	return nil
+}
+
+func (j *Judge) take(ev *pb.Evidence) {
 	j.notice(ev)
 	switch {
 	case j.recorded(ev):
@@ -91,7 +97,6 @@ func (j *Judge) Submit(ev *pb.Evidence) error {
 	default:
 		j.inbox.hold(ev)
 	}
-	return nil
 }
 
 // Settled reports whether all that follows from a valid record is in the ledger, so that its agent
@@ -115,6 +120,7 @@ func (j *Judge) recorded(ev *pb.Evidence) bool {
 // Propose returns the entries that should come next in the stream. It is safe to append any prefix
 // of them, or none, and to ask again.
 func (j *Judge) Propose() []*pb.Entry {
+	j.takePostponed()
 	// Each stage waits until those before it are in the ledger, so it never has to reckon with
 	// entries that are only proposed.
 	stages := []func(*proposal){

@@ -101,6 +101,19 @@ func (c Config) namedAmong(ctx context.Context, hosts []string) (string, error) 
 	return "", err
 }
 
+// reasonToStop says why a running job must not go on, or gives "". before is the run's status from
+// just before the job was started, when the newest report was still that of the job before it.
+func (c Config) reasonToStop(ctx context.Context, hosts []string, before *api.RunStatus) string {
+	if host, _ := c.namedAmong(ctx, hosts); host != "" {
+		return "a chip of " + host + " is named"
+	}
+	now, _ := c.status(ctx)
+	if bad := now.GetFirstBad(); bad != nil && (now.FullName != before.GetFullName() || now.Attempt > before.GetAttempt()) {
+		return fmt.Sprintf("it descends from step %d of attempt %d, which is tainted", bad.Step, bad.Attempt)
+	}
+	return ""
+}
+
 // status is nil for a run that the ledger does not know yet.
 func (c Config) status(ctx context.Context) (*api.RunStatus, error) {
 	run, err := c.findRun(ctx)

@@ -1,5 +1,5 @@
-// Package supervisor closes the loop: it runs a job, stops it when a chip is named, leaves that
-// chip's host out, and starts the job again from the recommended checkpoint.
+// Package supervisor closes the loop: it runs a job, stops it when a chip is named or its training turns
+// out to be tainted, leaves a named host out, and starts the job again from the recommended checkpoint.
 //
 // It keeps nothing that it needs on disk. Who is named and where to resume come from the ledger.
 package supervisor
@@ -74,6 +74,9 @@ func Run(ctx context.Context, c Config) error {
 		if fruitless++; next.resume != last.resume || !slices.Equal(next.hosts, last.hosts) {
 			fruitless = 0
 		} else if fruitless == maxFruitless {
+			if status, _ := c.status(ctx); status == nil {
+				return fmt.Errorf("the job failed %d times, and none of its evidence reached the service; see its output, and run 'replayaudit doctor' on its hosts", fruitless)
+			}
 			return fmt.Errorf("the job failed %d times with no newer checkpoint and nobody named; see its output, and 'replayaudit status %s'", fruitless, c.Run)
 		}
 		c.Log.Info("starting the job", "hosts", len(next.hosts), "resume", next.resume)
@@ -86,17 +89,21 @@ func Run(ctx context.Context, c Config) error {
 
 // attempt runs the job once, and leaves none of its processes behind.
 func (c Config) attempt(ctx context.Context, s start) (finished bool, err error) {
+	before, err := c.status(ctx)
+	if err != nil {
+		return false, err
+	}
 	j, err := c.launch(s)
 	if err != nil {
 		return false, err
 	}
 	watching, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
-	named := make(chan struct{})
+	mustStop := make(chan string, 1)
 	go func() {
 		for sleep(watching, pollPeriod) {
-			if host, _ := c.namedAmong(watching, s.hosts); host != "" {
-				close(named)
+			if reason := c.reasonToStop(watching, s.hosts, before); reason != "" {
+				mustStop <- reason
 				return
 			}
 		}
@@ -104,8 +111,8 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 	select {
 	case <-j.ended:
 	case <-ctx.Done():
-	case <-named:
-		c.Log.Warn("a chip is named; stopping the job")
+	case reason := <-mustStop:
+		c.Log.Warn("stopping the job", "reason", reason)
 		j.await(c.Grace) // It may be writing a rescue checkpoint.
 	}
 	failure := j.stop(c.Grace)
