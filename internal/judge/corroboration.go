@@ -40,12 +40,12 @@ func (c *corroboration) postpone(ev *pb.Evidence) {
 	}
 }
 
-// takePostponed takes in the records that count by now. If they waited until their agents sent them
-// again, the second host's report could complete a certificate past the first host's alarm.
+// takePostponed takes in the records whose attempt a second host has reached. If they waited until
+// their agents sent them again, the second host's report could complete a certificate past the first host's alarm.
 func (j *Judge) takePostponed() {
 	c := &j.corroboration
 	c.postponed = slices.DeleteFunc(c.postponed, func(r record) bool {
-		if !j.Heeds(r.Evidence) {
+		if attemptOf(r.Evidence) > max(c.recorded, c.heard) {
 			return false
 		}
 		c.postponedBytes -= proto.Size(r.Evidence)
@@ -53,6 +53,10 @@ func (j *Judge) takePostponed() {
 		return true
 	})
 }
+
+// ForgetPostponed is for when a credential is revoked, so that nothing its holder left behind takes
+// effect later. Other hosts send theirs again.
+func (j *Judge) ForgetPostponed() { j.corroboration.postponed, j.corroboration.postponedBytes = nil, 0 }
 
 func (c *corroboration) apply(e *pb.Entry) {
 	switch {

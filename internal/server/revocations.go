@@ -30,6 +30,13 @@ func (r *revocations) list() []*api.Revocation {
 
 // enforceRevocations must have the whole stream in memory, since it replaces the node's copy on disk.
 func (s *server) enforceRevocations() {
+	defer func() {
+		for _, r := range s.recordedRuns() {
+			r.entries.Lock()
+			r.judge.ForgetPostponed()
+			r.entries.Unlock()
+		}
+	}()
 	kept := map[string]string{}
 	for _, r := range s.revocations.list() {
 		kept[r.Holder] = r.Keep
