@@ -20,6 +20,8 @@ TOP_OF_EXPONENT = {"float32": [30], "bfloat16": [28], "float16": [28]}
 FAILING_NODES_FROM = 1000
 #: From this one on they have readers to answer, too.
 READERS_FROM = 8000
+#: From this one on the jobs may be compiled or have experts, and values may change at rest.
+REAL_MODELS_FROM = 20000
 READS = [{"query": query, "clients": 4, "per_s": 40} for query in ("newest_clean", "verdicts")]
 BLOWS = ["crash", "crash", "stall", "power_loss", "disk_full"]
 
@@ -60,6 +62,19 @@ def node_event(r, fault):
     return when | {"kind": kind, "target": target, "for_s": 2, "run": "r"}
 
 
+def make_real(r, job, faults):
+    job |= {"compile": r.random() < 0.4, "model": r.choice(["dense", "moe"])}
+    if job["parallel"] == "hsdp" and r.random() < 0.5:
+        job["parallel"] = "fsdp+tp"
+    if job["parallel"] in ("tp", "fsdp+tp"):
+        job["model"] = "dense"
+    elif job["model"] == "moe" and job["hosts"] == 4 and r.random() < 0.5:
+        job["parallel"] = "ep"
+    for fault in faults:
+        if fault["output"] in OPERATORS | UPDATE and r.random() < 0.6:
+            fault["when"] = "at_rest"
+
+
 def scenario(seed):
     r, parallel = random.Random(seed), PARALLEL[seed % len(PARALLEL)]
     hosts, chips = r.choice([(4, 1), (4, 1), (3, 2)] + [(3, 1)] * (parallel != "hsdp"))
@@ -78,6 +93,8 @@ def scenario(seed):
     culprits = r.sample(range(hosts), 1 + (hosts > 3 and r.random() < 0.3))
     faults = [corruption(r, f"c{h}", f"h{h}w{r.randrange(chips)}") for h in culprits]
     events = [event(r, faults[0]) for _ in range(r.choice([0, 0, 1, 2]))]
+    if seed >= REAL_MODELS_FROM:
+        make_real(r, job, faults)
     nodes, drain_s = 1, 4
     if seed >= FAILING_NODES_FROM:
         nodes, drain_s = 3, 8
@@ -103,9 +120,13 @@ def untraced(job, fault):
     return in_transit or fault["output"] == "reduction_sum"
 
 
+def plan_of(drawn, fault):
+    return next(each for each in drawn["corruption"] if each["id"] == fault["id"])
+
+
 def loud(drawn, fault):
     """The screen sees every product, and this flip moves a value by 2 or more."""
-    (job,), (plan,) = drawn["run"], (c for c in drawn["corruption"] if c["id"] == fault["id"])
+    (job,), plan = drawn["run"], plan_of(drawn, fault)
     flipped = plan["op"] == "flip" and plan["bits"] == TOP_OF_EXPONENT[job["dtype"]]
     return flipped and fault["output"] in PRODUCTS and job.get("audit") != "replay"
 
@@ -114,7 +135,7 @@ def within_tolerance(drawn, record, fault):
     """Only operators and sums have a tolerance, and once an alarm is raised it excuses nothing."""
     (job,) = drawn["run"]
     screened = fault["output"] in OPERATORS and job.get("replay_share") != 1
-    screened = screened and not loud(drawn, fault)
+    screened = screened and not (loud(drawn, fault) or plan_of(drawn, fault).get("when"))
     summed = untraced(job, fault) and job["parallel"] != "pp"
     return (screened or summed) and not noticed(record, fault)
 

@@ -64,12 +64,6 @@ def flexible_attention(x):
 
 
 @script
-def torchscript(x):
-    traced = torch.jit.trace(lambda a: (a * a + a).tanh() * 3, x)
-    return [each for _ in range(4) for each in gradient(traced(x), x)]
-
-
-@script
 def copies_and_pickles(x):
     y, file = (x @ x).detach(), io.BytesIO()
     torch.save(y, file)

@@ -2,7 +2,7 @@
 
 A healthy chip must raise no alarm, keep its bits, and get the same result from each call's
 evidence. Each operator has a process of its own, so that a crash is one finding and not the end.
-It needs `pip install expecttest`, which that suite imports.
+LARGE=1 adds tensors of 3 million values. The suite needs `pip install expecttest`.
 """
 
 import itertools
@@ -53,7 +53,7 @@ def with_gradients(function, *args):
 def bits(tensors):
     dense = (each.detach().to_dense().resolve_conj().resolve_neg() for each in tensors)
     flat = (each.flatten().clone(memory_format=torch.contiguous_format) for each in dense)
-    return [each.view(torch.uint8).tolist() for each in flat]
+    return [each.view(torch.uint8).numpy().tobytes() for each in flat]
 
 
 def findings(work, must_run=False):
@@ -107,6 +107,20 @@ def works_of_operator(info, dtype):
             yield lambda call=call: with_gradients(in_place, *call)
 
 
+def large_works(info, dtype):
+    """A large pointwise call is checked in parts, which must not change its bits."""
+    count = {"UnaryUfuncInfo": 1, "BinaryUfuncInfo": 2}.get(type(info).__name__, 0)
+    for threads, function in itertools.product((1, 3), (info.op, info.inplace_variant)):
+
+        def work(threads=threads, function=function):
+            torch.set_num_threads(threads)
+            torch.manual_seed(0)
+            operands = [torch.randn(1536, 2048).to(dtype).requires_grad_() for _ in range(count)]
+            return with_gradients(lambda x, *rest: function(x * 1, *rest), *operands)
+
+        yield from [work] * bool(count and function and os.environ.get("LARGE"))
+
+
 def _own_copy(tensor):
     """Some operators change their arguments, but a copy must not hide an odd layout."""
     return tensor.clone() if tensor.layout is torch.strided and tensor.is_contiguous() else tensor
@@ -131,9 +145,11 @@ def works_of(info):
         except Exception:
             continue  # It has no samples of this type.
         yield from works
+        yield from large_works(info, dtype) if hasattr(info, "op") else ()
 
 
 def review(name, works, must_run):
+    torch.set_num_threads(1)  # Its pool of threads did not survive the fork.
     found = dict.fromkeys(each for work in works for each in findings(work, must_run))
     if found:
         print("\n    ".join([f"FAIL {name}", *list(found)[:4]]), flush=True)
@@ -170,4 +186,5 @@ if __name__ == "__main__":
     from torch.testing._internal.common_modules import module_db
 
     infos = [*op_db, *foreach_binary_op_db, *module_db]
+    infos = [info for info in infos if "Lazy" not in info.name]  # which an audit refuses
     main({getattr(info, "full_name", info.name): works_of(info) for info in infos})

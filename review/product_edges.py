@@ -33,21 +33,22 @@ ELEMENTWISE = {
 
 
 class Spoil(TorchDispatchMode):
-    def __init__(self, place, value):
+    def __init__(self, place, value, once):
         super().__init__()
-        self.place, self.value = place, value
+        self.place, self.value, self.once = place, value, once
 
     def __torch_dispatch__(self, func, types, args=(), kwargs=None):
         result = func(*args, **(kwargs or {}))
         if self.value is not None and not func.is_view:
             result[..., self.place[0], self.place[1]] = self.value
+            self.value = None if self.once else self.value
         return result
 
 
-def checked(work, *args, place=(0, 0), value=None):
+def checked(work, *args, place=(0, 0), value=None, once=False):
     checker = Checker(LEVELS["standard"], torch.device("cpu"))
     log, checker.guarded = checker.begin(Plan()), None
-    with Spoil(place, value), checker:
+    with Spoil(place, value, once), checker:
         work(*args)
     log.settle()
     return log

@@ -35,13 +35,10 @@ class Count(TorchDispatchMode):
         return func(*args, **(kwargs or {}))
 
 
-def admits_blindness(a, b):
-    """The squares of a row or of a tile overflow, and the product gets a shadow instead."""
-    tiles = b.double().square().sum(0).view(-1, 64)
-    squares = max(a.double().square().sum(1).max(), tiles.sum(1).max())
+def is_run_again(a, b):
     with Count() as count:
         alarms(torch.mm, a, b)
-    return squares > torch.finfo(torch.float32).max and count.products > 1
+    return count.products > 1
 
 
 def findings():
@@ -62,7 +59,9 @@ def findings():
         place = random.randrange(rows), random.randrange(columns)
         large = max(100 * float((a.double().abs() @ b.double().abs()).max()), 1e-6)
         seen = alarms(torch.mm, a, b, place=place, value=large)
-        yield f"missed {large:.2g}: {name}" * (not (seen or admits_blindness(a, b)))
+        yield f"missed {large:.2g} in every run: {name}" * (not (seen or is_run_again(a, b)))
+        seen = alarms(torch.mm, a, b, place=place, value=large, once=True)
+        yield f"missed {large:.2g}: {name}" * (not seen)
 
 
 if __name__ == "__main__":

@@ -24,7 +24,7 @@ from replayaudit.torch import Audit
 
 OUT = Path("out/review/torch").absolute()
 BINARY = Path(sys.executable).with_name("replayaudit")
-PATIENCE_S = 400
+PATIENCE_S = int(os.environ.get("PATIENCE_S", 400))
 MAX_DRAWS = 12
 FORK = multiprocessing.get_context("fork")
 
@@ -97,6 +97,15 @@ class Run:
         self.note("drawn again")
         for each in "run", "spools":
             shutil.rmtree(self.root / each)
+
+    @contextlib.contextmanager
+    def anew(self):
+        """Starts over with a service of its own, which has named nobody."""
+        self.forget()
+        first = self.service
+        with serving() as self.service:
+            yield
+        self.service = first
 
     def warned(self, words):
         """Whether the last start logged these."""
@@ -186,7 +195,7 @@ def review(name):
 def serving():
     with socket.create_server(("127.0.0.1", 0)) as probe:
         address = "{}:{}".format(*probe.getsockname())
-    data = OUT / f"service-{os.getpid()}"
+    data = OUT / f"service-{os.getpid()}-{address}"
     command = [BINARY, "serve", "--data", data, "--listen", address]
     node = subprocess.Popen(command, stderr=subprocess.DEVNULL)
     try:

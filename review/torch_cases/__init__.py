@@ -8,7 +8,7 @@ import pkgutil
 
 from .job import Job
 
-ONLY_BASES = "Job", "Mixed", "Resumed", "Same", "Spoilt", "Stages"
+ONLY_BASES = "Job", "Mixed", "Resumed", "Rotting", "Same", "SameOrRefused", "Spoilt", "Stages"
 
 CASES = {
     name: each

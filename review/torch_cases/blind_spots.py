@@ -163,6 +163,15 @@ class HiddenFlipInWorkThatIsDoneTwice(HiddenFlipAfterRestart):
     def layers(self):
         return nn.Sequential(nn.Linear(16, 16), nn.Tanh(), nn.Linear(16, 4), nn.Tanh())
 
+    def check(self, run):
+        run.train()
+        if not run.train("r", "attempt-1-step-3")[0].startswith("StoppedError"):
+            yield "two results for one call raised no alarm"
+        if run.named() != ["r2"]:
+            yield "the faulty chip alone was not named"
+        if "attempt-2-step-6" in run.offered():
+            yield "a later checkpoint is still offered"
+
 
 class Unwatched(Job):
     """Most of the arithmetic is out of any dispatch mode's sight. That is not `screened`."""

@@ -55,14 +55,15 @@ class RepeatedFlipBelowTheTolerance(HiddenFlipAfterRestart):
     """At the default level. The shadows err alike, and the checksums cannot see so low a bit."""
 
     options: ClassVar = {}
+    bit = 4
 
     def fault(self, step, during):
         if (self.host, step, during) == ("r2", self.at, self.half):
-            return Flip(self.operator, 2, repeats=True)
+            return Flip(self.operator, self.bit, repeats=True)
 
 
 class RepeatedFlipInShardsUpdate(RepeatedFlipBelowTheTolerance):
-    operator, half = "sqrt", "update"
+    operator, half, bit = "sqrt", "update", 12
 
     def wrap(self, layers):
         return fully_shard(layers)

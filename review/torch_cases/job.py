@@ -49,7 +49,7 @@ class Flip(TorchDispatchMode):
                 if func.namespace == "c10d":
                     dist.Work.unbox(result[1]).wait()
                     out = args[0][0]
-                out.view(torch.int32).view(-1)[1] ^= self.bit
+                out.view(torch.int32).view(-1)[min(1, out.numel() - 1)] ^= self.bit
         return result
 
 

@@ -125,3 +125,22 @@ class WorkspaceWithAKeptPointer(Stages):
             if (self.rank, self.step, second) == (0, 4, 1):
                 poke(KEPT["address"])
             super().gradient(rows * self.workspace)
+
+
+class PointerSetsAFlag(PointerTakenBeforeTheAudit):
+    """What it writes differs from the old value in one bit, as a flag, a count or a sign does."""
+
+    def write(self):
+        ctypes.c_float.from_address(KEPT["address"]).value *= -1
+
+
+class ThreadFillsTheOtherHalf(Stages):
+    """A loader has two halves in one buffer. The step scales one as a thread fills the other."""
+
+    def gradient(self, batch):
+        self.halves = torch.stack([batch, batch])
+        super().gradient(self.halves[0].mul_(0.5))
+
+    def fault(self, step, during):
+        if (self.rank, step, during) == (0, 4, "train"):
+            return Meanwhile("mul_", lambda: self.halves[1].normal_())

@@ -58,3 +58,31 @@ class OtherCompilerIdleAtFirst(Job):
         weight, decay = self.model.module[0].weight, torch.tensor(0.1 * (self.step > 3))
         weight.grad.copy_(self.decayed(weight.grad, weight.detach(), decay))
         super().update()
+
+
+class DefaultTypeChangedForAWhile(Job):
+    """One rank builds a table in bfloat16, as libraries do, and then makes the same call again."""
+
+    def gradient(self, batch):
+        places = torch.arange(16)
+        if (self.rank, self.step) == (0, 4):
+            torch.set_default_dtype(torch.bfloat16)
+            batch = batch + places / 7
+            torch.set_default_dtype(torch.float32)
+        super().gradient(batch + places / 7)
+
+    def check(self, run):
+        if run.unaudited() != run.train():
+            yield "the audit changed or stopped the job"
+        yield from innocents(run)
+
+
+class SameCallOnTensorsThatShareABlock(DefaultTypeChangedForAWhile):
+    """Two calls with the same values and layouts. Only the second has both in one buffer."""
+
+    def gradient(self, batch):
+        if (self.rank, self.step) == (0, 4):
+            first, second, both = (torch.zeros(2, 16) for _ in range(3))
+            torch._foreach_add_([first[0], second[1]], 1)
+            torch._foreach_add_([both[0], both[1]], 1)
+        Job.gradient(self, batch)
