@@ -100,12 +100,12 @@ class Run:
 
     @contextlib.contextmanager
     def anew(self):
-        """Starts over with a service of its own, which has named nobody."""
-        self.forget()
+        """What happens within has a service of its own, and is then forgotten."""
         first = self.service
         with serving() as self.service:
             yield
         self.service = first
+        self.forget()
 
     def warned(self, words):
         """Whether the last start logged these."""
