@@ -70,6 +70,9 @@ class RunFolder:
             return self.new_attempt(data_order)
         return attempt
 
+    def has_begun(self) -> bool:
+        return bool(self._taken())
+
     def note_one_host(self, attempt: int) -> None:
         """Records that an attempt runs on one host, so that nothing it writes can be certified."""
         (self._attempts / f"{attempt}.one-host").touch()

@@ -1,8 +1,17 @@
-"""The audit for PyTorch jobs. See docs/pytorch.md."""
+"""The audit for PyTorch jobs. See docs/pytorch.md, and docs/frameworks.md for frameworks."""
 
 from replayaudit.steward import StoppedError
-from replayaudit.torch.audit import Audit
+from replayaudit.torch.audit import Audit, StepAudit
 from replayaudit.torch.check.ordered import OrderedSums
+from replayaudit.torch.framework import Framework, FrameworkAudit
 from replayaudit.torch.preflight import SetupError
 
-__all__ = ["Audit", "OrderedSums", "SetupError", "StoppedError"]
+__all__ = [
+    "Audit",
+    "Framework",
+    "FrameworkAudit",
+    "OrderedSums",
+    "SetupError",
+    "StepAudit",
+    "StoppedError",
+]

@@ -1,16 +1,20 @@
-"""The audit as a PyTorch job sees it: count steps with `steps`, and mark the `gradient`."""
+"""The audit as a PyTorch job sees it.
+
+`StepAudit` has the calls that mark a step, for any loop. `Audit` adds a loop and checkpoints of its
+own. `FrameworkAudit`, in framework.py, leaves both to a framework. See docs/frameworks.md.
+"""
 
 import atexit
 import contextlib
 import functools
 import json
 import logging
-import subprocess
 import sys
+import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
-from typing import Any, ParamSpec, TypeVar
+from typing import Any, ClassVar, ParamSpec, TypeVar
 
 import torch
 from torch import nn
@@ -25,12 +29,13 @@ from replayaudit.files import write_file
 from replayaudit.folder import RunFolder
 from replayaudit.inquest import Finding
 from replayaudit.job import PeerLostError
-from replayaudit.spool import Spool, find_command
+from replayaudit.spool import Spool
 from replayaudit.steward import StoppedError
 from replayaudit.torch import preflight
 from replayaudit.torch.check import compiled
+from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.check.levels import NO_CHECKS, Coverage, level_of
-from replayaudit.torch.checkpoint import saving
+from replayaudit.torch.checkpoint import restart, saving
 from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.group import GlooGroup
 from replayaudit.torch.int8 import Int8Linear
@@ -39,83 +44,67 @@ from replayaudit.torch.replay import trail
 from replayaudit.torch.replay.trail import Trail
 from replayaudit.torch.replay.verify import Proof, Verifier
 from replayaudit.torch.replay.witness import Beneath
-from replayaudit.torch.settings import TorchSettings, this_chip
+from replayaudit.torch.settings import TorchSettings, is_report_only, this_chip
 from replayaudit.torch.step import Stepper
 
 P = ParamSpec("P")
 T = TypeVar("T")
+Models = nn.Module | Sequence[nn.Module]
 
 log = logging.getLogger("replayaudit")
 
 
-class Audit:
-    """Make it on every rank, once the model is wrapped or sharded and has its optimizer.
+class StepAudit:
+    """The lower-level API. Every rank makes the same calls, in this order:
 
-    `extra` holds what else a restart needs, such as a scheduler: anything with `state_dict` and
-    `load_state_dict`. `options` are the fields of `TorchSettings`, of which `run` is required.
+        audit.begin_step()
+        for batch in batches:
+            audit.micro_batch(forward_backward, batch)
+        losses = audit.end_gradient()
+        optimizer.step()
+        audit.end_step()
+
+    and `finish` after the last step. Make an `Audit` or a `FrameworkAudit`, which both have them.
+
+    Args:
+        device: this rank's.
+        folder: the run's folder, which every host must see.
+        chip: how to name this rank's chip. By default its host's name and its UUID are used.
+        observer: is told of alarms, replays and checkpoints as they happen.
+        beneath: gives a context to enter beneath the checks. It is for a fault injector.
+        options: the fields of `TorchSettings`, of which `run` is required.
     """
+
+    #: The audits that this process has begun, and not finished.
+    active: ClassVar[list["StepAudit"]] = []
 
     def __init__(
         self,
-        model: nn.Module | Sequence[nn.Module],
-        optimizer: Optimizer | Sequence[Optimizer],
+        device: torch.device,
         *,
         folder: Path | str,
-        extra: Mapping[str, Any] | None = None,
         chip: Chip | None = None,
         observer: Observer = lambda _kind, _fields: None,
         beneath: Beneath = lambda _step, _during: contextlib.nullcontext(),
         **options: Any,
     ) -> None:
-        models = [model] if isinstance(model, nn.Module) else list(model)
-        optimizers = list(optimizer) if isinstance(optimizer, Sequence) else [optimizer]
-        self._state = state = State(models, optimizers, extra or {})
-        self._group = group = GlooGroup(options.get("deadline_s", TorchSettings.deadline_s))
-        chip = chip or this_chip(state.device)
-        settings = TorchSettings.of(group, chip, folder, options)
-        self._crew = crew = _form_crew(group, chip, settings, observer)
-        self._settings = settings = _with_default_peer(settings, crew, models)
-        if settings.peer:
-            crew.lineage.grade = Grade.clean
-        preflight.refuse(crew, preflight.unsupported(state))
-        preflight.refuse(crew, preflight.clash(crew, state))
-        # What an operator leaves unwritten is fingerprinted too, so it must be the same everywhere.
-        torch.utils.deterministic.fill_uninitialized_memory = True  # type: ignore[attr-defined]
-        compiled.install()
-        level = NO_CHECKS if settings.peer else level_of(settings.screen)
-        setup = preflight.environment(state.device) | {"the level": repr(level)}
-        first = json.loads(crew.board.meet(json.dumps(setup).encode() * (crew.rank == 0)))
-        preflight.refuse(crew, preflight.difference(setup, first, crew.roster.chips[0].name))
-        setup |= _program(models)
-
-        self._proof = (
-            Proof(crew, Path(settings.verify).absolute(), setup) if settings.verify else None
-        )
-        start = self._proof.start if self._proof else saving.resume(crew, state, self._resume_point)
-        if start and self._proof:
-            crew.lineage, problem = saving.load(crew, state, start)
-            if problem and start.name.endswith(trail.VERIFIED):
-                problem += ". If it is damaged, remove it, and the proof will begin earlier"
-            preflight.refuse(crew, problem)
-        if self._proof:
-            preflight.refuse(crew, self._proof.gap(crew.lineage.state))
-        crew.named.update(crew.lineage.convicted)
-        if chip.serial in crew.named:
-            log.warning("%s has been named; replace its host", chip.name)
-        parts = crew, state, settings, level, beneath
-        since = Trail(start.name if start else "", crew.lineage.state, chip, setup)
-        self._stepper: Stepper
-        if self._proof:
-            self._stepper = Verifier(*parts, since, self._proof)
-        else:
-            self._stepper = (PeerStepper if settings.peer else Stepper)(*parts, since)
-        with self._stepper.checker:
-            self._stepper.tally_state()
-        self._due = False  # the step has begun, and its gradient is still to come
+        self.report_only, self._beneath = is_report_only(options), beneath
+        #: What ended the audit early. In report-only mode training goes on without it.
+        self.failure: Exception | None = None
+        self._proof: Proof | None = None
+        self._joined = self._watching = self._finished = False
+        self._phase = "not started"  # then "between steps", "begun", "gradient" and "update"
         self._depth = 0  # a subclass's step may call its parent's, which runs the hooks too
-        for each in state.optimizers:
-            each.register_step_pre_hook(self._stepping)
-            each.register_step_post_hook(self._stepped)
+        self._own_s = 0.0
+        self._metrics_since = time.perf_counter(), 0.0
+        StepAudit.active.append(self)
+        with self._auditing():
+            self._group = group = GlooGroup(options.get("deadline_s", TorchSettings.deadline_s))
+            chip = chip or this_chip(device)
+            self._settings = TorchSettings.of(group, chip, folder, options)
+            self._level = level_of(self._settings.screen)
+            self._crew = _form_crew(group, chip, self._settings, observer)
+            self._joined = True
 
     @property
     def lineage(self) -> Lineage:
@@ -125,36 +114,292 @@ class Audit:
     @property
     def report(self) -> Coverage | None:
         """The coverage and tolerance of the last step's self-check on this rank."""
-        return self._stepper.coverage
+        return None if self._phase == "not started" else self._stepper.coverage
+
+    @property
+    def replaying(self) -> bool:
+        """Whether a micro-batch is being run again. It should then log and count nothing."""
+        return self._watching and self._stepper.current.replaying
+
+    def begin_step(self) -> None:
+        """Call it when the job is as a checkpoint of the last step would have it, before the next
+        batch is drawn. It may be called again, or be followed by `finish`, if no step came of it.
+        """
+        if self._may_go_on("begin_step", "between steps", "begun"):
+            with self._auditing():
+                self._watch()
+                self._stepper.rest, self._phase = self._state.rest(), "begun"
+
+    def micro_batch(self, function: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> T:
+        """Calls `function`, which runs forward and backward, and checks all that it computes.
+
+        `end_gradient` may call all of the step's functions again, with the same arguments and
+        random state, and with the parameters' `grad` as it was before the first.
+        """
+        self._begin_micro_batch(function, (args, kwargs))
+        try:
+            result = function(*args, **kwargs)
+        except BaseException as error:
+            self._fail(error)
+            raise
+        if not self.failure:
+            self._stepper.current.results.append(result)
+            self._stepper.end_micro_batch()
+        return result
+
+    def begin_gradient(self, *batch: Any) -> None:
+        """Instead of `micro_batch`, for code that is in no function: checks all that is computed
+        from here to `end_gradient`. It may be called again with each further `batch`.
+
+        Such a step cannot be run again. So it cannot be repaired, and a fault whose evidence was
+        not kept at once stops the job with a suspect and no verdict.
+        """
+        self._begin_micro_batch(None, batch)
+
+    def end_gradient(self) -> list[Any]:
+        """A collective. Call it when the gradients are summed over the ranks, before any clipping.
+
+        Returns what each micro-batch's function returned, which after a repair is not what it did
+        at first. Raises `StoppedError` on every rank if the step is wrong and must not be applied.
+        """
+        if not self._may_go_on("end_gradient", "gradient"):
+            return []
+        stepper, self._phase = self._stepper, "update"
+        with self._auditing():
+            self._position.check(stepper.current)
+            try:
+                stepper.end_gradient()
+            finally:  # Also after a stop, whose rescue checkpoint this batch follows.
+                self._position.record(stepper.current, stepper.trail.previous)
+            if not self._proof:
+                stepper.steward.end_window()
+        return [] if self.failure else stepper.current.results
+
+    def end_step(self) -> None:
+        """Call it after the optimizer and the scheduler have stepped, or were skipped."""
+        if self._may_go_on("end_step", "update"):
+            with self._auditing():
+                self._stepper.end_update()
+                self._phase = "between steps"
+
+    def finish(self) -> None:
+        """A collective. Checks the last update, and tells the service that the job has ended."""
+        if self._may_go_on("finish", "between steps", "begun"):
+            with self._auditing():
+                self._watch()
+                self._stepper.tally_state()
+                self._unwatch()
+                self._conclude()
+                self._part()
+        self._retire()
+
+    def metrics(self) -> dict[str, float]:
+        """Figures for the job's own logger. It is no collective.
+
+        `audit_time_share` is the share of the time since the last call that this rank spent in
+        the audit. `audit_coverage` is the share of the last step's arithmetic that was checked.
+        `audit_certified_step` is the step of the newest certified checkpoint, or -1.
+        """
+        if self.failure or not self.report:
+            return {"audit_coverage": 0.0}
+        (then_s, spent_s), now_s = self._metrics_since, time.perf_counter()
+        self._metrics_since = now_s, self._own_s + self._stepper.checker.own_s
+        feedback = self._crew.spool.feedback()
+        return {
+            "audit_time_share": (self._metrics_since[1] - spent_s) / (now_s - then_s),
+            "audit_coverage": self.report.arithmetic,
+            "audit_certified_step": feedback.certified.step if feedback.pinned else -1,
+        }
+
+    def close(self) -> None:
+        """Stops checking without a collective. For a job that leaves its loop early or fails."""
+        self._unwatch()
+        if self._joined and not (self._finished or self._proof):
+            atexit.register(self._end_unless_crashed)
+        self._retire()
+
+    def _inspect(self, model: Models, optimizer: Any, extra: Mapping[str, Any] | None) -> None:
+        """A collective. Finds the job's state, and refuses a job that cannot be audited."""
+        crew, models = self._crew, _as_list(model)
+        optimizers = list(optimizer) if isinstance(optimizer, Sequence) else [optimizer]
+        self._state = state = State(models, optimizers, extra or {})
+        self._settings = _with_default_peer(self._settings, crew, models)
+        if self._settings.peer:
+            crew.lineage.grade, self._level = Grade.clean, NO_CHECKS
+        preflight.refuse(crew, preflight.unsupported(state))
+        preflight.refuse(crew, preflight.clash(crew, state))
+        # What an operator leaves unwritten is fingerprinted too, so it must be the same everywhere.
+        torch.utils.deterministic.fill_uninitialized_memory = True  # type: ignore[attr-defined]
+        compiled.install()
+        setup = preflight.environment(state.device) | {"the level": repr(self._level)}
+        first = json.loads(crew.board.meet(json.dumps(setup).encode() * (crew.rank == 0)))
+        preflight.refuse(crew, preflight.difference(setup, first, crew.roster.chips[0].name))
+        self._setup = setup | _program(models)
+
+    def _start(self, checkpoint: str) -> None:
+        """A collective, once the state and lineage are those of `checkpoint`, or are new."""
+        crew, chip = self._crew, self._crew.chip
+        crew.named.update(crew.lineage.convicted)
+        if chip.serial in crew.named:
+            log.warning("%s has been named; replace its host", chip.name)
+        parts = crew, self._state, self._settings, self._level, self._beneath
+        since = Trail(checkpoint, crew.lineage.state, chip, self._setup)
+        self._stepper: Stepper
+        if self._proof:
+            self._stepper = Verifier(*parts, since, self._proof)
+        else:
+            self._stepper = (PeerStepper if self._settings.peer else Stepper)(*parts, since)
+        self._position = restart.DataPosition(crew, self._settings, checkpoint)
+        with self._stepper.checker:
+            self._stepper.tally_state()
+        for each in self._state.optimizers:
+            each.register_step_pre_hook(self._stepping)
+            each.register_step_post_hook(self._stepped)
+        self._phase, self._metrics_since = "between steps", (time.perf_counter(), self._own_s)
+
+    def _watch(self) -> None:
+        """Puts the checker on PyTorch's stack of modes, where it stays between steps too."""
+        if not self._watching:
+            if not self._proof:
+                joining.begin_attempt(self._crew)
+                reporting.start_heartbeat(self._crew)
+            self._stepper.checker.__enter__()  # type: ignore[no-untyped-call]
+            self._watching = True
+
+    def _unwatch(self) -> None:
+        if self._watching:
+            self._watching = False
+            self._stepper.abandon()
+            self._stepper.checker.__exit__(None, None, None)  # type: ignore[no-untyped-call]
+
+    def _begin_micro_batch(self, function: Callable[..., Any] | None, call: Any) -> None:
+        if self._may_go_on("a micro-batch", "begun", "gradient"):
+            with self._auditing():
+                self._phase = "gradient"
+                self._stepper.begin_micro_batch(function, call)
+
+    def _may_go_on(self, what: str, *phases: str) -> bool:
+        """False once a report-only audit has given up. Any other never lets a job run unaudited."""
+        with self._auditing():
+            if not self.failure and (self._finished or self._phase not in phases):
+                now = "finished" if self._finished else self._phase
+                raise RuntimeError(f"{what} is out of order, since the audit's step is {now!r}")
+        if self.failure and not self.report_only:
+            raise self.failure
+        return not self.failure
+
+    @contextlib.contextmanager
+    def _auditing(self) -> Iterator[None]:
+        """Around the audit's own work: times it, and deals with its errors."""
+        began_s, own_s = time.perf_counter(), self._own_s
+        checker = self._stepper.checker if self._watching else None
+        checks_s = checker.own_s if checker else 0.0
+        try:
+            yield
+        except Exception as error:
+            half_done = self.replaying  # then the gradients are not fit to be applied
+            self._fail(error)
+            if half_done or not self.report_only:
+                raise
+        finally:  # The checker counts its own time.
+            checks_s = checker.own_s - checks_s if checker else 0.0
+            self._own_s = own_s + time.perf_counter() - began_s - checks_s
+
+    def _fail(self, error: BaseException) -> None:
+        if self.failure:
+            return
+        self.failure = error if isinstance(error, Exception) else RuntimeError(repr(error))
+        self._unwatch()
+        if isinstance(error, StoppedError):
+            chips = {c.serial: c for c in self._crew.roster.chips if c.name in error.convicted}
+            if chips and not self._proof:
+                newest = self._stepper.trail.previous
+                error.add_note(trail.advice(self._crew, self._settings.run, newest, chips))
+            with contextlib.suppress(PeerLostError):
+                self._part()
+        elif isinstance(error, PeerLostError) or self.report_only:
+            if self._joined:  # so that peers who wait for this rank fail at once
+                self._crew.board.close()
+            if self.report_only and hasattr(self, "_group"):
+                self._group.close()
+        if self.report_only:
+            log.error("replayaudit: THE AUDIT HAS STOPPED, and training goes on: %r", error)
+
+    def _conclude(self) -> None:
+        """What is left to do once the last step is committed."""
+
+    def _part(self) -> None:
+        self._finished = True
+        if not self._proof:
+            reporting.report_end(self._crew)
+        if self.report and self._crew.rank == 0 and not self._settings.peer:
+            log.warning("replayaudit: in the last step, the screen %s", self.report.describe())
+        self._crew.part()
+        with contextlib.suppress(PeerLostError):
+            self._group.settle()
+
+    def _retire(self) -> None:
+        StepAudit.active = [each for each in StepAudit.active if each is not self]
+
+    def _end_unless_crashed(self) -> None:
+        """The service takes silence for trouble, unless the job has said that it ended."""
+        if not (hasattr(sys, "last_value") or self._crew.board.closed):
+            reporting.report_own_end(self._crew, chips_counted=0)
+
+    def _stepping(self, *_: Any) -> None:
+        self._depth += 1
+
+    def _stepped(self, optimizer: Optimizer, *_: Any) -> None:
+        self._depth -= 1
+        if self._watching and not self._depth:
+            with self._auditing():
+                self._stepper.stepped(optimizer)
+
+
+class Audit(StepAudit):
+    """For a loop of your own. Make it on every rank, once the model is wrapped or sharded and has
+    its optimizer. It resumes the job, and writes its checkpoints.
+
+    `extra` holds what else a restart needs, such as a scheduler: anything with `state_dict` and
+    `load_state_dict`. `StepAudit` describes the other arguments.
+    """
+
+    def __init__(
+        self,
+        model: Models,
+        optimizer: Optimizer | Sequence[Optimizer],
+        *,
+        folder: Path | str,
+        extra: Mapping[str, Any] | None = None,
+        **options: Any,
+    ) -> None:
+        devices = (local(weight).device for each in _as_list(model) for weight in each.parameters())
+        super().__init__(next(devices, torch.device("cpu")), folder=folder, **options)
+        self._first_step = 0
+        if not self.failure:
+            with self._auditing():
+                self._inspect(model, optimizer, extra)
+                start = self._load()
+                self._start(start.name if start else "")
+                self._first_step = self.lineage.step
+        if self.failure and any(Path(folder).glob("attempt-*-step-[1-9]*")):
+            raise self.failure  # Even in report-only mode, since the job would start over.
 
     def steps(self, count: int) -> Iterator[int]:
         """Like `range(count)`, but it starts where the job resumes, and writes the checkpoints."""
-        crew, stepper, proof = self._crew, self._stepper, self._proof
-        if not proof:
-            joining.begin_attempt(crew)
-            reporting.start_heartbeat(crew)
-            self._checkpoint_if_due(crew.lineage.step)
-        for done in range(crew.lineage.step, proof.lineage.step if proof else count):
-            stepper.rest, self._due = self._state.rest(), True
-            with stepper.checker:
-                try:
-                    yield done
-                except GeneratorExit:  # The script has left its loop, or has raised an error.
-                    if not proof:
-                        atexit.register(self._end_unless_crashed)
-                    raise
-                finally:
-                    stepper.end_update()
-            if self._due:
-                raise RuntimeError("call the function marked with audit.gradient in every step")
-            if not proof:
+        proof = self._proof
+        try:
+            self._checkpoint_if_due(self._first_step)
+            for done in range(self._first_step, proof.lineage.step if proof else count):
+                self.begin_step()
+                yield done
+                if self._phase == "begun" and not self.failure:
+                    raise RuntimeError("call the function marked with audit.gradient in every step")
+                self.end_step()
                 self._checkpoint_if_due(done + 1)
-        with self._stopping():
-            with stepper.checker:
-                stepper.tally_state()
-            if proof:
-                self._certify(proof)
-        self._finish()
+            self.finish()
+        finally:  # The script may have left its loop, or have raised an error.
+            self.close()
         if proof:
             raise SystemExit(0)  # the rest of the script is for the end of training
 
@@ -167,65 +412,50 @@ class Audit:
 
         @functools.wraps(function)
         def audited(*args: P.args, **kwargs: P.kwargs) -> T:
-            if not self._due:
+            if self._phase != "begun" and not self.failure:
                 raise RuntimeError(
                     "call the audited function once in each turn of audit.steps; "
                     "accumulate micro-batches inside it"
                 )
-            self._due = False
-            with self._stopping():
-                result: T = self._stepper.gradient(function, (args, kwargs))
-            if not self._proof:
-                self._stepper.steward.end_window()
+            first = self.micro_batch(function, *args, **kwargs)
+            result: T = (self.end_gradient() or [first])[0]
             return result
 
         return audited
 
-    def _stepping(self, *_: Any) -> None:
-        self._depth += 1
+    def _load(self) -> Path | None:
+        crew, settings = self._crew, self._settings
+        if not settings.verify:
+            return saving.resume(crew, self._state, self._resume_point)
+        self._proof = proof = Proof(crew, Path(settings.verify).absolute(), self._setup)
+        crew.lineage, problem = saving.load(crew, self._state, proof.start)
+        if problem and proof.start.name.endswith(trail.VERIFIED):
+            problem += ". If it is damaged, remove it, and the proof will begin earlier"
+        preflight.refuse(crew, problem)
+        preflight.refuse(crew, proof.gap(crew.lineage.state))
+        return proof.start
 
-    def _stepped(self, optimizer: Optimizer, *_: Any) -> None:
-        self._depth -= 1
-        if not self._depth:
-            self._stepper.stepped(optimizer)
-
-    @contextlib.contextmanager
-    def _stopping(self) -> Iterator[None]:
-        try:
-            yield
-        except StoppedError as stop:
-            chips = {c.serial: c for c in self._crew.roster.chips if c.name in stop.convicted}
-            if chips and not self._proof:
-                newest = self._stepper.trail.previous
-                stop.add_note(trail.advice(self._crew, self._settings.run, newest, chips))
-            with contextlib.suppress(PeerLostError):
-                self._finish()
-            raise
-        except PeerLostError:
-            self._crew.board.close()  # so that peers who wait for this worker fail at once
-            raise
-
-    def _finish(self) -> None:
-        if not self._proof:
-            reporting.report_end(self._crew)
-        if self.report and self._crew.rank == 0 and not self._settings.peer:
-            log.warning("replayaudit: in the last step, the screen %s", self.report.describe())
-        self._crew.part()
-        with contextlib.suppress(PeerLostError):
-            self._group.settle()
-
-    def _end_unless_crashed(self) -> None:
-        """The service takes silence for trouble, unless the job has said that it ended."""
-        if not (hasattr(sys, "last_value") or self._crew.board.closed):
-            reporting.report_own_end(self._crew, chips_counted=0)
+    def _resume_point(self) -> Path | None:
+        crew, settings = self._crew, self._settings
+        if settings.resume != "recommended":
+            return Path(settings.resume).absolute() if settings.resume else None
+        if settings.report_only:
+            return restart.newest(crew)
+        return restart.recommended(crew, settings)
 
     def _checkpoint_if_due(self, step: int) -> None:
-        stepper = self._stepper
-        if stepper.steward.checkpoint_is_due(step):
-            stepper.rest = self._state.rest()
-            with self._stopping(), stepper.checker:
-                stepper.tally_state()
-                stepper.steward.save()
+        if self._proof or not self._may_go_on("a checkpoint", "between steps"):
+            return
+        with self._auditing():
+            self._watch()
+            if self._stepper.steward.checkpoint_is_due(step):
+                self._stepper.rest = self._state.rest()
+                self._stepper.tally_state()
+                self._stepper.steward.save()
+
+    def _conclude(self) -> None:
+        if self._proof:
+            self._certify(self._proof)
 
     def _certify(self, proof: Proof) -> None:
         """Writes the state that both runs reached, beside the original and under its lineage."""
@@ -249,15 +479,9 @@ class Audit:
         if crew.rank == 0:
             write_file(path / trail.PROVED, b"")
 
-    def _resume_point(self) -> Path | None:
-        crew, settings, path, problem = self._crew, self._settings, "", ""
-        if settings.resume != "recommended":
-            return Path(settings.resume).absolute() if settings.resume else None
-        if crew.rank == 0 and any(crew.folder.path.glob("attempt-*-step-[1-9]*")):
-            path, problem = _recommendation(settings)
-        preflight.refuse(crew, problem)
-        path = crew.board.meet(path.encode()).decode()
-        return Path(path) if path else None
+
+def _as_list(model: Models) -> list[nn.Module]:
+    return [model] if isinstance(model, nn.Module) else list(model)
 
 
 def _form_crew(group: GlooGroup, chip: Chip, settings: TorchSettings, observer: Observer) -> Crew:
@@ -287,20 +511,3 @@ def _program(models: Sequence[nn.Module]) -> dict[str, str]:
         "the training script": digest(script.read_bytes() if script.is_file() else b"").hex(),
         "the model": digest(*(type(each).__name__ for m in models for each in m.modules())).hex(),
     }
-
-
-def _recommendation(settings: TorchSettings) -> tuple[str, str]:
-    """The path that the service recommends, or why there is none."""
-    how = "give resume=PATH, or resume=None to start again"
-    if not settings.service:
-        return "", f"{settings.folder} has checkpoints, but no service is set to choose one; {how}"
-    command = [find_command(), "resume", str(settings.folder), "--accept", settings.accept]
-    try:
-        asked = subprocess.run([*command, "--service", settings.service], capture_output=True)
-    except OSError as error:
-        return "", f"cannot ask the service where to resume: {error}; {how}"
-    said = asked.stderr.decode().strip()
-    if not asked.stdout:
-        return "", f"{said}. Set REPLAYAUDIT_ACCEPT=screened, run `replayaudit verify`, or {how}"
-    log.warning("%s", said)
-    return asked.stdout.decode().strip(), ""

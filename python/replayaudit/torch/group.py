@@ -1,6 +1,7 @@
 """The audit's collectives on torch.distributed."""
 
 import contextlib
+import os
 from collections.abc import Iterator, Sequence
 from datetime import timedelta
 from typing import Any
@@ -20,6 +21,8 @@ class GlooGroup:
     """All ranks of the job. The group is gloo's, so a tally never waits for a GPU."""
 
     def __init__(self, deadline_s: float) -> None:
+        if not dist.is_initialized() and os.environ.get("WORLD_SIZE", "1") == "1":
+            dist.init_process_group("gloo", store=dist.HashStore(), rank=0, world_size=1)
         if not dist.is_initialized():
             raise ValueError("call torch.distributed.init_process_group before the audit starts")
         self.rank, self.size = dist.get_rank(), dist.get_world_size()
@@ -46,6 +49,12 @@ class GlooGroup:
         """Lets gloo's threads drop their last tensors. Doing so as Python exits would abort it."""
         with peers(), _disable_current_modes():
             dist.barrier(self.raw)
+
+    def close(self) -> None:
+        """Hangs up, so that peers who wait in one of the audit's collectives fail at once."""
+        with contextlib.suppress(AttributeError, AssertionError, ValueError, RuntimeError):
+            dist.destroy_process_group(self.raw)
+            del self.raw
 
     def _rows(self, size_bytes: int, count: int) -> list[torch.Tensor]:
         """Buffers with room for the longest item of any rank, and its length."""

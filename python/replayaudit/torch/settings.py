@@ -28,8 +28,13 @@ class TorchSettings(Settings):
     #: A checkpoint's path; or "recommended", which asks the service if the run has begun before;
     #: or None, to start at step 0.
     resume: str | Path | None = "recommended"
-    #: The lowest grade that a recommended checkpoint may have.
-    accept: str = "clean"
+    #: The lowest grade that a recommended checkpoint may have. "best" is the best that this job
+    #: can earn.
+    accept: str = "best"
+    #: Nothing that the audit finds or suffers stops training. It implies on_error="continue".
+    report_only: bool = False
+    #: Refuse a restart whose first batch is not the one that followed its checkpoint before.
+    check_data: bool = True
     #: Host memory for the calls that a chip keeps for a sampled replay, in each half of a step.
     max_sample_bytes: int = 512 << 20
     #: A rank whose state and gradients fit in this keeps a spare copy of them. A value that changes
@@ -52,13 +57,21 @@ class TorchSettings(Settings):
         defaults: dict[str, Any] = {
             "spool": Path(spools) / chip.host,
             "service": os.environ.get("REPLAYAUDIT_SERVICE", ""),
-            "accept": os.environ.get("REPLAYAUDIT_ACCEPT", "clean"),
+            "check_data": os.environ.get("REPLAYAUDIT_CHECK_DATA") != "0",
         }
-        if "REPLAYAUDIT_RESUME" in os.environ:  # as `replayaudit supervise` sets it
-            defaults["resume"] = os.environ["REPLAYAUDIT_RESUME"]
+        for name in "run", "resume", "accept", "on_error", "screen":
+            if (variable := f"REPLAYAUDIT_{name.upper()}") in os.environ:
+                defaults[name] = os.environ[variable]
+        if is_report_only(options):
+            options = options | {"report_only": True, "on_error": "continue"}
         if "listen_host" not in options:
             defaults["listen_host"] = _own_address(group)
         return cls(folder=Path(folder).absolute(), **defaults | options)
+
+
+def is_report_only(options: dict[str, Any]) -> bool:
+    default = os.environ.get("REPLAYAUDIT_REPORT_ONLY", "") not in ("", "0")
+    return bool(options.get("report_only", default))
 
 
 def this_chip(device: torch.device) -> Chip:

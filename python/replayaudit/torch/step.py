@@ -10,6 +10,7 @@ import random
 import statistics
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any
 
 import torch
@@ -42,6 +43,7 @@ from replayaudit.torch.check.log import Log
 from replayaudit.torch.checkpoint import saving
 from replayaudit.torch.checkpoint.state import State, prints_of, resolved
 from replayaudit.torch.preflight import refuse
+from replayaudit.torch.replay.batch import Batch
 from replayaudit.torch.replay.disputes import LENT, CallInquest
 from replayaudit.torch.replay.replicas import Replicas
 from replayaudit.torch.replay.rerun import Gradient
@@ -65,8 +67,6 @@ class Half:
     log: Log
     exchanges: Exchanges
     sampled: bool
-    #: What the job's function returned.
-    result: Any = None
     #: This rank's replay of another's sample, if the two differ.
     dispute: Claim | None = None
     #: Why the tally says that it is not sound. The same on every rank.
@@ -121,15 +121,37 @@ class Stepper:
         self._careful_until_step = crew.step
         self._context: contextlib.ExitStack | None = None
         self._to_step: set[int] = set()
+        #: The newest step's micro-batches.
+        self.current = Gradient(state, 0)
+        self._first_run: Half | None = None
+        #: While a run is under way: what `beneath` gave, and the storages that were guarded.
+        self._running: tuple[contextlib.ExitStack, Any] | None = None
+        #: Writes a checkpoint's files and reports them, given `held`, `rest`, its path in the run's
+        #: folder, and whether it is a rescue. A framework replaces it, to write its own kind.
+        self.save: Callable[..., object] = partial(saving.save, crew, state)
         # PyTorch's own optimizers do the same on every replica, and send nothing.
         for each in state.optimizers:
             if type(each).__module__.startswith("torch.optim."):
                 each.register_step_pre_hook(lambda *_: self._vote_on_calls(True))
                 each.register_step_post_hook(lambda *_: self._vote_on_calls(False))
 
-    def gradient(self, function: Callable[..., Any], call: Any) -> Any:
-        """Runs the job's gradient function, commits the step before, and begins the update."""
-        crew, state = self.crew, self._state
+    def begin_micro_batch(self, function: Callable[..., Any] | None, call: Any) -> None:
+        """Checks every call from here on. The caller then runs the micro-batch."""
+        if self._first_run:
+            self._seal(self.current.add(function, call))
+        else:
+            self._begin_gradient()
+            self.current.add(function, call)
+            self._first_run = self._begin_run(self.current, self._plan(self.current.step))
+        self.checker.guarded = None
+
+    def end_micro_batch(self) -> None:
+        """What the job does between micro-batches is checked only if it writes the state."""
+        assert self._running
+        self.checker.guarded = self._running[1]
+
+    def _begin_gradient(self) -> None:
+        crew = self.crew
         if self._unheard:
             inquest = CallInquest(self._witness, "reopened", crew.step)
             inquest.into_kept(self._unheard)
@@ -138,14 +160,25 @@ class Stepper:
         crew.board.turn_page()
         Care.taken = crew.step <= self._careful_until_step
         self._hold_state()
-        gradient = Gradient(state, crew.step + bool(self._update), function, call)
-        batch = gradient.batch.fingerprints()
-        half, spoiled = self._sound_gradient(gradient)
-        if gradient.step == self._first_step > 1 and preflight.uses_ddp(state) and not spoiled:
+        self.current = Gradient(self._state, crew.step + bool(self._update))
+
+    def end_gradient(self) -> None:
+        """Takes the tally, which commits the step before, and begins the update."""
+        assert self._first_run
+        gradient, attempt = self.current, self.crew.lineage.attempt
+        half, self._first_run = self._first_run, None
+        self.checker.guarded = None
+        self._end_run(gradient, half)
+        if attempt != self.crew.lineage.attempt:  # Its tally repaired the weights that it used.
+            half = self._run(gradient, self._plan(gradient.step))
+        half, spoiled = self._sound_gradient(gradient, half)
+        restarted = gradient.step == self._first_step > 1
+        if restarted and preflight.uses_ddp(self._state) and gradient.repeatable and not spoiled:
             # DDP sums its first step in other buckets than later ones, so an unbroken job's bits
             # come only from a second run.
-            half, spoiled = self._sound_gradient(gradient)
-        self._gradient, self._batch, self.coverage = half, batch, half.log.coverage
+            half = self._run(gradient, self._plan(gradient.step))
+            half, spoiled = self._sound_gradient(gradient, half)
+        self._gradient, self._batch, self.coverage = half, gradient.prints, half.log.coverage
         self._coverages.append(half.log.coverage)
         self._grade = min(self._grade, Grade.tainted) if spoiled else self._grade
         if half.sampled:
@@ -153,7 +186,13 @@ class Stepper:
         if half.step == self._first_step:
             preflight.warn_of_other_bits(half.log.kernels())
         self._begin_update(half.step)
-        return half.result
+
+    def abandon(self) -> None:
+        """After an error: leaves whatever context a run or an update has entered."""
+        for context in filter(None, (self._running and self._running[0], self._context)):
+            with self.checker.lifted():
+                context.close()
+        self._running = self._context = None
 
     def stepped(self, optimizer: torch.optim.Optimizer) -> None:
         if self._update and id(optimizer) not in self._to_step:
@@ -177,12 +216,9 @@ class Stepper:
         self._hold_state()
         self._tally(None)
 
-    def _sound_gradient(self, gradient: Gradient) -> tuple[Half, bool]:
-        """Under `repair`, runs the gradient until it is sound. Also says if it is spoiled."""
-        crew, attempt = self.crew, self.crew.lineage.attempt
-        half = self._run(gradient, self._plan(gradient.step))
-        if attempt != crew.lineage.attempt:  # Its tally repaired the weights that it used.
-            half = self._run(gradient, self._plan(gradient.step))
+    def _sound_gradient(self, gradient: Gradient, half: Half) -> tuple[Half, bool]:
+        """Under `repair`, runs the gradient again until it is sound. Also says if it is spoiled."""
+        crew = self.crew
         repairs: dict[int, bytes] = {}
         lasting: set[int] = set()
         for runs in range(MAX_REPAIR_RUNS):
@@ -191,7 +227,8 @@ class Stepper:
             lasting |= {alarm.work for alarm in half.log.alarms if alarm.lasting}
             inquest, finding = self._examine_gradient(gradient, half, lasting)
             # DDP would sum step 1 in other buckets now, and so leave the unaudited trajectory.
-            self._respond(finding, gradient.step > 1 or not preflight.uses_ddp(self._state))
+            same_sums = gradient.step > 1 or not preflight.uses_ddp(self._state)
+            self._respond(finding, gradient.repeatable and same_sums)
             if not finding.spoiled or self._settings.on_error != "repair":
                 return half, finding.spoiled
             repairs |= inquest.repairs()
@@ -209,7 +246,7 @@ class Stepper:
         inquest, alarms = CallInquest(self._witness, half.reasons[0], half.step), half.log.alarms
         missing = {alarm.work for alarm in alarms if not (alarm.evidence or alarm.lent)}
         confirmed = None
-        if inquest.anyone(bool(missing)):
+        if gradient.repeatable and inquest.anyone(bool(missing)):
             again, confirmed = self._confirm(gradient, lasting, missing)
             found = {each.work: each.evidence for each in (*again.alarms, *again.requested)}
             for alarm in alarms:
@@ -217,7 +254,7 @@ class Stepper:
         finding = self._hear(inquest, half, lambda: None)
         policy, tainted = self._settings.on_error, self.crew.lineage.grade == Grade.tainted
         matters = policy == "continue" or (policy == "stop" and not finding.convicted)
-        if not finding.spoiled or tainted or not matters:
+        if not finding.spoiled or tainted or not (matters and gradient.repeatable):
             return inquest, finding
         if self._confirm(gradient, lasting)[1] if confirmed is None else confirmed:
             joining.begin_attempt(self.crew)  # The case on record is about the first run.
@@ -271,27 +308,37 @@ class Stepper:
         return inquest.close()
 
     def _run(self, gradient: Gradient, plan: Plan) -> Half:
-        """Runs the gradient under the checks, and takes its tally."""
-        checker, state = self.checker, self._state
+        """Runs the gradient again under the checks, and takes its tally."""
+        half = self._begin_run(gradient, plan)
+        gradient.run_again(self._seal)
+        return self._end_run(gradient, half)
+
+    def _begin_run(self, gradient: Gradient, plan: Plan) -> Half:
+        checker = self.checker
         torch.utils.deterministic.fill_uninitialized_memory = True  # type: ignore[attr-defined]
         checker.begin(Plan())
-        run = gradient.prepare()
+        gradient.prepare()
         checker.memory.begin_period(self._own_tensors(self._other_tensors()))
         checker.memory.sparing = False
-        self._take_in(list(filter(is_plain, gradient.batch.tensors())))
+        self._seal(gradient.batches[0])
         half = Half(gradient.step, checker.begin(plan), checker.exchanges, bool(plan.sample_share))
-        context, guarded, checker.guarded = self._enter(half.step, "train"), checker.guarded, None
-        try:
-            half.result = run()
-            half.exchanges.finish()
-            if checker.level.memory:
-                for each in map(local, state.gradients()):
-                    if not checker.memory.is_sealed(memory.View(each)):
-                        half.log.coverage.count_out_of_reach("another thread", each.numel())
-        finally:
-            checker.guarded = guarded
-            with checker.lifted():
-                context.close()
+        self._running, checker.guarded = (self._enter(half.step, "train"), checker.guarded), None
+        return half
+
+    def _seal(self, batch: Batch) -> None:
+        self._take_in(list(filter(is_plain, batch.tensors())))
+
+    def _end_run(self, gradient: Gradient, half: Half) -> Half:
+        assert self._running
+        checker, state = self.checker, self._state
+        half.exchanges.finish()
+        if checker.level.memory:
+            for each in map(local, state.gradients()):
+                if not checker.memory.is_sealed(memory.View(each)):
+                    half.log.coverage.count_out_of_reach("another thread", each.numel())
+        (context, checker.guarded), self._running = self._running, None
+        with checker.lifted():
+            context.close()
         checker.begin(Plan())
         if preflight.holds_back_gradients(state):
             self._misuse = "FSDP2 must reduce its gradients in the function's last backward pass"
@@ -475,6 +522,7 @@ class Stepper:
         resolve(buffers)
         others = state.extra_tensors() or state.stateful_modules() or buffers != self._buffers
         unsafe = update.exchanges.count or others or not replicas.can_vote
+        unsafe = unsafe or not self.current.repeatable
         numbers = combine(resolved(prints_of([state.settings(), state.counters()])))
         if any(crew.tally.take(unsafe=bool(unsafe), numbers=replicas.vote_on(numbers)).values()):
             return False
@@ -509,7 +557,7 @@ class Stepper:
         self._enter_coverage()
         with self.checker.paused(), memory.borrowed(self._own_tensors([])):
             trail.write(crew, path.name, saving.rest_print(self.rest))
-            saving.save(crew, self._state, self.held, self.rest, path, rescue)
+            self.save(self.held, self.rest, path, rescue)
         self.trail = replace(trail, previous=path.name, began=crew.lineage.state, entries=[])
         return True
 

@@ -6,6 +6,7 @@ have never seen costs time, and not coverage.
 
 import contextlib
 import random
+import time
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
@@ -85,6 +86,8 @@ class Checker(TorchDispatchMode):
         self.guarded: Collection[int] | None = ()
         #: Replace each sum over ranks with copies and ordinary calls.
         self.ordered_sums = False
+        #: The host's time in checks so far: that in `_checked`, less the job's own run of the call.
+        self.own_s = self._job_s = 0.0
         self._switches = calls.kernel_switches()
         self._paused, self._on_cpu = False, device.type == "cpu"
         self.begin(Plan())
@@ -162,7 +165,10 @@ class Checker(TorchDispatchMode):
                 return operator.run(*args, **kwargs)
         if call.opaque or operator.kind is not Kind.COMPUTATION or not self._concerns(call):
             return self._unchecked(call)
-        return self._checked(call)[0]
+        began_s = time.perf_counter()
+        result = self._checked(call)[0]
+        self.own_s += time.perf_counter() - began_s - self._job_s
+        return result
 
     def hold(self, tensor: Tensor) -> Fingerprint:
         """Checks a tensor against its seal. Returns the fingerprint of its elements, in order."""
@@ -249,7 +255,7 @@ class Checker(TorchDispatchMode):
                 as_evidence = sampled or self._attentive or (plan.waits and shadowed)
                 execution.prepare(shadowed or operator.product, as_evidence)
 
-        product = None
+        product, began_s = None, time.perf_counter()
         if operator.product and level.products:
             product = products.multiply(operator.func, call.args, call.kwargs, wide=level.wide)
             # A checksum sees an error that repeats, and a shadow the lowest bit of any other.
@@ -260,6 +266,7 @@ class Checker(TorchDispatchMode):
             result = calls.run_from(random_state, call, call.args, call.kwargs)[0]
         else:
             result = operator.run(*call.args, **call.kwargs)
+        self._job_s = time.perf_counter() - began_s
 
         outputs, entry = call.outputs(result, [view.tensor for view in call.views]), execution.entry
         if not all(map(calls.is_plain, outputs)):

@@ -42,13 +42,13 @@ _UNREADABLE = (OSError, RuntimeError, ValueError, LookupError, EOFError, pickle.
 _TRIES = 3
 _MOST_GPUS = 128
 #: What it takes to unpickle NumPy's numbers and arrays. A schedule often leaves one.
-_NUMPY: list[Any] = [
+NUMPY_GLOBALS: list[Any] = [
     np.dtype,
     np.ndarray,
     np.float64().__reduce__()[0],
     np.zeros(0).__reduce__()[0],
 ]
-_NUMPY += [type(np.dtype(code)) for code in "?bBhHiIlLefd"]
+NUMPY_GLOBALS += [type(np.dtype(code)) for code in "?bBhHiIlLefd"]
 
 log = logging.getLogger("replayaudit")
 
@@ -175,7 +175,7 @@ def _pack(
 def _unpack(blob: bytes, device: torch.device) -> Any:
     """The rank that wrote a tensor may have had another of its host's GPUs."""
     here = {f"cuda:{index}": str(device) for index in range(_MOST_GPUS)}
-    with torch.serialization.safe_globals(_NUMPY):
+    with torch.serialization.safe_globals(NUMPY_GLOBALS):
         return torch.load(io.BytesIO(blob), here, weights_only=True)
 
 

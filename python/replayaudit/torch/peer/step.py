@@ -70,6 +70,8 @@ class PeerStepper(Stepper):
         self._tape, self._mirror = self.checker.tape, Mirror(state.device, self._witness.proven)
         self._audited = _audited_rank(crew, settings.peer == "same host")
         self._update_section: Section | None = None
+        #: The tape's section, and the checker's `restoring`, when the present run began.
+        self._run_began = 0, False
         self._outcomes: dict[str, Outcome] = {}
         self._verified_others: list[Fingerprint] = []
         #: The best grade that the job can still earn.
@@ -110,15 +112,19 @@ class PeerStepper(Stepper):
             with self.checker.lifted():
                 self._verified_others = list(map(self.checker.hold, self._other_tensors()))
 
-    def _run(self, gradient: Gradient, plan: Plan) -> Half:
+    def _begin_run(self, gradient: Gradient, plan: Plan) -> Half:
         if self._update:
             self._update_section = self._tape.cut()
         elif self._tape.section.events:  # so that the state's copy outlasts a spoiled run
             self._verify_state_alone()
-        first = self._tape.section.number
-        restoring, self.checker.restoring = self.checker.restoring, False
+        self._run_began = self._tape.section.number, self.checker.restoring
+        self.checker.restoring = False
+        return super()._begin_run(gradient, plan)
+
+    def _end_run(self, gradient: Gradient, half: Half) -> Half:
+        first, restoring = self._run_began
         try:
-            half = super()._run(gradient, plan)
+            super()._end_run(gradient, half)
         finally:
             self.checker.restoring = restoring
         if half.reasons and not (

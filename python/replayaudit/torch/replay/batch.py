@@ -64,6 +64,10 @@ class Batch:
                         local(array).detach().copy_(was)
             elif array.tobytes() != was.tobytes():
                 array[...] = was
+        return self.call()
+
+    def call(self) -> Any:
+        """The call, on the arrays as they are now."""
         return _rebuild(self._call, _alias, [], {})
 
     def _keep(self, leaf: Any) -> Any:

@@ -1,4 +1,4 @@
-"""A call of the job's gradient function, with all that it takes to make the same call again.
+"""A step's micro-batches, with all that it takes to run them again.
 
 A sound step is run once. It is run again to repair it, or to get back the inputs of a call that
 failed. Nobody is ever named because two runs differ, so a script need not be repeatable.
@@ -11,28 +11,61 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from replayaudit.torch.check.fingerprint import local, unwatched
+from replayaudit.torch.check import memory
+from replayaudit.torch.check.fingerprint import Fingerprint, local, unwatched
 from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.replay.batch import Batch
 
 
 class Gradient:
-    def __init__(self, state: State, step: int, function: Callable[..., Any], call: Any) -> None:
-        self._state, self.step, self._function = state, step, function
-        self.batch, self._first_call = Batch(call, state.holders), call
-        self._chance = state.chance()
+    def __init__(self, state: State, step: int) -> None:
+        self._state, self.step = state, step
+        #: Each micro-batch's arguments, and its function and random state.
+        self.batches: list[Batch] = []
+        self._functions: list[tuple[Any, dict[str, Any]]] = []
+        #: The fingerprints of their arguments.
+        self.prints: list[Fingerprint] = []
+        #: What their functions returned, in the run that counts.
+        self.results: list[Any] = []
+        #: False if the job ran one itself, and gave no function that could run it again.
+        self.repeatable = True
+        #: True while they are run again. It stays so if that fails halfway.
+        self.replaying = False
+        self._has_run = False
         self._buffers = {name: _clone(local(each)) for name, each in state.buffers().items()}
         # Usually all None. If not, the job may be adding to them.
         gradients = (parameter.grad for parameter in state.parameters.values())
         self._gradients = [None if each is None else (each, _clone(each)) for each in gradients]
 
-    def prepare(self) -> Callable[[], Any]:
-        """Undoes the last run, if there was one. Returns the next run."""
-        if not self._first_call:
+    def add(self, function: Callable[..., Any] | None, call: Any) -> Batch:
+        """Call it just before a micro-batch's first run."""
+        self.batches.append(batch := Batch(call, self._state.holders))
+        self._functions.append((function, self._state.chance()))
+        self.prints += batch.fingerprints()
+        self.repeatable &= function is not None
+        return batch
+
+    def prepare(self) -> None:
+        """Undoes the last run, if there was one."""
+        self.replaying, self._has_run = self._has_run, True
+        if self.replaying:
             self._rewind()
-        args, kwargs = self._first_call or self.batch.again()
-        self._first_call = None
-        return lambda: self._function(*args, **kwargs)
+            self.batches[0].again()
+
+    def run_again(self, seal: Callable[[Batch], None]) -> None:
+        """Call `prepare` first. It calls `seal` with each batch but the first, before its use."""
+        self.results = []
+        for batch, (function, chance) in zip(self.batches, self._functions, strict=True):
+            # A batch is put back only now, since a job may load all of them into one buffer.
+            for tensor in batch.tensors() if self.results else ():
+                if tensor.layout == torch.strided:
+                    memory.unseal(tensor.untyped_storage())
+            args, kwargs = batch.again() if self.results else batch.call()
+            if self.results:
+                seal(batch)
+            self._state.set_chance(chance)
+            self.results.append(function(*args, **kwargs))
+        self.replaying = False
 
     def outputs(self) -> list[Tensor]:
         """All that the last run left for training to go on with."""
@@ -54,9 +87,12 @@ class Gradient:
         state, parameters = self._state, self._state.parameters.values()
         gradients = [None if p.grad is None else _clone(p.grad) for p in parameters]
         buffers = {name: _clone(local(each)) for name, each in state.buffers().items()}
-        chance, batch = state.chance(), self.batch.now()
+        chance, results = state.chance(), self.results
+        batches = [batch.now() for batch in self.batches]
         yield
-        batch.again()
+        self.results = results
+        for batch in batches:
+            batch.again()
         for parameter, gradient in zip(parameters, gradients, strict=True):
             if gradient is None or parameter.grad is None:
                 parameter.grad = gradient
@@ -67,7 +103,6 @@ class Gradient:
 
     def _rewind(self) -> None:
         state = self._state
-        state.set_chance(self._chance)
         state.set_buffers(self._buffers)
         torch.clear_autocast_cache()
         for parameter, gradient in zip(state.parameters.values(), self._gradients, strict=True):

@@ -22,6 +22,8 @@ from replayaudit.torch.check.log import pack_results, unpack_results
 VERIFIED = "-verified"
 #: A file in that copy, written once the copy has been read back and reported.
 PROVED = "proved"
+#: A key of a trail's `setup` if a framework writes the checkpoints. `verify` cannot load those.
+FRAMEWORK = "the framework"
 MAX_LINKS = 100_000
 
 log = logging.getLogger("replayaudit")
@@ -129,6 +131,8 @@ def advice(crew: Crew, run: str, newest: str, convicted: dict[str, Chip]) -> str
     if not touched:
         return "It touched no checkpoint that is still unproved."
     span = touched[0] if len(touched) == 1 else f"{touched[-1]} to {touched[0]}"
+    if FRAMEWORK in trail.setup:
+        return f"It touched {span}, where an error within the screen's tolerance would be unseen."
     return (
         f"It touched {span}, where an error within the screen's tolerance would be unseen. To "
         f"prove them, run on other machines: replayaudit verify {run} --checkpoint "

@@ -91,8 +91,8 @@ class Verifier(Stepper):
     def _plan(self, step: int) -> Plan:
         return Plan(expected=self._proof.at(step)[1].results(), sums_twice=True)
 
-    def _sound_gradient(self, gradient: Gradient) -> tuple[Half, bool]:
-        return self._run(gradient, self._plan(gradient.step)), False
+    def _sound_gradient(self, gradient: Gradient, half: Half) -> tuple[Half, bool]:
+        return half, False
 
     def _strays(self, step: int) -> bool:
         halves = filter(None, (self._gradient, self._update))

@@ -1,0 +1,30 @@
+"""Runs a framework's unchanged script under the audit. See docs/frameworks.md.
+
+torchrun ... -m replayaudit.launch SCRIPT ARGS
+torchrun ... -m replayaudit.launch -m MODULE ARGS
+"""
+
+import os
+import runpy
+import sys
+from typing import Any
+
+from replayaudit.torch import adapters
+
+
+def main(argv: list[str], **options: Any) -> None:
+    """Runs the script as `python` would. `options` go to `FrameworkAudit`."""
+    is_module = argv[:1] == ["-m"]
+    if len(argv) <= is_module or argv[0] in ("-h", "--help"):
+        sys.exit(__doc__)
+    adapters.install(**options)
+    sys.argv = argv[is_module:]
+    if is_module:
+        runpy.run_module(sys.argv[0], run_name="__main__", alter_sys=True)
+    else:
+        sys.path[0] = os.path.dirname(os.path.realpath(sys.argv[0]))
+        runpy.run_path(sys.argv[0], run_name="__main__")
+
+
+if __name__ == "__main__":
+    main(sys.argv[1:])

@@ -1,0 +1,121 @@
+"""Adapters, which audit a framework's job without a change to its script.
+
+Each is a module with `install(**options)`, which patches its framework. It is imported only once
+the job has imported that framework. See docs/frameworks.md.
+"""
+
+import importlib
+import importlib.abc
+import importlib.metadata
+import importlib.util
+import logging
+import os
+import re
+import sys
+from collections.abc import Callable
+from importlib.machinery import ModuleSpec
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import torch
+from torch.optim.optimizer import register_optimizer_step_pre_hook
+
+from replayaudit.torch.audit import StepAudit
+from replayaudit.torch.preflight import SetupError
+from replayaudit.torch.settings import is_report_only
+
+log = logging.getLogger("replayaudit")
+
+
+class Adapter(NamedTuple):
+    module: str  #: in this package
+    distribution: str
+    versions: tuple[str, ...]  #: those that it was tested with, as MAJOR.MINOR
+
+
+#: By the framework's module whose import installs the adapter.
+ADAPTERS = {
+    "transformers.trainer": Adapter("trainer", "transformers", ("5.27",)),
+}
+
+
+def install(**options: Any) -> None:
+    """Audits whichever framework this process trains with. Call it before training begins.
+
+    It turns on the settings that replays need. From then on an optimizer that steps outside an
+    audit raises SetupError. `options` go to `FrameworkAudit`.
+    """
+    _make_repeatable()
+
+    def complain(problem: str) -> None:
+        if not is_report_only(options):
+            raise SetupError(problem)
+        log.error("replayaudit: THIS JOB IS NOT AUDITED: %s", problem)
+
+    def adapt(name: str) -> None:
+        adapter = ADAPTERS[name]
+        version = importlib.metadata.version(adapter.distribution)
+        known = version.startswith(tuple(f"{each}." for each in adapter.versions))
+        if known or os.environ.get("REPLAYAUDIT_ANY_VERSION") == "1":
+            importlib.import_module(f"{__name__}.{adapter.module}").install(**options)
+        else:
+            complain(
+                f"{adapter.distribution} {version} is not supported, only "
+                f"{' and '.join(adapter.versions)}. To try it anyway, set REPLAYAUDIT_ANY_VERSION=1"
+            )
+
+    def refuse_unaudited(*_: Any) -> None:
+        if not StepAudit.active:
+            supported = ", ".join(sorted({each.distribution for each in ADAPTERS.values()}))
+            complain(
+                f"an optimizer stepped outside the training loops that replayaudit knows "
+                f"({supported}). For a loop of your own, use replayaudit.torch.Audit"
+            )
+            hook.remove()
+
+    hook = register_optimizer_step_pre_hook(refuse_unaudited)
+    sys.meta_path.insert(0, _AfterImport(adapt))
+    for name in [name for name in ADAPTERS if name in sys.modules]:
+        adapt(name)
+
+
+def with_defaults(options: dict[str, Any], output: Path | str) -> dict[str, Any]:
+    """The audit's folder lies in the framework's `output` folder, and the run has its name."""
+    name = re.sub(r"[^A-Za-z0-9._-]", "-", Path(output).absolute().name).lstrip("._-")
+    run = os.environ.get("REPLAYAUDIT_RUN") or name[:128] or "run"
+    folder = os.environ.get("REPLAYAUDIT_FOLDER") or Path(output) / "replayaudit"
+    return {"run": run, "folder": folder} | options
+
+
+def _make_repeatable() -> None:
+    os.environ.setdefault("CUBLAS_WORKSPACE_CONFIG", ":4096:8")
+    torch.use_deterministic_algorithms(True)
+    torch.backends.cudnn.benchmark = False
+    torch.backends.cuda.matmul.allow_bf16_reduced_precision_reduction = False
+    if os.environ.get("RANK", "0") == "0":
+        log.warning(
+            "replayaudit: replays need repeatable kernels, so deterministic algorithms are on, "
+            "CUBLAS_WORKSPACE_CONFIG is set, and cuDNN's benchmark and bfloat16 reductions are off"
+        )
+
+
+class _AfterImport(importlib.abc.MetaPathFinder):
+    """Calls a function with the name of each module in ADAPTERS, once that has been imported."""
+
+    def __init__(self, imported: Callable[[str], None]) -> None:
+        self._imported = imported
+
+    def find_spec(self, name: str, path: Any, target: Any = None) -> ModuleSpec | None:
+        if name not in ADAPTERS:
+            return None
+        others = (each for each in sys.meta_path if not isinstance(each, _AfterImport))
+        spec = next(filter(None, (each.find_spec(name, path, target) for each in others)), None)
+        if spec and spec.loader:
+            execute = spec.loader.exec_module
+
+            def execute_and_tell(module: Any) -> None:
+                execute(module)
+                self._imported(name)
+
+            spec.loader.exec_module = execute_and_tell  # type: ignore[method-assign]
+        return spec

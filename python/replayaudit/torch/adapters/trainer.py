@@ -1,0 +1,240 @@
+"""Audits Hugging Face's `Trainer`, and so the trainers built on it, such as TRL's."""
+
+import contextlib
+import copy
+import functools
+import json
+import random
+import shutil
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+from unittest import mock
+
+import numpy as np
+import safetensors.torch
+import torch
+import transformers.trainer
+from transformers import modeling_utils, trainer_utils
+
+from replayaudit.torch import adapters
+from replayaudit.torch.checkpoint.formats import read_torch
+from replayaudit.torch.framework import Framework, FrameworkAudit
+
+#: The trainer's methods that `AuditedTrainer` wraps, in methods of the same names.
+_WRAPPED = (
+    "_run_epoch",
+    "training_step",
+    "_maybe_log_save_evaluate",
+    "_save_checkpoint",
+    "log",
+    "_finalize_training",
+)
+
+
+def install(**options: Any) -> None:
+    base: Any = transformers.trainer.Trainer
+    train = base.train
+
+    @functools.wraps(train)
+    def audited(trainer: Any, resume_from_checkpoint: Any = None, *args: Any, **kwargs: Any) -> Any:
+        adapter = AuditedTrainer(trainer, options)
+        with adapter.wrapping():
+            return train(trainer, adapter.resume_point(resume_from_checkpoint), *args, **kwargs)
+
+    base.train = audited
+
+
+class AuditedTrainer(Framework):
+    """One call of `Trainer.train`. It wraps the instance's methods, so a subclass's run inside."""
+
+    def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
+        self._trainer, self._args = trainer, trainer.args
+        options = adapters.with_defaults(options, self._args.output_dir)
+        if self._args.ignore_data_skip:  # The user has asked for other data after a restart.
+            options = {"check_data": False} | options
+        self.audit = FrameworkAudit(self, self._args.device, **options)
+        self._started = self._in_step = self._replayed = False
+        self._loss_before: Any = None
+
+    @contextlib.contextmanager
+    def wrapping(self) -> Iterator[None]:
+        trainer = self._trainer
+        # `Trainer` deletes old checkpoints with shutil.rmtree, in these two modules.
+        sparing = SimpleNamespace(**vars(shutil) | {"rmtree": self._delete_unless_protected})
+        with contextlib.ExitStack() as stack:
+            stack.callback(self.audit.close)
+            for module in transformers.trainer, trainer_utils:
+                stack.enter_context(mock.patch.object(module, "shutil", sparing))
+            for name in _WRAPPED:
+                wrapper = functools.partial(getattr(self, name), getattr(trainer, name))
+                stack.enter_context(mock.patch.object(trainer, name, wrapper))
+            yield
+
+    def resume_point(self, asked: Any) -> str | None:
+        self.audit.refuse(self._unsupported())
+        output = Path(self._args.output_dir)
+        last = trainer_utils.get_last_checkpoint(output) if output.is_dir() else None  # type: ignore[no-untyped-call]
+        asked = last if asked is True else asked
+        newest = bool(asked and last and Path(asked).resolve() == Path(last).resolve())
+        path = self.audit.resume_point(asked or None, newest)
+        return str(path) if path else None
+
+    def contents(self) -> Mapping[str, Any]:
+        trainer = self._trainer
+        rng = {"python": random.getstate(), "numpy": np.random.get_state()}
+        mine = {"rng": rng | {"cpu": torch.get_rng_state()}, "step": trainer.state.global_step}
+        if not self._lists_the_model():
+            return mine
+        scaler = trainer.accelerator.scaler
+        return mine | {
+            "model": self._weights(),
+            "optimizer": trainer.optimizer.state_dict(),
+            "scheduler": trainer.lr_scheduler.state_dict(),
+            "scaler": scaler.state_dict() if scaler else {},
+        }
+
+    def read(self, path: Path, rank: int) -> Mapping[str, Any]:
+        rng = path / (f"rng_state_{rank}.pth" if self._args.world_size > 1 else "rng_state.pth")
+        step = json.loads((path / "trainer_state.json").read_text())["global_step"]
+        found = {"rng": read_torch(rng), "step": step, "model": {}}
+        for name in "optimizer", "scheduler", "scaler":
+            if (path / f"{name}.pt").exists():
+                found[name] = read_torch(path / f"{name}.pt")
+        for file in path.glob("*.safetensors"):
+            found["model"] |= safetensors.torch.load_file(file)
+        return found
+
+    def rescue(self) -> None:
+        if self._args.save_strategy != "no":
+            self._trainer._save_checkpoint(self._trainer.model_wrapped, None)
+
+    def derived(self, name: str) -> bool:
+        """`save_pretrained` may split, join or transpose weights, and `contents` does the same."""
+        return name.startswith("model.") or not self._lists_the_model()
+
+    def _lists_the_model(self) -> bool:
+        """Replicas have voted that they are alike, so two can stand for all."""
+        return self._args.process_index in (0, self._args.world_size - 1)
+
+    def _weights(self) -> dict[str, Any]:
+        """The weights under the names and in the shapes that `Trainer` saves them in."""
+        model = self._trainer.accelerator.unwrap_model(
+            self._trainer.model, keep_torch_compile=False
+        )
+        if hasattr(model, "peft_config"):
+            peft: Any = __import__("peft")
+            return dict(peft.get_peft_model_state_dict(model))
+        weights: dict[str, Any] = model.state_dict()
+        if isinstance(model, modeling_utils.PreTrainedModel):
+            for name in model._keys_to_ignore_on_save or ():
+                weights.pop(name, None)
+            conversions: Any = modeling_utils
+            weights = conversions.remove_tied_weights_from_state_dict(weights, model)
+            weights = conversions.revert_weight_conversion(model, weights)
+        return weights
+
+    def _unsupported(self) -> str:
+        trainer, args = self._trainer, self._args
+        sharded = trainer.is_fsdp_enabled or trainer.is_distributed_loading_by_transformers
+        if sharded or trainer.is_deepspeed_enabled or args.n_gpu > 1:
+            return "Trainer can be audited only with one device in each process, alone or under DDP"
+        if args.auto_find_batch_size or trainer.hp_search_backend:
+            return "auto_find_batch_size and hyperparameter searches begin training more than once"
+        if args.save_only_model:
+            return "no job can resume from a checkpoint with save_only_model; turn it off"
+        return ""
+
+    def _run_epoch(self, run_epoch: Callable[..., None], *args: Any, **kwargs: Any) -> None:
+        trainer = self._trainer
+        if not self._started:
+            self._started = True
+            self.audit.start(trainer.model_wrapped, trainer.optimizer, trainer.state.global_step)
+            self.audit.begin_step()
+        run_epoch(*args, **kwargs)
+
+    def training_step(self, step: Callable[..., Any], model: Any, *args: Any, **kwargs: Any) -> Any:
+        trainer, audit, accelerator = self._trainer, self.audit, self._trainer.accelerator
+        last = accelerator.sync_gradients
+        each_batch = accelerator.gradient_state.plugin_kwargs.get("sync_each_batch")
+        if not self._in_step:
+            self._in_step, self._replayed = True, False
+            self._loss_before = trainer._tr_loss.clone()
+
+        def micro_batch(*args: Any, **kwargs: Any) -> Any:
+            if not audit.replaying:
+                return step(model, *args, **kwargs)
+            self._replayed = True
+            accelerator.gradient_state._set_sync_gradients(last)
+            syncing = contextlib.nullcontext() if last or each_batch else accelerator.no_sync(model)
+            with syncing, self._without_trace():
+                return step(model, *args, **kwargs)
+
+        loss = audit.micro_batch(micro_batch, *args, **kwargs)
+        if last and (losses := audit.end_gradient()) and self._replayed:
+            self._add_up_again(losses[:-1])
+            return losses[-1]
+        return loss
+
+    def _add_up_again(self, losses: list[Any]) -> None:
+        """`Trainer` has added these micro-batches' first losses, and a repair may change them."""
+        trainer = self._trainer
+        total = trainer._tr_loss.copy_(self._loss_before)
+        for loss in losses:
+            if self._args.logging_nan_inf_filter and not loss.isfinite():
+                loss = total / (1 + trainer.state.global_step - trainer._globalstep_last_logged)
+            total += loss
+
+    @contextlib.contextmanager
+    def _without_trace(self) -> Iterator[None]:
+        """Subclasses log, and keep metrics and counters in attributes, as they compute the loss."""
+        trainer = self._trainer
+        owners = trainer, trainer.state, trainer.control
+        before = [{k: (v, _copy(v)) for k, v in vars(each).items()} for each in owners]
+        for owner, values in zip(owners, before, strict=True):
+            vars(owner).update({name: twin for name, (_, twin) in values.items()})
+        with mock.patch.object(trainer.callback_handler, "callbacks", []):
+            yield
+        for owner, values in zip(owners, before, strict=True):
+            vars(owner).update({name: value for name, (value, _) in values.items()})
+
+    def _maybe_log_save_evaluate(
+        self, after: Callable[..., None], *args: Any, **kwargs: Any
+    ) -> None:
+        if self._in_step:
+            self._in_step = False
+            self.audit.end_step()
+        after(*args, **kwargs)
+        self.audit.begin_step()
+
+    def _save_checkpoint(self, save: Callable[..., None], model: Any, trial: Any) -> None:
+        name = f"{trainer_utils.PREFIX_CHECKPOINT_DIR}-{self._trainer.state.global_step}"
+        with self.audit.saving(Path(self._trainer._get_output_dir(trial)) / name):
+            save(model, trial)
+
+    def log(self, log: Callable[..., None], logs: Any, *args: Any, **kwargs: Any) -> None:
+        if "loss" in logs and not self.audit.replaying:
+            logs.update(self.audit.metrics())
+        log(logs, *args, **kwargs)
+
+    def _finalize_training(self, finalize: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+        if not self._started:  # It resumed after its last step.
+            trainer = self._trainer
+            self.audit.start(trainer.model_wrapped, trainer.optimizer, trainer.state.global_step)
+        self.audit.finish()
+        return finalize(*args, **kwargs)
+
+    def _delete_unless_protected(self, path: str, *args: Any, **kwargs: Any) -> None:
+        if not self.audit.protects(path):
+            shutil.rmtree(path, *args, **kwargs)
+
+
+def _copy(value: Any) -> Any:
+    """Copies nested lists and dicts, and leaves what they hold as it is."""
+    if not isinstance(value, list | dict):
+        return value
+    twin = copy.copy(value)
+    for key, each in value.items() if isinstance(value, dict) else enumerate(value):
+        twin[key] = _copy(each)
+    return twin

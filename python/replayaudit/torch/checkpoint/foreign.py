@@ -1,0 +1,258 @@
+"""Certifies a checkpoint that a framework wrote, in its own format and its own place.
+
+Before the framework writes, each rank fingerprints what the checkpoint should hold of it. Then two
+ranks on different hosts read that back, and two hash each file. The audit does not know which host
+wrote what, but one of any two did not. A manifest beside the framework's files lists them all.
+"""
+
+import contextlib
+import json
+import logging
+import os
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+import torch
+import xxhash
+from torch import Tensor
+
+from replayaudit import checkpoint, reporting
+from replayaudit.crew import Crew
+from replayaudit.digest import draw
+from replayaudit.evidence_pb2 import Checkpoint, File, Lineage
+from replayaudit.files import sync_folder, write_file
+from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local, unwatched
+from replayaudit.torch.checkpoint import copies, layouts
+from replayaudit.torch.checkpoint.state import State, resolved
+from replayaudit.torch.preflight import refuse
+
+#: Gives what a checkpoint's files hold for a rank. See `Framework.read`.
+Reader = Callable[[Path, int], Mapping[str, Any]]
+
+#: A faulty chip may take a wrong fingerprint of right bytes. That must not taint a checkpoint.
+_TRIES = 3
+#: In place of the digest of a file that is not there.
+_MISSING = "missing"
+
+log = logging.getLogger("replayaudit")
+
+
+class Expected(NamedTuple):
+    """A plain value, or a rank's part of a tensor, that a checkpoint must hold."""
+
+    key: str
+    fingerprint: int
+    dtype: str = ""  #: "" for a plain value
+    offsets: list[int] = []  # noqa: RUF012
+    sizes: list[int] = []  # noqa: RUF012
+    on_cpu: bool = True  #: each type of device has its own fingerprints
+
+
+@dataclass(slots=True)
+class Pending:
+    """A checkpoint that is being written."""
+
+    path: Path
+    lineage: Lineage
+    expected: list[Expected]
+    rescue: bool
+    #: Why this rank already knows that it cannot be certified.
+    problem: str = ""
+    #: If it is written in the background: anything with `done()` and `result()`, such as a Future.
+    future: Any = None
+
+
+def notes_of(path: Path) -> Path:
+    """The folder for the audit's own files. A checkpoint may be a folder, or a single file."""
+    return path.with_name(path.name + ".audit") if path.is_file() else path
+
+
+def run_of(crew: Crew) -> str:
+    """Tells this run's manifests from another's, whose history the service would not check."""
+    return crew.folder.key().hex()
+
+
+def expect(contents: Mapping[str, Any], rank: int) -> list[Expected]:
+    leaves = dict(_leaves("", contents))
+    tensors = {key: leaf for key, leaf in leaves.items() if isinstance(leaf, Tensor)}
+    expected = [Expected(k, _value_print(v)) for k, v in leaves.items() if k not in tensors]
+    prints = resolved([fingerprint(each) for each in tensors.values()])
+    for (key, chunk), each in zip(copies.chunks_of(tensors, rank).items(), prints, strict=True):
+        if (part := local(tensors[key])).numel():
+            place = chunk.offsets, chunk.sizes
+            expected.append(Expected(key, int(each), str(part.dtype), *place, part.is_cpu))
+    return expected
+
+
+def unsaved(
+    state: State, held: list[Fingerprint], expected: list[Expected], derived: Callable[[str], bool]
+) -> str:
+    """Says why `expected` does not stand for the state that was voted, or gives ""."""
+    listed, tensors = {each.fingerprint for each in expected}, state.tensors()
+    frozen = {f"model.{n}" for n, p in state.parameters.items() if id(p) not in state.trained}
+    for (name, tensor), voted in zip(tensors.items(), held, strict=True):
+        if voted in listed or not local(tensor).numel():
+            continue
+        # What was made from it is right only if it is still as it was voted.
+        if all(resolved([fingerprint(tensor)]) != [voted] for _ in range(_TRIES)):
+            return f"{name} changed after the vote"
+        if not (derived(name) or name in frozen):
+            return f"the framework does not save {name}"
+    return ""
+
+
+def certify(crew: Crew, pending: Pending, read: Reader, device: torch.device) -> bool:
+    """A collective. Reads a checkpoint back and reports it. Returns whether it holds the state."""
+    crew, path = replace(crew, lineage=pending.lineage), pending.path
+    key = f"expected/{crew.lineage.attempt}/{crew.lineage.step}"
+    crew.board.post(key, json.dumps(pending.expected).encode())
+    names = json.loads(crew.board.meet(json.dumps(_names(path)).encode() * (crew.rank == 0)))
+    other = crew.roster.audited_by(crew.rank, 0)
+    theirs = [Expected(*each) for each in json.loads(crew.board.fetch(other, key))]
+    problem = pending.problem or mismatch(path, crew.rank, pending.expected, read, device)
+    problem = problem or mismatch(path, other, theirs, read, device)
+    problem = crew.board.meet(problem.encode(), max).decode()
+    files = _hash_twice(crew, path, names)
+    problem = problem or next((f"two hosts differ on {f.name}" for f in files if not f.matches), "")
+
+    listing = {file.name: [file.size_bytes, file.digest] for file in files}
+    facts = {"files": listing, "ranks": crew.group.size, "problem": problem, "run": run_of(crew)}
+    text = checkpoint.manifest_text(crew.lineage, **facts)
+    if crew.rank == 0:
+        with contextlib.suppress(OSError):  # which reading it back will show
+            notes_of(path).mkdir(exist_ok=True)
+            write_file(notes_of(path) / checkpoint.MANIFEST, text)
+            sync_folder(path.parent)
+    crew.board.meet(b"")
+    [manifest] = _hash_twice(crew, path, [checkpoint.MANIFEST])
+    manifest.matches &= not problem and manifest.digest == xxhash.xxh3_128_hexdigest(text)
+
+    # The service watches the files of a small checkpoint. Ranks check all others at a restart.
+    small = sum(file.size_bytes for file in files) <= checkpoint.MAX_WATCHED_BYTES
+    watched = [file for file in files if small and "/" not in file.name][: checkpoint.MAX_SHARDS]
+    crew.tell("checkpoint", step=crew.lineage.step, path=str(path), rescue=pending.rescue)
+    if crew.rank == 0 and not manifest.matches:
+        log.warning("%s will be tainted: %s", path, problem or "its manifest was not written")
+    saved = Checkpoint(path=str(path), files=[*watched, manifest], rescue=pending.rescue)
+    reporting.vouch(crew, saved)
+    return manifest.matches
+
+
+def mismatch(
+    path: Path, rank: int, expected: list[Expected], read: Reader, device: torch.device
+) -> str:
+    """Names the first thing that the files do not hold as expected, or gives ""."""
+    try:
+        with unwatched():
+            found = dict(_leaves("", read(path, rank)))
+            for each in expected:
+                takes = (_print_as(each, found[each.key], device) for _ in range(_TRIES))
+                if each.fingerprint not in takes:
+                    return f"its {each.key} is not that of rank {rank}"
+    except Exception as error:  # A damaged file can make a framework's reader raise anything.
+        return f"rank {rank}'s part cannot be read back: {error!r}"
+    return ""
+
+
+def find_damage(crew: Crew, path: Path) -> str:
+    """A collective. Hashes all files before any is loaded. What two hosts find is marked."""
+    manifest, problem = {}, ""
+    try:
+        manifest = checkpoint.read_manifest(notes_of(path))
+    except ValueError as error:
+        problem = str(error)
+    refuse(crew, problem)
+    damage = manifest["problem"]
+    for file in _hash_twice(crew, path, list(manifest["files"])):
+        if [file.size_bytes, file.digest] != manifest["files"][file.name] or not file.matches:
+            agreed = file.matches or file.digest == _MISSING
+            refuse(
+                crew, "" if agreed else f"hosts read {path / file.name} differently; start again"
+            )
+            damage = f"{file.writer_host} and {file.reader_host} found that {file.name} has changed"
+    if damage and crew.rank == 0:
+        checkpoint.mark_damaged(notes_of(path), damage)
+    crew.board.meet(b"")
+    return damage and str(checkpoint.unusable(path, damage))
+
+
+def _leaves(key: str, value: Any) -> Iterator[tuple[str, Any]]:
+    """Keys are joined with dots, as torch.distributed.checkpoint does. Numbers stay in lists."""
+    prefix = key and f"{key}."
+    if isinstance(value, Mapping):
+        for name, each in value.items():
+            yield from _leaves(f"{prefix}{name}", each)
+    elif isinstance(value, list | tuple) and not all(map(np.isscalar, value)):
+        for index, each in enumerate(value):
+            yield from _leaves(f"{prefix}{index}", each)
+    elif isinstance(value, Tensor):
+        yield from layouts.plain_parts({key: value}).items()
+    else:
+        yield key, value
+
+
+def _value_print(value: Any) -> int:
+    """Of an object that is no plain value, only that it is there."""
+    if isinstance(value, np.ndarray | np.generic):
+        return draw(value.tobytes())
+    if isinstance(value, list | tuple):
+        return draw(repr(list(value)))
+    return draw(repr(value)) if isinstance(value, int | float | str | bytes) else 0
+
+
+def _print_as(expected: Expected, found: Any, device: torch.device) -> int | None:
+    if not expected.dtype:
+        return _value_print(found)
+    if callable(found):
+        found = found(expected.offsets, expected.sizes)
+    elif list(found.shape) != expected.sizes:  # The file has all of a sharded tensor.
+        places = zip(expected.offsets, expected.sizes, strict=True)
+        found = found[tuple(slice(start, start + size) for start, size in places)]
+    if (str(found.dtype), list(found.shape)) != (expected.dtype, expected.sizes):
+        return None
+    return int(resolved([fingerprint(found.to("cpu" if expected.on_cpu else device))])[0])
+
+
+def _names(path: Path) -> list[str]:
+    if path.is_file():
+        return [path.name]
+    names = (str(each.relative_to(path)) for each in path.rglob("*") if each.is_file())
+    return sorted(set(names) - {checkpoint.MANIFEST, checkpoint.DAMAGED})
+
+
+def _hash_twice(crew: Crew, path: Path, names: list[str]) -> list[File]:
+    """A collective. Each file `matches` if two hosts could read it, and found the same."""
+    size, mine = crew.group.size, []
+    for first in crew.rank, crew.roster.audited_by(crew.rank, 0):
+        for name in names[first::size]:
+            whole = name == path.name and path.is_file()
+            mine.append(_hash(path if whole else notes_of(path) / name, name, crew.chip.host))
+    seen: dict[str, list[File]] = {name: [] for name in names}
+    everyones = crew.board.meet(Checkpoint(files=mine).SerializeToString())
+    for file in Checkpoint.FromString(everyones).files:
+        seen[file.name].append(file)
+    for one, other in seen.values():
+        one.writer_host = other.reader_host
+        one.matches &= other.matches and one.digest == other.digest
+        one.digest = one.digest if one.digest == other.digest else ""
+    return [one for one, _ in seen.values()]
+
+
+def _hash(path: Path, name: str, host: str) -> File:
+    found = File(name=name, reader_host=host)
+    try:
+        with open(path, "rb") as file:
+            with contextlib.suppress(OSError):  # Frameworks seldom do, and it may be read-only.
+                os.fsync(file.fileno())
+            digest = xxhash.xxh3_128()
+            while data := file.read(1 << 20):
+                digest.update(data)
+            found.digest, found.size_bytes, found.matches = digest.hexdigest(), file.tell(), True
+    except FileNotFoundError:
+        found.digest = _MISSING
+    except OSError as error:
+        log.warning("cannot read %s: %s", path, error)
+    return found

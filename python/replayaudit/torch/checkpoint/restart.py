@@ -1,0 +1,159 @@
+"""Where a job resumes, and whether it has come back with the right data."""
+
+import contextlib
+import json
+import logging
+import re
+import subprocess
+from pathlib import Path
+
+from replayaudit import checkpoint
+from replayaudit.crew import Crew
+from replayaudit.evidence_pb2 import Grade
+from replayaudit.files import write_file
+from replayaudit.spool import find_command
+from replayaudit.torch.check.fingerprint import combine
+from replayaudit.torch.check.levels import level_of
+from replayaudit.torch.checkpoint.state import resolved
+from replayaudit.torch.preflight import refuse
+from replayaudit.torch.replay.rerun import Gradient
+from replayaudit.torch.replay.trail import Trail
+from replayaudit.torch.settings import TorchSettings
+
+HOW = "Give resume=PATH or set REPLAYAUDIT_RESUME=PATH. An empty path starts again"
+_GRADES = "clean", "screened", "sampled"
+
+log = logging.getLogger("replayaudit")
+
+
+def recommended(crew: Crew, settings: TorchSettings) -> Path | None:
+    """A collective. The checkpoint that the service recommends, or None if there is no work yet.
+
+    Raises SetupError if there is work to lose, and the service offers none of it.
+    """
+    path = problem = ""
+    if crew.rank == 0 and (last := _last_untainted(crew)):
+        path, problem = _ask(settings, _acceptable(settings, last))
+    refuse(crew, problem)
+    path = crew.board.meet(path.encode()).decode()
+    return Path(path) if path else None
+
+
+def newest(crew: Crew) -> Path | None:
+    """A collective. The last of the audit's own checkpoints that is whole, whatever its grade."""
+    folder, path = crew.folder, ""
+    for point in folder.checkpoints() if crew.rank == 0 else ():
+        each = folder.checkpoint_path(*point)
+        if (each / checkpoint.MANIFEST).exists() and not (each / checkpoint.DAMAGED).exists():
+            path = str(each)
+    path = crew.board.meet(path.encode()).decode()
+    return Path(path) if path else None
+
+
+def _last_untainted(crew: Crew) -> Trail | None:
+    """Rank 0's trail to the newest checkpoint that the job itself had no doubt of, after step 0."""
+    folder = crew.folder.path
+    names = {each.name for each in (*folder.glob("attempt-*"), *folder.glob("trails/attempt-*"))}
+    found = filter(None, (re.fullmatch(r"attempt-(\d+)-step-([1-9]\d*)", name) for name in names))
+    for name in sorted(found, key=lambda name: (int(name[1]), int(name[2])), reverse=True):
+        try:
+            trail = Trail.read(folder, name[0], 0)
+        except ValueError:  # Its grade is unknown, so the service must be asked.
+            return Trail("", "", crew.chip, {})
+        if trail.lineage.grade != Grade.tainted:
+            return trail
+    return None
+
+
+def _acceptable(settings: TorchSettings, last: Trail) -> tuple[str, ...]:
+    """The grades to ask for, in order. What a job can earn shows in what it has earned."""
+    if settings.accept != "best":
+        return (settings.accept,)
+    best = Grade.screened if settings.screen else Grade.sampled
+    same_checks = last.setup.get("the level") == repr(level_of(settings.screen))
+    if same_checks or (settings.peer and last.lineage.HasField("peer_shadow")):
+        best = last.lineage.grade
+    return _GRADES[_GRADES.index(Grade.Name(best)) :]
+
+
+def _ask(settings: TorchSettings, grades: tuple[str, ...]) -> tuple[str, str]:
+    """The path that the service recommends, or why there is none."""
+    if not settings.service:
+        return "", f"the run in {settings.folder} has checkpoints, but no service is set. {HOW}"
+    command = [find_command(), "resume", str(settings.folder), "--service", settings.service]
+    for grade in grades:
+        try:
+            asked = subprocess.run([*command, "--accept", grade], capture_output=True, text=True)
+        except OSError as error:
+            return "", f"cannot ask the service where to resume: {error}. {HOW}"
+        if asked.stdout:
+            log.warning("replayaudit: %s", asked.stderr.strip())
+            return asked.stdout.strip(), ""
+        if asked.returncode != 1:  # no answer, as against no checkpoint of that grade
+            break
+    return "", f"{asked.stderr.strip()} {HOW}"
+
+
+class DataPosition:
+    """Holds a restart's first batch to the one that followed its checkpoint in the earlier run.
+
+    If that run ended before it drew another batch, only a return to its first batch can be seen.
+    """
+
+    def __init__(self, crew: Crew, settings: TorchSettings, resumed: str) -> None:
+        self._crew, self._settings, self._resumed = crew, settings, resumed
+        self._first_step = crew.step
+
+    def check(self, gradient: Gradient) -> None:
+        """A collective in the first step after a restart. Raises SetupError if the data differs."""
+        crew, settings = self._crew, self._settings
+        if not (gradient.step == self._first_step > 1 and settings.check_data) or settings.verify:
+            return
+        batch, expected = combine(resolved(gradient.prints)), self._read(self._resumed)
+        differs = expected not in (None, batch)
+        began_again = expected is None and batch == self._read("start") and len(gradient.prints) > 1
+        mine = json.dumps([[crew.chip.host] * differs, differs, began_again]).encode()
+        hosts, ranks, again = json.loads(crew.board.meet(mine, _add))
+        # One faulty host may have recorded wrong fingerprints. That must not block every restart.
+        wrong = len(hosts) > 1 or ranks == crew.group.size
+        problem = (
+            f"the job resumed after step {gradient.step - 1}, but at the wrong position in its "
+            "data: its batch is not the one that came next before. Save and restore the data "
+            "loader with the checkpoint. If the change is meant, set REPLAYAUDIT_CHECK_DATA=0"
+        )
+        refuse(crew, problem if wrong and not settings.report_only else "")
+        if crew.rank == 0 and ranks:
+            log.warning("replayaudit: on %d ranks, %s", ranks, problem)
+        elif crew.rank == 0 and again:
+            log.warning(
+                "replayaudit: step %d has the same batch as step 1. Unless the data repeats here, "
+                "the job has resumed at the wrong position in its data",
+                gradient.step,
+            )
+
+    def record(self, gradient: Gradient, last_checkpoint: str) -> None:
+        """Notes the step's batch if it is the first of the run, or the first after a checkpoint."""
+        names = [last_checkpoint] * last_checkpoint.endswith(f"-step-{gradient.step - 1}")
+        names += ["start"] * (gradient.step == 1)
+        for name in names if not self._settings.verify else ():
+            with contextlib.suppress(OSError):
+                self._path(name).parent.mkdir(parents=True, exist_ok=True)
+                batch = b"%d %d" % (self._crew.group.size, combine(resolved(gradient.prints)))
+                write_file(self._path(name), batch, sync=False)
+
+    def _read(self, name: str) -> int | None:
+        """None also if the job had another number of ranks, whose batches were others."""
+        try:
+            ranks, batch = map(int, self._path(name).read_bytes().split())
+        except (OSError, ValueError):
+            return None
+        return batch if ranks == self._crew.group.size else None
+
+    def _path(self, name: str) -> Path:
+        return self._crew.folder.path / "batches" / name / str(self._crew.rank)
+
+
+def _add(items: list[bytes]) -> bytes:
+    hosts, ranks, again = zip(*map(json.loads, items), strict=True)
+    distinct = sorted({host for each in hosts for host in each})
+    return json.dumps([distinct[:2], sum(ranks), sum(again)]).encode()

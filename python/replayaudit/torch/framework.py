@@ -1,0 +1,309 @@
+"""The audit of a job whose framework keeps the loop and the checkpoints. See docs/frameworks.md."""
+
+import abc
+import contextlib
+import copy
+import logging
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any
+
+import torch
+
+from replayaudit import checkpoint, joining
+from replayaudit.evidence_pb2 import Grade, Lineage
+from replayaudit.files import write_file
+from replayaudit.job import PeerLostError
+from replayaudit.torch.audit import Models, StepAudit
+from replayaudit.torch.check import memory
+from replayaudit.torch.check.fingerprint import Fingerprint, local, unwatched
+from replayaudit.torch.checkpoint import foreign, restart
+from replayaudit.torch.checkpoint.foreign import Pending
+from replayaudit.torch.preflight import refuse
+from replayaudit.torch.replay import trail
+
+log = logging.getLogger("replayaudit")
+
+
+class Framework(abc.ABC):
+    """What an adapter tells the audit about its framework's checkpoints."""
+
+    @abc.abstractmethod
+    def contents(self) -> Mapping[str, Any]:
+        """What a checkpoint written now must hold of this rank: tensors, DTensors and plain values,
+        in nested dicts and lists. All ranks call it together."""
+
+    @abc.abstractmethod
+    def read(self, path: Path, rank: int) -> Mapping[str, Any]:
+        """The `contents` of any `rank`, as the files have them. It must not be a collective.
+
+        It may give more than that. For a shard it may give the whole tensor, or a function of
+        offsets and sizes. checkpoint/formats.py reads the usual formats without trusting a pickle.
+        """
+
+    @abc.abstractmethod
+    def rescue(self) -> None:
+        """Writes a checkpoint of the last finished step, within `FrameworkAudit.saving`.
+
+        All ranks call it in the middle of the next step, with the random state and the buffers as
+        they were at `begin_step`. The data's position must be saved as it was then, too.
+        """
+
+    def derived(self, name: str) -> bool:
+        """Whether a tensor of the state may be missing from `contents`, because it is there in
+        another form or on another rank, or is rebuilt at a restart. docs/checkpoints.md has the
+        names. Frozen weights need not be saved. Any other missing tensor taints the checkpoint."""
+        return False
+
+
+class FrameworkAudit(StepAudit):
+    """Make it on every rank once torch.distributed is up. Ask it for the `resume_point`, let the
+    framework load that, and call `start`. Then mark steps as `StepAudit` says, and write every
+    checkpoint within `saving`.
+
+    `folder` is for the audit's own small files. `StepAudit` describes the other arguments.
+    """
+
+    def __init__(
+        self, framework: Framework, device: torch.device, *, folder: Path | str, **options: Any
+    ) -> None:
+        self._framework, self._rescuing = framework, False
+        self._resumed: Path | None = None
+        self._pending: list[Pending] = []
+        #: The two newest checkpoints that the job has no doubt of.
+        self._good: list[Path] = []
+        self._written: tuple[Path, int] | None = None
+        super().__init__(device, folder=folder, **options)
+
+    def refuse(self, reason: str) -> None:
+        """A collective. If any rank gives a reason why this job cannot be audited, all raise
+        SetupError, or in report-only mode say so and go on unaudited."""
+        if not self.failure:
+            with self._auditing():
+                refuse(self._crew, reason)
+
+    def resume_point(self, asked: Path | str | None = None, newest: bool = True) -> Path | None:
+        """A collective. The checkpoint that the framework is to load, with its files checked.
+
+        `asked` is the one that the script would load. If that is just the `newest`, or is None, a
+        run that has begun before gets the one that the service recommends instead. In report-only
+        mode the script always has its way.
+        """
+        self._resumed = asked = Path(asked).absolute() if asked else None
+        if not self._may_go_on("resume_point", "not started"):
+            return asked
+        with self._auditing():
+            crew, path = self._crew, self._choose(asked, newest)
+            while path and self._has_manifest(path) and (damage := foreign.find_damage(crew, path)):
+                older = self._choose(asked, newest)
+                refuse(crew, damage if older in (path, None) else "")
+                if crew.rank == 0:
+                    log.warning("%s. Falling back to %s", damage, older)
+                path = older
+            self._resumed = path
+        return self._resumed
+
+    def start(
+        self, model: Models, optimizer: Any, step: int, extra: Mapping[str, Any] | None = None
+    ) -> None:
+        """A collective. Call it once the framework has loaded the `resume_point`, and has wrapped
+        or sharded the model and the optimizer. `step` is how many steps it says are done."""
+        if not self._may_go_on("start", "not started"):
+            return
+        with self._auditing():
+            crew, path, name = self._crew, self._resumed, ""
+            if self._settings.verify:
+                refuse(crew, "`replayaudit verify` cannot load a framework's checkpoints")
+            self._inspect(model, optimizer, extra)
+            self._setup[trail.FRAMEWORK] = type(self._framework).__name__
+            if path and self._has_manifest(path):
+                crew.lineage = self._lineage_of(path, step)
+                name = crew.folder.checkpoint_path(crew.lineage.attempt, step).name
+                self._good = [path]
+            elif path or step:
+                self._adopt(path, step)
+            self._first_step = step
+            self._start(name)
+            self._stepper.save = self._save
+
+    @contextlib.contextmanager
+    def saving(self, path: Path | str) -> Iterator[Pending]:
+        """A collective, around the framework's writing of a checkpoint: a folder or a single file.
+
+        Use it between steps. The checkpoint is read back and reported as the context ends. If it
+        is written in the background, set the `future` of what this gives, and it will be read back
+        at the end of the first step by which that is done on all ranks.
+        """
+        path = Path(path).absolute()
+        pending = Pending(path, Lineage(), [], self._rescuing)
+        # A framework may save as it handles an error. That checkpoint gets no certificate.
+        between_steps = self._rescuing or self._phase in ("between steps", "begun")
+        audited = between_steps and not (self.failure or self._finished)
+        if audited:
+            with self._auditing():
+                self._prepare(pending)
+        if not self._joined or self._crew.rank == 0:
+            for name in checkpoint.MANIFEST, checkpoint.DAMAGED:
+                with contextlib.suppress(OSError):  # It was about the files that are replaced now.
+                    (foreign.notes_of(path) / name).unlink()
+        if self.failure or not audited:
+            yield pending
+            return
+        self._pending.append(pending)
+        with self._untouched():
+            yield pending
+        with self._auditing():
+            self._certify(wait=self._rescuing)
+
+    def protects(self, path: Path | str) -> bool:
+        """Whether the framework's retention must keep this checkpoint. It is no collective.
+
+        It must keep the newest certified one of each grade, and any newer one whose certificate
+        may be on its way.
+        """
+        path = Path(path).absolute()
+        if not self._joined or not self._settings.honour_pin:
+            return False
+        feedback = self._crew.spool.feedback()
+        if path in (*self._good, *(p.path for p in self._pending), *map(Path, feedback.pinned)):
+            return True
+        # Without an answer from the service the disk would fill, and that would stop training.
+        if self.report_only or not self._settings.service:
+            return False
+        try:
+            manifest = checkpoint.read_manifest(foreign.notes_of(path))
+            lineage = checkpoint.read_lineage(foreign.notes_of(path))
+        except ValueError:
+            return False
+        newest = feedback.certified
+        older = (lineage.attempt, lineage.step) < (newest.attempt, newest.step)
+        overtaken = older and lineage.step <= newest.step
+        return not (overtaken or manifest["problem"] or lineage.grade == Grade.tainted)
+
+    def end_step(self) -> None:
+        super().end_step()
+        if self._pending and not self.failure:
+            with self._auditing():
+                self._certify(wait=False)
+
+    def _part(self) -> None:
+        with contextlib.suppress(PeerLostError) if self.failure else contextlib.nullcontext():
+            self._certify(wait=True)
+        super()._part()
+
+    def _choose(self, asked: Path | None, newest: bool) -> Path | None:
+        settings = self._settings
+        if settings.resume != "recommended":
+            return Path(settings.resume).absolute() if settings.resume else None
+        if settings.report_only or (asked and not newest):
+            return asked
+        path = restart.recommended(self._crew, settings)
+        if not path and asked and self._has_manifest(asked):
+            refuse(self._crew, f"{asked} is tainted, and none is older. {restart.HOW}")
+        return path or asked
+
+    def _has_manifest(self, path: Path) -> bool:
+        """A collective, so that all ranks act alike. One of another run does not count."""
+        mine = b""
+        if self._crew.rank == 0 and (foreign.notes_of(path) / checkpoint.MANIFEST).exists():
+            run = checkpoint.read_manifest(foreign.notes_of(path))["run"]
+            mine = b"y" * (run == foreign.run_of(self._crew))
+        return bool(self._crew.board.meet(mine))
+
+    def _lineage_of(self, path: Path, step: int) -> Lineage:
+        crew, notes = self._crew, foreign.notes_of(path)
+        lineage = checkpoint.read_lineage(notes)
+        said = f"{path} is of step {lineage.step}, but the framework goes on after step {step}"
+        refuse(crew, said * (lineage.step != step))
+        if checkpoint.read_manifest(notes)["ranks"] != crew.group.size:
+            # A state's fingerprint depends on how it is sharded. So hold the tensors that were
+            # loaded to the files, whose digests have been checked, and take it anew.
+            expected = foreign.expect(self._framework.contents(), crew.rank)
+            loaded = [each for each in expected if each.dtype and "rng" not in each.key.lower()]
+            read, device = self._framework.read, self._state.device
+            problem = foreign.mismatch(path, crew.rank, loaded, read, device)
+            refuse(crew, problem and f"{path} was not loaded rightly: {problem}")
+            lineage.state = ""
+        return lineage
+
+    def _adopt(self, path: Path | None, step: int) -> None:
+        """A run may begin at a checkpoint from before the audit, which is then taken as given.
+
+        Later, a checkpoint without a manifest may be one that the audit would not have certified.
+        """
+        crew, origin, known = self._crew, self._crew.folder.path / "origin", False
+        if crew.rank == 0:
+            if not crew.folder.has_begun():
+                write_file(origin, f"{step} {path}".encode())
+            known = origin.exists() and origin.read_text() == f"{step} {path}"
+        known = bool(crew.board.meet(b"y" * known))
+        unknown = f"{path} was not audited as part of this run, which has begun. {restart.HOW}"
+        refuse(crew, "" if known or self.report_only else unknown)
+        crew.lineage.step = step
+        if not known:
+            crew.lineage.grade = Grade.tainted
+        if crew.rank == 0:
+            what = "it is taken as given" if known else "all later checkpoints are tainted"
+            log.warning("replayaudit: %s was not audited, so %s", path, what)
+
+    def _prepare(self, pending: Pending) -> None:
+        crew, stepper = self._crew, self._stepper
+        self._watch()
+        # The framework may be about to replace files that are still to be read back.
+        self._certify(wait=any(each.path == pending.path for each in self._pending))
+        if not self._rescuing:
+            stepper.rest = self._state.rest()
+            stepper.tally_state()
+            if self._written == (pending.path, crew.lineage.step):
+                joining.begin_attempt(crew)  # or the service would hold it to the earlier files
+            if not stepper.steward.save():
+                pending.problem = "the state is not as it was verified"
+        self._written = pending.path, crew.lineage.step
+        pending.lineage = copy.deepcopy(crew.lineage)
+        with self._untouched():
+            pending.expected = foreign.expect(self._framework.contents(), crew.rank)
+            derived = self._framework.derived
+            unsaved = foreign.unsaved(self._state, stepper.held, pending.expected, derived)
+        pending.problem = pending.problem or unsaved
+
+    def _save(self, _held: list[Fingerprint], rest: dict[str, Any], _: Path, rescue: bool) -> None:
+        """The stepper calls it for every checkpoint, but only a rescue is the audit's own idea."""
+        state = self._state
+        if not rescue or self.lineage.step == self._first_step:
+            return
+        with unwatched():
+            buffers = {name: local(each).clone() for name, each in state.buffers().items()}
+        chance, self._rescuing = state.chance(), True
+        try:
+            state.set_chance(rest["chance"])
+            state.set_buffers(rest["buffers"])
+            self._framework.rescue()
+        finally:
+            self._rescuing = False
+            state.set_buffers(buffers)
+            state.set_chance(chance)
+
+    def _certify(self, wait: bool) -> None:
+        """A collective. Reads back the pending checkpoints that are complete, oldest first."""
+        crew = self._crew
+        while self._pending:
+            pending, future = self._pending[0], self._pending[0].future
+            if crew.board.meet(b"y" * bool(future and not wait and not future.done()), max):
+                return
+            with self._untouched():
+                try:
+                    future and future.result()
+                except Exception as error:
+                    pending.problem = f"writing it failed: {error!r}"
+                crew.board.meet(b"")
+                good = foreign.certify(crew, pending, self._framework.read, self._state.device)
+            del self._pending[0]
+            if good and pending.lineage.grade != Grade.tainted:
+                self._good = [*self._good[-1:], pending.path]
+
+    @contextlib.contextmanager
+    def _untouched(self) -> Iterator[None]:
+        """For code that only reads the state, perhaps through pointers, and needs no check."""
+        tensors = [local(each) for each in self._state.tensors().values()]
+        with self._stepper.checker.paused(), memory.borrowed(tensors):
+            yield
