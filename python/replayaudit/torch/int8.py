@@ -10,7 +10,6 @@ operators in each forward and backward pass, and nothing outlives the pass. See 
 
 import functools
 from collections.abc import Collection, Sequence
-from types import MethodType
 from typing import Any
 
 import torch
@@ -40,7 +39,7 @@ def convert(model: nn.Module, skip: Collection[str] = KEPT_IN_FLOAT) -> None:
         if type(module) in (nn.Linear, Int8Linear):
             module.__class__ = Int8Linear
         elif hasattr(module, "down_proj") and hasattr(module, "is_transposed"):
-            module.forward = MethodType(_experts_forward, module)
+            module.forward = functools.partial(_experts_forward, module)
         else:
             continue
         converted += 1
