@@ -4,6 +4,7 @@ The jobs run one after another on the same cores, since at width 8,192 each need
 The last step of an int8 job is not timed. It gives the account, part by part.
 """
 
+import os
 import re
 from argparse import Namespace
 from itertools import product
@@ -51,7 +52,8 @@ def measure(options, parallel, mode):
 if __name__ == "__main__":
     parser = whole_step_arguments(__doc__)
     parser.add_argument("--jobs", nargs="+", default=JOBS, choices=JOBS)
-    parser.set_defaults(modes=["compiled"], rounds=3)
+    parser.set_defaults(modes=["compiled"], rounds=3, fused=True)
+    os.environ.setdefault("THP_MEM_ALLOC_ENABLE", "1")  # Huge pages make every job faster.
     options = parser.parse_args()
     print(re.search(r"model name\s*: (.*)|$", Path("/proc/cpuinfo").read_text())[1])
     for parallel, mode in product(options.parallel, options.modes):

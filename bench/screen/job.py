@@ -34,6 +34,7 @@ def arguments(about, width, rows, length):
     parser.add_argument("--dtype", default="bfloat16", choices=["bfloat16", "float32"])
     parser.add_argument("--modes", nargs="+", default=MODES, choices=MODES)
     parser.add_argument("--level", help="of the self-check; the shipped one by default")
+    parser.add_argument("--fused", action=argparse.BooleanOptionalAction, help="AdamW")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--out", type=Path, help="also append the results to this file, as JSON")
     return parser
@@ -60,7 +61,8 @@ class Job:
         elif model == "int8":
             int8.convert(whole)
         self.model = wrap(whole)
-        self.optimizer = torch.optim.AdamW(self.model.parameters(), 0.25 / options.width)
+        rate, fused = 0.25 / options.width, options.fused or None
+        self.optimizer = torch.optim.AdamW(self.model.parameters(), rate, fused=fused)
 
     def compile(self):
         for layer in self.layers:

@@ -29,7 +29,7 @@ MIN_STREAM_BYTES = 1 << 20
 _REQUEST = struct.Struct("<96sqq?")  # key, first byte, end or -1, whether to sign the reply
 _IP_BIND_ADDRESS_NO_PORT = 24
 
-Post = bytes | Array | Callable[[], bytes]
+Post = bytes | Array | Callable[[], bytes | Array]
 
 
 class Board:
@@ -89,23 +89,26 @@ class Board:
         except OSError as error:
             raise PeerLostError(f"rank {rank} did not give {key}: {error}") from error
 
-    def fetch_unsigned(self, rank: int, key: str, into: Array, streams: int = 1) -> None:
+    def fetch_into(
+        self, rank: int, key: str, into: Array, streams: int = 1, signed: bool = True
+    ) -> None:
         """Like `fetch`, for gigabytes: the bytes go straight into a contiguous array.
 
-        They are not authenticated, which would cost more than moving them. The caller must have
-        its own check of them, and one that holds against a forger.
+        Authenticating them costs more than moving them. A caller may do without, if it has a check
+        of its own that holds against a forger.
         """
         buffer = raw_bytes(into)
         count = max(1, min(streams, MAX_CONNECTIONS, len(buffer) // MIN_STREAM_BYTES))
         cuts = [len(buffer) * stream // count for stream in range(count + 1)]
+        receive = Channel.receive_into if signed else Channel.receive_unsigned
         try:
             channels = [self._channel(rank, stream) for stream in range(count)]
             for channel, (start, stop) in zip(channels, pairwise(cuts), strict=True):
-                channel.send(_REQUEST.pack(key.encode(), start, stop, False))
+                channel.send(_REQUEST.pack(key.encode(), start, stop, signed))
             first, *parts = (buffer[start:stop] for start, stop in pairwise(cuts))
             with ThreadPoolExecutor(count) as pool:
-                others = pool.map(Channel.receive_unsigned, channels[1:], parts)
-                channels[0].receive_unsigned(first)
+                others = pool.map(receive, channels[1:], parts)
+                receive(channels[0], first)
                 list(others)
         except OSError as error:
             for stream in range(count):

@@ -52,27 +52,37 @@ class Channel:
 
     def receive(self) -> bytes:
         length, length_tag, tag = _HEADER.unpack(self._read(_HEADER.size))
-        (size_bytes,) = _NUMBER.unpack(self._verified(length, length_tag))
-        return self._verified(self._read(size_bytes), tag)
+        self._verify(length, length_tag)
+        message = self._read(*_NUMBER.unpack(length))
+        self._verify(message, tag)
+        return message
+
+    def receive_into(self, buffer: memoryview) -> None:
+        length, length_tag, tag = _HEADER.unpack(self._read(_HEADER.size))
+        self._verify(length, length_tag)
+        self._fill(buffer, length)
+        self._verify(buffer, tag)
 
     def send_unsigned(self, message: memoryview) -> None:
         """Only the length is authenticated. It is for bulk that the receiver checks by itself."""
         self.send(_NUMBER.pack(len(message)))
         self._peer.sendall(message)
 
-    def receive_unsigned(self, into: memoryview) -> None:
-        if self.receive() != _NUMBER.pack(len(into)):
-            raise ConnectionError("the message has another size than its buffer")
-        while into:
-            if not (arrived_bytes := self._peer.recv_into(into)):
-                raise ConnectionResetError("the peer hung up")
-            into = into[arrived_bytes:]
+    def receive_unsigned(self, buffer: memoryview) -> None:
+        self._fill(buffer, self.receive())
 
-    def _verified(self, data: bytes, tag: bytes) -> bytes:
+    def _fill(self, buffer: memoryview, length: bytes) -> None:
+        if length != _NUMBER.pack(len(buffer)):
+            raise ConnectionError("the message has another size than its buffer")
+        while buffer:
+            if not (arrived_bytes := self._peer.recv_into(buffer)):
+                raise ConnectionResetError("the peer hung up")
+            buffer = buffer[arrived_bytes:]
+
+    def _verify(self, data: bytes | memoryview, tag: bytes) -> None:
         if not hmac.compare_digest(tag, _tag(self._receive_key, self._received, data)):
             raise BadMessageError("the message was damaged, or its sender lacks the run's secret")
         self._received += 1
-        return data
 
     def _read(self, size_bytes: int) -> bytes:
         chunks = []

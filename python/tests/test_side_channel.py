@@ -98,14 +98,15 @@ def test_a_stranger_gets_nothing(boards):
     stranger.close()
 
 
-def test_bulk_arrives_whole_over_several_streams(boards):
+@pytest.mark.parametrize("signed", [True, False])
+def test_bulk_arrives_whole_over_several_streams(boards, signed):
     posted = np.arange(3 * board.MIN_STREAM_BYTES + 1, dtype=np.int32)
     boards[1].post("bulk", posted)
     for streams in 1, 5:
-        boards[0].fetch_unsigned(1, "bulk", found := np.zeros_like(posted), streams)
+        boards[0].fetch_into(1, "bulk", found := np.zeros_like(posted), streams, signed)
         assert np.array_equal(found, posted)
     with pytest.raises(PeerLostError, match="another size"):
-        boards[0].fetch_unsigned(1, "key", found, 5)
+        boards[0].fetch_into(1, "key", found, 5, signed)
     assert boards[0].fetch(1, "key") == VALUE
 
 
@@ -118,6 +119,12 @@ def test_bulk_whose_header_is_damaged_is_fetched_again(boards, monkeypatch):
         return data
 
     wiretap(monkeypatch, once)
-    boards[0].fetch_unsigned(1, "key", found := np.zeros(len(VALUE), np.uint8))
+    boards[0].fetch_into(1, "key", found := np.zeros(len(VALUE), np.uint8), signed=False)
     assert damaged
     assert found.tobytes() == VALUE
+
+
+def test_forged_bulk_is_never_believed(boards, monkeypatch):
+    wiretap(monkeypatch, lambda data: data.replace(VALUE, b"a trick"))
+    with pytest.raises(PeerLostError):
+        boards[0].fetch_into(1, "key", np.zeros(len(VALUE), np.uint8))

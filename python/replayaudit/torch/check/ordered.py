@@ -75,7 +75,8 @@ def run(func: OpOverload, call: Collective) -> Any:
 def add_up(rows: Tensor, reduction: int | str) -> Tensor:
     """Combines the rows in pairs, then the results in pairs, and so on. It rounds only once."""
     count, dtype, combine = len(rows), rows.dtype, _COMBINE[reduction]
-    if rows.is_floating_point():
+    # One addition rounds once in any type. Halving is exact, though float16 could overflow first.
+    if rows.is_floating_point() and (count > 2 or dtype == torch.float16):
         rows = rows.to(torch.promote_types(dtype, torch.float32))
     while len(rows) > 1:
         half = len(rows) // 2

@@ -52,16 +52,19 @@ class Mirror(Checker):
         self._vouched: dict[int, None] = {}
         #: Whether to keep a second copy of each value, so that it can put right its own memory.
         self.keeps_spares = False
-        self.load(b'{"events":[]}', lambda _: b"", {}, [])
+        self.load(b'{"events":[]}', lambda *_: None, {}, [])
 
     def load(
         self,
         tape: bytes,
-        fetch: Callable[[int], bytes],
+        fetch: Callable[[int, Tensor, bool], None],
         own_blobs: Mapping[int, Tensor],
         own_outsiders: list[int],
     ) -> None:
-        """Takes the next section. Values that this chip has too are not fetched."""
+        """Takes the next section. `fetch` fills a tensor with a blob, authenticated or not.
+
+        Values that this chip has too are not fetched.
+        """
         self._tape, self._fetch, self._own_blobs = json.loads(tape), fetch, own_blobs
         self._next, self._results = 0, list[int]()
         for each in own_outsiders:
@@ -128,13 +131,12 @@ class Mirror(Checker):
         self._storages[number] = tensor.untyped_storage()
 
     def _write(self, number: int, start: int, blob: int) -> None:
-        values = self._blob(blob)
         with unwatched():
-            view = View(bytes_of(self._storages[number], start, start + len(values)))
+            view = View(bytes_of(self._storages[number], start, start + self._tape["sizes"][blob]))
             self.memory.open(view)
-            view.tensor.copy_(values)
-            self.memory.written(view)
-            arrived = [view.fingerprint()]
+            self._read_blob(blob, view.tensor)
+            sealed = self.memory.written(view)
+            arrived = [sealed if view.whole else view.fingerprint()]
         self._keep_spares([view])
         resolve(arrived)
         if arrived != [self._tape["blobs"][blob]]:
@@ -176,7 +178,10 @@ class Mirror(Checker):
             operator = self._taking_product(operator, product)
         with unwatched():
             call = Call(operator, decode(args, self._tensor), dict(decode(kwargs, self._tensor)))
-            state = self._blob(drawn[0]).clone() if drawn else None
+            state = None
+            if drawn:
+                state = torch.empty(self._tape["sizes"][drawn[0]], dtype=torch.uint8, device="cpu")
+                self._read_blob(drawn[0], state)
         with torch.set_grad_enabled(grad_mode):
             execution = self._checked(call, state, replaying=True)[1]
             entry, (work, claimed) = execution.entry, self._tape["calls"][index]
@@ -219,7 +224,8 @@ class Mirror(Checker):
                 result = kwargs.get("out")
                 if result is None:
                     result = a.new_empty(len(a), b.shape[1], dtype=torch.int32)
-                result.copy_(self._blob(blob).view(torch.int32).view(result.shape))
+                # The check has a secret key, so a product needs no other protection from a forger.
+                self._read_blob(blob, result, signed=False)
             if products.check_only(operator.func, args, kwargs, result):
                 return result
             return operator.run(*args, **kwargs)
@@ -232,13 +238,16 @@ class Mirror(Checker):
             return empty.set_(self._storages[number], *layout)
         return empty.set_(empty.untyped_storage(), *layout)
 
-    def _blob(self, index: int) -> Tensor:
-        with unwatched():
-            own = self._own_blobs.get(self._tape["blobs"][index])
-            if own is not None and fingerprint(own) == self._tape["blobs"][index]:
-                return bytes_of(own.untyped_storage(), 0, own.nbytes)
-            raw = bytearray(self._fetch(index))
-            return torch.frombuffer(raw, dtype=torch.uint8) if raw else torch.empty(0).byte()
+    def _read_blob(self, index: int, into: Tensor, signed: bool = True) -> None:
+        """Call it `unwatched`, on an open view."""
+        whole = into if into.is_contiguous() else into.new_empty(into.shape)
+        own = self._own_blobs.get(self._tape["blobs"][index])
+        if own is not None and fingerprint(own) == self._tape["blobs"][index]:
+            whole.view(-1).view(torch.uint8).copy_(bytes_of(own.untyped_storage(), 0, own.nbytes))
+        else:
+            self._fetch(index, whole, signed)
+        if whole is not into:
+            into.copy_(whole)
 
     def _note_vouched(self, whole: int) -> None:
         self._vouched.pop(whole, None)

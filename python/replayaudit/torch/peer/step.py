@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 
+import torch
 from torch import Tensor
 from torch.utils._pytree import tree_leaves
 
@@ -23,9 +24,9 @@ from replayaudit.torch.check.checker import Plan
 from replayaudit.torch.check.fingerprint import (
     Fingerprint,
     fingerprint,
+    host_array,
     is_wrapper,
     local,
-    packed,
     resolve,
     tensors_in,
 )
@@ -209,11 +210,20 @@ class PeerStepper(Stepper):
         with self.checker.paused():
             crew.board.post(key, section.encoded())
         for index, blob in enumerate(section.blobs):
-            crew.board.post(f"{key}/{index}", partial(packed, [blob]))
+            crew.board.post(f"{key}/{index}", partial(host_array, blob))
+
+        def fetch(index: int, into: Tensor, signed: bool) -> None:
+            there, streams = into.cpu(), torch.get_num_threads()
+            crew.board.fetch_into(
+                self._audited, f"{key}/{index}", host_array(there), streams, signed
+            )
+            if not into.is_cpu:
+                into.copy_(there)
+
         fingerprints = list(map(int, section.blob_fingerprints))
         mirror.load(
             crew.board.fetch(self._audited, key),
-            lambda index: crew.board.fetch(self._audited, f"{key}/{index}"),
+            fetch,
             dict(zip(fingerprints, section.blobs, strict=True)),
             [fingerprints[index] for index in section.own_outsiders],
         )

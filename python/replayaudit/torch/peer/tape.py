@@ -101,6 +101,7 @@ class Section:
             "events": self.events,
             "calls": [(entry.work, entry.result()) for entry in self.entries],
             "blobs": self.blob_fingerprints,
+            "sizes": [each.nbytes for each in self.blobs],
             "claims": self.claims,
             "kernels": self.kernels,
         }
@@ -169,7 +170,7 @@ class Tape:
         """Sends what a collective has written."""
         if view.stop > view.start:
             with unwatched(), self._opened(view):
-                known = self._known(view)
+                known = self._known(view, overwritten=True)
                 if not view.dense:
                     self.note_gap("a collective wrote to a tensor that is not contiguous")
                 _overwrite(known, view)
@@ -220,9 +221,11 @@ class Tape:
         self._add("call", len(section.entries), *facts, drawn, product, made)
         section.entries.append(execution.entry)
 
-    def _known(self, view: View) -> Mirrored:
-        """Sends the whole storage as an outsider, unless the peer has it."""
+    def _known(self, view: View, overwritten: bool = False) -> Mirrored:
+        """Sends the whole storage as an outsider, unless the peer has it or will not need it."""
         known = self.find(view.storage)
+        if overwritten and view.dense and view.stop - view.start == view.storage.nbytes():
+            return known or self._mark_with_room(view)
         if known and not known.blank:
             return known
         sealed = self.memory.is_sealed(view)
