@@ -326,7 +326,8 @@ class Stepper:
         return half
 
     def _seal(self, batch: Batch) -> None:
-        self._take_in(list(filter(is_plain, batch.tensors())))
+        plain = filter(is_plain, batch.tensors())
+        self._take_in([each for each in plain if not memory.is_awaited(each)])
 
     def _end_run(self, gradient: Gradient, half: Half) -> Half:
         assert self._running

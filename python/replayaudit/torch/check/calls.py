@@ -150,6 +150,8 @@ class Call:
                 self.roles.append(role)
                 self._numbers.append(view.form + value.is_cpu)
             else:
+                if role != READ and (value.is_conj() or value.is_neg()):
+                    memory.unseal(value.untyped_storage())
                 self.opaque = True
         elif type(value) in _CONSTANTS:
             # Zeros of either sign are equal, so they would share an entry in the cache.
@@ -211,7 +213,7 @@ class Call:
 
 def is_plain(tensor: Tensor) -> bool:
     """Whether its values are just the bytes in its storage."""
-    unusual = tensor.is_meta or tensor.is_nested or tensor.is_quantized
+    unusual = tensor.is_meta or tensor.is_nested or tensor.is_quantized or tensor._is_zerotensor()
     return tensor.layout is torch.strided and not (unusual or tensor.is_conj() or tensor.is_neg())
 
 

@@ -150,6 +150,8 @@ class Exchanges:
                 if id(tensor.untyped_storage()) in checker.guarded:
                     checker.hold(tensor)
                 memory.unseal(tensor.untyped_storage())
+                if name == "recv_":
+                    memory.await_message(tensor)  # It may go on writing while the next step runs.
             return func(*args, **kwargs)
 
         call = Collective(func, args, kwargs)

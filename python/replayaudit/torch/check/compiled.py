@@ -13,6 +13,7 @@ from typing import Any
 
 import torch
 from torch._inductor.async_compile import AsyncCompile
+from torch._inductor.cpp_builder import get_compiler_version_info, get_cpp_compiler
 from torch._inductor.output_code import CompiledFxGraph
 from torch.utils._python_dispatch import _get_current_dispatch_mode_stack
 
@@ -122,4 +123,12 @@ def active_checker() -> Any:
 
 
 def _name_of(source: list[Any]) -> str:
-    return f"compiled.{digest(repr(source)).hex()}"
+    """Another compiler, or other flags, make another kernel of the same source."""
+    flags = torch._inductor.config.cpp
+    build = flags.enable_floating_point_contract_flag, flags.enable_unsafe_math_opt_flag
+    return f"compiled.{digest(repr(source), repr(build), _compiler()).hex()}"
+
+
+@functools.cache
+def _compiler() -> str:
+    return str(get_compiler_version_info(get_cpp_compiler()))

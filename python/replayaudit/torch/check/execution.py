@@ -85,7 +85,6 @@ class Execution:
 
     def seal_outputs(self, result: Any, outputs: list[Tensor]) -> None:
         self.made = [View(each) for each in outputs]
-        self._given = len(self.call.roles) - self.call.roles.count(READ)
         for view in self.made:
             self._seals.open(view)
         self.entry.outputs = self._seal_made() or [_number_for(result)]
@@ -181,19 +180,12 @@ class Execution:
         return place not in self.changing or self.entry.shadow == self.entry.outputs
 
     def _seal_made(self) -> list[Fingerprint]:
-        """An argument is fingerprinted with its neighbours, which are part of the work. Around a
-        fresh output there may be anything."""
-        blocks = [self._seals.written(view) for view in self.made]
-        for place in range(self._given, len(blocks)):
-            if not self.made[place].whole:
-                blocks[place] = self.made[place].fingerprint()
-        return blocks
+        """A result is its own elements alone. Others may be writing beside it, in its blocks."""
+        sealed = [(view, self._seals.written(view)) for view in self.made]
+        return [blocks if view.whole else view.fingerprint() for view, blocks in sealed]
 
     def _fingerprint_twins(self) -> list[Fingerprint]:
-        return [
-            view.fingerprint_of_blocks() if place < self._given else view.fingerprint()
-            for place, view in enumerate(map(View, self.twins))
-        ]
+        return [View(each).fingerprint() for each in self.twins]
 
     def _scan(self, view: View) -> tuple[Fingerprint, Fingerprint]:
         """Scans each input once, however often it is passed."""

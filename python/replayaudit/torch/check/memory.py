@@ -48,6 +48,8 @@ class Seal:
     blank = False
     #: Whether this period's first call read it or overwrote it. None before that call.
     taken_in: bool | None = None
+    #: It receives messages that are asked for between steps, and so may come at any time.
+    awaited = False
     #: How many collectives are using it, and the bytes that they are writing.
     in_flight = 0
     filling: tuple[tuple[int, int], ...] = ()
@@ -234,6 +236,17 @@ def only_bits_flipped(right: View, found: Tensor) -> bool:
         changes = bytes_of(right.storage, right.first, right.last).cpu().numpy() ^ found.numpy()
     counts = np.bitwise_count(changes).reshape(-1, right.tensor.element_size()).sum(1)
     return bool(counts.max(initial=0) <= 1)
+
+
+def await_message(tensor: Tensor) -> None:
+    storage: Any = tensor.untyped_storage()
+    storage.replayaudit_seal = storage.replayaudit_seal or Seal()
+    storage.replayaudit_seal.awaited = True
+
+
+def is_awaited(tensor: Tensor) -> bool:
+    seal = _seal_of(tensor)
+    return bool(seal and seal.awaited)
 
 
 def forget_if_lent(tensors: Iterable[Tensor]) -> None:

@@ -47,6 +47,8 @@ class State:
         self.parameters: dict[str, Tensor] = self._named("_parameters")
         if not self.parameters:
             raise ValueError("give the audit a model that has parameters")
+        if any(map(nn.parameter.is_lazy, self.parameters.values())):
+            raise ValueError("run a lazy module once, so that it has its weights, before the audit")
         if any(each.layout != torch.strided for each in self.parameters.values()):
             raise ValueError("sparse weights are not supported; keep them dense, with a mask")
         self._optimizers = Optimizers(optimizers, self.parameters)

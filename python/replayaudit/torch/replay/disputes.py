@@ -145,13 +145,14 @@ class CallInquest(Inquest):
                 return LENT
             return "" if usual and known else NOT_ANSWERABLE.format(operator.name)
 
-        for case in cases_of([*accused, *self._court.collect(votes, room=WITNESSES)]):
-            ruling = rule(case.claims, crew.named)
-            if self._all_answer(case, ruling, answerable):
-                for claim in (each for each in ruling.convicted if each.chip == crew.chip):
-                    crew.folder.keep_open(claim)
-                crew.board.meet(b"")
-                self._hear_replicas(case.claims)
+        cases = cases_of([*accused, *self._court.collect(votes, room=WITNESSES)])
+        ruled = [(case, rule(case.claims, crew.named)) for case in cases]
+        ruled = [each for each in ruled if self._all_answer(*each, answerable)]
+        for claim in (c for _, ruling in ruled for c in ruling.convicted if c.chip == crew.chip):
+            crew.folder.keep_open(claim)
+        crew.board.meet(b"")
+        for case, _ in ruled:
+            self._hear_replicas(case.claims)
 
     def into_open_votes(
         self, claims: Sequence[Claim], logs: Sequence[Log], peers: Sequence[int]
@@ -181,7 +182,10 @@ class CallInquest(Inquest):
         mine = exchanges.imbalance()
         totals = json.loads(self._crew.board.meet(json.dumps(mine).encode(), _add))
         wrong = bool(exchanges.sums and exchanges.sums.wrong_in_own_groups())
-        reason = "a collective gave a wrong result, and hides whose it is"
+        reason = (
+            "a collective gave a wrong result, and hides whose it is; or the script receives a "
+            "message in another half of the step than the one that sent it"
+        )
         self.may_be_at_fault(reason * (wrong or any(totals[group] for group in mine)))
         self.note = self.note or reason
 
