@@ -25,7 +25,7 @@ OUT = Path("out/review")
 BINARY = Path(sys.executable).with_name("replayaudit")
 FATAL = ("crash", "power_loss", "disk_loss", "remap_ranks")
 MODEL = """hosts workers_per_host steps micro_batches model_seed width layers rows features workload
-dtype parallel checkpoint_every checkpoint_keep""".split()  # noqa: SIM905
+dtype parallel model compile checkpoint_every checkpoint_keep""".split()  # noqa: SIM905
 
 
 def drill(name, text):

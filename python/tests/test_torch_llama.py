@@ -23,7 +23,6 @@ LARGE = {"output": "activation", "bits": [30]}
 LARGE_IN_BFLOAT16 = {"output": "activation", "bits": [28]}
 #: It is far inside any tolerance, and in a weight's gradient it cannot be rounded away at once.
 LOWEST = {"output": "weight_grad", "bits": [0], "elements": 64}
-BEST_OF_THREE = pytest.mark.xfail(reason="the audit trusts a fingerprint that a chip repeats")
 
 
 def chip(rank, coordinator, config, spools, faults, mortal, resume, verify):
@@ -285,7 +284,6 @@ def test_a_wrong_auditor_is_named_instead_of_the_chip_that_it_audits(tmp_path, s
     assert (job.named, job.grades["attempt-1-step-4"]) == ([("h2w0", 2)], "sampled")
 
 
-@BEST_OF_THREE
 def test_it_takes_two_replays_to_name_the_auditor_of_a_sharded_update(tmp_path, service):
     job = Job(tmp_path, service, "fsdp", steps=2, replay_share=1, on_named="continue")
     spools, job.service = tmp_path / "spools", Mock()  # so that the evidence stays to be read
@@ -309,21 +307,32 @@ def test_a_chip_that_errs_alike_from_step_1_is_named_on_three_hosts(tmp_path, se
     assert (job.train(wrong).codes, job.named) == ({STOPPED}, [("h1w0", 1)])
 
 
-@pytest.mark.parametrize(
-    ("parallel", "on_named", "again"),
-    [
-        pytest.param("tp", "repair", "identical", marks=BEST_OF_THREE),
-        ("tp", "continue", "correct"),
-        pytest.param("ddp", "continue", "identical", marks=BEST_OF_THREE),
-        pytest.param("fsdp", "continue", "identical", marks=BEST_OF_THREE),
-    ],
-)
-def test_wrong_prints_in_every_step_spoil_nothing(tmp_path, service, parallel, on_named, again):
-    job = Job(tmp_path, service, parallel, steps=6, on_named=on_named)
-    wrong = {"id": "c", "chips": ["h1w0"], "output": "evidence", "every": 1, "on_recompute": again}
-    assert final(job.train(wrong)) == job.unaudited()
+def test_wrong_prints_in_every_step_spoil_nothing(tmp_path, service):
+    job = Job(tmp_path, service, "tp", steps=6, on_named="continue")
+    wrong = {"id": "c", "chips": ["h1w0"], "output": "evidence", "every": 1}
+    assert final(job.train(wrong | {"on_recompute": "correct"})) == job.unaudited()
     assert [grade for name, grade in job.grades.items() if name.endswith("-6")] == ["screened"]
     assert [chip for chip, _ in job.named] == ["h1w0"]
+
+
+@pytest.mark.parametrize(
+    ("parallel", "on_named"), [("tp", "repair"), ("ddp", "continue"), ("fsdp", "continue")]
+)
+def test_a_wrong_print_that_repeats_counts_as_a_wrong_value(tmp_path, service, parallel, on_named):
+    """Nothing on its chip tells the two apart. So it may cost steps, but never a right answer."""
+    job = Job(tmp_path, service, parallel, steps=6, on_named=on_named)
+    wrong = {"id": "c", "chips": ["h1w0"], "output": "evidence", "every": 1}
+    try:
+        record = job.train(wrong | {"on_recompute": "identical"})
+    except AssertionError as error:
+        # In step 1 it cannot be told from another kernel either, and the job must not begin.
+        assert "SetupError: h1w0: its result for" in str(error)
+        service.catch_up(tmp_path / "spools")
+        assert (job.named, list(job.grades)) == ([], ["attempt-1-step-0"])
+        return
+    assert [chip for chip, _ in job.named] == ["h1w0"]
+    if on_named == "continue" or record.codes != {STOPPED}:
+        assert final(record) == job.unaudited()
 
 
 @pytest.mark.parametrize("on_named", ["continue", "replace_and_resume"])

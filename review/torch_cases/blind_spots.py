@@ -1,6 +1,7 @@
 """Errors that the checks promise to see, and work that they must not pass over in silence."""
 
 from concurrent.futures import ThreadPoolExecutor
+from typing import ClassVar
 
 import torch
 import torch.distributed as dist
@@ -209,3 +210,18 @@ class CompiledWithACppWrapper(Unwatched):
             yield "it crashed"
         if run.grades().get("attempt-1-step-6") == "screened":
             yield "work was skipped in silence"
+
+
+class ErrsElsewhereInEveryRun(Spoilt):
+    """No repair catches up with it. The job must give up, and not go on with a wrong step."""
+
+    options: ClassVar = {"on_error": "repair"}
+    runs = 0
+
+    def layers(self):
+        return nn.Sequential(*(nn.Linear(16, 16) for _ in range(12)))
+
+    def fault(self, step, during):
+        if self.due(step) and during == "train":
+            self.runs += 1
+            return Flip("addmm", 30, spared=2 * (self.runs % 8))
