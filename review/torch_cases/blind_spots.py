@@ -1,5 +1,6 @@
 """Errors that the checks promise to see, and work that they must not pass over in silence."""
 
+import ctypes
 from concurrent.futures import ThreadPoolExecutor
 from typing import ClassVar
 
@@ -225,3 +226,28 @@ class ErrsElsewhereInEveryRun(Spoilt):
         if self.due(step) and during == "train":
             self.runs += 1
             return Flip("addmm", 30, spared=2 * (self.runs % 8))
+
+
+class LineOfAWeightIsZeroed(Spoilt):
+    """Memory fails in more ways than by single bits, and that chip must be named too."""
+
+    def rotting(self):
+        return self.model.module[0].weight
+
+    def update(self):
+        if self.due():
+            ctypes.memset(self.rotting().const_data_ptr(), 0, 64)
+        super().update()
+
+    def afterwards(self, run):
+        self.named = run.named()
+
+    def check(self, run):
+        yield from super().check(run)
+        if self.named != ["h2"]:
+            yield "the faulty chip alone was not named"
+
+
+class LineOfAMomentIsZeroed(LineOfAWeightIsZeroed):
+    def rotting(self):
+        return self.optimizer.state[super().rotting()]["exp_avg"]
