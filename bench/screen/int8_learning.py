@@ -46,7 +46,7 @@ def train(options, seed, arithmetic):
     optimizer = torch.optim.AdamW(model.parameters(), options.rate, (0.9, 0.95), fused=True)
     schedule = torch.optim.lr_scheduler.LambdaLR(optimizer, partial(share_of_rate, options.steps))
 
-    @torch.autocast("cpu", torch.bfloat16)
+    @torch.autocast("cpu", torch.bfloat16, enabled=arithmetic != "float32")
     def loss(tokens):
         return model(tokens, labels=tokens).loss
 
@@ -76,6 +76,12 @@ def share_of_rate(steps, step):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--model", default="dense", choices=["dense", "moe"])
+    parser.add_argument(
+        "--arithmetic",
+        default="int8",
+        choices=["int8", "float32"],
+        help="float32 shows how far apart any two arithmetics end",
+    )
     parser.add_argument("--width", type=int, default=256)
     parser.add_argument("--layers", type=int, default=4)
     parser.add_argument("--steps", type=int, default=1000)
@@ -87,12 +93,14 @@ if __name__ == "__main__":
     options, worst = parser.parse_args(), -math.inf
     with ProcessPoolExecutor(6, multiprocessing.get_context("spawn")) as pool:
         pairs = {
-            seed: [pool.submit(train, options, seed, each) for each in ("bfloat16", "int8")]
+            seed: [
+                pool.submit(train, options, seed, each) for each in ("bfloat16", options.arithmetic)
+            ]
             for seed in options.seeds
         }
         for seed, pair in pairs.items():
             base, found = (run.result() for run in pair)
             worst = max(worst, found / base - 1)
-            print(f"seed {seed}: bfloat16 {base:.4f}, int8 {found:.4f}, {found / base - 1:+.2%}")
-            record(options, seed=seed, bfloat16=base, int8=found)
+            print(f"seed {seed}: bfloat16 {base:.4f}, against {found:.4f}, {found / base - 1:+.2%}")
+            record(options, seed=seed, bfloat16=base, found=found)
     sys.exit(worst > LIMIT)
