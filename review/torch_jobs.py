@@ -1,6 +1,9 @@
 """PyTorch jobs that no drill can describe, judged by a real service: torch_jobs.py [CASE]...
 
 The cases are in torch_cases/. This file uses only public names and the command line.
+
+PEER=1 plays them with a peer on another host. Most cases then expect the wrong grade or repair, so
+only a healthy chip named, a spoilt checkpoint on offer, a hang or a crash counts against them.
 """
 
 import contextlib
@@ -22,10 +25,12 @@ from torch_cases import CASES
 
 from replayaudit.torch import Audit
 
-OUT = Path("out/review/torch").absolute()
+OUT = Path("out/review/torch" + "-peer" * bool(os.environ.get("PEER"))).absolute()
 BINARY = Path(sys.executable).with_name("replayaudit")
 PATIENCE_S = int(os.environ.get("PATIENCE_S", 400))
 MAX_DRAWS = 12
+PEER = {"peer": "other host"} if os.environ.get("PEER") else {}
+UNSAFE = "is healthy", "is spoilt", "crashed", "other weights", "is clean"
 FORK = multiprocessing.get_context("fork")
 
 
@@ -35,7 +40,7 @@ def train(job, options):
     if options is None:
         steps, gradient = range(job.steps), job.gradient
     else:
-        options = {"checkpoint_every": 3, "beneath": job.beneath} | job.options | options
+        options = {"checkpoint_every": 3, "beneath": job.beneath} | job.options | PEER | options
         audit = Audit(model, optimizer, **options)
         steps, gradient = audit.steps(job.steps), audit.gradient(job.gradient)
     for done in steps:
@@ -84,7 +89,10 @@ class Run:
         self.root.mkdir(parents=True)
 
     def unaudited(self):
-        return self._start("h", None)
+        if not (PEER or self.job.options.get("peer")):
+            return self._start("h", None)
+        with self.anew():  # A peer orders the sums, so only another such run has the same bits.
+            return self._start("h", {"beneath": lambda *_: contextlib.nullcontext()})
 
     def train(self, hosts="h", resume=None):
         return self._start(hosts, {"resume": resume and self.root / "run" / resume})
@@ -96,7 +104,7 @@ class Run:
         """Starts over with another key, and so with other draws."""
         self.note("drawn again")
         for each in "run", "spools":
-            shutil.rmtree(self.root / each)
+            shutil.rmtree(self.root / each, ignore_errors=True)
 
     @contextlib.contextmanager
     def anew(self):
@@ -178,6 +186,10 @@ def review(name):
         with serving() as service:  # its own: a chip named in one run is no witness in another
             run = Run(name, job, service)
             broken = list(job.check(run))
+            if PEER:
+                broken = [each for each in broken if any(word in each for word in UNSAFE)]
+                broken += ["it hangs"] * ("hangs" in (run.root / "record.txt").read_text())
+                run.missed_its_aim = False
             run.note(f"named {run.named()}; {run.grades()}")
         if broken or not run.missed_its_aim:
             break

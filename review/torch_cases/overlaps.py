@@ -12,6 +12,8 @@ from .job import Job, innocents
 from .same_bits import Same
 from .unseen import Stages
 
+REFUSALS = "SetupError", "ValueError"
+
 
 class ReadBeforeItHasArrived(Stages):
     """A stage logs its buffer while the next values are still on their way into it."""
@@ -54,7 +56,7 @@ class SameOrRefused(Same):
         plain, audited = run.unaudited(), run.train()
         if not plain[0].startswith("finished"):
             yield "this case is wrong"
-        if audited != plain and not all(each.startswith("SetupError") for each in audited):
+        if audited != plain and not all(each.startswith(REFUSALS) for each in audited):
             yield "it was neither refused nor left as it was"
         yield from innocents(run)
 

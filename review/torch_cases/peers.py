@@ -1,0 +1,79 @@
+"""With a peer on another host, an error that reaches the weights must not end up `clean`."""
+
+from typing import ClassVar
+
+import torch
+from torch.distributed.fsdp import fully_shard
+
+from .job import Job, innocents, rot
+
+
+class LossRotsBeforeItIsRead(Job):
+    """After the update, the script sets the next rate by the loss. No replica has its shard."""
+
+    options: ClassVar = {"peer": "other host"}
+    sound = True
+
+    def wrap(self, layers):
+        return fully_shard(layers)
+
+    def gradient(self, batch):
+        losses = self.model(batch).square().mean(1)
+        losses.mean().backward()
+        self.losses = losses.detach()
+
+    def due(self):
+        return not self.sound and (self.host, self.step) == ("h2", 4)
+
+    def update(self):
+        super().update()
+        if self.due():
+            rot(self.losses, 22)
+        self.optimizer.param_groups[0]["lr"] = 0.01 * self.losses.mean().item()
+
+    def check(self, run):
+        plain, self.sound = run.unaudited(), False
+        if not plain[0].startswith("finished"):
+            return
+        if run.train() == plain:
+            yield "the flip changed nothing, so this case is wrong"
+        if run.grades().get("attempt-1-step-6") == "clean":
+            yield "a corruption is clean"
+        yield from innocents(run, "h2")
+
+
+class MemoryRotsOnItsWayToTheNextStep(LossRotsBeforeItIsRead):
+    """A recurrent state is copied after the update, and passed to the next step with the data."""
+
+    def build(self):
+        self.memory = torch.ones(8, 4)
+        return super().build()
+
+    def batch(self):
+        return super().batch(), self.memory
+
+    def gradient(self, batch):
+        scores = self.model(batch[0]) + batch[1]
+        scores.square().mean().backward()
+        self.scores = scores.detach()
+
+    def update(self):
+        Job.update(self)
+        self.memory = self.scores * 0.5
+        if self.due():
+            rot(self.memory, 22)
+
+
+class RandomStateRots(LossRotsBeforeItIsRead):
+    """On a CPU the generator lies in the same memory as the tensors."""
+
+    update = Job.update
+
+    def gradient(self, batch):
+        batch = torch.dropout(batch, 0.5, train=True)
+        if self.due():
+            with torch._C._DisableTorchDispatch():
+                state = torch.get_rng_state()
+                state[24:4000:8] ^= 64
+                torch.set_rng_state(state)
+        Job.gradient(self, batch * torch.rand(16))
