@@ -71,7 +71,7 @@ class Job:
     """One launch of `python -m standin` for each chip, as forked children of this process."""
 
     def __init__(
-        self, keys: Json, hosts: list[str], service: Service | None, resume: str = ""
+        self, keys: Json, hosts: list[str], service: Service | None, resume: str = "", faults: Path | None = None
     ) -> None:
         folder = Path(keys["folder"])
         file = folder.with_suffix(".json")
@@ -80,6 +80,7 @@ class Job:
         self._unread = b""
         self.pids: dict[str, int] = {}
         shared = [str(file), "--coordinator", _free_address(), *["--resume", resume] * bool(resume)]
+        shared += ["--faults", str(faults)] if faults else []
         for slot, host in enumerate(hosts):
             flags = [*shared, "--host", host, "--slot", str(slot)]
             if service:
