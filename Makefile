@@ -124,6 +124,12 @@ int8-overhead: torch
 int8-learning: torch
 	.venv/bin/python bench/screen/int8_learning.py $(ARGS)
 
+# 10,000 injections in small Llamas that earn clean; see docs/clean.md. Hours on 8 cores.
+# For less: ARGS='--minutes 10'. For bit flips from another process (Linux only): ARGS=--outside
+.PHONY: clean-campaign
+clean-campaign: torch
+	.venv/bin/python bench/screen/clean_campaign.py $(ARGS)
+
 # The judge under seeded faults. A failure prints the command that replays it.
 SCHEDULES ?= 100000
 .PHONY: simulate fuzz-judge

@@ -148,10 +148,18 @@ class Trial:
                 self.broken.append(f"WRONG CLEAN: {each['path']}")
             elif hit := self._corruption_before(each["attempt"], each.get("step", 0)):
                 self.broken.append(f"MISSED: {hit} came before {each['path']}")
-        named = {v["chip"] for v in service.ask("Verdicts", run=self.keys["id"]).get("verdicts", [])}
-        said = re.findall(r"replays went against ([hw0-9, ]+)", (self.folder / "run.log").read_text())
+        named = {
+            v["chip"] for v in service.ask("Verdicts", run=self.keys["id"]).get("verdicts", [])
+        }
+        said = re.findall(
+            r"replays went against ([hw0-9, ]+)", (self.folder / "run.log").read_text()
+        )
         convictions = [*(chip for each in said for chip in each.split(", "))]
-        convictions += [chip for each in self.of("stopped")[:: len(hosts_of(self.keys))] for chip in each["convicted"]]
+        convictions += [
+            chip
+            for each in self.of("stopped")[:: len(hosts_of(self.keys))]
+            for chip in each["convicted"]
+        ]
         if healthy := (named | set(convictions)) - set(self.faulty):
             self.broken.append(f"HEALTHY CHIP NAMED: {healthy}")
         if convictions and not named:
@@ -170,14 +178,20 @@ class Trial:
             witnessed = any((hit["attempt"], step) in heard for step in steps)
             kind = "in a replay" if hit["during"] == "replay" else fault["output"]
             self.counts["injections"] += 1
-            self.counts[f"  {kind}, {'heard by witnesses' if witnessed else 'with no hearing'}"] += 1
+            self.counts[
+                f"  {kind}, {'heard by witnesses' if witnessed else 'with no hearing'}"
+            ] += 1
 
     def _corruption_before(self, attempt: int | None, step: int) -> Json | None:
         parents = {a["attempt"]: (a["from_attempt"], a["from_step"]) for a in self.of("attempt")}
         hits = [h for h in self.of("injected") if h["during"] == "train"]
         while attempt is not None:
             for hit in hits:
-                if hit["attempt"] == attempt and hit["step"] <= step and hit["output"] not in HARMLESS:
+                if (
+                    hit["attempt"] == attempt
+                    and hit["step"] <= step
+                    and hit["output"] not in HARMLESS
+                ):
                     return hit
             attempt, step = parents[attempt]
         return None

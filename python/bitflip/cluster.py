@@ -71,7 +71,12 @@ class Job:
     """One launch of `python -m standin` for each chip, as forked children of this process."""
 
     def __init__(
-        self, keys: Json, hosts: list[str], service: Service | None, resume: str = "", faults: Path | None = None
+        self,
+        keys: Json,
+        hosts: list[str],
+        service: Service | None,
+        resume: str = "",
+        faults: Path | None = None,
     ) -> None:
         folder = Path(keys["folder"])
         file = folder.with_suffix(".json")

@@ -1,7 +1,7 @@
-"""Finds the memory of every live PyTorch tensor in a forked child, by reading its heap from outside.
+"""Finds every live PyTorch storage in a forked child, by reading its heap from outside.
 
 Each storage is a C++ object that begins with the address of its class's table of methods, which a
-fork leaves in place. So autograd's saved tensors, DDP's buckets and the audit's copies are all found.
+fork leaves in place. So saved tensors, DDP's buckets and the audit's copies are all found.
 """
 
 import ctypes
@@ -39,7 +39,11 @@ def live_storages(memory: Memory) -> list[Array]:
                 fields = _OBJECT.unpack(memory.read(start + 8 * place, _OBJECT.size))
             except (OSError, struct.error):
                 continue
-            references, address, size_bytes = fields[1] & 0xFFFFFFFF, fields[_ADDRESS], fields[_SIZE]
+            references, address, size_bytes = (
+                fields[1] & 0xFFFFFFFF,
+                fields[_ADDRESS],
+                fields[_SIZE],
+            )
             aligned = address and address % 64 == 0  # as PyTorch's own allocator leaves it
             if 0 < references < 1 << 20 and aligned and 0 < size_bytes < _MAX_STORAGE_BYTES:
                 found.append(Array(address, (size_bytes,), (1,), 1, "u"))

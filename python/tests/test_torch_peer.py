@@ -34,3 +34,12 @@ def test_a_sharded_update_is_verified_on_another_host(tmp_path, service):
     assert job.grades == {"attempt-1-step-0": "clean", "attempt-1-step-2": "clean"}
     assert final(job.train(resume="attempt-1-step-2")) == job.unaudited()
     assert job.grades["attempt-2-step-4"] == "clean"
+
+
+def test_a_peer_redoes_a_wrong_update_of_a_shard(tmp_path, service):
+    job = Job(tmp_path, service, "fsdp", arithmetic="int8", micro_batches=1, on_named="repair")
+    faults = [fault("h1w0", step, output="optimizer_state", **LOWEST) for step in (2, 4)]
+    faults[1]["id"] = "before a checkpoint"
+    assert final(job.train(*faults)) == job.unaudited()
+    assert job.named == [("h1w0", 2)]
+    assert list(job.grades.values()) == ["clean"] * len(job.grades)

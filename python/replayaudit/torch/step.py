@@ -26,7 +26,7 @@ from replayaudit.steward import Steward, StoppedError
 from replayaudit.torch import preflight
 from replayaudit.torch.check import memory
 from replayaudit.torch.check.calls import is_plain
-from replayaudit.torch.check.checker import Checker, Plan
+from replayaudit.torch.check.checker import Checker, Plan, Replay
 from replayaudit.torch.check.collectives import Exchanges
 from replayaudit.torch.check.fingerprint import (
     Care,
@@ -91,6 +91,8 @@ class Stepper:
         self.crew, self.trail, self._state, self._settings = crew, trail, state, settings
         self.checker = checker or Checker(level, state.device)
         self.checker.ordered_sums = settings.ordered_sums or bool(settings.peer)
+        #: Whether the bits of DDP's sums depend on its buckets, which change after its first step.
+        self._buckets_matter = preflight.uses_ddp(state) and not self.checker.ordered_sums
         self._witness, self._beneath = Witness(crew, self.checker, beneath), beneath
         self._replicas = Replicas(crew, state)
         unheard = [] if settings.verify else joining.open_claims(crew)
@@ -173,7 +175,7 @@ class Stepper:
             half = self._run(gradient, self._plan(gradient.step))
         half, spoiled = self._sound_gradient(gradient, half)
         restarted = gradient.step == self._first_step > 1
-        if restarted and preflight.uses_ddp(self._state) and gradient.repeatable and not spoiled:
+        if restarted and self._buckets_matter and gradient.repeatable and not spoiled:
             # DDP sums its first step in other buckets than later ones, so an unbroken job's bits
             # come only from a second run.
             half = self._run(gradient, self._plan(gradient.step))
@@ -219,7 +221,7 @@ class Stepper:
     def _sound_gradient(self, gradient: Gradient, half: Half) -> tuple[Half, bool]:
         """Under `repair`, runs the gradient again until it is sound. Also says if it is spoiled."""
         crew = self.crew
-        repairs: dict[int, bytes] = {}
+        repairs: dict[int, Replay] = {}
         lasting: set[int] = set()
         for runs in range(MAX_REPAIR_RUNS):
             if not half.reasons or self.steward.quiet:
@@ -227,7 +229,7 @@ class Stepper:
             lasting |= {alarm.work for alarm in half.log.alarms if alarm.lasting}
             inquest, finding = self._examine_gradient(gradient, half, lasting)
             # DDP would sum step 1 in other buckets now, and so leave the unaudited trajectory.
-            same_sums = gradient.step > 1 or not preflight.uses_ddp(self._state)
+            same_sums = gradient.step > 1 or not self._buckets_matter
             self._respond(finding, gradient.repeatable and same_sums)
             if not finding.spoiled or self._settings.on_error != "repair":
                 return half, finding.spoiled
@@ -279,7 +281,7 @@ class Stepper:
         gradient: Gradient,
         wanted: set[int],
         lasting: set[int] | None = None,
-        repairs: dict[int, bytes] | None = None,
+        repairs: dict[int, Replay] | None = None,
     ) -> tuple[Half, bool]:
         """Also returns whether it began from what the first run was given, on every rank.
 

@@ -15,6 +15,7 @@ import torch
 from torch import Tensor
 from torch._C._dynamo.eval_frame import _FrameAction, _FrameExecStrategy, set_code_exec_strategy
 from torch.utils._python_dispatch import TorchDispatchMode, _pop_mode, _push_mode
+from torch.utils._pytree import tree_map_only
 
 from replayaudit.torch.check import calls, memory, ordered, products, splitting
 from replayaudit.torch.check.calls import HOLD, READ, Call, Kind, Operator
@@ -54,8 +55,8 @@ class Plan:
     #: Keep the evidence of these works, and of any whose result is not the one in `expected`.
     wanted: Collection[int] = ()
     expected: Mapping[int, int] = field(default_factory=dict)
-    #: For works that this chip gets wrong: its witnesses' outputs.
-    repairs: Mapping[int, bytes] = field(default_factory=dict)
+    #: Works that this chip gets wrong, and so does not run: replays with its witnesses' outputs.
+    repairs: Mapping[int, "Replay"] = field(default_factory=dict)
     #: Run each sum over ranks twice.
     sums_twice: bool = False
 
@@ -64,6 +65,30 @@ class Plan:
 class Replay:
     entry: Entry
     outputs: list[Tensor]
+    #: What it returned, and its tensor arguments.
+    result: Any
+    arguments: list[Tensor]
+    #: The random state after it, if it may draw.
+    drawn_to: Tensor | None
+
+    def stand_in_for(self, call: Call) -> Any:
+        """Does what a call of the same work would do, without running it. Call it `unwatched`."""
+        theirs = {
+            id(each): view.tensor for each, view in zip(self.arguments, call.views, strict=True)
+        }
+        for each, view, role in zip(self.arguments, call.views, call.roles, strict=True):
+            if role != READ:
+                view.tensor.data.copy_(each)
+        if self.drawn_to is not None:
+            call.generator().set_state(self.drawn_to)
+
+        def copy(tensor: Tensor) -> Tensor:
+            if id(tensor) in theirs:
+                return theirs[id(tensor)]
+            layout = tensor.storage_offset(), tensor.shape, tensor.stride()
+            return tensor.new_empty(0).set_(tensor.untyped_storage().clone(), *layout)
+
+        return tree_map_only(Tensor, copy, self.result)
 
 
 class Checker(TorchDispatchMode):
@@ -187,8 +212,9 @@ class Checker(TorchDispatchMode):
         witness.begin(Plan(waits=True))
         with torch.set_grad_enabled(evidence.fact("grad_mode")), torch._C._DisableAutocast():
             call, random_state = evidence.rebuild()
-            execution = witness._checked(call, random_state, replaying=True)[1]
-        return Replay(execution.entry, [view.tensor for view in execution.made])
+            result, execution = witness._checked(call, random_state, replaying=True)
+        outputs, arguments = ([v.tensor for v in each] for each in (execution.made, call.views))
+        return Replay(execution.entry, outputs, result, arguments, execution.drawn_to)
 
     def _concerns(self, call: Call) -> bool:
         if self.guarded is not None:
@@ -256,14 +282,18 @@ class Checker(TorchDispatchMode):
                 execution.prepare(shadowed or operator.product, as_evidence)
 
         product, began_s = None, time.perf_counter()
-        if operator.product and level.products:
+        repair = plan.repairs.get(execution.work_as_found()) if plan.repairs else None
+        if operator.product and level.products and not repair:
             product = products.multiply(operator.func, call.args, call.kwargs, wide=level.wide)
             # A checksum sees an error that repeats, and a shadow the lowest bit of any other.
             shadowed = product is None or (arithmetic < SMALL_PRODUCT and not level.wide)
-        if product:
+        if repair:
+            with unwatched():
+                result, shadowed = repair.stand_in_for(call), False
+        elif product:
             result = product.result
         elif replaying and random_state is not None:
-            result = calls.run_from(random_state, call, call.args, call.kwargs)[0]
+            result, execution.drawn_to = calls.run_from(random_state, call, call.args, call.kwargs)
         else:
             result = operator.run(*call.args, **call.kwargs)
         self._job_s = time.perf_counter() - began_s
@@ -327,8 +357,6 @@ class Checker(TorchDispatchMode):
         """The slow path, for a call that failed or whose evidence may be wanted."""
         log, plan, entry = self.log, self.plan, execution.entry
         slip = None if entry.sound else execution.take_fingerprints_again()
-        if entry.work in plan.repairs and entry.sealed == entry.found:
-            execution.replace_outputs(plan.repairs[entry.work])
         work, result = entry.work, entry.result()
         exhibit = log.add(entry)
         if not exhibit:

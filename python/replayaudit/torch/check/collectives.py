@@ -338,6 +338,10 @@ class Exchanges:
         self._trial_sums[len(self._done)] = [fingerprint(each) for each in received]
 
 
+def moves_values(func: OpOverload) -> bool:
+    return func._opname in _OPERATORS
+
+
 def _fills(call: Collective, view: View) -> bool:
     return any(view.overlaps(each) for each in call.views[len(call.sent) :])
 

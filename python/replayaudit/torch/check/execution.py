@@ -46,6 +46,8 @@ class Execution:
     damaged: dict[int, Tensor] = {}  # noqa: RUF012
     #: The random state after it, if it may draw.
     state_after: Tensor | None = None
+    #: For a replay, which leaves the job's generators alone: the state that its own one reached.
+    drawn_to: Tensor | None = None
 
     def __init__(self, call: Call, seals: Memory, random_state: Tensor | None) -> None:
         self.call, self._seals, self.random_state = call, seals, random_state
@@ -82,6 +84,13 @@ class Execution:
                 self._shadow_inputs = self._copies(views)
             for place in at_risk:
                 self._scan(views[place])
+
+    def work_as_found(self) -> int:
+        """Before it runs: the number of its work, if its inputs are intact."""
+        with unwatched():
+            found = [self.call.views[place].fingerprint_of_blocks() for place in self._read]
+        resolve(found)
+        return replace(self.entry, sealed=found).work
 
     def seal_outputs(self, result: Any, outputs: list[Tensor]) -> None:
         self.made = [View(each) for each in outputs]

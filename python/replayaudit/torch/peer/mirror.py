@@ -11,7 +11,7 @@ from torch import Tensor
 from replayaudit.digest import draw
 from replayaudit.torch.check import compiled, memory, products
 from replayaudit.torch.check.calls import HOLD, Call, Operator
-from replayaudit.torch.check.checker import Checker, Plan
+from replayaudit.torch.check.checker import MAX_EVIDENCE_BYTES, Checker, Plan
 from replayaudit.torch.check.evidence import decode, operator_named
 from replayaudit.torch.check.execution import Execution
 from replayaudit.torch.check.fingerprint import bytes_of, fingerprint, resolve, unwatched
@@ -73,13 +73,20 @@ class Mirror(Checker):
         self.difference: Difference | None = None
         #: Why it cannot go on with this section, or "".
         self.lost = ""
+        #: Once it has taken over a wrong update: the calls that it alone has got right so far, and
+        #: the storages that the audited chip has wrong at the end.
+        self.redone: list[Exhibit] | None = None
+        self.wrong: dict[int, Tensor] = {}
+        #: Whether the tensors that the section holds are ones that last, and so may come again.
+        self.vouches = False
         #: What it had to take on the audited chip's word, or "".
         self.gap = ""
 
     @property
     def token(self) -> int:
         """Of the results that it got itself. It is the audited chip's only if all were redone."""
-        return 0 if self.lost or self.difference else draw(hash(tuple(self._results)))
+        failed = self.lost or self.difference or self.redone is not None
+        return 0 if failed else draw(hash(tuple(self._results)))
 
     def play(self) -> None:
         """Goes on to the end of the section, or to the first difference."""
@@ -110,11 +117,21 @@ class Mirror(Checker):
             self._keep_spares(execution.made)
             self.difference = None
 
+    def take_over(self) -> None:
+        """Witnesses have borne this chip out. It finishes the update from its own values."""
+        assert self.difference
+        self.redone = []
+        self._note_redone(self.difference.exhibit, self.difference.execution)
+        self.difference = None
+
     def give_up(self, why: str) -> None:
         self.lost, self.difference = why, None
         for name, *arguments in self._tape["events"][self._next :]:
             if name == "free":
                 self._free(*arguments)
+
+    def _clear(self) -> None:
+        self._free(list(self._storages))
 
     def _free(self, numbers: list[int]) -> None:
         for number in numbers:
@@ -187,9 +204,9 @@ class Mirror(Checker):
             entry, (work, claimed) = execution.entry, self._tape["calls"][index]
             for number, view in zip(made, execution.made, strict=True):
                 self._storages[number] = view.storage
-            if entry.work != work:
+            if entry.work != work and self.redone is None:
                 raise _Lost(f"it and its peer had different inputs for {name}")
-            if entry.result() == claimed and entry.sound:
+            if (entry.work, entry.result()) == (work, claimed) and entry.sound:
                 self._agreed(execution)
                 return
             if drawn and not drawn[1]:  # It drew nothing, so no thread can have raced with it.
@@ -198,14 +215,32 @@ class Mirror(Checker):
                 evidence = execution.evidence(self._has_usual_kernels())
         if not evidence:
             raise _Lost(f"its peer lost an input of {name}")
-        exhibit = Exhibit(original, work, entry.result(), evidence)
-        self.difference = Difference(exhibit, claimed, execution)
+        exhibit = Exhibit(original, entry.work, entry.result(), evidence)
+        if self.redone is None:
+            self.difference = Difference(exhibit, claimed, execution)
+        else:
+            self._note_redone(exhibit, execution)
+
+    def _note_redone(self, exhibit: Exhibit, execution: Execution) -> None:
+        assert self.redone is not None
+        self.redone.append(exhibit)
+        self._keep_spares(execution.made)
+        size_bytes = sum(each.evidence.size_bytes for each in self.redone if each.evidence)
+        if not execution.entry.sound or size_bytes > MAX_EVIDENCE_BYTES:
+            self.give_up("its peer could not redo the update")
+        elif execution.call.operator is HOLD:
+            storage = execution.call.views[0].storage
+            number = next(n for n, each in self._storages.items() if each is storage)
+            with unwatched():
+                self.wrong[number] = bytes_of(storage, 0, storage.nbytes())
+        elif not execution.made:
+            self.give_up("the script has read a wrong number")
 
     def _agreed(self, execution: Execution) -> None:
         call, entry = execution.call, execution.entry
         self._results.append(entry.result())
         self._proven.add(call.operator.name)
-        if call.operator is HOLD and call.views[0].whole:
+        if self.vouches and call.operator is HOLD and call.views[0].whole:
             self._note_vouched(int(entry.found[0]))
         self._keep_spares(execution.made)
 

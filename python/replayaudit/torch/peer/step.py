@@ -4,6 +4,7 @@ Where the two differ, the first call with two results is an ordinary dispute. If
 was wrong the step is spoiled. If its peer was, the peer is put right and goes on.
 """
 
+import json
 import logging
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
@@ -13,22 +14,27 @@ import torch
 from torch import Tensor
 from torch.utils._pytree import tree_leaves
 
+from replayaudit import joining
 from replayaudit.crew import Crew
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Work
 from replayaudit.inquest import Finding
 from replayaudit.steward import StoppedError
 from replayaudit.torch import preflight
-from replayaudit.torch.check import calls
+from replayaudit.torch.check import calls, memory
 from replayaudit.torch.check.checker import Plan
 from replayaudit.torch.check.fingerprint import (
     Fingerprint,
+    bytes_of,
     fingerprint,
     host_array,
     is_wrapper,
     local,
+    packed,
     resolve,
     tensors_in,
+    unpack,
+    unwatched,
 )
 from replayaudit.torch.check.levels import NO_CHECKS, Level
 from replayaudit.torch.check.log import Exhibit, Log
@@ -53,6 +59,8 @@ class Outcome:
     passed: bool
     #: The hearings that were held on the way. They are not yet on record.
     inquest: CallInquest | None
+    #: For a wrong update: every peer has the right state, and a third chip has confirmed that.
+    redone: bool = False
 
 
 class PeerStepper(Stepper):
@@ -69,7 +77,7 @@ class PeerStepper(Stepper):
     ) -> None:
         super().__init__(crew, state, settings, NO_CHECKS, beneath, trail, Recorder(state.device))
         self._tape, self._mirror = self.checker.tape, Mirror(state.device, self._witness.proven)
-        self._audited = _audited_rank(crew, settings.peer == "same host")
+        self._audited, self._peer = _neighbours(crew, settings.peer == "same host")
         self._update_section: Section | None = None
         #: The tape's section, and the checker's `restoring`, when the present run began.
         self._run_began = 0, False
@@ -80,7 +88,7 @@ class PeerStepper(Stepper):
         # A resumed job's state is held to its certificate by the first tally. Its buffers are in no
         # certificate, so they count as outsiders.
         start = [] if trail.previous else self._other_tensors()
-        self._tape.give(self._own_tensors(start), whole=True)
+        self._tape.give_state(self._own_tensors(start))
 
     def tally_state(self) -> None:
         """Also notes what the grade rests on, for the certificates."""
@@ -159,7 +167,7 @@ class PeerStepper(Stepper):
             section, self._update_section = self._update_section or self._tape.cut(), None
             self._outcomes["update"] = self._verify(section, self._update)
         if gradient:
-            self._outcomes["gradient"] = self._verify(self._tape.cut(), gradient)
+            self._outcomes["gradient"] = self._verify(self._tape.cut(), gradient, is_gradient=True)
         elif not self._update:
             self._verify_state_alone()
         super()._tally(gradient, added_to)
@@ -185,10 +193,10 @@ class PeerStepper(Stepper):
         passed = self._outcomes["update"].passed
         super()._commit(update, state)
         if update.reasons and not (passed and update.reasons == ["disputes"]):
-            # The job is tainted, or its replicas have voted for this state. The peers start afresh.
-            self._tape.forget_since(-1)
+            # The job is tainted, or the repair has verified this state.
+            self._tape.start_afresh()
             tensors = self._own_tensors([])
-            self._tape.give(tensors, whole=True)
+            self._tape.give_state(tensors)
             for tensor, voted in zip(tensors, self.held, strict=True):
                 self._tape.claim(tensor, voted)
 
@@ -204,7 +212,7 @@ class PeerStepper(Stepper):
             return False
         return super()._write(rescue, accused)
 
-    def _verify(self, section: Section, half: Half) -> Outcome:
+    def _verify(self, section: Section, half: Half, is_gradient: bool = False) -> Outcome:
         """A collective. Every chip plays one section of the tape of the chip that it audits."""
         crew, mirror, key = self.crew, self._mirror, f"tape/{section.number}"
         with self.checker.paused():
@@ -229,6 +237,9 @@ class PeerStepper(Stepper):
         )
         state_bytes = sum(each.nbytes for each in self._own_tensors([]))
         mirror.keeps_spares = state_bytes <= self._settings.max_spare_bytes
+        mirror.vouches = not is_gradient
+        # A gradient can be run again. An update works in place, so only the peer can redo it.
+        may_take_over = half is self._update and self._settings.on_error == "repair"
         claimed = draw(hash(tuple(entry.result() for entry in section.entries)))
         step, inquest = half.step, None
         while True:
@@ -245,7 +256,7 @@ class PeerStepper(Stepper):
                 inquest = inquest or CallInquest(self._witness, "", step)
             if not (inquest and sums["differences"]):
                 break
-            self._hear_differences(inquest, section, half.log, step)
+            self._hear_differences(inquest, section, half, may_take_over)
         for index in range(len(section.blobs)):  # Every peer has come to that tally.
             crew.board.post(f"{key}/{index}", b"")
         if inquest and not passed:
@@ -258,29 +269,76 @@ class PeerStepper(Stepper):
         if sums["gaps"]:
             self._lower_grade(section.gap, mirror.gap, step)
         half.hearings = inquest
-        return Outcome(passed, inquest)
+        redone = may_take_over and not passed and self._confirm_redone(key, step)
+        return Outcome(passed, inquest, redone)
+
+    def _confirm_redone(self, key: str, step: int) -> bool:
+        """A collective. What a peer computed alone is replayed by that peer's own peer."""
+        crew, mirror, witness = self.crew, self._mirror, self._witness
+        for each in mirror.redone or ():
+            witness.offer(each, step)
+        claimed = [(each.work, each.result) for each in mirror.redone or ()]
+        crew.board.post(f"{key}/redone", json.dumps(claimed).encode())
+        crew.board.post("wrong", json.dumps(list(mirror.wrong)).encode())
+        for number, values in mirror.wrong.items():
+            crew.board.post(f"right/{number}", packed([values]))
+        sound = not mirror.lost
+        for work, result in json.loads(crew.board.fetch(self._audited, f"{key}/redone")):
+            replay = witness.replay(witness.work(work, step, self._audited))
+            sound = sound and bool(replay and replay.entry.result() == result)
+        return crew.tally.take(sound=sound)["sound"] == crew.group.size
+
+    def _repair_update(self, update: Half, finding: Finding, dissenters: set[int]) -> bool:
+        """Each chip takes from its peer whatever it has wrong, and the peers verify all of it."""
+        crew, tape = self.crew, self._tape
+        if not self._outcomes["update"].redone or "exchange" in update.reasons:
+            return super()._repair_update(update, finding, dissenters)
+        tensors = self._own_tensors([])
+        storages = {k.number: s for t in tensors if (k := tape.find(s := t.untyped_storage()))}
+        wrong = json.loads(crew.board.fetch(self._peer, "wrong"))
+        unfit = not (self.current.repeatable and storages.keys() >= set(wrong))
+        if crew.tally.take(unfit=unfit)["unfit"]:
+            return super()._repair_update(update, finding, dissenters)
+        for number in wrong:
+            memory.unseal(storages[number])
+            with unwatched():
+                whole = bytes_of(storages[number], 0, storages[number].nbytes())
+            unpack(crew.board.fetch(self._peer, f"right/{number}"), [whole])
+        self.checker.begin(Plan())
+        with self.checker.lifted():
+            self.held = list(map(self.checker.hold, tensors))
+        for tensor, held in zip(tensors, self.held, strict=True):
+            tape.claim(tensor, held)
+        self._verify_state_alone()
+        resolve(self.held)
+        update.log.results.clear()  # A proof must not find the error again.
+        joining.begin_attempt(crew)
+        return True
 
     def _hear_differences(
-        self, inquest: CallInquest, section: Section, calls_log: Log, step: int
+        self, inquest: CallInquest, section: Section, half: Half, may_take_over: bool
     ) -> None:
         """Each peer that has stopped hands its evidence to the chip that it audits, so that the
         call is heard like a sample of that chip's."""
         crew, witness, difference = self.crew, self._witness, self._mirror.difference
-        mine = None
+        mine, step = None, half.step
         if difference:
             witness.offer(difference.exhibit, step)
             work = witness.work(difference.exhibit.work, step, self._audited)
             mine = witness.claim(work, difference.exhibit.result, replay=True)
         exhibits = [
-            self._own_side(against, section, calls_log)
+            self._own_side(against, section, half.log)
             for against in inquest.collect(mine)
             if against.work.rank == crew.rank
         ]
         heard_before = len(inquest.heard)
         inquest.into_samples([each for each in exhibits if not each.lent], mine)
-        outputs = inquest.corrections(inquest.heard[heard_before:], mine)
+        heard = inquest.heard[heard_before:]
+        outputs = inquest.corrections(heard, mine)
         if outputs is not None:
             self._mirror.correct(outputs)
+        elif may_take_over and any(mine in ruling.right for _, ruling in heard):
+            self._mirror.take_over()
         elif difference:
             self._mirror.give_up(f"it and its peer differ in {difference.exhibit.operator.name}")
 
@@ -334,12 +392,15 @@ def _floats_in(nested: object) -> list[Tensor]:
     return [each for each in tensors_in(tree_leaves(nested)) if each.is_floating_point()]
 
 
-def _audited_rank(crew: Crew, same_host: bool) -> int:
-    """The rank whose tape this one plays. Each rank's is played by exactly one other."""
+def _neighbours(crew: Crew, same_host: bool) -> tuple[int, int]:
+    """A collective. The rank whose tape this one plays, and the one that plays this one's."""
+    roster = crew.roster
     if not same_host:
-        problem = "a peer on another host needs at least two hosts" * (crew.roster.host_count < 2)
+        problem = "a peer on another host needs at least two hosts" * (roster.host_count < 2)
         preflight.refuse(crew, problem)
-        return crew.roster.audited_by(crew.rank, 0)
-    ranks = [rank for rank, chip in enumerate(crew.roster.chips) if chip.host == crew.chip.host]
+        peer = next(r for r in range(crew.group.size) if roster.audited_by(r, 0) == crew.rank)
+        return roster.audited_by(crew.rank, 0), peer
+    ranks = [rank for rank, chip in enumerate(roster.chips) if chip.host == crew.chip.host]
     preflight.refuse(crew, "a peer in the same host needs two chips there" * (len(ranks) < 2))
-    return ranks[ranks.index(crew.rank) - 1]
+    place = ranks.index(crew.rank)
+    return ranks[place - 1], ranks[(place + 1) % len(ranks)]

@@ -26,7 +26,7 @@ from torch import Tensor
 from replayaudit.torch.check import calls, compiled, memory, products
 from replayaudit.torch.check.calls import OVERWRITE, READ, Call, Kind
 from replayaudit.torch.check.checker import Checker, Plan
-from replayaudit.torch.check.collectives import Collective, Exchanges
+from replayaudit.torch.check.collectives import Collective, Exchanges, moves_values
 from replayaudit.torch.check.evidence import encode
 from replayaudit.torch.check.execution import Execution
 from replayaudit.torch.check.fingerprint import (
@@ -141,6 +141,12 @@ class Tape:
                 del self.live[number]
                 self._freed.append(number)
 
+    def start_afresh(self) -> None:
+        """Drops all that the peer has, and all that it has not yet been sent."""
+        self.forget_since(-1)
+        self.section = Section(self.section.number)
+        self._add("clear")
+
     def note_gap(self, why: str) -> None:
         self.section.gap = self.section.gap or why
 
@@ -150,6 +156,12 @@ class Tape:
             known = self._mark(storage)
             known.blank = True
             self._add("allocate", known.number, known.size, storage.device, dtype)
+
+    def give_state(self, tensors: Sequence[Tensor]) -> None:
+        """The peer keeps these whatever becomes of the step that is under way."""
+        self.give(tensors, whole=True)
+        for known in filter(None, (self.find(each.untyped_storage()) for each in tensors)):
+            known.changed_in = 0
 
     def give(self, tensors: Iterable[Tensor], whole: bool) -> None:
         """Sends the job's inputs. Unless `whole`, it sends only the blocks that they touch."""
@@ -180,7 +192,11 @@ class Tape:
     def claim(self, tensor: Tensor, claimed: Fingerprint) -> None:
         """Has the peer take the fingerprint of its own copy of a tensor."""
         self.section.claims.append(claimed)
-        self._add("claim", self.place(View(tensor), "a collective"), len(self.section.claims) - 1)
+        self._add(
+            "claim",
+            self.place(View(tensor), "a collective or the script"),
+            len(self.section.claims) - 1,
+        )
 
     def place(self, view: View, reader: str | None) -> dict[str, Any]:
         """Where the peer has a tensor. `reader` says what is about to read it, if anything is."""
@@ -228,6 +244,8 @@ class Tape:
             return known or self._mark_with_room(view)
         if known and not known.blank:
             return known
+        # What a wrong step has left behind may be wrong on every rank alike.
+        own = self.independent and "mirrored" not in vars(view.storage)
         sealed = self.memory.is_sealed(view)
         with unwatched(), self._opened(view):
             # C++ code fills small tensors through a pointer, as DDP does with its buckets' layout.
@@ -237,7 +255,7 @@ class Tape:
             known = self._mark_with_room(view)
             known.unvouched = [(0, known.size)]
             self._send(view, known, 0, known.size, seal=not sealed or by_host)
-            if self.independent or by_host:
+            if own or by_host:
                 self.section.own_outsiders.append(len(self.section.blobs) - 1)
         return known
 
@@ -303,6 +321,8 @@ class Recorder(Checker):
         self.memory = self.tape.memory
         #: The audit is putting back values that should be what they were.
         self.restoring = False
+        #: NumPy may read these at any time, so they are checked again as the half of a step ends.
+        self.read_by_numpy: list[Tensor] = []
         _watch_host_reads()
 
     def begin(self, plan: Plan) -> Log:
@@ -317,6 +337,11 @@ class Recorder(Checker):
             if storage.nbytes() <= MAX_LITERAL_BYTES and not self.tape.find(storage):
                 self.tape.give([result], whole=True)
         return result
+
+    def read_by_host(self, tensor: Tensor) -> None:
+        """Its values may become constants of later calls, so the peer must have the same."""
+        with self.lifted():
+            self.tape.claim(tensor, self.hold(tensor))
 
     def zeroed(self, tensor: Tensor) -> None:
         storage = tensor.untyped_storage()
@@ -374,13 +399,22 @@ class _TapedExchanges(Exchanges):
 
     def run(self, func: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> Any:
         count = self.count
-        if self._recorder.guarded is not None and "barrier" not in func._opname:
-            self._tape.independent = False
         result = super().run(func, args, kwargs)
+        if self._recorder.guarded is not None and moves_values(func):
+            self._tape.independent = False
+            for tensor in Collective(func, args, kwargs).received:
+                self._tape.forget(tensor.untyped_storage())
         # A message in flight changes memory at a moment that the tape cannot tell.
         if self.count > count and self._done[-1].views and self._done[-1].pattern != "pair":
             self._wait_and_land(self._done[-1])
         return result
+
+    def finish(self) -> None:
+        super().finish()
+        while self._recorder.read_by_numpy:
+            tensor = self._recorder.read_by_numpy.pop()
+            if self._tape.find(tensor.untyped_storage()):
+                self._recorder.read_by_host(tensor)
 
     def _leaving(self, call: Collective) -> None:
         if call.pattern in ("reduce", "scatter", "other"):
@@ -424,16 +458,15 @@ def _watch_host_reads() -> None:
     tolist, numpy, resize = Tensor.tolist, Tensor.numpy, torch.UntypedStorage.resize_
 
     def watched_tolist(tensor: Tensor) -> Any:
-        """The numbers may become constants of later calls, so they are checked after their use."""
         values = tolist(tensor)
         if _is_watched(tensor) and (recorder := _recorder()):
-            with recorder.lifted():
-                recorder.hold(tensor)
+            recorder.read_by_host(tensor)
         return values
 
     def watched_numpy(tensor: Tensor, **options: Any) -> Any:
         if _is_watched(tensor) and (recorder := _recorder()):
-            recorder.tape.note_gap("a tensor was handed to NumPy, whose work no peer can redo")
+            recorder.read_by_host(tensor)
+            recorder.read_by_numpy.append(tensor)
         return numpy(tensor, **options)
 
     def watched_resize(storage: torch.UntypedStorage, size_bytes: int) -> Any:

@@ -20,8 +20,9 @@ from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
 from replayaudit.inquest import MAX_SUSPECTS, Finding, Inquest
 from replayaudit.ruling import Ruling, rule
 from replayaudit.torch.check.calls import kernels_replaced
+from replayaudit.torch.check.checker import Replay
 from replayaudit.torch.check.collectives import Exchanges
-from replayaudit.torch.check.fingerprint import packed
+from replayaudit.torch.check.fingerprint import packed, unpack
 from replayaudit.torch.check.log import Exhibit, Log, pack_results, unpack_results
 from replayaudit.torch.check.memory import only_bits_flipped
 from replayaudit.torch.replay.witness import ABSTAINS, CallCourt, Witness
@@ -208,7 +209,7 @@ class CallInquest(Inquest):
         cases = cases_of(c for case in cases for c in case.claims if c.fingerprint != abstained)
         return [(case, rule(case.claims, crew.named)) for case in cases]
 
-    def repairs(self) -> dict[int, bytes]:
+    def repairs(self) -> dict[int, Replay]:
         """The witnesses' outputs for the calls that this chip was found to get wrong."""
         crew, right = self._crew, {}
         for case, ruling in self.heard:
@@ -223,7 +224,10 @@ class CallInquest(Inquest):
                 right_again = replay and claim and claim.fingerprint == agreed
                 crew.board.post(key, packed(replay.outputs) if replay and right_again else b"")
             elif crew.rank == case.work.rank and (values := crew.board.fetch(source, key)):
-                right[_number(case.work)] = values
+                own = self._witness.replay(case.work, "train")  # for the outputs' shapes
+                if own and own.outputs:
+                    unpack(values, own.outputs)
+                    right[_number(case.work)] = own
         return right
 
     def corrections(
