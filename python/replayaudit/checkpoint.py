@@ -33,12 +33,15 @@ class DamageError(ValueError):
 
 
 def contents(
-    state: Mapping[str, Array], lineage: Lineage, shard: int, shards: int
+    state: Mapping[str, Array], lineage: Lineage, shard: int, shards: int, key: bytes = b""
 ) -> dict[str, list[Array]]:
-    """The files that the writer of `shard` is to write, each as a list of pieces."""
+    """The files that the writer of `shard` is to write, each as a list of pieces.
+
+    `key` is the run's, on which the state's fingerprint may depend.
+    """
     files = {_shard_name(shard): _pieces(state, shard, shards)}
     if shard == 0:
-        text = manifest_text(lineage, arrays=_layout(state), shards=shards)
+        text = manifest_text(lineage, arrays=_layout(state), shards=shards, key=key.hex())
         files[MANIFEST] = [np.frombuffer(text, np.uint8)]
     return files
 
@@ -50,9 +53,11 @@ def manifest_text(lineage: Lineage, **facts: Any) -> bytes:
     return json.dumps({**manifest, "digest": _seal(manifest)}, indent=1, sort_keys=True).encode()
 
 
-def write_shard(path: Path, job: Job, lineage: Lineage, shard: int, shards: int) -> None:
+def write_shard(
+    path: Path, job: Job, lineage: Lineage, shard: int, shards: int, key: bytes = b""
+) -> None:
     path.mkdir(exist_ok=True)
-    for name, pieces in contents(job.state(), lineage, shard, shards).items():
+    for name, pieces in contents(job.state(), lineage, shard, shards, key).items():
         exported = pieces if name == MANIFEST else [job.export(lineage.step, p) for p in pieces]
         write_file(path / name, *map(raw_bytes, exported))
     sync_folder(path.parent)
@@ -80,7 +85,7 @@ def read_lineage(path: Path) -> Lineage:
     return json_format.ParseDict(read_manifest(path)["lineage"], Lineage())
 
 
-def load(path: Path, job: Job) -> Lineage:
+def load(path: Path, job: Job, key: bytes = b"") -> Lineage:
     """Loads a checkpoint into the job. Raises ValueError unless it is the state that was voted."""
     manifest, state = read_manifest(path), job.state()
     if manifest["arrays"] != _layout(state):
@@ -95,6 +100,11 @@ def load(path: Path, job: Job) -> Lineage:
             raise unusable(path, error) from error
     lineage, fingerprint = read_lineage(path), job.adopt().hex()
     if lineage.state and lineage.state != fingerprint:  # an unaudited job records none
+        if key and manifest.get("key", key.hex()) != key.hex():
+            raise ValueError(
+                f"cannot resume from {path}: it was written with another folder's key. To go on "
+                "in a new folder, first copy the old folder's file `key` into it"
+            )
         raise DamageError(*unusable(path, "its contents are not the state that was voted").args)
     return lineage
 

@@ -61,13 +61,16 @@ class RunFolder:
             write_file(label, json.dumps(new).encode())
         return new["run"], Membership(folder=folder, token=token)
 
-    def new_attempt(self, data_order: str = "") -> int:
-        """A number that no attempt of this run has had, however often the job has died."""
-        attempt = max(self._taken(), default=0) + 1
+    def new_attempt(self, data_order: str = "", after: int = 0) -> int:
+        """A number that no attempt of this run has had, however often the job has died.
+
+        `after` is an attempt that is known of otherwise, since a folder can be new or rolled back.
+        """
+        attempt = max([after, *self._taken()]) + 1
         try:
             write_file(self._attempts / str(attempt), data_order.encode(), replace=False)
         except FileExistsError:
-            return self.new_attempt(data_order)
+            return self.new_attempt(data_order, after)
         return attempt
 
     def has_begun(self) -> bool:

@@ -103,8 +103,11 @@ def _compare_terms(roster: Roster) -> tuple[dict[Holding, list[int]], set[str]]:
 
 def begin_attempt(crew: Crew) -> None:
     """Starts a new attempt from the committed state, because its next step may run again."""
-    number = str(crew.folder.new_attempt(crew.data_order)).encode() if crew.rank == 0 else b""
-    attempt, lineage = int(crew.board.meet(number)), crew.lineage
+    lineage, number = crew.lineage, b""
+    if crew.rank == 0:
+        known = max(lineage.attempt, crew.spool.feedback().certified.attempt)
+        number = str(crew.folder.new_attempt(crew.data_order, after=known)).encode()
+    attempt = int(crew.board.meet(number))
     before = lineage.attempt or None
     if before:
         lineage.ancestors.append(Point(attempt=before, step=lineage.step))

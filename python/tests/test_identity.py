@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from replayaudit import RunFolder
+from replayaudit import RunFolder, checkpoint
 from standin.local import train
 from standin.worker import FINISHED
 
@@ -77,6 +77,31 @@ def test_a_job_that_was_left_on_one_host_keeps_the_last_certified_checkpoint(job
     job("run", 10, resume=best, checkpoint_keep=1, **one_host)
     assert best.exists()
     assert not (tmp_path / "run" / "attempt-2-step-8").exists()
+
+
+def test_a_checkpoint_of_another_folder_is_not_taken_for_damaged(job, tmp_path, monkeypatch):
+    monkeypatch.setattr(checkpoint, "MAX_WATCHED_BYTES", 0)
+    job("run", 4)
+    best = tmp_path / "run" / "attempt-1-step-4"
+    with pytest.raises(ValueError, match="another folder's key"):
+        job("next", 8, resume=best)
+    assert not (best / checkpoint.DAMAGED).exists()
+
+
+def test_a_job_that_goes_on_in_another_folder_is_certified(service, job, tmp_path):
+    job("run", 4)
+    (tmp_path / "next").mkdir()
+    shutil.copy(tmp_path / "run" / "key", tmp_path / "next")
+    job("next", 8, resume=tmp_path / "run" / "attempt-1-step-4")
+    assert service.grades(tmp_path / "next").get("attempt-2-step-8") == "clean"
+
+
+def test_a_folder_that_has_lost_its_attempts_inherits_no_taint(service, job, tmp_path):
+    job("run", 8, [FLIP], on_named="continue")
+    for each in (tmp_path / "run").glob("attempt*"):
+        shutil.rmtree(each)
+    job("run", 4)
+    assert service.grades(job.name).get("attempt-2-step-4") == "clean"
 
 
 def test_a_copy_of_a_folder_is_another_run_and_a_link_to_it_is_not(tmp_path):

@@ -117,7 +117,11 @@ def test_it_is_named_in_jobs_of_every_shape(tmp_path, service, output, hosts, ch
     assert run.record.codes == {FINISHED}
 
 
-def test_with_three_links_two_bad_senders_never_frame_a_receiver(tmp_path, service, monkeypatch):
+FRAMED = pytest.mark.xfail(strict=True, reason="two links cannot tell one faulty chip from two")
+
+
+@pytest.mark.parametrize("links_to_name", [3, pytest.param(2, marks=FRAMED)])
+def test_two_bad_senders_never_frame_a_receiver(tmp_path, service, monkeypatch, links_to_name):
     """The second of them is the worst that it could be: the relay that rank 0 is given."""
     senders, reroute = [3], Butterfly.reroute
 
@@ -132,7 +136,7 @@ def test_with_three_links_two_bad_senders_never_frame_a_receiver(tmp_path, servi
 
     monkeypatch.setattr(Butterfly, "reroute", watch)
     damage_in_transit(monkeypatch, to_lowest_rank)
-    job = {"hosts": 8, "workers_per_host": 1, "steps": 20, "links_to_name": 3}
+    job = {"hosts": 8, "workers_per_host": 1, "steps": 20, "links_to_name": links_to_name}
     run, named = judged(tmp_path, service, on_named="repair", **job)
     assert accused(run) >= {(3, "h3w0", "h0w0"), (5, f"h{senders[1]}w0", "h0w0")}
     assert {chip for chip, _ in named} == {f"h{rank}w0" for rank in senders}
@@ -176,6 +180,29 @@ def test_a_relay_that_damages_what_it_holds_is_named_and_frames_nobody(
     monkeypatch.setattr(Butterfly, "_swap", faulty)
     _, named = judged(tmp_path, service, fault("sent"), on_named="repair")
     assert named == [(relay[0], 9)]
+
+
+def test_two_copies_that_are_damaged_in_many_places_are_both_named(tmp_path):
+    both = [fault("reduced_grad", [chip], elements=200, id=chip) for chip in ("h0w0", "h2w1")]
+    assert Run(tmp_path, *both, on_named="continue").convicted == {"h0w0", "h2w1"}
+
+
+@pytest.mark.parametrize("rank", [0, 5, 15])
+@pytest.mark.parametrize("place", ["summed here", "arrived"])
+def test_a_copy_that_changes_before_it_is_passed_on_frames_nobody(
+    tmp_path, service, monkeypatch, rank, place
+):
+    """With 16 chips the total spreads in two stages, and this strikes between them."""
+    deliver = Butterfly._deliver
+
+    def faulty(group, stage, outgoing, incoming, summing):
+        deliver(group, stage, outgoing, incoming, summing)
+        if (group._step, group.rank, stage, summing) == (3, rank, 1, False):
+            next(iter((incoming if place == "arrived" else outgoing).values()))[0] ^= 8
+
+    monkeypatch.setattr(Butterfly, "_deliver", faulty)
+    job = {"hosts": 16, "workers_per_host": 1, "steps": 4, "on_named": "repair"}
+    assert judged(tmp_path, service, **job)[1] == [(f"h{rank}w0", 3)]
 
 
 def test_a_copy_that_changes_after_arriving_is_named_though_its_source_is_wrong_too(

@@ -45,7 +45,7 @@ class Audit:
         self._origin = _LOADED if resume else _NEW
         if resume:
             try:
-                self._start = checkpoint.load(resume, job)
+                self._start = checkpoint.load(resume, job, self._key)
             except checkpoint.DamageError:
                 checkpoint.report_damage(resume, chip.host)
                 raise

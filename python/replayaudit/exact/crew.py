@@ -18,11 +18,13 @@ class ExactCrew(Crew):
     group: Group
     job: Job
     links: AccusedLinks
+    key: bytes  #: the run's
 
     @classmethod
     def of(cls, crew: Crew, job: Job, links_to_name: int) -> "ExactCrew":
         shared = {each.name: getattr(crew, each.name) for each in fields(crew)}
-        return cls(job=job, links=AccusedLinks.load(crew, links_to_name), **shared)
+        links = AccusedLinks.load(crew, links_to_name)
+        return cls(job=job, links=links, key=crew.folder.key(), **shared)
 
     def gradient_work(self, rank: int, part: int | None = None) -> Work:
         """One micro-batch of `rank` in this step, or all of them."""

@@ -20,7 +20,8 @@ def save(crew: ExactCrew, trusted: Sequence[int], rescue: bool) -> Path | None:
     path = crew.folder.checkpoint_path(lineage.attempt, lineage.step)
     if crew.rank in writers:
         try:
-            checkpoint.write_shard(path, crew.job, lineage, writers.index(crew.rank), len(writers))
+            shard = writers.index(crew.rank)
+            checkpoint.write_shard(path, crew.job, lineage, shard, len(writers), crew.key)
         except OSError as error:  # its reader will find it missing, and training goes on
             log.warning("cannot write %s: %s", path, error)
     crew.board.meet(b"")
@@ -30,7 +31,7 @@ def save(crew: ExactCrew, trusted: Sequence[int], rescue: bool) -> Path | None:
         after = [*writers[shard:], *writers[:shard]]
         elsewhere = (rank for rank in after if chips[rank].host != chips[writer].host)
         if crew.rank == next(elsewhere, writer):  # the judge certifies no job of one host
-            expected = checkpoint.contents(crew.job.state(), lineage, shard, len(writers))
+            expected = checkpoint.contents(crew.job.state(), lineage, shard, len(writers), crew.key)
             for name, pieces in expected.items():
                 file = checkpoint.read_back(path / name, pieces)
                 file.writer_host, file.reader_host = chips[writer].host, crew.chip.host
