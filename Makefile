@@ -153,10 +153,15 @@ ledger-faults:
 
 # Hostile scenarios, checked by code that shares nothing with the drill; see docs/promises.md.
 # About 15 minutes. Other draws: make review REVIEW='61-200 c31-200'
-REVIEW ?= review/scenarios/*.toml 1-60 c1-30 p1-20
+REVIEW ?= review/scenarios/*.toml 1-60 c1-30 p1-20 m1-30
 .PHONY: review
 review: torch
 	.venv/bin/python review/run.py $(REVIEW)
+
+# An operator's mistakes, really full disks and faults of its own, with TLS. About 4 minutes. Linux only.
+.PHONY: review-mistakes
+review-mistakes: all
+	unshare -rm .venv/bin/python review/mistakes.py $(CASES)
 
 # The independent review of the PyTorch path.
 .PHONY: review-pytorch

@@ -14,6 +14,7 @@ FIELDS = {
     "reads": "query count errors p50_ms p99_ms",
 }
 HARMLESS = {"evidence", "tally", "checkpoint", "checker"}
+MESSAGES = {"sent", "received"}
 
 
 def load(path):
@@ -75,6 +76,9 @@ class Run:
                 first.setdefault(verdict["id"], (answer["t"], verdict))
         return first
 
+    def damaged_steps(self, chip, output):
+        return {point(i) for i in self.injected if (i["chip"], i["output"]) == (chip, output)}
+
     def naming(self):
         replays = {(*point(r), r["chip"]) for r in self.lines["replayed"]}
         for t, v in self.verdicts().values():
@@ -83,6 +87,11 @@ class Run:
                 yield f"{who} is innocent"
             elif not any(i["chip"] == v["chip"] and i["step"] == v["step"] for i in self.injected):
                 yield f"{who} was not wrong in that step"
+            outputs = {i["output"] for i in self.injected if i["chip"] == v["chip"]}
+            if outputs and outputs <= MESSAGES:
+                struck = {p for output in outputs for p in self.damaged_steps(v["chip"], output)}
+                if point(v) == min(struck):
+                    yield f"{who} on its first damaged message"
             if len({w["host"] for w in v["witnesses"]} - {v["host"]}) < 2:
                 yield f"{who} without two other hosts"
             prints = {w["fingerprint"] for w in v["witnesses"]}
@@ -150,8 +159,11 @@ class Run:
         yield from self.durability()
 
     def culprits_named(self):
+        """One damaged message accuses only a link. The chip's second one must name it."""
         named = {v["chip"] for _, v in self.verdicts().values()}
         for i in self.tainting:
+            if i["output"] in MESSAGES and len(self.damaged_steps(i["chip"], i["output"])) < 2:
+                continue
             if i["chip"] not in named:
                 yield f"P3: {i['chip']} corrupted its {i['output']} and was never named"
 

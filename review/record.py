@@ -4,12 +4,16 @@
 
 Trains several runs with many faulty chips on this machine, while you do your worst to the nodes.
 Times are Unix seconds. Then `report.py FOLDER/history.jsonl` checks the record.
+For TLS, set SECRETS to a folder of credentials for the hosts h0 to h5 and the operator ana.
 """
 
 import http.client
+import itertools
 import json
+import os
 import random
 import socket
+import ssl
 import subprocess
 import sys
 import threading
@@ -24,6 +28,11 @@ folder, service, seconds = Path(sys.argv[1]).resolve(), sys.argv[2], float(sys.a
 folder.mkdir(parents=True)
 history = (folder / "history.jsonl").open("w", buffering=1)
 lock, done, runs = threading.Lock(), threading.Event(), []
+secrets, tls = os.environ.get("SECRETS"), None
+if secrets:
+    tls = ssl.create_default_context(cafile=f"{secrets}/operator-ana/ca.pem")
+    tls.load_cert_chain(f"{secrets}/operator-ana/cert.pem", f"{secrets}/operator-ana/key.pem")
+    tls.check_hostname = False
 
 
 def note(line):
@@ -33,11 +42,11 @@ def note(line):
 
 def ask(node, query, run, **more):
     line = {"kind": "answer", "sent": time.time(), "node": node, "query": query, "run": run}
-    url = f"http://{node}/replayaudit.api.Audit/{CALLS[query]}"
+    url = f"http{'s' * bool(tls)}://{node}/replayaudit.api.Audit/{CALLS[query]}"
     body = json.dumps({"run": run}).encode()
     request = urllib.request.Request(url, body, {"Content-Type": "application/json"})
     try:
-        with urllib.request.urlopen(request, timeout=2) as response:
+        with urllib.request.urlopen(request, timeout=2, context=tls) as response:
             line["body"] = json.load(response)
     except urllib.error.HTTPError as error:
         line["error"] = error.read().decode()
@@ -52,15 +61,19 @@ def read(node, query):
             ask(node, query, random.choice(runs[-4:] if random.random() < 0.9 else runs))
 
 
-def follow(command):
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+def follow(command, more):
+    environment = os.environ | more
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=environment) as process:
         for line in map(json.loads, process.stdout):
             if line["kind"] != "step":
                 note(line)
 
 
-def train(run, on_named):
-    """Two chips of every host go wrong, once each. The third stays healthy."""
+def train(run, on_named, injected):
+    """Two chips of every host go wrong, once each. The third stays healthy.
+
+    If the faults are not `injected`, bad_host.py makes one host damage messages and one products.
+    """
     home = folder / run
     home.mkdir()
     job = {"id": run, "hosts": HOSTS, "workers_per_host": CHIPS, "steps": STEPS, "model_seed": 1}
@@ -77,20 +90,28 @@ def train(run, on_named):
     with socket.create_server(("127.0.0.1", 0)) as probe:
         coordinator = f"127.0.0.1:{probe.getsockname()[1]}"
     runs.append(run)
-    hosts = []
+    link = {"kind": random.choice(["send", "receive"]), "steps": steps[:2], "peers": 3}
+    kinds = link, {"kind": "product", "steps": steps[2:3]}
+    broken, hosts = dict(zip(random.sample(range(HOSTS), 2), kinds, strict=True)), []
     for h in range(HOSTS):
         command = [sys.executable, "-m", "standin", home / "job.json", "--pack"]
         command += ["--host", f"h{h}", "--slot", str(h), "--coordinator", coordinator]
         command += ["--spool", folder / f"spool-{on_named}-h{h}", "--service", service]
-        hosts.append(start(follow, [*command, "--faults", home / "faults.json"]))
+        more = {"REPLAYAUDIT_CREDENTIAL": f"{secrets}/host-h{h}"} if secrets else {}
+        if injected:
+            command += ["--faults", home / "faults.json"]
+        elif h in broken:
+            command[1:3] = [Path(__file__).with_name("bad_host.py")]
+            more["BROKEN"] = json.dumps(broken[h])
+        hosts.append(start(follow, command, more))
     for host in hosts:
         host.join()
 
 
-def keep_training(on_named):
+def keep_training(on_named, injected):
     end = time.time() + seconds
     while time.time() < end:
-        train(f"{folder.name}-{on_named}-{len(runs)}", on_named)
+        train(f"{folder.name}-{on_named}-{injected}-{len(runs)}", on_named, injected)
 
 
 def start(function, *arguments):
@@ -101,7 +122,8 @@ def start(function, *arguments):
 
 nodes = service.split(",")
 readers = [start(read, node, query) for node in nodes for query in CALLS]
-for trainer in [start(keep_training, policy) for policy in ("repair", "continue")]:
+jobs = itertools.product(("repair", "continue"), (True, False))
+for trainer in [start(keep_training, *job) for job in jobs]:
     trainer.join()
 time.sleep(DRAIN_S)
 done.set()

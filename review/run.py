@@ -1,6 +1,7 @@
 """Runs drills and checks their histories independently: run.py [FILE.toml | SEED | FROM-TO]...
 
-A seed is draw.py's, combine.py's after a `c`, as in c1-50, or pile.py's after a `p`.
+A seed is draw.py's, combine.py's after a `c`, as in c1-50, pile.py's after a `p`, or
+messages.py's after an `m`.
 AT_ONCE says how many run together.
 A scenario may excuse findings that the promises allow, with comment lines `# allow: REGEX`.
 """
@@ -19,6 +20,7 @@ from pathlib import Path
 import check
 import combine
 import draw
+import messages
 import pile
 
 OUT = Path("out/review")
@@ -113,8 +115,8 @@ def scenarios(arguments):
         if argument.endswith(".toml"):
             yield Path(argument).stem, Path(argument).read_text()
         else:
-            source = {"c": combine, "p": pile}.get(argument[0], draw)
-            first, _, last = argument.lstrip("cp").partition("-")
+            source = {"c": combine, "p": pile, "m": messages}.get(argument[0], draw)
+            first, _, last = argument.lstrip("cpm").partition("-")
             for seed in range(int(first), int(last or first) + 1):
                 scenario = source.scenario(seed)
                 excuses = source.excuses(scenario) if source is not draw else []
