@@ -19,12 +19,15 @@ def test_nothing_after_a_lowest_bit_is_clean(tmp_path, service, parallel, output
     # It repeats, or the shadow would see it at once.
     how = {"output": output, "bits": [0], "elements": elements, "on_recompute": "identical"}
     trained = job.train(fault("h2w0", 3, **how))
+    if (trained.codes, elements) == ({STOPPED}, 64):  # One of so many may fail a check.
+        assert (job.named, max(job.grades)) == ([("h2w0", 3)], "attempt-1-step-2")
+        return
     assert (trained.codes, trained.of("alarm")) == ({FINISHED}, [])
     record = job.train(verify="attempt-1-step-4")
-    if (record.codes, output, elements) == ({FINISHED}, "weight_grad", 1):
+    if record.codes == {FINISHED}:
+        assert final(trained) == job.unaudited(), "a wrong state is clean"
         # Adding the next micro-batch may round one flip away before the chip hands anything on.
-        print("rounded away")
-        assert final(trained) == job.unaudited()
+        assert (output, elements) == ("weight_grad", 1), "an error that was rounded away is clean"
         return
     assert (record.codes, record.of("stopped")[0]["step"]) == ({STOPPED}, 3)
     assert job.named == [("h2w0", 3)] * (output == "weight_grad")
