@@ -200,3 +200,9 @@ scale: all
 	for name in ceiling capacity storm flood flood-and-dying-leaders fifty-runs million-in-one forty-days eighty-days; do \
 		.venv/bin/replayaudit drill scenarios/$$name.toml --out out/$$name || exit; \
 	done
+
+# The one command for a machine with a GPU; see docs/70b.md. Without one it rehearses on the CPU.
+# To use your own PyTorch, pip install this package beside it: make gpu-check WITH=python3
+.PHONY: gpu-check
+gpu-check: $(if $(WITH),,torch)
+	$(or $(WITH),.venv/bin/python) bench/gpu_check.py $(ARGS)

@@ -171,7 +171,7 @@ func (r *Run) check(p *problems) {
 	p.oneOf("model", r.Model, "dense", "moe")
 	p.oneOf("arithmetic", r.Arithmetic, "float", "float8", "int8")
 	if r.Level != "" {
-		p.oneOf("level", r.Level, "products", "standard", "full")
+		p.oneOf("level", r.Level, "light", "products", "standard", "full")
 	}
 	if r.Peer != "" {
 		p.oneOf("peer", r.Peer, "other host", "same host")

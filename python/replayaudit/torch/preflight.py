@@ -37,6 +37,9 @@ _VARIABLES = (
     "MKL_ENABLE_INSTRUCTIONS",
     "CUBLAS_WORKSPACE_CONFIG",
     "NVIDIA_TF32_OVERRIDE",
+    "TRITON_DEFAULT_FP_FUSION",
+    "TRITON_PTXAS_PATH",
+    "TRITON_LIBDEVICE_PATH",
 )
 _VECTOR_UNITS = ("avx", "amx", "fma", "sve", "bf16", "asimd", "i8mm", "sme")
 _LIBRARY = re.compile(

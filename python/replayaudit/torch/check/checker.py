@@ -284,7 +284,9 @@ class Checker(TorchDispatchMode):
         product, began_s = None, time.perf_counter()
         repair = plan.repairs.get(execution.work_as_found()) if plan.repairs else None
         if operator.product and level.products and not repair:
-            product = products.multiply(operator.func, call.args, call.kwargs, wide=level.wide)
+            product = products.multiply(
+                operator.func, call.args, call.kwargs, wide=level.wide, sums=level.sums
+            )
             # A checksum sees an error that repeats, and a shadow the lowest bit of any other.
             shadowed = product is None or (arithmetic < SMALL_PRODUCT and not level.wide)
         if repair:

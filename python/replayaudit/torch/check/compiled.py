@@ -8,11 +8,13 @@ optimise a check away. All that relies on Inductor's private names is in this mo
 
 import ast
 import functools
+import re
 from collections.abc import Callable
 from typing import Any
 
 import torch
 from torch._inductor.async_compile import AsyncCompile
+from torch._inductor.codecache import PyCodeCache
 from torch._inductor.cpp_builder import get_compiler_version_info, get_cpp_compiler
 from torch._inductor.output_code import CompiledFxGraph
 from torch.utils._python_dispatch import _get_current_dispatch_mode_stack
@@ -22,6 +24,8 @@ from replayaudit.torch.check.calls import UPDATE, Operator
 from replayaudit.torch.check.fingerprint import bytes_of, unwatched
 from replayaudit.torch.preflight import SetupError
 
+#: A Triton kernel's source names its GPU's index, which is no part of what it computes.
+_DEVICE = re.compile(r"(DeviceProperties\(type='cuda', index=)\d+")
 #: The kernels that this process has loaded, by name.
 _kernels: dict[str, Operator] = {}
 
@@ -34,7 +38,9 @@ def install() -> None:
 
 def kernel_from(source: list[Any]) -> Operator:
     """Another rank's kernel. It is compiled here if this rank's own graphs lack it."""
-    if _name_of(source) not in _kernels:
+    if _name_of(source) not in _kernels and source[0] == "triton":
+        _register_triton(source)
+    elif _name_of(source) not in _kernels:
         method, *arguments = source
         with unwatched():
             compiler = AsyncCompile()
@@ -77,10 +83,14 @@ def _wrap(graph: Any) -> None:
             case ast.Assign(
                 [ast.Name(name)], ast.Call(ast.Attribute(ast.Name("async_compile"), method), args)
             ):
-                if method != "cpp_pybinding":
+                if method not in ("cpp_pybinding", "triton"):
                     raise SetupError(f"the audit cannot check compiled kernels of type {method}")
                 source = [method, *map(ast.literal_eval, args)]
-                names[name] = functools.partial(_run, _register(source, names[name]))
+                if method == "triton":
+                    source[2] = _DEVICE.sub(r"\g<1>0", source[2])
+                    names[name] = _Launcher(kernel_from(source))
+                else:
+                    names[name] = functools.partial(_run, _register(source, names[name]))
     for name in [name for name in names if name.startswith("empty_strided")]:
         names[name] = _zeroing(names[name])
 
@@ -92,6 +102,48 @@ def _register(source: list[Any], kernel: Any) -> Operator:
     roles: dict[int | str, int] = dict.fromkeys(written, UPDATE)
     operator = Operator(_name_of(source), kernel, roles=roles, source=source)
     return _kernels.setdefault(operator.name, operator)
+
+
+def _register_triton(source: list[Any]) -> None:
+    """Builds a Triton kernel in the first of its configurations, for the job and witnesses alike.
+
+    Inductor would choose by timing them, and so perhaps differently on each host. The added line
+    makes this a new module, for which Inductor has cached no such choice.
+    """
+    _, name, code = source
+    index = torch.cuda.current_device() if torch.cuda.is_available() else 0
+    with unwatched():
+        module = PyCodeCache.load(_DEVICE.sub(rf"\g<1>{index}", code) + "\n# audited\n")
+        kernel = getattr(module, name)
+        kernel.configs, facts = kernel.configs[:1], kernel.inductor_meta
+        facts |= {"coordinate_descent_tuning": False, "dynamic_scale_rblock": False}
+        facts.pop("combo_tuning_groups", None)
+    # The arguments of a user's own kernel have any names, so all of them count as written.
+    own = "triton_heuristics.user_autotune" not in code
+    read = r"(in_ptr|arg_)" if own else "$"
+    roles: dict[int | str, int] = {
+        place: UPDATE
+        for place, argument in enumerate(kernel.fn.arg_names)
+        if not re.match(read, argument) or argument in facts.get("mutated_arg_names", ())
+    }
+
+    def run(*args: Any) -> None:
+        stream = torch._C._cuda_getCurrentRawStream(index) if torch.cuda.is_available() else 0
+        kernel.run(*args, stream=stream)
+
+    _kernels[_name_of(source)] = Operator(
+        _name_of(source), run, roles=roles, own=own, source=source
+    )
+
+
+class _Launcher:
+    """Stands for a Triton kernel in its graph, which launches it on the current stream."""
+
+    def __init__(self, operator: Operator) -> None:
+        self._operator = operator
+
+    def run(self, *args: Any, stream: int) -> None:
+        _run(self._operator, *args)
 
 
 def _run(operator: Operator, *args: Any) -> Any:
@@ -124,6 +176,8 @@ def active_checker() -> Any:
 
 def _name_of(source: list[Any]) -> str:
     """Another compiler, or other flags, make another kernel of the same source."""
+    if source[0] == "triton":  # Its flags are in its source, and preflight.py compares the rest.
+        return f"compiled.{digest(repr(source)).hex()}"
     flags = torch._inductor.config.cpp
     build = flags.enable_floating_point_contract_flag, flags.enable_unsafe_math_opt_flag
     return f"compiled.{digest(repr(source), repr(build), _compiler()).hex()}"

@@ -6,7 +6,10 @@ Fingerprints can be compared only within one type of device.
 
 import ctypes
 import functools
-from collections.abc import Iterator
+import importlib
+import math
+from collections.abc import Iterator, Sequence
+from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
@@ -41,7 +44,6 @@ _native.prepare(*(ctypes.cast(each, ctypes.c_void_p).value or 0 for each in _loa
 _TABLE, _fold = _ffi.typeof("int64_t[]"), _native.fold
 # Asking for a writable pointer would mark the memory as lent; see memory.py.
 _address = getattr(Tensor, "const_data_ptr", Tensor.data_ptr)
-_CHUNK_BYTES = 512 * BLOCK_BYTES
 
 
 class Care:
@@ -49,6 +51,12 @@ class Care:
 
     #: Take each fingerprint on a CPU twice, and a third time if those differ.
     taken = False
+
+
+@functools.cache
+def device_kernels() -> Any:
+    """The module kernels.py. It imports Triton, which a job on CPUs need not have."""
+    return importlib.import_module("replayaudit.torch.check.kernels")
 
 
 def local(tensor: Tensor) -> Tensor:
@@ -81,8 +89,9 @@ def fingerprint_of_bytes(tensor: Tensor, size_bytes: int) -> Fingerprint:
     """Of the memory that begins at a tensor's first element. Call it `unwatched`."""
     if tensor.is_cpu or not size_bytes:
         return _scan_host(_address(tensor), size_bytes, _ffi.NULL, 0)[1]
-    start = int(tensor.storage_offset()) * tensor.element_size()
-    return _total(_blocks(bytes_of(tensor.untyped_storage(), start, start + size_bytes)))
+    kernels = device_kernels()
+    now: Tensor = kernels.scan(kernels.address(tensor), size_bytes, 0, tensor.device)[1]
+    return now
 
 
 def new_table(storage: torch.UntypedStorage, on_cpu: bool) -> Table:
@@ -104,11 +113,9 @@ def scan(
         return _scan_host(storage.data_ptr() + start, stop - start, table, first)
     if start == stop:
         return 0, 0
-    blocks = _blocks(bytes_of(storage, start, stop))
-    entries = table[first : first + len(blocks)]
-    before = _total(torch.where(entries == 0, blocks, entries))
-    entries.copy_(blocks)
-    return before, _total(blocks)
+    places = storage.data_ptr() + start, stop - start, table.data_ptr() + 8 * first
+    both: tuple[Tensor, Tensor] = device_kernels().scan(*places, table.device)
+    return both
 
 
 def clear(table: Table, start: int, stop: int) -> None:
@@ -121,6 +128,12 @@ def bytes_of(storage: torch.UntypedStorage, start: int, stop: int) -> Tensor:
     """A view of part of a storage. Call it `unwatched`."""
     empty = torch.empty(0, dtype=torch.uint8, device=storage.device)
     return empty.set_(storage, start, [stop - start], [1])
+
+
+def blank(shape: Sequence[int], dtype: torch.dtype, device: torch.device) -> Tensor:
+    """Under deterministic algorithms, `torch.empty` would take the time to fill it."""
+    room = torch.UntypedStorage(math.prod(shape) * dtype.itemsize, device=device)
+    return torch.empty(0, dtype=dtype, device=device).set_(room).view(shape)
 
 
 def fold_on_host(values: Tensor, sums: Tensor) -> None:
@@ -161,17 +174,31 @@ def unpack(values: bytes, tensors: list[Tensor]) -> None:
 
 
 def resolve(*lists: list[Fingerprint]) -> None:
-    """Brings fingerprints to the host, in place. It waits for the device, once."""
-    places = [
-        (each, i) for each in lists for i, item in enumerate(each) if isinstance(item, Tensor)
-    ]
-    if places:
-        with unwatched():
-            values = [torch.as_tensor(each[i]) for each, i in places]
-            device = next((value.device for value in values if not value.is_cpu), "cpu")
-            stack = torch.stack([v.to(device, torch.int64, non_blocking=True) for v in values])
-            for (each, i), value in zip(places, stack.tolist(), strict=True):
-                each[i] = value
+    """Brings fingerprints, or float64 numbers, to the host in place. It waits once."""
+    places = [(row, i, x) for row in lists for i, x in enumerate(row) if isinstance(x, Tensor)]
+    if not places:
+        return
+    # Most are slots in a few pages (kernels.py). Any other is a page by itself.
+    pages = {id(page := getattr(value, "page", value)): page for _, _, value in places}
+    device = next((page.device for page in pages.values() if not page.is_cpu), "cpu")
+    starts = dict(
+        zip(pages, accumulate(map(Tensor.numel, pages.values()), initial=0), strict=False)
+    )
+    with unwatched():
+        if any(page.is_cuda for page in pages.values()):
+            torch.cuda.synchronize()  # The job may have several streams.
+        words = [p.view(torch.int64) if p.is_floating_point() else p.long() for p in pages.values()]
+        joined = torch.cat([each.to(device, non_blocking=True).view(-1) for each in words])
+        numbers = fetch(joined)
+    for row, i, value in places:
+        page = getattr(value, "page", value)
+        number = numbers[starts[id(page)] + (page is not value and value.storage_offset())]
+        row[i] = (number.view("float64") if value.is_floating_point() else number).item()
+
+
+def fetch(words: Tensor) -> Any:
+    """The only way in which a sound step's checks read from the device."""
+    return words.cpu().numpy()
 
 
 def combine(fingerprints: list[Fingerprint]) -> int:
@@ -185,23 +212,3 @@ def _scan_host(address: int, size_bytes: int, table: Table, first: int) -> tuple
     if Care.taken and now != _native.scan(address, size_bytes, table, first):
         now = _native.scan(address, size_bytes, table, first)
     return before, now
-
-
-def _blocks(raw: Tensor) -> Tensor:
-    """On a device: each block's 32-bit words, each times an odd weight, summed modulo 2^64."""
-    weights, sums = _weights(raw.device), []
-    for chunk in raw.split(_CHUNK_BYTES):
-        if len(chunk) % BLOCK_BYTES or chunk.storage_offset() % 4:
-            chunk = torch.cat([chunk, chunk.new_zeros(-len(chunk) % BLOCK_BYTES)])
-        sums.append((chunk.view(torch.int32).view(-1, len(weights)) * weights).sum(1) * 2 + 1)
-    return torch.cat(sums)
-
-
-def _total(blocks: Tensor) -> Tensor:
-    places = torch.arange(len(blocks), device=blocks.device)
-    return ((blocks ^ blocks >> 29) * (places * 0x3C6EF372FE94F82A + 1)).sum()
-
-
-@functools.cache
-def _weights(device: torch.device) -> Tensor:
-    return torch.tensor([draw("weight", i) * 2 + 1 for i in range(BLOCK_BYTES // 4)], device=device)

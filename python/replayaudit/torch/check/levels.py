@@ -11,6 +11,9 @@ MAX_OUT_OF_REACH = 0.01
 class Level:
     #: Hold every matrix product to a checksum, or run it again if there is none.
     products: bool = True
+    #: Check products on their float32 sums, where those round to the job's own bits. That is
+    #: about a hundred times tighter, and on a GPU it moves several times the bytes.
+    sums: bool = True
     #: Check products before they are rounded, even with a kernel that has other bits.
     wide: bool = False
     #: The share of attention's calls that are run again.
@@ -24,6 +27,7 @@ class Level:
 
 
 LEVELS = {
+    "light": Level(sums=False, attention=0, others=0, memory=False),
     "products": Level(attention=0, others=0, memory=False),
     "standard": Level(attention=1 / 4),
     "full": Level(vote=False),

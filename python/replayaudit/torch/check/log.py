@@ -148,7 +148,7 @@ class Log:
 
     def waiting(self) -> list[list[Fingerprint]]:
         """All its fingerprints that may still be on the device."""
-        return [each for entry in self.pending for each in entry.waiting()]
+        return [self.tolerances, *(each for entry in self.pending for each in entry.waiting())]
 
     def settle(self) -> None:
         """Takes the pending calls, once their fingerprints have been resolved."""

@@ -11,11 +11,11 @@ import torch.distributed as dist
 from torch import Tensor
 from torch.distributed.distributed_c10d import _resolve_process_group
 
-from replayaudit.torch.check.fingerprint import Fingerprint, fold_on_host, unwatched
+from replayaudit.torch.check.fingerprint import Fingerprint, device_kernels, fold_on_host, unwatched
 
 _BUCKETS = 4096
-#: The most rows that are added up in float32. fingerprint.c has the same number for a CPU.
-_CHUNK_ROWS = {"cpu": 128, "cuda": 4096}
+#: The most rows that are added up in float32. fingerprint.c and kernels.py have the same number.
+_CHUNK_ROWS = 128
 
 
 class Sums:
@@ -31,7 +31,7 @@ class Sums:
                 total, size = _fold(tensor.detach().reshape(split, -1)).to(self._device)
                 # The collective rounds once for each rank, and the two folds once for each row.
                 limits, terms = torch.finfo(tensor.dtype), tensor.numel() // _BUCKETS + split
-                rows = min(terms, _CHUNK_ROWS[tensor.device.type])
+                rows = min(terms, _CHUNK_ROWS)
                 rounding = (ranks + 1) * limits.eps + 2 * rows * torch.finfo(torch.float32).eps
                 bound = size * rounding + terms * ranks * limits.tiny
                 bound.masked_fill_(~(size < limits.max / 2 / ranks), torch.inf)
@@ -83,9 +83,13 @@ def _fold(pieces: Tensor) -> Tensor:
         for piece in pieces:
             fold_on_host(piece.contiguous(), folded)
         return folded
+    if not pieces.is_cpu and pieces.dtype in (torch.bfloat16, torch.float16, torch.float32):
+        if pieces.numel():
+            device_kernels().fold_buckets(pieces.contiguous(), folded)
+        return folded
     rows = pieces.shape[1] // _BUCKETS
     body = pieces[:, : rows * _BUCKETS].unflatten(1, (rows, _BUCKETS))
-    most = _CHUNK_ROWS[pieces.device.type]
+    most = _CHUNK_ROWS
     # Small pieces go together, and large ones in parts, so that no chunk has too many rows.
     groups = body.split(max(1, most // max(1, rows)))
     chunks = [chunk for group in groups for chunk in group.split(most, 1)]

@@ -12,6 +12,7 @@ from typing import Any, Literal, NamedTuple
 import torch
 from torch import Tensor
 
+from replayaudit.torch.check.fingerprint import blank, device_kernels
 from replayaudit.torch.check.products import native, plain, sums
 from replayaudit.torch.check.products.terms import (
     FLOATS,
@@ -45,26 +46,27 @@ class Product(NamedTuple):
     result: Tensor
     #: Returns (wrong, evidence). `wrong` covers `result` as it is in memory at that call, which
     #: must come before the operands change. `evidence` is a 63-bit digest of the unrounded sums,
-    #: or 0 if the result is all that there was.
+    #: or 0 if none was taken.
     check: Callable[[], tuple[Number, Number]]
     #: The error that can hide, as a share of a typical value.
     tolerance: float | Tensor = 0.0
 
 
 def multiply(
-    func: Any, args: Sequence[Any], kwargs: dict[str, Any], *, wide: bool
+    func: Any, args: Sequence[Any], kwargs: dict[str, Any], *, wide: bool, sums: bool = True
 ) -> Product | None:
     """Does `func` and prepares its check, or returns None if the caller must run it twice.
 
     A 16-bit result is checked on its float32 sums if those round to the job's own bits, or if
-    `wide` allows the bits to change. Otherwise it is checked as it is, far less tightly.
+    `wide` allows the bits to change. Otherwise, or without `sums`, it is checked as it is, far
+    less tightly.
 
     Values that a checksum cannot judge, such as NaN, show only once the product is done. It then
     returns None too, and may have written `out`, but never an input.
     """
     if func not in OPERATORS:
         return None
-    packet, key = OPERATORS[func][0], [func, wide, *kwargs, *_settings()]
+    packet, key = OPERATORS[func][0], [func, wide, sums, *kwargs, *_settings()]
     for each in (*args, *kwargs.values()):
         if not isinstance(each, Tensor):
             key.append(each)
@@ -81,7 +83,7 @@ def multiply(
     if (method := _methods.get(case := tuple(key))) is None:
         if len(_methods) >= _MOST_CASES:
             _methods.clear()
-        method = _methods[case] = _choose(func, args, kwargs, terms, wide)
+        method = _methods[case] = _choose(func, args, kwargs, terms, wide, sums)
     inputs = (each for each in args if isinstance(each, Tensor))
     if method == "again" or ("out" in kwargs and any(_overlaps(kwargs["out"], x) for x in inputs)):
         return None
@@ -114,17 +116,17 @@ def _settings() -> tuple[object, ...]:
 
 
 def _choose(
-    func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Terms, wide: bool
+    func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Terms, wide: bool, on_sums: bool
 ) -> Method:
     # A single column has no layout that the kernels can tell, and is cheaper to do again.
-    if not arithmetic(func, args) or terms.shape[-1] == 1 or terms.a.is_meta:
+    if not arithmetic(func, args) or terms.shape[-1] == 1:
         return "again"
     out = kwargs.get("out")
     if out is not None and (out.shape, out.dtype, out.stride(-1)) != (terms.shape, terms.dtype, 1):
         return "again"
     # A float8 product takes its bias in the type of its result, so then it has no float32 form.
     has_sums = terms.dtype in NARROW and (terms.row_scales is None or terms.bias is None)
-    if has_sums and (wide or sums.keeps_bits(func, args, kwargs, terms)):
+    if has_sums and (wide or (on_sums and sums.keeps_bits(func, args, kwargs, terms))):
         return "sums"
     return "again" if _drops_bits(terms) else "result"
 
@@ -168,20 +170,26 @@ def _on_cpu(
 def _on_device(
     func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Terms, wide: bool
 ) -> Product:
+    usual = terms.alpha == terms.beta == 1
+    fused = usual and terms.a.dtype == torch.bfloat16 and not terms.a.is_cpu
     if wide:
         with _unwatched():
-            unrounded = terms.a.new_empty(terms.shape, dtype=torch.float32)
+            unrounded = blank(terms.shape, torch.float32, terms.a.device)
         sums.unrounded(func, args, terms, unrounded)
         with _unwatched():
-            out = kwargs.get("out")
-            result = unrounded.to(terms.dtype) if out is None else out.copy_(unrounded)
+            if (result := kwargs.get("out")) is None:
+                result = blank(terms.shape, terms.dtype, terms.a.device)
+            result.copy_(unrounded)
     else:
         result = unrounded = func(*args, **kwargs)
     with _unwatched():
         tolerance = result.new_zeros((), dtype=torch.float64)
 
-    def check() -> tuple[Tensor, Tensor]:
+    def check() -> tuple[Number, Number]:
         with _unwatched():
+            if fused:
+                limit = plain.relative_limit(terms, unrounded)
+                return device_kernels().check_product(terms, unrounded, result, limit, tolerance), 0
             wrong, evidence, found = plain.check(terms, unrounded, result)
             tolerance.copy_(found)
         return wrong, evidence

@@ -1,6 +1,6 @@
-"""The checksums of checksums.c in tensor operators, for any device. Nothing here waits for one.
+"""The checksums of checksums.c in tensor operators, for products that kernels.py does not cover.
 
-There is no second stage, since choosing what to look at again would wait. The limit is looser.
+There is no second stage, since choosing what to look at again would wait for the device.
 """
 
 import math
@@ -44,7 +44,7 @@ def check(terms: Terms, sums: Tensor, result: Tensor) -> tuple[Tensor, Tensor, T
     # Kernels may take denormal operands and sums for zero.
     flushed = _TINY * inner * columns * (2 + a_squares.sqrt() + b_squares.sqrt())
     flushed += 2.0**-24 * columns / width * (sums.dtype == torch.float16)
-    limit = size * _relative_limit(terms, sums) + flushed
+    limit = size * relative_limit(terms, sums) + flushed
     may_overflow = ~(reach_squared.sqrt() < min(torch.finfo(sums.dtype).max, 1e19))
     fails = ~((found - expected).abs() <= limit) & ~(may_overflow & ~(found + limit).isfinite())
     wrong, evidence = fails.any(), place[0] * 0
@@ -59,7 +59,7 @@ def project(matrix: Tensor, key: Tensor) -> Tensor:
     return torch.cat([(rows * key).sum(1) for rows in matrix.split(1024)])
 
 
-def _relative_limit(terms: Terms, sums: Tensor) -> float:
+def relative_limit(terms: Terms, sums: Tensor) -> float:
     inner, on_cpu = terms.a.shape[-1], terms.a.is_cpu
     limit = 8 * UNIT * math.sqrt(inner + 64) + 4 * ROUNDING[sums.dtype]
     if not on_cpu:

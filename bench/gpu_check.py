@@ -1,0 +1,255 @@
+"""The first thing to run on a GPU: are the checks right there, and what do they cost?
+
+It needs one GPU with 60 GB, which three ranks share over gloo. Without a GPU it rehearses the jobs
+on the CPU, at a tiny size. It writes one report, and exits with 1 if anything failed.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import statistics
+import sys
+import tempfile
+import time
+import warnings
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import torch
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+from torch.nn.parallel import DistributedDataParallel
+from torch.utils._python_dispatch import TorchDispatchMode
+
+from replayaudit import Chip
+from replayaudit.torch import Audit, StoppedError
+from replayaudit.torch.check import compiled, products
+from replayaudit.torch.check.fingerprint import fingerprint, local
+from replayaudit.torch.check.levels import LEVELS
+from standin import gloo, llama
+
+sys.path.append(str(Path(__file__).parents[1] / "python" / "tests"))
+import ranks
+
+ON_GPU = torch.cuda.device_count() > 0
+DEVICE = torch.device("cuda:0" if ON_GPU else "cpu")
+STEPS, FAULTY_STEP = 5, 3
+ranks.PATIENCE_S = 280
+
+
+def set_up(deterministic: bool = True) -> None:
+    os.environ["CUBLAS_WORKSPACE_CONFIG"] = ":4096:8"
+    torch.set_num_threads(1)
+    torch.use_deterministic_algorithms(deterministic)
+    torch.backends.cuda.matmul.allow_bf16_reduced_precision_reduction = False
+
+
+def audit_of(model: Any, optimizer: Any, root: Path, name: str, **options: Any) -> Audit:
+    chip = Chip(host=name, name=name, serial=name)
+    places: dict[str, Any] = {"folder": root / "run", "spool": root / name, "chip": chip}
+    return Audit(model, optimizer, run="r", **places, **options)
+
+
+def kernels(*_: Any) -> dict[str, Any]:
+    """Each kernel against the CPU's answer; then, on a 70B model's shapes, what each costs."""
+    from triton.testing import do_bench
+
+    from standin import kernel_trials
+
+    set_up()
+    for trial in kernel_trials.ALL:
+        trial(DEVICE)
+    x = torch.randn(8192, 28672, device=DEVICE).bfloat16()
+    found = {"fingerprints, GB/s": round(x.nbytes / do_bench(lambda: fingerprint(x)) / 1e6)}
+    random = partial(torch.randn, device=DEVICE, dtype=torch.bfloat16)
+    for name, (a, b) in {
+        "forward": (random(8192, 8192), random(28672, 8192).T),
+        "input gradient": (x, random(28672, 8192)),
+        "weight gradient": (x.T, random(8192, 8192)),
+        "all positive": (x.abs(), random(28672, 8192).abs()),
+    }.items():
+        figures = {"unchecked ms": do_bench(partial(torch.mm, a, b))}
+        for how, sums in ("on its float32 sums", True), ("as rounded", False):
+
+            def checked(a: Any = a, b: Any = b, sums: bool = sums) -> Any:
+                made = products.multiply(
+                    torch.ops.aten.mm.default, (a, b), {}, wide=False, sums=sums
+                )
+                assert made
+                return made, made.check()[0]
+
+            product, wrong = checked()
+            assert not wrong and torch.equal(product.result, a @ b), (name, how)
+            figures |= {
+                f"{how}: ms": do_bench(checked),
+                f"{how}: tolerance": float(product.tolerance),
+            }
+        found[name] = {key: float(f"{value:.3g}") for key, value in figures.items()}
+    return found
+
+
+class Fault(TorchDispatchMode):
+    """Once, it adds to one element that a product or a compiled kernel has made."""
+
+    supports_higher_order_operators = True
+
+    def __init__(self, kind: str) -> None:
+        super().__init__()
+        self.kind = kind
+        for operator in compiled._kernels.values() if kind == "kernel" else ():
+            object.__setattr__(operator, "run", partial(self.kernel, operator.run, operator.roles))
+
+    @classmethod
+    def ignore_compile_internals(cls) -> bool:
+        return True
+
+    def kernel(self, run: Any, roles: Any, *args: Any) -> None:
+        run(*args)
+        for written in (args[i] for i in roles if i < len(args) and torch.is_tensor(args[i])):
+            self.strike("kernel", written)
+
+    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        result = func(*args, **(kwargs or {}))
+        if getattr(func, "overloadpacket", None) is torch.ops.aten.mm:
+            self.strike("product", result)
+        return result
+
+    def strike(self, kind: str, tensor: torch.Tensor) -> None:
+        if kind == self.kind and tensor.is_floating_point():
+            self.kind = ""
+            tensor.data[(0,) * tensor.dim()] += 64
+
+
+def train(rank: int, root: Path, parallel: str, mode: str, how: str) -> tuple[Any, int]:
+    """Returns the last weights or the named chips, and a usual step's waits for the device."""
+    model = llama.model(256, 2, torch.bfloat16).to(DEVICE)
+    for layer in model.model.layers:
+        layer.self_attn.attention_dropout = 0.1 * (mode == "eager")
+        if mode == "compiled":
+            layer.compile()
+    if parallel == "fsdp":
+        for module in *model.model.layers, model:
+            fully_shard(module, mesh=init_device_mesh(DEVICE.type, (3,)))
+    wrapped = model if parallel == "fsdp" else DistributedDataParallel(model)
+    optimizer = torch.optim.AdamW(model.parameters(), 1e-3, fused=True)
+
+    def gradient(tokens: torch.Tensor) -> None:
+        wrapped(tokens).logits.float().logsumexp(-1).mean().backward()
+
+    def beneath(step: int, during: str) -> Any:
+        due = (rank, step, during) == (1, FAULTY_STEP, "train") and faults
+        return Fault(faults.pop()) if due else contextlib.nullcontext()
+
+    faults, waits, steps = [how] * (how in ("product", "kernel")), [], range(STEPS)
+    if how != "plain":
+        audit = audit_of(wrapped, optimizer, root / how, f"h{rank}", beneath=beneath)
+        steps, gradient = audit.steps(STEPS), audit.gradient(gradient)
+    try:
+        for step in steps:
+            tokens = llama.batch(step, rank, 2, 128).to(DEVICE)
+            with warnings.catch_warnings(record=True, action="always") as caught:
+                ON_GPU and torch.cuda.set_sync_debug_mode("warn")
+                gradient(tokens)
+                optimizer.step()
+                optimizer.zero_grad()
+                ON_GPU and torch.cuda.set_sync_debug_mode("default")
+            waits.append(sum("called a synchronizing" in str(each.message) for each in caught))
+    except StoppedError as stop:
+        return stop.convicted or str(stop), 0
+    return [int(fingerprint(local(each).cpu())) for each in model.parameters()], min(waits)
+
+
+def job(rank: int, coordinator: Any, parallel: str, mode: str, root: Path) -> dict[str, Any]:
+    set_up()
+    gloo.connect(coordinator, rank, 3)
+    run = partial(train, rank, root / f"{parallel}-{mode}", parallel, mode)
+    (expected, own_waits), (weights, waits) = run("plain"), run("audited")
+    assert weights == expected, f"the audit changed the job's bits, or stopped it: {weights}"
+    found = {"same bits as unaudited": True, "waits added to a step": waits - own_waits}
+    for fault in ["product"] + ["kernel"] * (mode == "compiled"):
+        found[f"named for a wrong {fault}"] = named = run(fault)[0]
+        assert named == ["h1"], found
+    return found
+
+
+def overhead(_rank: int, coordinator: Any, root: Path) -> dict[str, Any]:
+    """Times the gradient of two compiled 70B layers. A large job's update is a tiny shard's."""
+    width, length = (8192, 8192) if ON_GPU else (256, 128)
+    gloo.connect(coordinator, 0, 1)
+    with DEVICE:
+        model = llama.model(width, 2, torch.bfloat16)
+    for layer in model.model.layers:
+        layer.compile()
+    tokens, found = llama.batch(0, 0, 1, length).to(DEVICE), {}
+
+    def timed(level: str = "") -> float:
+        optimizer, times, steps = torch.optim.SGD(model.parameters(), 1e-6), [], range(9)
+
+        def gradient() -> None:
+            model(tokens).logits.float().logsumexp(-1).mean().backward()
+
+        if level:
+            audit = audit_of(model, optimizer, root / level, "h", screen=level)
+            audit._stepper.steward.checkpoint_is_due = lambda _step: False
+            steps, gradient = audit.steps(9), audit.gradient(gradient)
+        for _ in steps:
+            torch.get_device_module(DEVICE).synchronize()
+            ON_GPU and torch.cuda.reset_peak_memory_stats()
+            began = time.perf_counter()
+            gradient()
+            torch.get_device_module(DEVICE).synchronize()
+            times.append(1e3 * (time.perf_counter() - began))
+            peak_bytes = torch.cuda.max_memory_allocated()
+            optimizer.step()
+            optimizer.zero_grad()
+        figures = {"ms": round(statistics.median(times[2:]), 1), "GB": round(peak_bytes / 1e9, 1)}
+        return figures | ({"checked": audit.report.describe()} if level else {})
+
+    set_up(deterministic=False)
+    found["unaudited"] = timed()
+    set_up()
+    base = found["unaudited, deterministic"] = timed()
+    base["overhead"] = f"{base['ms'] / found['unaudited']['ms'] - 1:.1%}"
+    for level in LEVELS:
+        found[level] = timed(level)
+        found[level]["over deterministic"] = f"{found[level]['ms'] / base['ms'] - 1:.1%}"
+        print(level, found[level], flush=True)
+    return found
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--only", nargs="+", default=["kernels", "jobs", "overhead"])
+    parser.add_argument("--out", type=Path, default=Path("out/gpu-check.json"))
+    options, began, failed = parser.parse_args(), time.monotonic(), []
+    report: dict[str, Any] = {"torch": torch.__version__}
+
+    def part(name: str, count: int, *call: Any) -> None:
+        try:
+            report[name] = ranks.on_ranks(count, *call)[0]
+        except (AssertionError, EOFError) as error:
+            report[name] = {"FAILED": str(error).splitlines()[-40:]}
+            failed.append(name)
+        print(f"{time.monotonic() - began:.0f} s, {name}:", json.dumps(report[name], indent=1))
+
+    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(4 if ON_GPU else 1) as pool:
+        root = Path(folder)
+        if "jobs" in options.only:
+            setups = [(p, mode) for p in ("ddp", "fsdp") for mode in ("eager", "compiled")]
+            list(pool.map(lambda each: part(", ".join(each), 3, job, *each, root), setups))
+        if "kernels" in options.only and ON_GPU:
+            part("kernels", 1, kernels)
+        if "overhead" in options.only:
+            part("overhead", 1, overhead, root)
+    report["device"] = torch.cuda.get_device_name() if ON_GPU else "none: a rehearsal on the CPU"
+    options.out.parent.mkdir(parents=True, exist_ok=True)
+    options.out.write_text(json.dumps(report, indent=1) + "\n")
+    print(f"The report is {options.out}. Failed: {'; '.join(failed) or 'nothing'}.")
+    sys.exit(bool(failed))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,107 @@
+"""The GPU's kernels without a GPU: in Triton's interpreter, and compiled for Hopper.
+
+Triton chooses between the two as it is imported, so each half runs in a process of its own.
+"""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+pytest.importorskip("triton")
+
+#: As Inductor writes it, for `x += y; z = 2 * x`.
+GENERATED = """
+import triton
+import triton.language as tl
+from torch._inductor.runtime import triton_heuristics
+from torch._inductor.runtime.hints import DeviceProperties
+
+@triton_heuristics.pointwise(
+    size_hints={'x': 4096}, filename=__file__, min_elem_per_thread=0,
+    triton_meta={'signature': {'in_out_ptr0': '*fp32', 'in_ptr0': '*fp32', 'out_ptr0': '*fp32',
+        'xnumel': 'i32', 'XBLOCK': 'constexpr'}, 'constants': {}, 'configs': [{}],
+        'device': DeviceProperties(type='cuda', index=0, multi_processor_count=132, cc=90, major=9,
+            regs_per_multiprocessor=65536, max_threads_per_multi_processor=2048, warp_size=32)},
+    inductor_meta={'grid_type': 'Grid1D', 'kernel_name': 'triton_poi_0', 'backend_hash': '0',
+        'mutated_arg_names': ['in_out_ptr0'], 'autotune_pointwise': True},
+)
+@triton.jit
+def triton_poi_0(in_out_ptr0, in_ptr0, out_ptr0, xnumel, XBLOCK: tl.constexpr):
+    x = tl.program_id(0) * XBLOCK + tl.arange(0, XBLOCK)
+    total = tl.load(in_out_ptr0 + x, x < xnumel) + tl.load(in_ptr0 + x, x < xnumel)
+    tl.store(in_out_ptr0 + x, total, x < xnumel)
+    tl.store(out_ptr0 + x, 2 * total, x < xnumel)
+"""
+
+
+@pytest.mark.parametrize("half", ["interpreted", "compiled"])
+def test_kernels(half):
+    variables = os.environ | {"TRITON_INTERPRET": str(int(half == "interpreted"))}
+    subprocess.run([sys.executable, __file__, half], env=variables, check=True)
+
+
+def interpreted():
+    import torch
+    import triton.language as tl
+    from triton.runtime import interpreter
+
+    from replayaudit.torch.check import compiled
+    from replayaudit.torch.check.checker import Checker, Plan
+    from replayaudit.torch.check.levels import LEVELS
+    from standin import kernel_trials
+
+    # The interpreter would multiply bfloat16's bits as integers.
+    builder, dot = interpreter.InterpreterBuilder, interpreter.InterpreterBuilder.create_dot
+    builder.create_dot = lambda self, a, b, *rest: dot(
+        self, *(self.cast_impl(each, tl.float32) for each in (a, b)), *rest
+    )
+    for trial in kernel_trials.ALL:
+        trial(torch.device("cpu"))
+
+    # One of Inductor's kernels is a call, which a witness can build and run from its evidence.
+    checker, (x, y, z) = Checker(LEVELS["full"], torch.device("cpu")), torch.randn(3, 3000)
+    log, expected = checker.begin(Plan(sample_share=1, sample_bytes=1e9)), 2 * (x + y)
+    kernel = compiled.kernel_from(["triton", "triton_poi_0", GENERATED])
+    assert kernel.own and {0, 2} <= kernel.roles.keys() and 1 not in kernel.roles
+    checker.guarded = None
+    checker.call(kernel, (x, y, z, 3000), {})
+    (sample,) = log.samples
+    assert torch.equal(z, expected) and not log.alarms
+    compiled._kernels.clear()
+    replay = checker.replay(sample.evidence).entry
+    assert (replay.work, replay.result()) == (sample.work, sample.result)
+
+
+def compiled():
+    """Every form that a kernel is launched in. A misaligned load would be several times slower."""
+    import torch
+    import triton
+    from triton.backends.compiler import GPUTarget
+    from triton.runtime.jit import create_function_from_signature
+
+    from replayaudit.torch.check import kernels
+    from replayaudit.torch.check.products.terms import Terms
+
+    target, built = GPUTarget("cuda", 90, 32), []
+    backend = triton.compiler.make_backend(target)
+
+    def build(kernel, _grid, *args, variant=None):
+        bind = create_function_from_signature(kernel.signature, kernel.params, backend)
+        _, *form = kernel._pack_args(backend, {}, *bind(*args))
+        built.append(triton.compile(triton.compiler.ASTSource(kernel, *form), target).asm["ptx"])
+
+    kernels.launch = build
+    a, sums = torch.zeros(256, 256, dtype=torch.bfloat16), torch.zeros(256, 256)
+    kernels.scan(1 << 40, 1 << 20, 0, a.device)
+    kernels.fold_buckets(a, torch.zeros(2, 4096, dtype=torch.float64))
+    kernels.check_product(Terms(a, a.T, a.dtype, a[0]), sums, a.clone(), 0.0, sums.double())
+    assert len(built) == 6 and "wgmma" in built[-1]
+    for ptx in built:
+        assert ".target sm_90" in ptx and ("ld.global.v" in ptx or "cp.async.cg" in ptx)
+    kernels.scan((1 << 40) + 2, 1 << 20, 0, a.device)
+
+
+if __name__ == "__main__":
+    globals()[sys.argv[1]]()
