@@ -13,6 +13,7 @@ from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 # No -march, as the instruction set is chosen at run time. No contraction, so that all agree.
 C_FLAGS = ["-O3", "-std=gnu11", "-shared", "-fPIC", "-ffp-contract=off", "-fno-trapping-math"]
 C_FLAGS += ["-fno-strict-aliasing", "-fwrapv", "-Wall", "-Wno-psabi"]
+VERSION_VARIABLE = "github.com/replayaudit/replayaudit/internal/version.Release"
 
 
 def c_compiler():
@@ -41,7 +42,7 @@ def build_kernels(root):
 def build_binary(root, version):
     binary = root / "bin" / "replayaudit"
     command = ["go", "build", "-trimpath", "-buildvcs=false", "-o", binary]
-    command += [f"-ldflags=-X main.version={version}", "./cmd/replayaudit"]
+    command += [f"-ldflags=-X {VERSION_VARIABLE}={version}", "./cmd/replayaudit"]
     subprocess.run(command, cwd=root, env=os.environ | {"CGO_ENABLED": "0"}, check=True)
     return binary
 

@@ -62,7 +62,9 @@ func printCheckpoints(out io.Writer, all *api.CheckpointsResponse) {
 	fmt.Fprintln(table, "ATTEMPT\tSTEP\tGRADE\tUSABLE\tPATH\tNOTE")
 	for _, c := range all.Checkpoints {
 		usable, note := "no", c.Problem
-		if c.Available {
+		if c.Removed {
+			usable = "removed"
+		} else if c.Available {
 			usable = "yes"
 			if c.Grade != pb.Grade_clean {
 				note = explainGrade(c)

@@ -58,7 +58,27 @@ who passes it as --credential. DIR/authority can make more, so keep it off the c
 		}
 		return nil
 	}
-	root.AddCommand(cmd)
+	root.AddCommand(cmd, tokenCommand())
+}
+
+func tokenCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "token --credential READER",
+		Short: "Make a token with which a browser can open the dashboard",
+		Long: `Make a token from a reader's credential, and print it. Paste it into the dashboard when that asks,
+or send it as "Authorization: Bearer TOKEN". It can only read, and revoking the reader ends it.`,
+		Example: "  replayaudit token --credential secrets/reader-bo --for 720h",
+		Args:    cobra.NoArgs,
+	}
+	life := cmd.Flags().Duration("for", 7*24*time.Hour, "how long it lasts")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		token, err := own.Token(time.Now().Add(*life))
+		if err == nil {
+			fmt.Fprintln(cmd.OutOrStdout(), token)
+		}
+		return err
+	}
+	return cmd
 }
 
 // checkExposure refuses to let the network at a node that cannot tell who is calling.

@@ -66,10 +66,10 @@ type page struct {
 	ctx context.Context
 }
 
-func openBrowser(t *testing.T) page {
+func openBrowser(t *testing.T, more ...chromedp.ExecAllocatorOption) page {
 	options := append(slices.Clone(chromedp.DefaultExecAllocatorOptions[:]), chromedp.NoSandbox,
 		chromedp.ExecPath(installed(t, "chromium")))
-	browser, closeBrowser := chromedp.NewExecAllocator(context.Background(), options...)
+	browser, closeBrowser := chromedp.NewExecAllocator(context.Background(), append(options, more...)...)
 	tab, closeTab := chromedp.NewContext(browser)
 	ctx, cancel := context.WithTimeout(tab, 5*time.Minute)
 	t.Cleanup(func() { cancel(); closeTab(); closeBrowser() })
@@ -120,7 +120,7 @@ func TestTheDashboardFollowsADrill(t *testing.T) {
 	awaitLine("The dashboard stays up")
 	p.shows("verdict", "Host h2 computed wrong numbers", "h2w1", "step 73 ")
 	p.shows("resume", "Step 200 is clean", "replayaudit resume larchmont")
-	p.shows("figures", "8 chips on 4 hosts", "Every step, exactly")
+	p.shows("figures", "8 chips on 4 hosts", "Every step, exactly", "% of the time")
 	p.shows("timeline", "Attempt 2", "h2w1", "resume here")
 	p.shows("ledger", "A majority answers", "3 nodes")
 	p.shows("hosts", "Last report\nh2\t✖ Named: h2w1", "h4")

@@ -88,7 +88,7 @@ func printJSON(cmd *cobra.Command, value any) error {
 }
 
 func membersCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "members", Short: "List the nodes, and say why any is not ready", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "members", Short: "List the nodes with their releases, and say why any is not ready", Args: cobra.NoArgs}
 	anyNode, asJSON := anyNodeFlag(cmd), cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		var members []ledger.Member
@@ -101,7 +101,7 @@ func membersCommand() *cobra.Command {
 			return cmp.Or(printJSON(cmd, members), finding)
 		}
 		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "NODE\tPEER PORT\tSTATE")
+		fmt.Fprintln(table, "NODE\tPEER PORT\tRELEASE\tFORMAT\tSTATE")
 		for _, m := range members {
 			state := "not ready: " + m.Status.Reason
 			if !m.Answers {
@@ -114,7 +114,11 @@ func membersCommand() *cobra.Command {
 			if m.Status.DiskFull {
 				state += "; its disk is nearly full"
 			}
-			fmt.Fprintf(table, "%s\t%s\t%s\n", m.Name, m.Addr, state)
+			format := "?"
+			if m.Answers {
+				format = fmt.Sprint(max(m.Status.Format, 1))
+			}
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", m.Name, m.Addr, cmp.Or(m.Status.Release, "?"), format, state)
 		}
 		return cmp.Or(table.Flush(), finding)
 	}

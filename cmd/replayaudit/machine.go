@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,7 +21,7 @@ func init() {
 or a chip's serial; by default, this host. The first line is short enough for a node's condition.
 
 Exit codes:
-  0  no verdict stands against it
+  0  no verdict stands against it; the answer says so if no run has had a host of that name
   1  it is named, and no repair has been recorded since`,
 		Example: "  replayaudit check\n  replayaudit check GPU-6f1c2a90 --json",
 		Args:    cobra.MaximumNArgs(1),
@@ -77,14 +76,11 @@ Exit codes:
 func printRecord(out io.Writer, machine string, record *api.MachineResponse) {
 	if record.Named {
 		fmt.Fprintf(out, "%s is named: it computed wrong numbers.\n", machine)
-	} else {
+	} else if record.Known {
 		fmt.Fprintf(out, "No verdict stands against %s.\n", machine)
+	} else {
+		fmt.Fprintf(out, "No verdict stands against %s, which the service DOES NOT KNOW.\n", machine)
+		fmt.Fprintln(out, "If it is a host that has trained, check the name. Healthy chips are not recorded.")
 	}
-	for _, v := range record.Verdicts {
-		fmt.Fprintf(out, "  %s  named     %s (serial %s) in run %s at %s%s\n", v.Time.AsTime().Format(time.RFC3339),
-			v.Chip, v.Serial, v.Run, at(v), map[bool]string{true: "; since repaired"}[v.Repaired])
-	}
-	for _, r := range record.Repairs {
-		fmt.Fprintf(out, "  %s  repaired  %s: %q %s\n", r.Time.AsTime().Format(time.RFC3339), r.Machine, r.Note, r.Operator)
-	}
+	printHistory(out, record.Verdicts, record.Repairs, nil)
 }

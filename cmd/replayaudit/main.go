@@ -10,16 +10,15 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
-)
 
-// version is set when the package is built.
-var version = "unknown"
+	"github.com/replayaudit/replayaudit/internal/version"
+)
 
 // root is the command that every file of this package adds its own to.
 var root = &cobra.Command{
 	Use:           "replayaudit",
 	Short:         "Audit a training run, name the machine that computed wrong numbers, and know where to resume",
-	Version:       version,
+	Version:       version.Release,
 	SilenceUsage:  true,
 	SilenceErrors: true,
 }

@@ -25,25 +25,31 @@ func init() {
 
 Exit codes:
   0  nothing needs attention
-  1  a run is silent; has a named chip, an unresolved case, a bad step or a disputed certificate;
-     or has a full spool, or has lost its newest checkpoint`,
+  1  a node is down or not ready; or a run is silent; has a named chip that is not repaired, an
+     unresolved case, a bad step or a disputed certificate; has a full spool; or has lost its newest checkpoint`,
 		Example: "  replayaudit status --service n0:7300,n1:7300,n2:7300",
 		Args:    cobra.MaximumNArgs(1),
 	}, func(ctx context.Context, q *query, args []string) error {
-		status, err := ask(ctx, q, apiconnect.AuditClient.Status, &api.StatusRequest{Run: strings.Join(args, "")})
+		status, err := ask(ctx, q, apiconnect.AuditClient.Status, &api.StatusRequest{Run: strings.Join(args, ""), AskNodes: true})
 		if err != nil {
 			return err
 		}
 		troubled := slices.ContainsFunc(status.Runs, func(r *api.RunStatus) bool { return len(troubles(r)) > 0 })
+		troubled = troubled || slices.ContainsFunc(status.Members, func(m *api.Member) bool { return m.Problem != "" })
 		return q.print(status, func() { printStatus(q.out, status) }, findingIf(troubled))
 	})
 }
 
 func printStatus(out io.Writer, status *api.StatusResponse) {
+	ailing := slices.DeleteFunc(slices.Clone(status.Members), func(m *api.Member) bool { return m.Problem == "" })
 	if status.Problem != "" {
 		fmt.Fprintf(out, "Ledger: NOT HEALTHY as %s sees it: %s\n", status.Node, status.Problem)
 	} else {
-		fmt.Fprintf(out, "Ledger: %s, led by %s, %.2f MiB\n", count(len(status.Members), "node"), status.Leader, status.LedgerMib)
+		fmt.Fprintf(out, "Ledger: %d of %s well, led by %s, %.2f MiB\n",
+			len(status.Members)-len(ailing), count(len(status.Members), "node"), status.Leader, status.LedgerMib)
+	}
+	for _, m := range ailing {
+		fmt.Fprintf(out, "  ! %s: %s\n", m.Name, m.Problem)
 	}
 	if len(status.Runs) == 0 && !status.Stale {
 		fmt.Fprintln(out, "No run has sent evidence yet.")
@@ -58,6 +64,12 @@ func printStatus(out io.Writer, status *api.StatusResponse) {
 			fmt.Fprintf(out, "  resume from %s: %s\n    %s\n", at(c), explainGrade(c), c.Path)
 		} else {
 			fmt.Fprintln(out, "  no certified checkpoint is usable")
+		}
+		if r.AuditShare > 0 {
+			fmt.Fprintf(out, "  the audit takes %.1f%% of the workers' time\n", 100*r.AuditShare)
+		}
+		if r.Named > r.Unrepaired {
+			fmt.Fprintf(out, "  %s named and since repaired\n", count(int(r.Named-r.Unrepaired), "chip"))
 		}
 		if len(r.Open) > 0 {
 			fmt.Fprintf(out, "  waiting for evidence in %s, the newest at %s\n", count(len(r.Open), "case"), at(r.Open[0].Work))
@@ -86,7 +98,7 @@ func troubles(r *api.RunStatus) (lines []string) {
 	}
 	say(int(r.Disputes) > min(len(r.Disputed), casesShown), "%s disputed in all; see 'replayaudit checkpoints %s'", count(int(r.Disputes), "certificate"), r.Run)
 	say(r.NotDeterministic, "the job is not deterministic: replays disagree with each other, so nobody can be named")
-	say(r.Named > 0, "%s named; see 'replayaudit verdicts %s'", count(int(r.Named), "chip"), r.Run)
+	say(r.Unrepaired > 0, "%s named; see 'replayaudit verdicts %s'", count(int(r.Unrepaired), "chip"), r.Run)
 	say(r.FirstBad != nil, "training is tainted from %s", at(r.FirstBad))
 	for _, c := range r.Unresolved[:min(len(r.Unresolved), casesShown)] {
 		suspects := ""

@@ -110,7 +110,7 @@ func (s *shipper) waiting() (records []*record, sinceNews time.Duration) {
 }
 
 func (s *shipper) ship(ctx context.Context) {
-	failures, callAt := 0, time.Now()
+	failures, callAt, refusal := 0, time.Now(), "unknown"
 	if records, _ := s.waiting(); len(records) > 0 {
 		callAt = callAt.Add(maxRest)
 	}
@@ -120,9 +120,15 @@ func (s *shipper) ship(ctx context.Context) {
 			return
 		}
 		var pause time.Duration
+		if now := refusalIn(err); now != refusal {
+			if refusal = now; refusal != "" {
+				s.Log.Error("the service refuses this host, so evidence stays in the spool; run 'replayaudit doctor'", "run", s.run, "reason", refusal)
+			}
+			s.noteRefusal(refusal)
+		}
 		if err != nil {
-			if failures++; failures == 1 {
-				s.Log.Warn("the service is away or refuses this host; evidence stays in the spool", "run", s.run, "error", client.Message(err))
+			if failures++; failures == 1 && refusal == "" {
+				s.Log.Warn("the service is away, so evidence stays in the spool; if that lasts, run 'replayaudit doctor'", "run", s.run, "error", client.Message(err))
 			}
 			pause = min(time.Duration(failures)*50*time.Millisecond, urgentPause)
 			if overloaded(err) {
@@ -191,6 +197,14 @@ func (s *shipper) jobCrowd() crowd {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.crowd
+}
+
+// refusalIn returns the reason of an error that trying again will not mend, or "".
+func refusalIn(err error) string {
+	if code := connect.CodeOf(err); code == connect.CodePermissionDenied || code == connect.CodeInvalidArgument {
+		return client.Message(err)
+	}
+	return ""
 }
 
 // overloaded tells a service that is busy or slow from one that is not there.

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/version"
 )
 
 const (
@@ -41,7 +43,11 @@ func Encode(e *pb.Evidence) ([]byte, error) {
 // decode checks a spool file's contents, and returns its run and the encoded Evidence.
 // The bytes are shipped as they are, so an old agent can serve a newer library.
 func decode(data []byte) (run string, body []byte, err error) {
-	if len(data) < headerBytes || string(data[:len(magic)]) != magic {
+	format := uint32(0)
+	if len(data) >= headerBytes && string(data[:len(magic)-1]) == magic[:len(magic)-1] {
+		format = uint32(data[len(magic)-1] - '0')
+	}
+	if format < 1 || format > 9 {
 		return "", nil, fmt.Errorf("%w: it does not start with %s and a checksum", errCorrupt, magic)
 	}
 	body = data[headerBytes:]
@@ -50,6 +56,9 @@ func decode(data []byte) (run string, body []byte, err error) {
 	}
 	if crc32.ChecksumIEEE(body) != binary.LittleEndian.Uint32(data[len(magic):]) {
 		return "", nil, fmt.Errorf("%w: its checksum is wrong", errCorrupt)
+	}
+	if err := version.Check("the record", format, version.Spool); err != nil {
+		return "", nil, err
 	}
 	var e pb.Evidence
 	if err = proto.Unmarshal(body, &e); err == nil {
@@ -67,6 +76,7 @@ type spool struct {
 	lock                *os.File
 	setAsideCount       atomic.Uint32
 	log                 *slog.Logger
+	complainOfNewer     sync.Once
 	// overflowLinks is a folder of links to second spools, and overflowed has the paths of their records.
 	overflowLinks string
 	overflowed    atomic.Pointer[[]string]
@@ -82,7 +92,7 @@ func openSpool(dir string, log *slog.Logger) (*spool, error) {
 	}
 	s.countSetAside()
 	var err error
-	s.lock, err = os.OpenFile(filepath.Join(dir, "agent.lock"), os.O_CREATE|os.O_RDWR, 0o666)
+	s.lock, err = os.OpenFile(filepath.Join(dir, lockFile), os.O_CREATE|os.O_RDWR, 0o666)
 	return s, err
 }
 
@@ -125,6 +135,8 @@ func (s *spool) read(name string) (run string, body []byte, ok bool) {
 	switch {
 	case errors.Is(err, errCorrupt):
 		s.setAside(name, err.Error())
+	case errors.Is(err, version.ErrNewer):
+		s.complainOfNewer.Do(func() { s.log.Error("leaving records in the spool for a newer agent", "error", err) })
 	case err != nil && !errors.Is(err, fs.ErrNotExist): // A worker may withdraw its report.
 		s.log.Warn("cannot read a record", "error", err)
 	}

@@ -78,6 +78,57 @@ func (Receipt_Outcome) EnumDescriptor() ([]byte, []int) {
 	return file_replayaudit_api_proto_rawDescGZIP(), []int{4, 0}
 }
 
+type MachineHistory_State int32
+
+const (
+	MachineHistory_repaired MachineHistory_State = 0
+	// It is in an unresolved case that came after its last repair, if any. That is no verdict.
+	MachineHistory_suspect MachineHistory_State = 1
+	// A verdict stands that no repair has answered.
+	MachineHistory_named MachineHistory_State = 2
+)
+
+// Enum value maps for MachineHistory_State.
+var (
+	MachineHistory_State_name = map[int32]string{
+		0: "repaired",
+		1: "suspect",
+		2: "named",
+	}
+	MachineHistory_State_value = map[string]int32{
+		"repaired": 0,
+		"suspect":  1,
+		"named":    2,
+	}
+)
+
+func (x MachineHistory_State) Enum() *MachineHistory_State {
+	p := new(MachineHistory_State)
+	*p = x
+	return p
+}
+
+func (x MachineHistory_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MachineHistory_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_replayaudit_api_proto_enumTypes[1].Descriptor()
+}
+
+func (MachineHistory_State) Type() protoreflect.EnumType {
+	return &file_replayaudit_api_proto_enumTypes[1]
+}
+
+func (x MachineHistory_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MachineHistory_State.Descriptor instead.
+func (MachineHistory_State) EnumDescriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{19, 0}
+}
+
 type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -740,7 +791,9 @@ type CheckpointStatus struct {
 	Screening   *pb.Screening  `protobuf:"bytes,12,opt,name=screening,proto3" json:"screening,omitempty"`
 	PeerShadow  *pb.PeerShadow `protobuf:"bytes,30,opt,name=peer_shadow,json=peerShadow,proto3" json:"peer_shadow,omitempty"`
 	// Evidence against it came after its certificate, so it is no longer offered. `problem` says what.
-	Disputed      bool `protobuf:"varint,13,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	Disputed bool `protobuf:"varint,13,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	// Its folder is gone, and a newer checkpoint of at least its grade is usable. That is what retention does.
+	Removed       bool `protobuf:"varint,14,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -869,6 +922,13 @@ func (x *CheckpointStatus) GetPeerShadow() *pb.PeerShadow {
 func (x *CheckpointStatus) GetDisputed() bool {
 	if x != nil {
 		return x.Disputed
+	}
+	return false
+}
+
+func (x *CheckpointStatus) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
 	}
 	return false
 }
@@ -1401,7 +1461,10 @@ type MachineResponse struct {
 	// At most 1,000.
 	Verdicts []*Verdict `protobuf:"bytes,3,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// The repairs that answer them.
-	Repairs       []*Repair `protobuf:"bytes,4,rep,name=repairs,proto3" json:"repairs,omitempty"`
+	Repairs []*Repair `protobuf:"bytes,4,rep,name=repairs,proto3" json:"repairs,omitempty"`
+	// A run has had a host of that name, or a verdict names it. Healthy chips are not recorded. Without
+	// TLS, only hosts count that the judging node has heard from.
+	Known         bool `protobuf:"varint,5,opt,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1464,6 +1527,502 @@ func (x *MachineResponse) GetRepairs() []*Repair {
 	return nil
 }
 
+func (x *MachineResponse) GetKnown() bool {
+	if x != nil {
+		return x.Known
+	}
+	return false
+}
+
+type MachinesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only this host.
+	Host          string `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MachinesRequest) Reset() {
+	*x = MachinesRequest{}
+	mi := &file_replayaudit_api_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MachinesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MachinesRequest) ProtoMessage() {}
+
+func (x *MachinesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MachinesRequest.ProtoReflect.Descriptor instead.
+func (*MachinesRequest) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *MachinesRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+type MachinesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stale bool                   `protobuf:"varint,1,opt,name=stale,proto3" json:"stale,omitempty"`
+	// At most 1,000, of `matched`.
+	Machines      []*MachineHistory `protobuf:"bytes,2,rep,name=machines,proto3" json:"machines,omitempty"`
+	Matched       uint32            `protobuf:"varint,3,opt,name=matched,proto3" json:"matched,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MachinesResponse) Reset() {
+	*x = MachinesResponse{}
+	mi := &file_replayaudit_api_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MachinesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MachinesResponse) ProtoMessage() {}
+
+func (x *MachinesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MachinesResponse.ProtoReflect.Descriptor instead.
+func (*MachinesResponse) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *MachinesResponse) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+func (x *MachinesResponse) GetMachines() []*MachineHistory {
+	if x != nil {
+		return x.Machines
+	}
+	return nil
+}
+
+func (x *MachinesResponse) GetMatched() uint32 {
+	if x != nil {
+		return x.Matched
+	}
+	return 0
+}
+
+type MachineHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	State MachineHistory_State   `protobuf:"varint,2,opt,name=state,proto3,enum=replayaudit.api.MachineHistory_State" json:"state,omitempty"`
+	Since *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=since,proto3" json:"since,omitempty"`
+	// Each oldest first. Of verdicts and suspicions, at most the newest 100.
+	Verdicts      []*Verdict   `protobuf:"bytes,4,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
+	Repairs       []*Repair    `protobuf:"bytes,5,rep,name=repairs,proto3" json:"repairs,omitempty"`
+	Suspicions    []*Suspicion `protobuf:"bytes,6,rep,name=suspicions,proto3" json:"suspicions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MachineHistory) Reset() {
+	*x = MachineHistory{}
+	mi := &file_replayaudit_api_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MachineHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MachineHistory) ProtoMessage() {}
+
+func (x *MachineHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MachineHistory.ProtoReflect.Descriptor instead.
+func (*MachineHistory) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *MachineHistory) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *MachineHistory) GetState() MachineHistory_State {
+	if x != nil {
+		return x.State
+	}
+	return MachineHistory_repaired
+}
+
+func (x *MachineHistory) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *MachineHistory) GetVerdicts() []*Verdict {
+	if x != nil {
+		return x.Verdicts
+	}
+	return nil
+}
+
+func (x *MachineHistory) GetRepairs() []*Repair {
+	if x != nil {
+		return x.Repairs
+	}
+	return nil
+}
+
+func (x *MachineHistory) GetSuspicions() []*Suspicion {
+	if x != nil {
+		return x.Suspicions
+	}
+	return nil
+}
+
+// Suspicion is an unresolved case, as one of its suspects' hosts is concerned.
+type Suspicion struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Run    string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Work   *pb.Work               `protobuf:"bytes,2,opt,name=work,proto3" json:"work,omitempty"`
+	Reason string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// How many hosts the case suspects.
+	Hosts         uint32                 `protobuf:"varint,4,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	Time          *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Suspicion) Reset() {
+	*x = Suspicion{}
+	mi := &file_replayaudit_api_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Suspicion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Suspicion) ProtoMessage() {}
+
+func (x *Suspicion) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Suspicion.ProtoReflect.Descriptor instead.
+func (*Suspicion) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Suspicion) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *Suspicion) GetWork() *pb.Work {
+	if x != nil {
+		return x.Work
+	}
+	return nil
+}
+
+func (x *Suspicion) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Suspicion) GetHosts() uint32 {
+	if x != nil {
+		return x.Hosts
+	}
+	return 0
+}
+
+func (x *Suspicion) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+type VerdictRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerdictRequest) Reset() {
+	*x = VerdictRequest{}
+	mi := &file_replayaudit_api_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerdictRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerdictRequest) ProtoMessage() {}
+
+func (x *VerdictRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerdictRequest.ProtoReflect.Descriptor instead.
+func (*VerdictRequest) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *VerdictRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type VerdictResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Stale   bool                   `protobuf:"varint,1,opt,name=stale,proto3" json:"stale,omitempty"`
+	Verdict *Verdict               `protobuf:"bytes,2,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// The chip's own, the witnesses', then others of the case.
+	Claims []*pb.Claim `protobuf:"bytes,3,rep,name=claims,proto3" json:"claims,omitempty"`
+	// The run's folder.
+	Folder        string `protobuf:"bytes,4,opt,name=folder,proto3" json:"folder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerdictResponse) Reset() {
+	*x = VerdictResponse{}
+	mi := &file_replayaudit_api_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerdictResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerdictResponse) ProtoMessage() {}
+
+func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerdictResponse.ProtoReflect.Descriptor instead.
+func (*VerdictResponse) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *VerdictResponse) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+func (x *VerdictResponse) GetVerdict() *Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
+}
+
+func (x *VerdictResponse) GetClaims() []*pb.Claim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+func (x *VerdictResponse) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+type HelloRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HelloRequest) Reset() {
+	*x = HelloRequest{}
+	mi := &file_replayaudit_api_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HelloRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HelloRequest) ProtoMessage() {}
+
+func (x *HelloRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HelloRequest.ProtoReflect.Descriptor instead.
+func (*HelloRequest) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{23}
+}
+
+type HelloResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Node    string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Release string                 `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
+	// The newest format of evidence that it reads.
+	EvidenceFormat uint32 `protobuf:"varint,3,opt,name=evidence_format,json=evidenceFormat,proto3" json:"evidence_format,omitempty"`
+	// Why it is not ready, if it is not.
+	Problem       string `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HelloResponse) Reset() {
+	*x = HelloResponse{}
+	mi := &file_replayaudit_api_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HelloResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HelloResponse) ProtoMessage() {}
+
+func (x *HelloResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HelloResponse.ProtoReflect.Descriptor instead.
+func (*HelloResponse) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *HelloResponse) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *HelloResponse) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *HelloResponse) GetEvidenceFormat() uint32 {
+	if x != nil {
+		return x.EvidenceFormat
+	}
+	return 0
+}
+
+func (x *HelloResponse) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
 type RepairRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in MachineRequest.
@@ -1479,7 +2038,7 @@ type RepairRequest struct {
 
 func (x *RepairRequest) Reset() {
 	*x = RepairRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[17]
+	mi := &file_replayaudit_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +2050,7 @@ func (x *RepairRequest) String() string {
 func (*RepairRequest) ProtoMessage() {}
 
 func (x *RepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[17]
+	mi := &file_replayaudit_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +2063,7 @@ func (x *RepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
 func (*RepairRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{17}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RepairRequest) GetMachine() string {
@@ -1543,7 +2102,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_replayaudit_api_proto_msgTypes[18]
+	mi := &file_replayaudit_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +2114,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[18]
+	mi := &file_replayaudit_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +2127,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{18}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Repair) GetMachine() string {
@@ -1619,7 +2178,7 @@ type LiftHaltRequest struct {
 
 func (x *LiftHaltRequest) Reset() {
 	*x = LiftHaltRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[19]
+	mi := &file_replayaudit_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +2190,7 @@ func (x *LiftHaltRequest) String() string {
 func (*LiftHaltRequest) ProtoMessage() {}
 
 func (x *LiftHaltRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[19]
+	mi := &file_replayaudit_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +2203,7 @@ func (x *LiftHaltRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftHaltRequest.ProtoReflect.Descriptor instead.
 func (*LiftHaltRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{19}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LiftHaltRequest) GetRun() string {
@@ -1683,7 +2242,7 @@ type LiftedHalt struct {
 
 func (x *LiftedHalt) Reset() {
 	*x = LiftedHalt{}
-	mi := &file_replayaudit_api_proto_msgTypes[20]
+	mi := &file_replayaudit_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +2254,7 @@ func (x *LiftedHalt) String() string {
 func (*LiftedHalt) ProtoMessage() {}
 
 func (x *LiftedHalt) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[20]
+	mi := &file_replayaudit_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +2267,7 @@ func (x *LiftedHalt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftedHalt.ProtoReflect.Descriptor instead.
 func (*LiftedHalt) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{20}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LiftedHalt) GetHalt() string {
@@ -1760,7 +2319,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[21]
+	mi := &file_replayaudit_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +2331,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[21]
+	mi := &file_replayaudit_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +2344,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{21}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RevokeRequest) GetHolder() string {
@@ -1819,7 +2378,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[22]
+	mi := &file_replayaudit_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +2390,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[22]
+	mi := &file_replayaudit_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +2403,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{22}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RevokeResponse) GetUnconfirmed() []string {
@@ -1869,7 +2428,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_replayaudit_api_proto_msgTypes[23]
+	mi := &file_replayaudit_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +2440,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[23]
+	mi := &file_replayaudit_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +2453,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{23}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Revocation) GetHolder() string {
@@ -1940,7 +2499,7 @@ type RevocationsRequest struct {
 
 func (x *RevocationsRequest) Reset() {
 	*x = RevocationsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[24]
+	mi := &file_replayaudit_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2511,7 @@ func (x *RevocationsRequest) String() string {
 func (*RevocationsRequest) ProtoMessage() {}
 
 func (x *RevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[24]
+	mi := &file_replayaudit_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2524,7 @@ func (x *RevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationsRequest.ProtoReflect.Descriptor instead.
 func (*RevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{24}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{32}
 }
 
 type RevocationsResponse struct {
@@ -1978,7 +2537,7 @@ type RevocationsResponse struct {
 
 func (x *RevocationsResponse) Reset() {
 	*x = RevocationsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[25]
+	mi := &file_replayaudit_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2549,7 @@ func (x *RevocationsResponse) String() string {
 func (*RevocationsResponse) ProtoMessage() {}
 
 func (x *RevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[25]
+	mi := &file_replayaudit_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2562,7 @@ func (x *RevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationsResponse.ProtoReflect.Descriptor instead.
 func (*RevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{25}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RevocationsResponse) GetStale() bool {
@@ -2033,7 +2592,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_replayaudit_api_proto_msgTypes[26]
+	mi := &file_replayaudit_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +2604,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[26]
+	mi := &file_replayaudit_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2617,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{26}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Delivery) GetVerdict() string {
@@ -2098,7 +2657,7 @@ type EndRequest struct {
 
 func (x *EndRequest) Reset() {
 	*x = EndRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[27]
+	mi := &file_replayaudit_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2669,7 @@ func (x *EndRequest) String() string {
 func (*EndRequest) ProtoMessage() {}
 
 func (x *EndRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[27]
+	mi := &file_replayaudit_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2682,7 @@ func (x *EndRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRequest.ProtoReflect.Descriptor instead.
 func (*EndRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{27}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *EndRequest) GetRun() string {
@@ -2144,7 +2703,7 @@ type EndResponse struct {
 
 func (x *EndResponse) Reset() {
 	*x = EndResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[28]
+	mi := &file_replayaudit_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2715,7 @@ func (x *EndResponse) String() string {
 func (*EndResponse) ProtoMessage() {}
 
 func (x *EndResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[28]
+	mi := &file_replayaudit_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2728,7 @@ func (x *EndResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndResponse.ProtoReflect.Descriptor instead.
 func (*EndResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{28}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *EndResponse) GetStale() bool {
@@ -2199,7 +2758,7 @@ type HostsRequest struct {
 
 func (x *HostsRequest) Reset() {
 	*x = HostsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[29]
+	mi := &file_replayaudit_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2770,7 @@ func (x *HostsRequest) String() string {
 func (*HostsRequest) ProtoMessage() {}
 
 func (x *HostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[29]
+	mi := &file_replayaudit_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2783,7 @@ func (x *HostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostsRequest.ProtoReflect.Descriptor instead.
 func (*HostsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{29}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HostsRequest) GetRun() string {
@@ -2261,7 +2820,7 @@ type HostsResponse struct {
 
 func (x *HostsResponse) Reset() {
 	*x = HostsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[30]
+	mi := &file_replayaudit_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2832,7 @@ func (x *HostsResponse) String() string {
 func (*HostsResponse) ProtoMessage() {}
 
 func (x *HostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[30]
+	mi := &file_replayaudit_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2845,7 @@ func (x *HostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostsResponse.ProtoReflect.Descriptor instead.
 func (*HostsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{30}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HostsResponse) GetStale() bool {
@@ -2328,7 +2887,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_replayaudit_api_proto_msgTypes[31]
+	mi := &file_replayaudit_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2899,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[31]
+	mi := &file_replayaudit_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2912,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{31}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Host) GetName() string {
@@ -2408,14 +2967,16 @@ func (x *Host) GetSilent() bool {
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only this run.
-	Run           string `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Run string `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// Also ask every node how it is, which takes up to a second if one does not answer.
+	AskNodes      bool `protobuf:"varint,2,opt,name=ask_nodes,json=askNodes,proto3" json:"ask_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[32]
+	mi := &file_replayaudit_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2427,7 +2988,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[32]
+	mi := &file_replayaudit_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2440,7 +3001,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{32}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *StatusRequest) GetRun() string {
@@ -2448,6 +3009,13 @@ func (x *StatusRequest) GetRun() string {
 		return x.Run
 	}
 	return ""
+}
+
+func (x *StatusRequest) GetAskNodes() bool {
+	if x != nil {
+		return x.AskNodes
+	}
+	return false
 }
 
 type StatusResponse struct {
@@ -2470,7 +3038,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[33]
+	mi := &file_replayaudit_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +3050,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[33]
+	mi := &file_replayaudit_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +3063,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{33}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StatusResponse) GetStale() bool {
@@ -2558,14 +3126,17 @@ type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Where the other nodes reach it.
-	PeerAddress   string `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	PeerAddress string `protobuf:"bytes,2,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
+	// With `ask_nodes`: what is wrong with it, if anything, and its release if it answers.
+	Problem       string `protobuf:"bytes,3,opt,name=problem,proto3" json:"problem,omitempty"`
+	Release       string `protobuf:"bytes,4,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_replayaudit_api_proto_msgTypes[34]
+	mi := &file_replayaudit_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +3148,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[34]
+	mi := &file_replayaudit_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +3161,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{34}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Member) GetName() string {
@@ -2603,6 +3174,20 @@ func (x *Member) GetName() string {
 func (x *Member) GetPeerAddress() string {
 	if x != nil {
 		return x.PeerAddress
+	}
+	return ""
+}
+
+func (x *Member) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+func (x *Member) GetRelease() string {
+	if x != nil {
+		return x.Release
 	}
 	return ""
 }
@@ -2623,6 +3208,10 @@ type RunStatus struct {
 	Resume *CheckpointStatus `protobuf:"bytes,6,opt,name=resume,proto3" json:"resume,omitempty"`
 	// How many chips are named.
 	Named uint32 `protobuf:"varint,7,opt,name=named,proto3" json:"named,omitempty"`
+	// Against how many of them a verdict stands that no repair has answered.
+	Unrepaired uint32 `protobuf:"varint,50,opt,name=unrepaired,proto3" json:"unrepaired,omitempty"`
+	// The share of training time that workers say the audit takes, as a mean over hosts. 0 if unknown.
+	AuditShare float64 `protobuf:"fixed64,51,opt,name=audit_share,json=auditShare,proto3" json:"audit_share,omitempty"`
 	// Cases that nobody could be named for, and cases whose evidence is still due; at most 100 of each.
 	Unresolved []*Case `protobuf:"bytes,8,rep,name=unresolved,proto3" json:"unresolved,omitempty"`
 	Open       []*Case `protobuf:"bytes,9,rep,name=open,proto3" json:"open,omitempty"`
@@ -2655,7 +3244,7 @@ type RunStatus struct {
 
 func (x *RunStatus) Reset() {
 	*x = RunStatus{}
-	mi := &file_replayaudit_api_proto_msgTypes[35]
+	mi := &file_replayaudit_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +3256,7 @@ func (x *RunStatus) String() string {
 func (*RunStatus) ProtoMessage() {}
 
 func (x *RunStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[35]
+	mi := &file_replayaudit_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +3269,7 @@ func (x *RunStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunStatus.ProtoReflect.Descriptor instead.
 func (*RunStatus) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{35}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RunStatus) GetRun() string {
@@ -2742,6 +3331,20 @@ func (x *RunStatus) GetResume() *CheckpointStatus {
 func (x *RunStatus) GetNamed() uint32 {
 	if x != nil {
 		return x.Named
+	}
+	return 0
+}
+
+func (x *RunStatus) GetUnrepaired() uint32 {
+	if x != nil {
+		return x.Unrepaired
+	}
+	return 0
+}
+
+func (x *RunStatus) GetAuditShare() float64 {
+	if x != nil {
+		return x.AuditShare
 	}
 	return 0
 }
@@ -2864,7 +3467,7 @@ type Case struct {
 
 func (x *Case) Reset() {
 	*x = Case{}
-	mi := &file_replayaudit_api_proto_msgTypes[36]
+	mi := &file_replayaudit_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +3479,7 @@ func (x *Case) String() string {
 func (*Case) ProtoMessage() {}
 
 func (x *Case) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[36]
+	mi := &file_replayaudit_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +3492,7 @@ func (x *Case) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Case.ProtoReflect.Descriptor instead.
 func (*Case) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{36}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Case) GetWork() *pb.Work {
@@ -2931,7 +3534,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[37]
+	mi := &file_replayaudit_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3546,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[37]
+	mi := &file_replayaudit_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3559,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{37}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WatchRequest) GetRun() string {
@@ -2992,7 +3595,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[38]
+	mi := &file_replayaudit_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3607,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[38]
+	mi := &file_replayaudit_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3620,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{38}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *WatchResponse) GetCursor() uint32 {
@@ -3182,7 +3785,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x04time\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x124\n" +
 	"\tscreening\x18\r \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x128\n" +
 	"\vpeer_shadow\x18\x1e \x01(\v2\x17.replayaudit.PeerShadowR\n" +
-	"peerShadow\"\xf8\x03\n" +
+	"peerShadow\"\x92\x04\n" +
 	"\x10CheckpointStatus\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -3200,7 +3803,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\tscreening\x18\f \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x128\n" +
 	"\vpeer_shadow\x18\x1e \x01(\v2\x17.replayaudit.PeerShadowR\n" +
 	"peerShadow\x12\x1a\n" +
-	"\bdisputed\x18\r \x01(\bR\bdisputed\"_\n" +
+	"\bdisputed\x18\r \x01(\bR\bdisputed\x12\x18\n" +
+	"\aremoved\x18\x0e \x01(\bR\aremoved\"_\n" +
 	"\x0fVerdictsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
@@ -3242,12 +3846,51 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"<\n" +
 	"\x0eMachineRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x10\n" +
-	"\x03run\x18\x02 \x01(\tR\x03run\"\xa6\x01\n" +
+	"\x03run\x18\x02 \x01(\tR\x03run\"\xbc\x01\n" +
 	"\x0fMachineResponse\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12\x14\n" +
 	"\x05named\x18\x02 \x01(\bR\x05named\x124\n" +
 	"\bverdicts\x18\x03 \x03(\v2\x18.replayaudit.api.VerdictR\bverdicts\x121\n" +
-	"\arepairs\x18\x04 \x03(\v2\x17.replayaudit.api.RepairR\arepairs\"Y\n" +
+	"\arepairs\x18\x04 \x03(\v2\x17.replayaudit.api.RepairR\arepairs\x12\x14\n" +
+	"\x05known\x18\x05 \x01(\bR\x05known\"%\n" +
+	"\x0fMachinesRequest\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\"\x7f\n" +
+	"\x10MachinesResponse\x12\x14\n" +
+	"\x05stale\x18\x01 \x01(\bR\x05stale\x12;\n" +
+	"\bmachines\x18\x02 \x03(\v2\x1f.replayaudit.api.MachineHistoryR\bmachines\x12\x18\n" +
+	"\amatched\x18\x03 \x01(\rR\amatched\"\xe7\x02\n" +
+	"\x0eMachineHistory\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12;\n" +
+	"\x05state\x18\x02 \x01(\x0e2%.replayaudit.api.MachineHistory.StateR\x05state\x120\n" +
+	"\x05since\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x124\n" +
+	"\bverdicts\x18\x04 \x03(\v2\x18.replayaudit.api.VerdictR\bverdicts\x121\n" +
+	"\arepairs\x18\x05 \x03(\v2\x17.replayaudit.api.RepairR\arepairs\x12:\n" +
+	"\n" +
+	"suspicions\x18\x06 \x03(\v2\x1a.replayaudit.api.SuspicionR\n" +
+	"suspicions\"-\n" +
+	"\x05State\x12\f\n" +
+	"\brepaired\x10\x00\x12\v\n" +
+	"\asuspect\x10\x01\x12\t\n" +
+	"\x05named\x10\x02\"\xa2\x01\n" +
+	"\tSuspicion\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12%\n" +
+	"\x04work\x18\x02 \x01(\v2\x11.replayaudit.WorkR\x04work\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x14\n" +
+	"\x05hosts\x18\x04 \x01(\rR\x05hosts\x12.\n" +
+	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\" \n" +
+	"\x0eVerdictRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x9f\x01\n" +
+	"\x0fVerdictResponse\x12\x14\n" +
+	"\x05stale\x18\x01 \x01(\bR\x05stale\x122\n" +
+	"\averdict\x18\x02 \x01(\v2\x18.replayaudit.api.VerdictR\averdict\x12*\n" +
+	"\x06claims\x18\x03 \x03(\v2\x12.replayaudit.ClaimR\x06claims\x12\x16\n" +
+	"\x06folder\x18\x04 \x01(\tR\x06folder\"\x0e\n" +
+	"\fHelloRequest\"\x80\x01\n" +
+	"\rHelloResponse\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\x12'\n" +
+	"\x0fevidence_format\x18\x03 \x01(\rR\x0eevidenceFormat\x12\x18\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\"Y\n" +
 	"\rRepairRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x1a\n" +
 	"\bverdicts\x18\x02 \x03(\tR\bverdicts\x12\x12\n" +
@@ -3312,9 +3955,10 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x05named\x18\x04 \x03(\tR\x05named\x12\x1c\n" +
 	"\tsuspected\x18\x05 \x03(\tR\tsuspected\x12\x18\n" +
 	"\adropped\x18\x06 \x01(\rR\adropped\x12\x16\n" +
-	"\x06silent\x18\a \x01(\bR\x06silent\"!\n" +
+	"\x06silent\x18\a \x01(\bR\x06silent\">\n" +
 	"\rStatusRequest\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\tR\x03run\"\x84\x02\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
+	"\task_nodes\x18\x02 \x01(\bR\baskNodes\"\x84\x02\n" +
 	"\x0eStatusResponse\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
@@ -3324,10 +3968,12 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\amembers\x18\x06 \x03(\v2\x17.replayaudit.api.MemberR\amembers\x12.\n" +
 	"\x04runs\x18\a \x03(\v2\x1a.replayaudit.api.RunStatusR\x04runs\x12\x1d\n" +
 	"\n" +
-	"ledger_mib\x18\b \x01(\x01R\tledgerMib\"?\n" +
+	"ledger_mib\x18\b \x01(\x01R\tledgerMib\"s\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
-	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\xf7\x06\n" +
+	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x18\n" +
+	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x18\n" +
+	"\arelease\x18\x04 \x01(\tR\arelease\"\xb8\a\n" +
 	"\tRunStatus\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
 	"\tfull_name\x18( \x01(\tR\bfullName\x12\x16\n" +
@@ -3337,7 +3983,12 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x05hosts\x18\x04 \x01(\rR\x05hosts\x12\x14\n" +
 	"\x05chips\x18\x05 \x01(\rR\x05chips\x129\n" +
 	"\x06resume\x18\x06 \x01(\v2!.replayaudit.api.CheckpointStatusR\x06resume\x12\x14\n" +
-	"\x05named\x18\a \x01(\rR\x05named\x125\n" +
+	"\x05named\x18\a \x01(\rR\x05named\x12\x1e\n" +
+	"\n" +
+	"unrepaired\x182 \x01(\rR\n" +
+	"unrepaired\x12\x1f\n" +
+	"\vaudit_share\x183 \x01(\x01R\n" +
+	"auditShare\x125\n" +
 	"\n" +
 	"unresolved\x18\b \x03(\v2\x15.replayaudit.api.CaseR\n" +
 	"unresolved\x12)\n" +
@@ -3378,13 +4029,17 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\bdisputed\x18\n" +
 	" \x01(\v2!.replayaudit.api.CheckpointStatusH\x00R\bdisputed\x123\n" +
 	"\bactivity\x18\v \x01(\v2\x15.replayaudit.ActivityH\x00R\bactivityB\a\n" +
-	"\x05event2\xa3\b\n" +
+	"\x05event2\x99\n" +
+	"\n" +
 	"\x05Audit\x12I\n" +
 	"\x06Submit\x12\x1e.replayaudit.api.SubmitRequest\x1a\x1f.replayaudit.api.SubmitResponse\x12]\n" +
 	"\vNewestClean\x12#.replayaudit.api.NewestCleanRequest\x1a$.replayaudit.api.NewestCleanResponse\"\x03\x90\x02\x01\x12T\n" +
 	"\bVerdicts\x12 .replayaudit.api.VerdictsRequest\x1a!.replayaudit.api.VerdictsResponse\"\x03\x90\x02\x01\x12]\n" +
 	"\vCheckpoints\x12#.replayaudit.api.CheckpointsRequest\x1a$.replayaudit.api.CheckpointsResponse\"\x03\x90\x02\x01\x12Q\n" +
-	"\aMachine\x12\x1f.replayaudit.api.MachineRequest\x1a .replayaudit.api.MachineResponse\"\x03\x90\x02\x01\x12J\n" +
+	"\aMachine\x12\x1f.replayaudit.api.MachineRequest\x1a .replayaudit.api.MachineResponse\"\x03\x90\x02\x01\x12T\n" +
+	"\bMachines\x12 .replayaudit.api.MachinesRequest\x1a!.replayaudit.api.MachinesResponse\"\x03\x90\x02\x01\x12Q\n" +
+	"\aVerdict\x12\x1f.replayaudit.api.VerdictRequest\x1a .replayaudit.api.VerdictResponse\"\x03\x90\x02\x01\x12K\n" +
+	"\x05Hello\x12\x1d.replayaudit.api.HelloRequest\x1a\x1e.replayaudit.api.HelloResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\x06Repair\x12\x1e.replayaudit.api.RepairRequest\x1a .replayaudit.api.MachineResponse\x12I\n" +
 	"\bLiftHalt\x12 .replayaudit.api.LiftHaltRequest\x1a\x1b.replayaudit.api.LiftedHalt\x12@\n" +
 	"\x03End\x12\x1b.replayaudit.api.EndRequest\x1a\x1c.replayaudit.api.EndResponse\x12I\n" +
@@ -3406,147 +4061,173 @@ func file_replayaudit_api_proto_rawDescGZIP() []byte {
 	return file_replayaudit_api_proto_rawDescData
 }
 
-var file_replayaudit_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replayaudit_api_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_replayaudit_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_replayaudit_api_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_replayaudit_api_proto_goTypes = []any{
 	(Receipt_Outcome)(0),          // 0: replayaudit.api.Receipt.Outcome
-	(*SubmitRequest)(nil),         // 1: replayaudit.api.SubmitRequest
-	(*Members)(nil),               // 2: replayaudit.api.Members
-	(*Namesake)(nil),              // 3: replayaudit.api.Namesake
-	(*SubmitResponse)(nil),        // 4: replayaudit.api.SubmitResponse
-	(*Receipt)(nil),               // 5: replayaudit.api.Receipt
-	(*FileCheck)(nil),             // 6: replayaudit.api.FileCheck
-	(*NewestCleanRequest)(nil),    // 7: replayaudit.api.NewestCleanRequest
-	(*NewestCleanResponse)(nil),   // 8: replayaudit.api.NewestCleanResponse
-	(*CheckpointStatus)(nil),      // 9: replayaudit.api.CheckpointStatus
-	(*VerdictsRequest)(nil),       // 10: replayaudit.api.VerdictsRequest
-	(*VerdictsResponse)(nil),      // 11: replayaudit.api.VerdictsResponse
-	(*Verdict)(nil),               // 12: replayaudit.api.Verdict
-	(*Witness)(nil),               // 13: replayaudit.api.Witness
-	(*CheckpointsRequest)(nil),    // 14: replayaudit.api.CheckpointsRequest
-	(*CheckpointsResponse)(nil),   // 15: replayaudit.api.CheckpointsResponse
-	(*MachineRequest)(nil),        // 16: replayaudit.api.MachineRequest
-	(*MachineResponse)(nil),       // 17: replayaudit.api.MachineResponse
-	(*RepairRequest)(nil),         // 18: replayaudit.api.RepairRequest
-	(*Repair)(nil),                // 19: replayaudit.api.Repair
-	(*LiftHaltRequest)(nil),       // 20: replayaudit.api.LiftHaltRequest
-	(*LiftedHalt)(nil),            // 21: replayaudit.api.LiftedHalt
-	(*RevokeRequest)(nil),         // 22: replayaudit.api.RevokeRequest
-	(*RevokeResponse)(nil),        // 23: replayaudit.api.RevokeResponse
-	(*Revocation)(nil),            // 24: replayaudit.api.Revocation
-	(*RevocationsRequest)(nil),    // 25: replayaudit.api.RevocationsRequest
-	(*RevocationsResponse)(nil),   // 26: replayaudit.api.RevocationsResponse
-	(*Delivery)(nil),              // 27: replayaudit.api.Delivery
-	(*EndRequest)(nil),            // 28: replayaudit.api.EndRequest
-	(*EndResponse)(nil),           // 29: replayaudit.api.EndResponse
-	(*HostsRequest)(nil),          // 30: replayaudit.api.HostsRequest
-	(*HostsResponse)(nil),         // 31: replayaudit.api.HostsResponse
-	(*Host)(nil),                  // 32: replayaudit.api.Host
-	(*StatusRequest)(nil),         // 33: replayaudit.api.StatusRequest
-	(*StatusResponse)(nil),        // 34: replayaudit.api.StatusResponse
-	(*Member)(nil),                // 35: replayaudit.api.Member
-	(*RunStatus)(nil),             // 36: replayaudit.api.RunStatus
-	(*Case)(nil),                  // 37: replayaudit.api.Case
-	(*WatchRequest)(nil),          // 38: replayaudit.api.WatchRequest
-	(*WatchResponse)(nil),         // 39: replayaudit.api.WatchResponse
-	(*pb.Membership)(nil),         // 40: replayaudit.Membership
-	(*pb.Feedback)(nil),           // 41: replayaudit.Feedback
-	(*pb.Checkpoint)(nil),         // 42: replayaudit.Checkpoint
-	(pb.Grade)(0),                 // 43: replayaudit.Grade
-	(*pb.File)(nil),               // 44: replayaudit.File
-	(*timestamppb.Timestamp)(nil), // 45: google.protobuf.Timestamp
-	(*pb.Screening)(nil),          // 46: replayaudit.Screening
-	(*pb.PeerShadow)(nil),         // 47: replayaudit.PeerShadow
-	(*pb.Point)(nil),              // 48: replayaudit.Point
-	(*pb.Work)(nil),               // 49: replayaudit.Work
-	(pb.Claim_Checks)(0),          // 50: replayaudit.Claim.Checks
-	(*pb.Activity)(nil),           // 51: replayaudit.Activity
-	(*pb.Chip)(nil),               // 52: replayaudit.Chip
+	(MachineHistory_State)(0),     // 1: replayaudit.api.MachineHistory.State
+	(*SubmitRequest)(nil),         // 2: replayaudit.api.SubmitRequest
+	(*Members)(nil),               // 3: replayaudit.api.Members
+	(*Namesake)(nil),              // 4: replayaudit.api.Namesake
+	(*SubmitResponse)(nil),        // 5: replayaudit.api.SubmitResponse
+	(*Receipt)(nil),               // 6: replayaudit.api.Receipt
+	(*FileCheck)(nil),             // 7: replayaudit.api.FileCheck
+	(*NewestCleanRequest)(nil),    // 8: replayaudit.api.NewestCleanRequest
+	(*NewestCleanResponse)(nil),   // 9: replayaudit.api.NewestCleanResponse
+	(*CheckpointStatus)(nil),      // 10: replayaudit.api.CheckpointStatus
+	(*VerdictsRequest)(nil),       // 11: replayaudit.api.VerdictsRequest
+	(*VerdictsResponse)(nil),      // 12: replayaudit.api.VerdictsResponse
+	(*Verdict)(nil),               // 13: replayaudit.api.Verdict
+	(*Witness)(nil),               // 14: replayaudit.api.Witness
+	(*CheckpointsRequest)(nil),    // 15: replayaudit.api.CheckpointsRequest
+	(*CheckpointsResponse)(nil),   // 16: replayaudit.api.CheckpointsResponse
+	(*MachineRequest)(nil),        // 17: replayaudit.api.MachineRequest
+	(*MachineResponse)(nil),       // 18: replayaudit.api.MachineResponse
+	(*MachinesRequest)(nil),       // 19: replayaudit.api.MachinesRequest
+	(*MachinesResponse)(nil),      // 20: replayaudit.api.MachinesResponse
+	(*MachineHistory)(nil),        // 21: replayaudit.api.MachineHistory
+	(*Suspicion)(nil),             // 22: replayaudit.api.Suspicion
+	(*VerdictRequest)(nil),        // 23: replayaudit.api.VerdictRequest
+	(*VerdictResponse)(nil),       // 24: replayaudit.api.VerdictResponse
+	(*HelloRequest)(nil),          // 25: replayaudit.api.HelloRequest
+	(*HelloResponse)(nil),         // 26: replayaudit.api.HelloResponse
+	(*RepairRequest)(nil),         // 27: replayaudit.api.RepairRequest
+	(*Repair)(nil),                // 28: replayaudit.api.Repair
+	(*LiftHaltRequest)(nil),       // 29: replayaudit.api.LiftHaltRequest
+	(*LiftedHalt)(nil),            // 30: replayaudit.api.LiftedHalt
+	(*RevokeRequest)(nil),         // 31: replayaudit.api.RevokeRequest
+	(*RevokeResponse)(nil),        // 32: replayaudit.api.RevokeResponse
+	(*Revocation)(nil),            // 33: replayaudit.api.Revocation
+	(*RevocationsRequest)(nil),    // 34: replayaudit.api.RevocationsRequest
+	(*RevocationsResponse)(nil),   // 35: replayaudit.api.RevocationsResponse
+	(*Delivery)(nil),              // 36: replayaudit.api.Delivery
+	(*EndRequest)(nil),            // 37: replayaudit.api.EndRequest
+	(*EndResponse)(nil),           // 38: replayaudit.api.EndResponse
+	(*HostsRequest)(nil),          // 39: replayaudit.api.HostsRequest
+	(*HostsResponse)(nil),         // 40: replayaudit.api.HostsResponse
+	(*Host)(nil),                  // 41: replayaudit.api.Host
+	(*StatusRequest)(nil),         // 42: replayaudit.api.StatusRequest
+	(*StatusResponse)(nil),        // 43: replayaudit.api.StatusResponse
+	(*Member)(nil),                // 44: replayaudit.api.Member
+	(*RunStatus)(nil),             // 45: replayaudit.api.RunStatus
+	(*Case)(nil),                  // 46: replayaudit.api.Case
+	(*WatchRequest)(nil),          // 47: replayaudit.api.WatchRequest
+	(*WatchResponse)(nil),         // 48: replayaudit.api.WatchResponse
+	(*pb.Membership)(nil),         // 49: replayaudit.Membership
+	(*pb.Feedback)(nil),           // 50: replayaudit.Feedback
+	(*pb.Checkpoint)(nil),         // 51: replayaudit.Checkpoint
+	(pb.Grade)(0),                 // 52: replayaudit.Grade
+	(*pb.File)(nil),               // 53: replayaudit.File
+	(*timestamppb.Timestamp)(nil), // 54: google.protobuf.Timestamp
+	(*pb.Screening)(nil),          // 55: replayaudit.Screening
+	(*pb.PeerShadow)(nil),         // 56: replayaudit.PeerShadow
+	(*pb.Point)(nil),              // 57: replayaudit.Point
+	(*pb.Work)(nil),               // 58: replayaudit.Work
+	(pb.Claim_Checks)(0),          // 59: replayaudit.Claim.Checks
+	(*pb.Claim)(nil),              // 60: replayaudit.Claim
+	(*pb.Activity)(nil),           // 61: replayaudit.Activity
+	(*pb.Chip)(nil),               // 62: replayaudit.Chip
 }
 var file_replayaudit_api_proto_depIdxs = []int32{
-	6,  // 0: replayaudit.api.SubmitRequest.checked:type_name -> replayaudit.api.FileCheck
-	40, // 1: replayaudit.api.SubmitRequest.membership:type_name -> replayaudit.Membership
-	5,  // 2: replayaudit.api.SubmitResponse.receipts:type_name -> replayaudit.api.Receipt
-	41, // 3: replayaudit.api.SubmitResponse.feedback:type_name -> replayaudit.Feedback
-	42, // 4: replayaudit.api.SubmitResponse.check:type_name -> replayaudit.Checkpoint
+	7,  // 0: replayaudit.api.SubmitRequest.checked:type_name -> replayaudit.api.FileCheck
+	49, // 1: replayaudit.api.SubmitRequest.membership:type_name -> replayaudit.Membership
+	6,  // 2: replayaudit.api.SubmitResponse.receipts:type_name -> replayaudit.api.Receipt
+	50, // 3: replayaudit.api.SubmitResponse.feedback:type_name -> replayaudit.Feedback
+	51, // 4: replayaudit.api.SubmitResponse.check:type_name -> replayaudit.Checkpoint
 	0,  // 5: replayaudit.api.Receipt.outcome:type_name -> replayaudit.api.Receipt.Outcome
-	43, // 6: replayaudit.api.NewestCleanRequest.accept:type_name -> replayaudit.Grade
-	6,  // 7: replayaudit.api.NewestCleanRequest.unusable:type_name -> replayaudit.api.FileCheck
-	43, // 8: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
-	9,  // 9: replayaudit.api.NewestCleanResponse.lost:type_name -> replayaudit.api.CheckpointStatus
-	44, // 10: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
-	45, // 11: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
-	46, // 12: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
-	47, // 13: replayaudit.api.NewestCleanResponse.peer_shadow:type_name -> replayaudit.PeerShadow
-	43, // 14: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
-	45, // 15: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
-	48, // 16: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
-	46, // 17: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
-	47, // 18: replayaudit.api.CheckpointStatus.peer_shadow:type_name -> replayaudit.PeerShadow
-	12, // 19: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
-	13, // 20: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
-	49, // 21: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
-	50, // 22: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
-	45, // 23: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
-	9,  // 24: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
-	12, // 25: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
-	19, // 26: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
-	45, // 27: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
-	45, // 28: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
-	45, // 29: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
-	24, // 30: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
-	45, // 31: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
-	51, // 32: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
-	32, // 33: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
-	35, // 34: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
-	36, // 35: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
-	9,  // 36: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
-	37, // 37: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
-	37, // 38: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
-	21, // 39: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
-	48, // 40: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
-	9,  // 41: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
-	43, // 42: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
-	9,  // 43: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
-	51, // 44: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
-	49, // 45: replayaudit.api.Case.work:type_name -> replayaudit.Work
-	52, // 46: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
-	12, // 47: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
-	9,  // 48: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	37, // 49: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
-	9,  // 50: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
-	51, // 51: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
-	1,  // 52: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
-	7,  // 53: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
-	10, // 54: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
-	14, // 55: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
-	16, // 56: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
-	18, // 57: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
-	20, // 58: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
-	28, // 59: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
-	22, // 60: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
-	25, // 61: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
-	30, // 62: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
-	33, // 63: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
-	38, // 64: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
-	4,  // 65: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
-	8,  // 66: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
-	11, // 67: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
-	15, // 68: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
-	17, // 69: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
-	17, // 70: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
-	21, // 71: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
-	29, // 72: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
-	23, // 73: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
-	26, // 74: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
-	31, // 75: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
-	34, // 76: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
-	39, // 77: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
-	65, // [65:78] is the sub-list for method output_type
-	52, // [52:65] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	52, // 6: replayaudit.api.NewestCleanRequest.accept:type_name -> replayaudit.Grade
+	7,  // 7: replayaudit.api.NewestCleanRequest.unusable:type_name -> replayaudit.api.FileCheck
+	52, // 8: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
+	10, // 9: replayaudit.api.NewestCleanResponse.lost:type_name -> replayaudit.api.CheckpointStatus
+	53, // 10: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
+	54, // 11: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
+	55, // 12: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
+	56, // 13: replayaudit.api.NewestCleanResponse.peer_shadow:type_name -> replayaudit.PeerShadow
+	52, // 14: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
+	54, // 15: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
+	57, // 16: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
+	55, // 17: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
+	56, // 18: replayaudit.api.CheckpointStatus.peer_shadow:type_name -> replayaudit.PeerShadow
+	13, // 19: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
+	14, // 20: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
+	58, // 21: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
+	59, // 22: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
+	54, // 23: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
+	10, // 24: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
+	13, // 25: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
+	28, // 26: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
+	21, // 27: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
+	1,  // 28: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
+	54, // 29: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
+	13, // 30: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
+	28, // 31: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
+	22, // 32: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
+	58, // 33: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
+	54, // 34: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
+	13, // 35: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
+	60, // 36: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
+	54, // 37: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
+	54, // 38: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
+	54, // 39: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
+	33, // 40: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
+	54, // 41: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
+	61, // 42: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
+	41, // 43: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
+	44, // 44: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
+	45, // 45: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
+	10, // 46: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
+	46, // 47: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
+	46, // 48: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
+	30, // 49: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
+	57, // 50: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
+	10, // 51: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
+	52, // 52: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
+	10, // 53: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
+	61, // 54: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
+	58, // 55: replayaudit.api.Case.work:type_name -> replayaudit.Work
+	62, // 56: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
+	13, // 57: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
+	10, // 58: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	46, // 59: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
+	10, // 60: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
+	61, // 61: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
+	2,  // 62: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
+	8,  // 63: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
+	11, // 64: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
+	15, // 65: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
+	17, // 66: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
+	19, // 67: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
+	23, // 68: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
+	25, // 69: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
+	27, // 70: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
+	29, // 71: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
+	37, // 72: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
+	31, // 73: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
+	34, // 74: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
+	39, // 75: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
+	42, // 76: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
+	47, // 77: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
+	5,  // 78: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
+	9,  // 79: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
+	12, // 80: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
+	16, // 81: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
+	18, // 82: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
+	20, // 83: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
+	24, // 84: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
+	26, // 85: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
+	18, // 86: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
+	30, // 87: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
+	38, // 88: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
+	32, // 89: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
+	35, // 90: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
+	40, // 91: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
+	43, // 92: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
+	48, // 93: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
+	78, // [78:94] is the sub-list for method output_type
+	62, // [62:78] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_api_proto_init() }
@@ -3554,7 +4235,7 @@ func file_replayaudit_api_proto_init() {
 	if File_replayaudit_api_proto != nil {
 		return
 	}
-	file_replayaudit_api_proto_msgTypes[38].OneofWrappers = []any{
+	file_replayaudit_api_proto_msgTypes[46].OneofWrappers = []any{
 		(*WatchResponse_Verdict)(nil),
 		(*WatchResponse_Checkpoint)(nil),
 		(*WatchResponse_Unresolved)(nil),
@@ -3566,8 +4247,8 @@ func file_replayaudit_api_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_api_proto_rawDesc), len(file_replayaudit_api_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   39,
+			NumEnums:      2,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

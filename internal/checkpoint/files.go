@@ -70,6 +70,9 @@ func statFiles(c *pb.Checkpoint) ([]stamp, error) {
 		err := unix.Lstat(filepath.Join(c.Path, f.Name), &st)
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
+			if _, err := os.Stat(c.Path); errors.Is(err, fs.ErrNotExist) {
+				return nil, ErrGone
+			}
 			return nil, fmt.Errorf("%s is missing", f.Name)
 		case err != nil:
 			return nil, fmt.Errorf("%s: %w", f.Name, err)

@@ -16,6 +16,8 @@ import (
 var (
 	// ErrUnseen means that this machine cannot see the run's folder, so it cannot tell.
 	ErrUnseen = errors.New("the run's folder cannot be seen")
+	// ErrGone means that the whole checkpoint was deleted, as retention does.
+	ErrGone = errors.New("its folder is missing")
 	// ErrUnfinished means that the check goes on in the background. Ask again.
 	ErrUnfinished = errors.New("its files are still being checked")
 )
@@ -119,7 +121,7 @@ func (m *Monitor) look(hashed hashResult) {
 func (m *Monitor) stat() ([]stamp, error) {
 	if m.list != nil {
 		if _, err := os.Stat(m.checkpoint.Path); errors.Is(err, fs.ErrNotExist) {
-			return nil, errors.New("its folder is missing")
+			return nil, ErrGone
 		}
 		listed, err := m.list()
 		if err != nil {

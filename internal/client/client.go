@@ -62,6 +62,9 @@ func NewAs(own *credential.Credential, service string) (*Client, error) {
 	return c, nil
 }
 
+// Addresses lists the nodes, each as HOST:PORT.
+func (c *Client) Addresses() []string { return c.addresses }
+
 // Prefer makes calls begin at the node with this index, until another node gives the answer.
 func (c *Client) Prefer(node int) { c.preferred.Store(int64(node)) }
 

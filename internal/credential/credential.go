@@ -6,12 +6,15 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"time"
 )
 
 // Role is what a credential may do. All roles may read.
@@ -66,7 +69,7 @@ func Load(dir string) (*Credential, error) {
 	}
 	if err == nil {
 		c.authority.AppendCertsFromPEM(authority)
-		_, err = c.pair.Leaf.Verify(x509.VerifyOptions{Roots: c.authority, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+		err = c.verify(c.pair.Leaf)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a credential (%w); make one with 'replayaudit credentials'", dir, err)
@@ -74,6 +77,14 @@ func Load(dir string) (*Credential, error) {
 	c.Identity = identityOf(c.pair.Leaf)
 	return c, nil
 }
+
+func (c *Credential) verify(certificate *x509.Certificate) error {
+	_, err := certificate.Verify(x509.VerifyOptions{Roots: c.authority, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+	return err
+}
+
+// Expiry is when the credential stops working.
+func (c *Credential) Expiry() time.Time { return c.pair.Leaf.NotAfter }
 
 func identityOf(certificate *x509.Certificate) Identity {
 	identity := Identity{Name: certificate.Subject.CommonName}
@@ -111,6 +122,9 @@ func (c *Credential) Secure(listener net.Listener, protocols ...string) net.List
 	})
 }
 
+// A revocation cannot find the connections of a token, so a call with one, such as a watch, ends after this.
+const tokenCallLimit = time.Minute
+
 type callerKey struct{}
 
 // Require lets a request by only if its caller has one of the roles that allowed lists for its path.
@@ -125,12 +139,23 @@ func (c *Credential) Require(allowed func(path string) []Role, next http.Handler
 			next.ServeHTTP(w, r)
 			return
 		}
-		if r.TLS == nil || len(r.TLS.VerifiedChains) == 0 {
-			refuse(w, http.StatusUnauthorized, "unauthenticated", "give a credential with --credential")
+		ctx := r.Context()
+		var certificate *x509.Certificate
+		err := errors.New("give a credential with --credential, or a reader's token")
+		if r.TLS != nil && len(r.TLS.VerifiedChains) > 0 {
+			certificate, err = r.TLS.VerifiedChains[0][0], nil
+		} else if token, ok := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer "); ok {
+			certificate, err = c.holderOfToken(token)
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, tokenCallLimit)
+			defer cancel()
+		}
+		if err != nil {
+			refuse(w, http.StatusUnauthorized, "unauthenticated", err.Error())
 			return
 		}
-		caller := identityOf(r.TLS.VerifiedChains[0][0])
-		if c.isRevoked(r.TLS.VerifiedChains[0][0]) {
+		caller := identityOf(certificate)
+		if c.isRevoked(certificate) {
 			refuse(w, http.StatusForbidden, "permission_denied", fmt.Sprintf("this credential of %s has been revoked; 'replayaudit revoke' says why", caller))
 			return
 		}
@@ -138,7 +163,7 @@ func (c *Credential) Require(allowed func(path string) []Role, next http.Handler
 			refuse(w, http.StatusForbidden, "permission_denied", fmt.Sprintf("this takes a credential of role %s, not %s", roles[0], caller.Role))
 			return
 		}
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller)))
+		next.ServeHTTP(w, r.WithContext(context.WithValue(ctx, callerKey{}, caller)))
 	})
 }
 

@@ -42,6 +42,8 @@ func (p Progress) point() point { return point{p.Attempt, p.Step} }
 type Host struct {
 	Name                   string
 	Attempt, Step, Dropped uint32
+	// AuditShare is the share of its time that the host last said the audit takes.
+	AuditShare float64
 }
 
 // notice updates the views that do not come from the ledger.
@@ -52,6 +54,9 @@ func (j *Judge) notice(ev *pb.Evidence) {
 		j.heardUpTo = later(j.heardUpTo, pointOf(work))
 	} else if r := ev.GetReport(); r != nil {
 		l := r.Lineage
+		if ev.AuditShare > 0 && ev.AuditShare <= 1 {
+			h.AuditShare = ev.AuditShare
+		}
 		j.heardUpTo = later(j.heardUpTo, pointOf(l))
 		if pointOf(l).compare(point{h.Attempt, h.Step}) > 0 {
 			h.Attempt, h.Step = l.Attempt, l.Step
@@ -144,6 +149,12 @@ func (j *Judge) FirstBad() *pb.Point {
 
 // Hosts yields the hosts that have submitted to this judge, in no order.
 func (j *Judge) Hosts() iter.Seq[Host] { return maps.Values(j.hosts.values) }
+
+// HasHeardFrom reports whether a host is among Hosts.
+func (j *Judge) HasHeardFrom(host string) bool {
+	_, heard := j.hosts.get(host)
+	return heard
+}
 
 // Held returns how many cases and certificates are in memory and not wholly in the ledger.
 func (j *Judge) Held() int { return len(j.inbox.byWork) + len(j.reports.drafts) }

@@ -75,13 +75,18 @@ func (l *Ledger) serveMembers(w http.ResponseWriter, r *http.Request) error {
 			peers = now.peers()
 		}
 	}
-	rs := l.survey(r.Context(), peers)
+	return json.NewEncoder(w).Encode(l.Ask(r.Context(), peers))
+}
+
+// Ask asks nodes how they are, all at once.
+func (l *Ledger) Ask(ctx context.Context, peers []Peer) []Member {
+	rs := l.survey(ctx, peers)
 	members := make([]Member, len(peers))
 	for i, p := range peers {
 		report, answers := rs[p.Name]
 		members[i] = Member{Peer: p, Answers: answers, Status: report.Status}
 	}
-	return json.NewEncoder(w).Encode(members)
+	return members
 }
 
 func (l *Ledger) serveBackup(w http.ResponseWriter, r *http.Request) error {

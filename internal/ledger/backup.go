@@ -11,11 +11,14 @@ import (
 	"os"
 
 	"go.uber.org/zap"
+
+	"github.com/replayaudit/replayaudit/internal/version"
 )
 
 // A backup is JSON, one line for each entry in the order of appending, and a last line that counts
 // them. It does not depend on etcd's formats, and anyone can check its chains.
 type backupLine struct {
+	Format uint32  `json:"format,omitempty"` // on the first line
 	Stream string  `json:"stream,omitempty"`
 	Seq    uint64  `json:"seq,omitempty"`
 	Hash   string  `json:"hash,omitempty"`
@@ -27,17 +30,22 @@ type backupLine struct {
 func writeBackup(w io.Writer, walk func(visitor) error) error {
 	buffered := bufio.NewWriterSize(w, 64<<10)
 	out, total := json.NewEncoder(buffered), uint64(0)
+	format := uint32(version.Ledger)
+	write := func(line backupLine) error {
+		line.Format, format = format, 0
+		return out.Encode(line)
+	}
 	err := walk(func(stream string, e Entry) error {
 		if stream == rosterStream {
 			return nil
 		}
 		total++
-		return out.Encode(backupLine{Stream: stream, Seq: e.Seq, Hash: hex.EncodeToString(e.Hash[:]), Data: e.Data})
+		return write(backupLine{Stream: stream, Seq: e.Seq, Hash: hex.EncodeToString(e.Hash[:]), Data: e.Data})
 	})
 	if err != nil {
 		return err
 	}
-	return errors.Join(out.Encode(backupLine{Total: &total}), buffered.Flush())
+	return errors.Join(write(backupLine{Total: &total}), buffered.Flush())
 }
 
 // ReadBackup visits a backup's entries in order, checking every hash, and that none is missing.
@@ -47,7 +55,11 @@ func ReadBackup(r io.Reader, visit func(stream string, e Entry) error) error {
 	heads := map[string]Head{}
 	for n := uint64(0); lines.Scan(); n++ {
 		var line backupLine
-		if err := json.Unmarshal(lines.Bytes(), &line); err != nil {
+		err := json.Unmarshal(lines.Bytes(), &line)
+		if err := version.Check("the backup", line.Format, version.Ledger); err != nil {
+			return err
+		}
+		if err != nil {
 			return fmt.Errorf("%w: line %d of the backup: %w", ErrDamaged, n+1, err)
 		}
 		if line.Total != nil {

@@ -25,6 +25,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
+
+	"github.com/replayaudit/replayaudit/internal/version"
 )
 
 // A new copy is built in partial, renamed to next once it is whole and synced, and only then takes
@@ -35,6 +37,7 @@ const (
 	currentDir  = "current" // an etcd data directory, and historyFile
 	trashDir    = "trash"
 	historyFile = "history"
+	formatFile  = "format-%d"
 )
 
 // etcd reserves two log segments at every start, and its default is 64 MB each.
@@ -68,11 +71,30 @@ func openDisk(dir string, net peerNet, log *zap.Logger) (*disk, error) {
 	if err != nil {
 		return nil, fmt.Errorf("ledger: cannot use the data directory: %w", err)
 	}
+	if err := d.checkFormat(); err != nil {
+		d.close()
+		return nil, err
+	}
 	if err := d.settle(); err != nil {
 		d.close()
 		return nil, fmt.Errorf("ledger: cannot tidy the data directory: %w", err)
 	}
 	return d, nil
+}
+
+// checkFormat refuses the disk of a later release, which would otherwise pass for a damaged one and
+// be replaced. The format is in the name of an empty file, where no rot can change it.
+func (d *disk) checkFormat() error {
+	entries, _ := os.ReadDir(d.dir)
+	for _, entry := range entries {
+		var format uint32
+		if _, err := fmt.Sscanf(entry.Name(), formatFile, &format); err == nil && format > version.Ledger {
+			return version.Check("the ledger in "+d.dir, format, version.Ledger)
+		}
+	}
+	// A disk that is full or failing is found out later. Without the file it is of format 1.
+	_ = os.WriteFile(d.path(fmt.Sprintf(formatFile, version.Ledger)), nil, 0o600)
+	return nil
 }
 
 func (d *disk) close() { d.lock.Close() }

@@ -16,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/replayaudit/replayaudit/internal/version"
 )
 
 // Ledger is one node's share of the ledger. Its methods are safe for concurrent use.
@@ -43,6 +45,8 @@ type Ledger struct {
 // Status is what this node believes. It involves no other node, and may be stale.
 type Status struct {
 	Name      string `json:"name"`
+	Release   string `json:"release,omitempty"`
+	Format    uint32 `json:"format,omitempty"` // the newest format of a disk that it reads
 	Ready     bool   `json:"ready"`            // admitted, caught up, and in touch with a leader
 	Reason    string `json:"reason,omitempty"` // why not, for a person to read
 	Leader    Peer   `json:"leader,omitzero"`
@@ -60,7 +64,7 @@ func Open(ctx context.Context, cfg Config) (*Ledger, error) {
 	}
 	l := &Ledger{
 		cfg: cfg, net: peerNet{cfg.Credential}, mux: http.NewServeMux(), done: make(chan struct{}), changed: make(chan struct{}),
-		status: Status{Name: cfg.Name, Reason: "starting", Members: cfg.Cluster}, phase: busy,
+		status: Status{Name: cfg.Name, Release: version.Release, Format: version.Ledger, Reason: "starting", Members: cfg.Cluster}, phase: busy,
 		backups: make(chan struct{}, maxBackups),
 	}
 	if l.client, err = l.net.client(cfg.Name); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -17,8 +18,11 @@ import (
 
 // rolesFor says who may use a path of the public port. Anything that writes must be listed here.
 func rolesFor(path string) []credential.Role {
+	if strings.HasPrefix(path, "/assets/") {
+		return nil
+	}
 	switch path {
-	case "/healthz", "/readyz":
+	case "/healthz", "/readyz", "/": // The dashboard's files hold no data, and it asks for a token.
 		return nil
 	case apiconnect.AuditSubmitProcedure:
 		return []credential.Role{credential.Host}

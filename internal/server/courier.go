@@ -103,7 +103,7 @@ func (c *courier) due() (due []*api.Verdict) {
 }
 
 func (c *courier) deliver(ctx context.Context, v *api.Verdict) error {
-	if c.server.machines.isRepaired(v) {
+	if c.server.machines.repairOf(v) != nil {
 		return nil // A round can be long.
 	}
 	note := func(done bool) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/judge"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/version"
 )
 
 // maxSharedBytes is counted as reports are sent. Decoded they take about four times as much.
@@ -44,6 +45,9 @@ func (d *decoder) decode(run string, record []byte) (*pb.Evidence, error) {
 	}
 	if e.Run != run {
 		return nil, fmt.Errorf("the record is of run %.140q, not %q", e.Run, run)
+	}
+	if err := version.Check("the record", e.Format, version.Evidence); err != nil {
+		return nil, err
 	}
 	return e, judge.Validate(e)
 }

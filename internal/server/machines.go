@@ -101,10 +101,30 @@ func (m *machines) hostsNamedWith(serial string) []string {
 	return m.named[serial]
 }
 
-func (m *machines) isRepaired(v *api.Verdict) bool {
+func (m *machines) isEnrolled(host string) bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.repaired[v.Id] != nil
+	return m.hosts[host]
+}
+
+// repairOf returns the repair that answers a verdict, or nil.
+func (m *machines) repairOf(v *api.Verdict) *api.Repair {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.repaired[v.Id]
+}
+
+// unrepaired counts the chips against which one of the verdicts still stands.
+func (m *machines) unrepaired(verdicts []*api.Verdict) uint32 {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	chips := map[[3]string]bool{}
+	for _, v := range verdicts {
+		if m.repaired[v.Id] == nil {
+			chips[[3]string{v.Host, v.Chip, v.Serial}] = true
+		}
+	}
+	return uint32(len(chips))
 }
 
 // namedSerials covers every run, since a chip that was named in one is no witness in another.
@@ -153,6 +173,7 @@ func (m *machines) record(machine, run string) *api.MachineResponse {
 		}
 	}
 	m.mu.RUnlock()
+	record.Known = len(verdicts) > 0
 	record.Verdicts = m.markRepaired(verdicts[:min(len(verdicts), maxPageSize)])
 	return record
 }
@@ -166,7 +187,7 @@ func (s *server) passOnRepairs(r *run) {
 	if now := [2]int{repairs, len(r.verdicts)}; repairs > 0 && now != r.passedOn {
 		r.passedOn = now
 		for _, v := range r.verdicts {
-			if s.machines.isRepaired(v) {
+			if s.machines.repairOf(v) != nil {
 				r.judge.Repair(v.Id)
 			}
 		}
@@ -189,7 +210,7 @@ func (s *server) Machine(ctx context.Context, request *api.MachineRequest) (*api
 		run = identity.Exact(r.name)
 	}
 	record := s.machines.record(request.Machine, run)
-	record.Stale = stale
+	record.Stale, record.Known = stale, record.Known || s.knowsHost(ctx, request.Machine)
 	return record, nil
 }
 

@@ -65,6 +65,13 @@ func (m *members) init(s *server, run string) {
 	}
 }
 
+// has reports whether a host counts as a member.
+func (m *members) has(host string) bool {
+	m.RLock()
+	defer m.RUnlock()
+	return m.unchecked || m.hosts[host]
+}
+
 // publish puts a verdict on its machine's record, now or when its host turns out to be a member.
 func (m *members) publish(v *api.Verdict, to *machines) {
 	m.Lock()

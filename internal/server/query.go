@@ -125,9 +125,18 @@ func (s *server) Checkpoints(ctx context.Context, request *api.CheckpointsReques
 	ctx, cancel := context.WithTimeout(ctx, maxUnfinished*checkTimeout)
 	defer cancel()
 	watched := sync.OnceValue(r.watched)
+	newest := map[pb.Grade]*api.NewestCleanResponse{}
 	for _, c := range page {
 		status := showCheckpoint(c.Certificate, r.whyNotResume(ctx, c, watched))
 		status.Available, status.Disputed = status.Problem == "", c.Dispute != ""
+		if status.Problem == checkpoint.ErrGone.Error() { // An agent's finding comes as text.
+			if newest[c.Grade] == nil {
+				newest[c.Grade] = r.newest(ctx, c.Grade, nil, false)
+			}
+			if n := newest[c.Grade]; n.Available && cmp.Or(cmp.Compare(n.Attempt, c.Attempt), cmp.Compare(n.Step, c.Step)) > 0 {
+				status.Removed, status.Problem = true, "deleted, as retention does; a newer checkpoint is usable"
+			}
+		}
 		response.Checkpoints = append(response.Checkpoints, status)
 	}
 	return response, nil

@@ -27,6 +27,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/dashboard"
 	"github.com/replayaudit/replayaudit/internal/hook"
 	"github.com/replayaudit/replayaudit/internal/ledger"
+	"github.com/replayaudit/replayaudit/internal/version"
 )
 
 // Config describes what a node does besides keeping the ledger.
@@ -84,6 +85,7 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	l.Handle(apiconnect.AuditSubmitProcedure, connect.NewUnaryHandlerSimple(apiconnect.AuditSubmitProcedure, s.submitHere, options))
 	l.Handle(apiconnect.AuditStatusProcedure, connect.NewUnaryHandlerSimple(apiconnect.AuditStatusProcedure, s.statusHere, options))
 	l.Handle(apiconnect.AuditHostsProcedure, connect.NewUnaryHandlerSimple(apiconnect.AuditHostsProcedure, s.hostsHere, options))
+	l.Handle(apiconnect.AuditMachineProcedure, connect.NewUnaryHandlerSimple(apiconnect.AuditMachineProcedure, s.machineHere, options))
 	l.Handle("GET /readyz", http.HandlerFunc(s.readyz))
 
 	mux := http.NewServeMux()
@@ -134,6 +136,16 @@ func (s *server) readyz(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	fmt.Fprintln(w, "ok")
+}
+
+// Hello implements the API.
+func (s *server) Hello(context.Context, *api.HelloRequest) (*api.HelloResponse, error) {
+	status := s.ledger.Status()
+	hello := &api.HelloResponse{Node: status.Name, Release: version.Release, EvidenceFormat: version.Evidence}
+	if !status.Ready || !s.followed.Load().caughtUp {
+		hello.Problem = s.problem()
+	}
+	return hello, nil
 }
 
 // problem says why this node cannot give fresh answers, given that it cannot.

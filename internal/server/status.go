@@ -16,12 +16,45 @@ import (
 
 const (
 	leaderStatusTimeout = 700 * time.Millisecond
+	askNodesTimeout     = time.Second
 	maxCasesListed      = 100
 )
 
-// Status implements the API. It takes the runs from the leader if it can, because only the leader
-// hears of progress between checkpoints and of dropped evidence.
+// Status implements the API.
 func (s *server) Status(ctx context.Context, request *api.StatusRequest) (*api.StatusResponse, error) {
+	if !request.AskNodes {
+		return s.statusOfRuns(ctx, request)
+	}
+	members := make(chan []*api.Member, 1)
+	go func() { members <- s.askNodes(ctx) }()
+	response, err := s.statusOfRuns(ctx, request)
+	if err == nil {
+		response.Members = <-members
+	}
+	return response, err
+}
+
+func (s *server) askNodes(ctx context.Context) (members []*api.Member) {
+	ctx, cancel := context.WithTimeout(ctx, askNodesTimeout)
+	defer cancel()
+	for _, m := range s.ledger.Ask(ctx, s.ledger.Status().Members) {
+		shown := &api.Member{Name: m.Name, PeerAddress: m.Addr, Release: m.Status.Release}
+		switch {
+		case !m.Answers:
+			shown.Problem = "it does not answer"
+		case !m.Status.Ready:
+			shown.Problem = "it is not ready: " + m.Status.Reason
+		case m.Status.DiskFull:
+			shown.Problem = "its disk is nearly full"
+		}
+		members = append(members, shown)
+	}
+	return members
+}
+
+// statusOfRuns takes the runs from the leader if it can, because only the leader hears of progress
+// between checkpoints and of dropped evidence.
+func (s *server) statusOfRuns(ctx context.Context, request *api.StatusRequest) (*api.StatusResponse, error) {
 	if l := s.leader.Load(); l.client != nil && s.mustBeCaughtUp() == nil {
 		ctx, cancel := context.WithTimeout(ctx, leaderStatusTimeout)
 		defer cancel()
@@ -56,7 +89,7 @@ func (s *server) statusHere(ctx context.Context, request *api.StatusRequest) (*a
 		if labels[r.name] == "" && request.Run == "" {
 			continue
 		}
-		status := r.status()
+		status := r.status(&s.machines)
 		status.FullName, status.Folder = identity.Exact(r.name), r.describe().Folder
 		status.Run = cmp.Or(labels[r.name], status.FullName)
 		status.Resume, status.Lost = r.bestResume(ctx)
@@ -80,14 +113,14 @@ func (s *server) nodeStatus(stale bool) *api.StatusResponse {
 	return response
 }
 
-func (r *run) status() *api.RunStatus {
+func (r *run) status(fleet *machines) *api.RunStatus {
 	r.entries.RLock()
 	defer r.entries.RUnlock()
 	p, reached := r.judge.Progress(), r.reached()
 	status := &api.RunStatus{
 		Run: r.name, Attempt: reached.Attempt, Step: reached.Step, Hosts: p.Hosts, Chips: p.Chips, FirstBad: r.judge.FirstBad(),
 		Named: uint32(r.judge.Named()), Halted: r.judge.Halt().GetReason(), Grade: p.Grade, ReplayShare: p.ReplayShare,
-		Activity: cmp.Or(r.activity, &pb.Activity{}),
+		Activity: cmp.Or(r.activity, &pb.Activity{}), Unrepaired: fleet.unrepaired(r.verdicts),
 	}
 	if status.FirstBad != nil {
 		status.Grade = pb.Grade_tainted
@@ -106,8 +139,13 @@ func (r *run) status() *api.RunStatus {
 	}
 	attempt := r.judge.Facts().GetNotDeterministicAttempt()
 	status.NotDeterministic = attempt > 0 && attempt >= p.Attempt
+	timed := 0.0
 	for host := range r.judge.Hosts() {
 		status.Dropped += host.Dropped
+		if host.Attempt == p.Attempt && host.AuditShare > 0 {
+			timed++
+			status.AuditShare += (host.AuditShare - status.AuditShare) / timed
+		}
 	}
 	for _, count := range r.setAside {
 		status.SetAside += count

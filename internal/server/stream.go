@@ -3,11 +3,14 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/replayaudit/replayaudit/internal/ledger"
+	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/version"
 )
 
 // Each run has three streams: the judge's entries, its members, and what was found on looking at its checkpoints.
@@ -47,6 +50,10 @@ func (s *stream[M]) decode(entry ledger.Entry) (M, error) {
 	m = m.ProtoReflect().New().Interface().(M)
 	if err := proto.Unmarshal(entry.Data, m); err != nil {
 		return m, astray(s.name, entry.Seq, err)
+	}
+	// To pass over an entry, such as a new kind of dispute, could leave a spoilt checkpoint on offer.
+	if e, ok := any(m).(*pb.Entry); ok && e.Body == nil {
+		return m, fmt.Errorf("%w: entry %d of %s is of a kind that release %s does not know: %w", errAstray, entry.Seq, s.name, version.Release, version.ErrNewer)
 	}
 	return m, nil
 }

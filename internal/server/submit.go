@@ -13,6 +13,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/ledger"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/version"
 )
 
 const (
@@ -55,7 +56,10 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 	evidence := map[*api.Receipt]*pb.Evidence{}
 	for i, record := range request.Records {
 		response.Receipts[i] = &api.Receipt{}
-		if e, err := s.decoder.decode(request.Run, record); err != nil {
+		if e, err := s.decoder.decode(request.Run, record); errors.Is(err, version.ErrNewer) {
+			// Nothing of the call is taken: this record may be an alarm that the others must not overtake.
+			return nil, invalid(err)
+		} else if err != nil {
 			reject(response.Receipts[i], err)
 		} else {
 			evidence[response.Receipts[i]] = e

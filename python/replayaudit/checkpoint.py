@@ -11,6 +11,7 @@ import numpy as np
 import xxhash
 from google.protobuf import json_format
 
+from replayaudit import formats
 from replayaudit.digest import digest, raw_bytes
 from replayaudit.evidence_pb2 import File, Lineage
 from replayaudit.files import sync_folder, write_file
@@ -32,6 +33,10 @@ class DamageError(ValueError):
     """A checkpoint's files are not as they were written."""
 
 
+class NewerFormatError(ValueError):
+    """A later release wrote a checkpoint. It is not damaged, and must be left alone."""
+
+
 def contents(
     state: Mapping[str, Array], lineage: Lineage, shard: int, shards: int, key: bytes = b""
 ) -> dict[str, list[Array]]:
@@ -49,7 +54,7 @@ def contents(
 def manifest_text(lineage: Lineage, **facts: Any) -> bytes:
     """JSON with a digest of its own, so that `read_manifest` notices damage."""
     manifest = {"lineage": json_format.MessageToDict(lineage, preserving_proto_field_name=True)}
-    manifest |= facts
+    manifest |= {"format": formats.MANIFEST, **facts}
     return json.dumps({**manifest, "digest": _seal(manifest)}, indent=1, sort_keys=True).encode()
 
 
@@ -82,7 +87,9 @@ def read_back(path: Path, pieces: list[Array]) -> File:
 
 
 def read_lineage(path: Path) -> Lineage:
-    return json_format.ParseDict(read_manifest(path)["lineage"], Lineage())
+    return json_format.ParseDict(
+        read_manifest(path)["lineage"], Lineage(), ignore_unknown_fields=True
+    )
 
 
 def load(path: Path, job: Job, key: bytes = b"") -> Lineage:
@@ -137,6 +144,11 @@ def read_manifest(path: Path, name: str = MANIFEST) -> dict[str, Any]:
         raise unusable(path, error) from error
     if manifest.pop("digest", None) != _seal(manifest):
         raise unusable(path, "its manifest is damaged")
+    if manifest.get("format", 1) > formats.MANIFEST:
+        raise NewerFormatError(
+            f"{path} has format {manifest['format']}, and this release reads only up to format "
+            f"{formats.MANIFEST}: upgrade replayaudit"
+        )
     return manifest
 
 

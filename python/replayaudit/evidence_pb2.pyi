@@ -21,7 +21,7 @@ screened: Grade
 clean: Grade
 
 class Evidence(_message.Message):
-    __slots__ = ("run", "sender", "claim", "hearing", "report", "dropped", "relayed_for", "membership")
+    __slots__ = ("run", "sender", "claim", "hearing", "report", "dropped", "relayed_for", "membership", "audit_share", "format")
     RUN_FIELD_NUMBER: _ClassVar[int]
     SENDER_FIELD_NUMBER: _ClassVar[int]
     CLAIM_FIELD_NUMBER: _ClassVar[int]
@@ -30,6 +30,8 @@ class Evidence(_message.Message):
     DROPPED_FIELD_NUMBER: _ClassVar[int]
     RELAYED_FOR_FIELD_NUMBER: _ClassVar[int]
     MEMBERSHIP_FIELD_NUMBER: _ClassVar[int]
+    AUDIT_SHARE_FIELD_NUMBER: _ClassVar[int]
+    FORMAT_FIELD_NUMBER: _ClassVar[int]
     run: str
     sender: Chip
     claim: Claim
@@ -38,7 +40,9 @@ class Evidence(_message.Message):
     dropped: int
     relayed_for: _containers.RepeatedScalarFieldContainer[str]
     membership: Membership
-    def __init__(self, run: _Optional[str] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., hearing: _Optional[_Union[Hearing, _Mapping]] = ..., report: _Optional[_Union[Report, _Mapping]] = ..., dropped: _Optional[int] = ..., relayed_for: _Optional[_Iterable[str]] = ..., membership: _Optional[_Union[Membership, _Mapping]] = ...) -> None: ...
+    audit_share: float
+    format: int
+    def __init__(self, run: _Optional[str] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., hearing: _Optional[_Union[Hearing, _Mapping]] = ..., report: _Optional[_Union[Report, _Mapping]] = ..., dropped: _Optional[int] = ..., relayed_for: _Optional[_Iterable[str]] = ..., membership: _Optional[_Union[Membership, _Mapping]] = ..., audit_share: _Optional[float] = ..., format: _Optional[int] = ...) -> None: ...
 
 class Membership(_message.Message):
     __slots__ = ("folder", "token")

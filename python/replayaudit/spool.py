@@ -21,6 +21,7 @@ from pathlib import Path
 
 from google.protobuf import json_format
 
+from replayaudit import formats
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import (
     Chip,
@@ -57,6 +58,8 @@ class Spool:
     def __init__(
         self, folder: Path, run: str, chip: Chip, service: str, membership: Membership | None = None
     ) -> None:
+        #: The share of training time that this worker spends on the audit. Records carry it along.
+        self.audit_share = 0.0
         self._membership = membership
         self._folder, self._run, self._chip, self._service = folder, run, chip, service
         self._claim_log = folder / "claims" / f"{run}.{chip.name.replace('/', '_')}.log"
@@ -216,12 +219,14 @@ class Spool:
 
     def _store(self, folder: Path, evidence: Evidence, max_records: int, sync: bool) -> Path:
         evidence.MergeFrom(Evidence(run=self._run, sender=self._chip, membership=self._membership))
-        evidence.dropped = self._dropped
+        evidence.dropped, evidence.audit_share = self._dropped, self.audit_share
+        evidence.format = formats.EVIDENCE
         body = evidence.SerializeToString()
         path = folder / "outbox" / f"{time.time_ns():020d}-{os.urandom(6).hex()}.ev"
         if len(os.listdir(path.parent)) >= max_records:
             raise OSError("the spool is full; is the service reachable?")
-        write_file(path, b"RAE1" + zlib.crc32(body).to_bytes(4, "little") + body, sync=sync)
+        header = b"RAE%d" % formats.SPOOL + zlib.crc32(body).to_bytes(4, "little")
+        write_file(path, header + body, sync=sync)
         return path
 
     def _retry(self) -> None:

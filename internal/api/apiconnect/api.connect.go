@@ -46,6 +46,12 @@ const (
 	AuditCheckpointsProcedure = "/replayaudit.api.Audit/Checkpoints"
 	// AuditMachineProcedure is the fully-qualified name of the Audit's Machine RPC.
 	AuditMachineProcedure = "/replayaudit.api.Audit/Machine"
+	// AuditMachinesProcedure is the fully-qualified name of the Audit's Machines RPC.
+	AuditMachinesProcedure = "/replayaudit.api.Audit/Machines"
+	// AuditVerdictProcedure is the fully-qualified name of the Audit's Verdict RPC.
+	AuditVerdictProcedure = "/replayaudit.api.Audit/Verdict"
+	// AuditHelloProcedure is the fully-qualified name of the Audit's Hello RPC.
+	AuditHelloProcedure = "/replayaudit.api.Audit/Hello"
 	// AuditRepairProcedure is the fully-qualified name of the Audit's Repair RPC.
 	AuditRepairProcedure = "/replayaudit.api.Audit/Repair"
 	// AuditLiftHaltProcedure is the fully-qualified name of the Audit's LiftHalt RPC.
@@ -76,6 +82,12 @@ type AuditClient interface {
 	Checkpoints(context.Context, *api.CheckpointsRequest) (*api.CheckpointsResponse, error)
 	// The verdicts against one machine. A machine with none is not an error.
 	Machine(context.Context, *api.MachineRequest) (*api.MachineResponse, error)
+	// Every host that is or was named or suspect in any run, the named ones first.
+	Machines(context.Context, *api.MachinesRequest) (*api.MachinesResponse, error)
+	// One verdict, with the claims that decided it.
+	Verdict(context.Context, *api.VerdictRequest) (*api.VerdictResponse, error)
+	// Who and what this node is. It involves no other node, so a whole job can ask at once.
+	Hello(context.Context, *api.HelloRequest) (*api.HelloResponse, error)
 	// For operators: records that a machine was repaired, so that its verdicts so far no longer bar it.
 	Repair(context.Context, *api.RepairRequest) (*api.MachineResponse, error)
 	// For operators: records why a halted run may be certified again, and lifts the halt.
@@ -140,6 +152,27 @@ func NewAuditClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		machines: connect.NewClient[api.MachinesRequest, api.MachinesResponse](
+			httpClient,
+			baseURL+AuditMachinesProcedure,
+			connect.WithSchema(auditMethods.ByName("Machines")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		verdict: connect.NewClient[api.VerdictRequest, api.VerdictResponse](
+			httpClient,
+			baseURL+AuditVerdictProcedure,
+			connect.WithSchema(auditMethods.ByName("Verdict")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		hello: connect.NewClient[api.HelloRequest, api.HelloResponse](
+			httpClient,
+			baseURL+AuditHelloProcedure,
+			connect.WithSchema(auditMethods.ByName("Hello")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		repair: connect.NewClient[api.RepairRequest, api.MachineResponse](
 			httpClient,
 			baseURL+AuditRepairProcedure,
@@ -201,6 +234,9 @@ type auditClient struct {
 	verdicts    *connect.Client[api.VerdictsRequest, api.VerdictsResponse]
 	checkpoints *connect.Client[api.CheckpointsRequest, api.CheckpointsResponse]
 	machine     *connect.Client[api.MachineRequest, api.MachineResponse]
+	machines    *connect.Client[api.MachinesRequest, api.MachinesResponse]
+	verdict     *connect.Client[api.VerdictRequest, api.VerdictResponse]
+	hello       *connect.Client[api.HelloRequest, api.HelloResponse]
 	repair      *connect.Client[api.RepairRequest, api.MachineResponse]
 	liftHalt    *connect.Client[api.LiftHaltRequest, api.LiftedHalt]
 	end         *connect.Client[api.EndRequest, api.EndResponse]
@@ -250,6 +286,33 @@ func (c *auditClient) Checkpoints(ctx context.Context, req *api.CheckpointsReque
 // Machine calls replayaudit.api.Audit.Machine.
 func (c *auditClient) Machine(ctx context.Context, req *api.MachineRequest) (*api.MachineResponse, error) {
 	response, err := c.machine.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Machines calls replayaudit.api.Audit.Machines.
+func (c *auditClient) Machines(ctx context.Context, req *api.MachinesRequest) (*api.MachinesResponse, error) {
+	response, err := c.machines.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Verdict calls replayaudit.api.Audit.Verdict.
+func (c *auditClient) Verdict(ctx context.Context, req *api.VerdictRequest) (*api.VerdictResponse, error) {
+	response, err := c.verdict.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Hello calls replayaudit.api.Audit.Hello.
+func (c *auditClient) Hello(ctx context.Context, req *api.HelloRequest) (*api.HelloResponse, error) {
+	response, err := c.hello.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -336,6 +399,12 @@ type AuditHandler interface {
 	Checkpoints(context.Context, *api.CheckpointsRequest) (*api.CheckpointsResponse, error)
 	// The verdicts against one machine. A machine with none is not an error.
 	Machine(context.Context, *api.MachineRequest) (*api.MachineResponse, error)
+	// Every host that is or was named or suspect in any run, the named ones first.
+	Machines(context.Context, *api.MachinesRequest) (*api.MachinesResponse, error)
+	// One verdict, with the claims that decided it.
+	Verdict(context.Context, *api.VerdictRequest) (*api.VerdictResponse, error)
+	// Who and what this node is. It involves no other node, so a whole job can ask at once.
+	Hello(context.Context, *api.HelloRequest) (*api.HelloResponse, error)
 	// For operators: records that a machine was repaired, so that its verdicts so far no longer bar it.
 	Repair(context.Context, *api.RepairRequest) (*api.MachineResponse, error)
 	// For operators: records why a halted run may be certified again, and lifts the halt.
@@ -393,6 +462,27 @@ func NewAuditHandler(svc AuditHandler, opts ...connect.HandlerOption) (string, h
 		AuditMachineProcedure,
 		svc.Machine,
 		connect.WithSchema(auditMethods.ByName("Machine")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	auditMachinesHandler := connect.NewUnaryHandlerSimple(
+		AuditMachinesProcedure,
+		svc.Machines,
+		connect.WithSchema(auditMethods.ByName("Machines")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	auditVerdictHandler := connect.NewUnaryHandlerSimple(
+		AuditVerdictProcedure,
+		svc.Verdict,
+		connect.WithSchema(auditMethods.ByName("Verdict")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	auditHelloHandler := connect.NewUnaryHandlerSimple(
+		AuditHelloProcedure,
+		svc.Hello,
+		connect.WithSchema(auditMethods.ByName("Hello")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -459,6 +549,12 @@ func NewAuditHandler(svc AuditHandler, opts ...connect.HandlerOption) (string, h
 			auditCheckpointsHandler.ServeHTTP(w, r)
 		case AuditMachineProcedure:
 			auditMachineHandler.ServeHTTP(w, r)
+		case AuditMachinesProcedure:
+			auditMachinesHandler.ServeHTTP(w, r)
+		case AuditVerdictProcedure:
+			auditVerdictHandler.ServeHTTP(w, r)
+		case AuditHelloProcedure:
+			auditHelloHandler.ServeHTTP(w, r)
 		case AuditRepairProcedure:
 			auditRepairHandler.ServeHTTP(w, r)
 		case AuditLiftHaltProcedure:
@@ -502,6 +598,18 @@ func (UnimplementedAuditHandler) Checkpoints(context.Context, *api.CheckpointsRe
 
 func (UnimplementedAuditHandler) Machine(context.Context, *api.MachineRequest) (*api.MachineResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("replayaudit.api.Audit.Machine is not implemented"))
+}
+
+func (UnimplementedAuditHandler) Machines(context.Context, *api.MachinesRequest) (*api.MachinesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("replayaudit.api.Audit.Machines is not implemented"))
+}
+
+func (UnimplementedAuditHandler) Verdict(context.Context, *api.VerdictRequest) (*api.VerdictResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("replayaudit.api.Audit.Verdict is not implemented"))
+}
+
+func (UnimplementedAuditHandler) Hello(context.Context, *api.HelloRequest) (*api.HelloResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("replayaudit.api.Audit.Hello is not implemented"))
 }
 
 func (UnimplementedAuditHandler) Repair(context.Context, *api.RepairRequest) (*api.MachineResponse, error) {

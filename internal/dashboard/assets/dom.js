@@ -54,3 +54,12 @@ export function age(time) {
   if (seconds < 120) return `${seconds} s`;
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
 }
+
+/** The browser's local time, as 2027-01-04 21:05:33. */
+export const date = (time) => new Date(time).toLocaleString("sv-SE");
+
+/** A link to another view of this page, such as { host: "h2" }. */
+export const link = (text, view) => Object.assign(h("a", text), { href: `#${new URLSearchParams(view)}` });
+export const runLink = (run) => link(run, { run });
+export const hostLink = (host) => link(host, { host });
+export const verdictLink = (id) => link(id, { verdict: id });

@@ -1,6 +1,7 @@
 // Asks the node that served the page, and draws what it says.
 
-import { age, byId, count, h, show } from "./dom.js";
+import { age, byId, count, h, runLink, show } from "./dom.js";
+import { fleet, machine, oneVerdict } from "./fleet.js";
 import { cases, figures, hosts, ledger, resume, troubled, verdict } from "./sections.js";
 import { timeline } from "./timeline.js";
 
@@ -11,16 +12,18 @@ const CHECKPOINTS_SHOWN = 60;
 // node tens of milliseconds. So they are fetched only this often, or when something has happened.
 const DETAILS_FRESH_MS = 5000;
 const MAX_VERDICT_PAGES = 20;
+const UNCONFIRMED = "the node could not confirm its answers";
 
 async function call(method, request) {
+  const token = localStorage.getItem("token");
   const response = await fetch(`replayaudit.api.Audit/${method}`, {
     method: "POST",
-    headers: { "Content-Type": "application/json" },
+    headers: { "Content-Type": "application/json", ...(token && { Authorization: `Bearer ${token}` }) },
     body: JSON.stringify(request),
     signal: AbortSignal.timeout(TIMEOUT_MS),
   });
   const answer = await response.json();
-  if (!response.ok) throw new Error(answer.message);
+  if (!response.ok) throw Object.assign(new Error(answer.message), { code: answer.code });
   return answer;
 }
 
@@ -36,7 +39,7 @@ async function allVerdicts(run) {
 let details = {};
 
 async function fetchDetails(run) {
-  const key = JSON.stringify([run.run, run.attempt, run.named, run.resume, run.lost, run.first_bad, run.unresolved.length, run.disputes, run.activity]);
+  const key = JSON.stringify([run.run, run.attempt, run.named, run.unrepaired, run.resume, run.lost, run.first_bad, run.unresolved.length, run.disputes, run.activity]);
   if (key === details.key && !details.stale && Date.now() - details.time < DETAILS_FRESH_MS) return details;
   const [named, graded] = await Promise.all([
     allVerdicts(run.run), call("Checkpoints", { run: run.run, page_size: CHECKPOINTS_SHOWN }), drawHosts(),
@@ -44,15 +47,42 @@ async function fetchDetails(run) {
   return (details = { key, time: Date.now(), verdicts: named.verdicts, checkpoints: graded.checkpoints, stale: named.stale || graded.stale });
 }
 
-const chosen = () => new URLSearchParams(location.hash.slice(1)).get("run");
+const asked = (name) => new URLSearchParams(location.hash.slice(1)).get(name);
+const chosen = () => asked("run");
+const spansRuns = () => ["view", "host", "verdict"].some(asked);
+
+/** Shows one of the page's main parts, and hides the others. */
+function reveal(part) {
+  for (const id of ["sign-in", "empty", "fleet", "details"]) byId(id).hidden = id !== part;
+  byId("ledger").hidden = part === "sign-in";
+}
+
+/** Returns whether the answer was stale. */
+async function drawFleet() {
+  const [hash, host, id] = [location.hash, asked("host"), asked("verdict")];
+  let answer = {}, content;
+  try {
+    answer = await (id ? call("Verdict", { id }) : call("Machines", { host: host ?? "" }));
+    content = id ? oneVerdict(answer) : host ? machine(host, answer) : fleet(answer);
+  } catch (error) {
+    if (error.code !== "not_found") throw error;
+    content = h("p", `No verdict has the id ${id}.`);
+  }
+  if (hash === location.hash) {
+    show("fleet", content);
+    reveal("fleet");
+    document.title = `${host ?? id ?? "Machines"} · replayaudit`;
+  }
+  return answer.stale;
+}
 
 function drawRuns(runs) {
-  if (!chosen() && runs.length) history.replaceState(null, "", `#run=${(runs.find(troubled) ?? runs[0]).run}`);
+  if (!chosen() && !spansRuns() && runs.length) history.replaceState(null, "", `#run=${(runs.find(troubled) ?? runs[0]).run}`);
   show("run", runs.map((run) => new Option((troubled(run) ? "⚠ " : "") + run.run, run.run)));
   if (byId("run").value !== chosen()) byId("run").value = chosen();
   const others = runs.filter((run) => run.run !== chosen() && troubled(run));
   show("others", others.length > 0 && h("span.warn", `⚠ ${count(others.length, "other run")} in trouble: `,
-    others.slice(0, 4).map((run) => Object.assign(h("a", run.run), { href: `#run=${run.run}` }))));
+    others.slice(0, 4).map((run) => runLink(run.run))));
 }
 
 async function drawHosts() {
@@ -61,12 +91,23 @@ async function drawHosts() {
   if (request.run === chosen() && request.search === byId("search").value.trim()) show("hosts", hosts(answer, request.search));
 }
 
+let nodes = { members: [] };
+
+/** A node that does not answer takes a second to ask, so the page does not wait for it. */
+function askNodes() {
+  if (Date.now() - nodes.time < DETAILS_FRESH_MS) return;
+  nodes.time = Date.now();
+  call("Status", { ask_nodes: true }).then(({ members }) => (nodes.members = members), () => (nodes.members = []));
+}
+
 /** Returns why the page may be out of date, if it may. */
 async function draw() {
   const status = await call("Status", {});
-  show("ledger", ledger(status));
+  askNodes();
+  show("ledger", ledger(status, nodes.members));
   if (status.stale && !status.runs.length) return status.problem;
   drawRuns(status.runs);
+  if (spansRuns()) return (await drawFleet()) ? status.problem || UNCONFIRMED : status.problem;
   const run = status.runs.find((each) => each.run === chosen());
   if (run) {
     const { verdicts, checkpoints, stale } = await fetchDetails(run);
@@ -77,10 +118,10 @@ async function draw() {
     show("timeline", timeline(run, checkpoints, verdicts));
     show("cases", cases(run, verdicts));
     document.title = `${troubled(run) ? "⚠ " : ""}${run.run} · replayaudit`;
-    if (stale) status.problem ||= "the node could not confirm its answers";
+    if (stale) status.problem ||= UNCONFIRMED;
   }
   show("empty", status.runs.length ? `No run is called ${chosen()}. Choose one above.` : "No run has sent evidence yet.");
-  [byId("details").hidden, byId("empty").hidden] = [!run, !!run];
+  reveal(run ? "details" : "empty");
   return status.problem;
 }
 
@@ -90,11 +131,17 @@ async function poll() {
   if (polling) return;
   polling = true;
   clearTimeout(timer);
-  const problem = await draw().catch((error) => `this node does not answer (${error.message}); try another`);
+  let refused = false;
+  const problem = await draw().catch((error) => {
+    refused = ["unauthenticated", "permission_denied"].includes(error.code);
+    if (!refused) return `this node does not answer (${error.message}); try another`;
+    show("refusal", localStorage.getItem("token") && h("span.bad", `✖ Refused: ${error.message}.`));
+    reveal("sign-in");
+  });
   if (!problem) confirmedAt = Date.now();
   byId("stale").hidden = !problem;
   show("stale", problem && `⚠ Stale: ${problem}.`);
-  show("live", problem ? h("span.warn", "⚠ Stale", confirmedAt && ` for ${age(confirmedAt)}`) : h("span.good", "● Live"));
+  show("live", refused ? "Not signed in" : problem ? h("span.warn", "⚠ Stale", confirmedAt && ` for ${age(confirmedAt)}`) : h("span.good", "● Live"));
   polling = false;
   timer = setTimeout(poll, POLL_MS);
 }
@@ -105,5 +152,11 @@ byId("search").oninput = () => {
   typing = setTimeout(() => drawHosts().catch(poll), 120);
 };
 byId("run").onchange = (event) => (location.hash = `run=${event.target.value}`);
+byId("sign-in").onsubmit = (event) => {
+  event.preventDefault();
+  localStorage.setItem("token", byId("token").value.replace(/[^\w.-]/g, ""));
+  event.target.reset();
+  poll();
+};
 onhashchange = document.onvisibilitychange = poll;
 poll();

@@ -1,7 +1,7 @@
 // Each function turns answers of the API into one part of the page. A colour always comes with a
 // sign and a word.
 
-import { age, at, command, count, h, number, quote, some } from "./dom.js";
+import { age, at, command, count, h, hostLink, number, quote, some, verdictLink } from "./dom.js";
 
 const CASES_SHOWN = 50;
 
@@ -37,7 +37,7 @@ const warnings = (run) => [
   run.dropped + run.set_aside > 0 && `${count(run.dropped + run.set_aside, "record")} of evidence did not fit in a spool, or had to be set aside.`,
 ].filter(Boolean);
 
-export const troubled = (run) => run.named > 0 || run.lost.length > 0 || warnings(run).length > 0;
+export const troubled = (run) => run.unrepaired > 0 || run.lost.length > 0 || warnings(run).length > 0;
 
 export function verdict(run, verdicts) {
   const standing = verdicts.filter((v) => !v.repaired), first = standing[0], problems = warnings(run);
@@ -45,7 +45,7 @@ export function verdict(run, verdicts) {
   let body;
   if (first) {
     body = [
-      h("p.headline.bad", standing.length === 1 ? `✖ Host ${first.host} computed wrong numbers` : `✖ ${count(standing.length, "chip")} on ${count(names.length, "host")} are named`),
+      h("p.headline.bad", standing.length === 1 ? ["✖ Host ", hostLink(first.host), " computed wrong numbers"] : `✖ ${count(standing.length, "chip")} on ${count(names.length, "host")} are named`),
       standing.length > 1 && h("p", "Take out ", h("b", some(names, 6)), "."),
       h("p", standing.length > 1 ? "First, chip " : "Chip ", h("b", first.chip), ` got a wrong ${WORK[first.work?.kind] ?? "result"} at ${at(first)}. `,
         `Replays on ${some(first.witnesses.map((w) => w.host), 3)} agree with each other, against it.`,
@@ -86,28 +86,32 @@ export function resume(run) {
 
 export function figures(run) {
   const figure = (name, value, note) => h("div", h("dt", name), h("dd", h("b", value), note));
-  const c = run.resume;
+  const c = run.resume, percent = (share) => `${+(100 * share).toPrecision(2)}%`;
   return [
     figure("Progress", `Step ${number(run.step)}`, `${count(run.chips, "chip")} on ${count(run.hosts, "host")}${ACTIVITY[run.activity?.state] ?? ""}`),
     c ? figure(`Newest ${c.grade} checkpoint`, `${age(c.time)} old`, `${count(Math.max(0, run.step - c.step), "step")} reported since`)
       : figure("Newest clean checkpoint", "None", "nothing to resume from"),
     figure("Coverage", ...COVERAGE[run.grade]),
-    figure("Replay overhead", run.replay_share ? `${+(100 * run.replay_share).toPrecision(2)}% of micro-batches` : "None reported", "the checks' time is not included"),
+    run.audit_share ? figure("Audit overhead", `${percent(run.audit_share)} of the time`, "in checks and replays, as workers measure it")
+      : figure("Audit overhead", "Not reported", `${percent(run.replay_share)} of micro-batches are replayed`),
   ];
 }
 
-export function cases(run, verdicts) {
-  const claim = (tone, title, who, fingerprint) => h("div", h(`b.${tone}`, title), h("div", `${who.chip} on ${who.host}`), h("code", fingerprint));
-  const named = (v) => h("article",
+export function evidence(v) {
+  const claim = (tone, title, who, fingerprint) => h("div", h(`b.${tone}`, title), h("div", `${who.chip} on `, hostLink(who.host)), h("code", fingerprint));
+  return h("article",
     h("h3", `${v.chip}: ${WORK[v.work?.kind] ?? "work"} at ${at(v)}`, v.repaired && h("span.good", " ✔ since repaired")),
     h("div.claims", claim("bad", "≠ Claim", v, v.claimed), v.witnesses.slice(0, 2).map((w) => claim("good", "= Replay", w, w.fingerprint))),
     h("p.quiet", v.checks === "failed" && "Its own checks failed too. ", v.witnesses.length > 2 && `${number(v.witnesses.length)} hosts agree. `,
-      `Serial ${v.serial}; verdict ${v.id}.`));
+      `Serial ${v.serial}; verdict `, verdictLink(v.id), "."));
+}
+
+export function cases(run, verdicts) {
   const undecided = (title) => (c) => h("article",
     h("h3.warn", `${title}: ${WORK[c.work.kind] ?? "work"} at ${at(c.work)}`), h("p", c.reason),
     c.suspects.length > 0 && h("p.quiet", `Suspects: ${some(c.suspects.map((chip) => chip.name), 16)}`, c.lone_suspect && `. Host ${c.lone_suspect} is not named, but is best left out.`));
   const total = verdicts.length + run.unresolved.length + run.open.length;
-  const articles = [...verdicts.slice(0, CASES_SHOWN).map(named), ...run.unresolved.map(undecided("⚠ Unresolved")), ...run.open.map(undecided("○ Open"))];
+  const articles = [...verdicts.slice(0, CASES_SHOWN).map(evidence), ...run.unresolved.map(undecided("⚠ Unresolved")), ...run.open.map(undecided("○ Open"))];
   if (!total) return h("p.quiet", "No work has been disputed. A named chip's claim appears here, beside the two replays that contradict it.");
   return [articles, total > articles.length && h("p.quiet", `${count(total - articles.length, "more verdict")}: replayaudit verdicts ${run.run}`)];
 }
@@ -122,17 +126,19 @@ export function hosts(answer, search) {
   return [
     h("div.scroll", h("table",
       h("thead", h("tr", ["Host", "State", "Last report"].map((name) => h("th", name)))),
-      h("tbody", answer.hosts.map((host) => h("tr", h("td", host.name), h("td", state(host)), h("td.quiet", host.attempt ? at(host) : "none heard")))))),
+      h("tbody", answer.hosts.map((host) => h("tr", h("td", hostLink(host.name)), h("td", state(host)), h("td.quiet", host.attempt ? at(host) : "none heard")))))),
     h("p.quiet", `${number(answer.hosts.length)} of ${count(answer.matched, "host")}${search && ` matching "${search}"`}, troubled ones first.`,
       answer.stale && " The judging node did not answer, so some may be missing."),
   ];
 }
 
-export function ledger(status) {
+export function ledger(status, members) {
+  const ailing = members.filter((member) => member.problem);
   const role = ({ name }) => name + (name === status.leader ? " (leads)" : "");
   return [
     h("h2", "Ledger"),
     status.stale ? h("b.bad", `✖ Not healthy as ${status.node} sees it: ${status.problem}. `) : h("b.good", "✔ A majority answers. "),
     h("span.quiet", `${count(status.members.length, "node")}: ${status.members.map(role).join(", ")}. ${status.ledger_mib.toFixed(2)} MiB. This page is served by ${status.node}.`),
+    ailing.map((member) => h("p.warn", `⚠ ${member.name}: ${member.problem}.`)),
   ];
 }

@@ -1,9 +1,9 @@
 // Steps run left to right, with a lane for each attempt, since a restart uses step numbers again.
 
-import { at, h, number, svg } from "./dom.js";
+import { at, date, h, number, svg } from "./dom.js";
 
-const WIDTH = 1200, LEFT = 96, RIGHT = 40, TOP = 34, LANE = 46, MAX_LANES = 6, MAX_FLAGS = 200;
-const LABEL_WIDTH = 130;
+const WIDTH = 1200, LEFT = 96, RIGHT = 40, TOP = 34, LANE = 72, MAX_LANES = 6, MAX_FLAGS = 200;
+const LABEL_WIDTH = 130, DAY_MS = 86_400_000;
 
 const MARKS = { clean: ["●", "good"], screened: ["◆", "link"], sampled: ["▲", "link"], pending: ["○", "quiet"], tainted: ["✖", "bad"], disputed: ["⊘", "bad"] };
 
@@ -21,7 +21,7 @@ export function timeline(run, checkpoints, verdicts) {
   const first = Math.min(...steps) <= last / 2 ? 0 : Math.min(...steps) - 1;
   const x = (step) => LEFT + ((WIDTH - LEFT - RIGHT) * (Math.max(step, first) - first)) / (last - first);
   const y = (attempt) => TOP + LANE * attempts.indexOf(attempt);
-  const bottom = y(attempts.at(-1)) + 34;
+  const bottom = y(attempts.at(-1)) + 46;
   const text = (left, top, kind, content, title) => svg("text", { x: left, y: top, class: kind, "text-anchor": "middle" }, content, title && svg("title", {}, title));
 
   const lanes = attempts.map((attempt) => {
@@ -37,24 +37,31 @@ export function timeline(run, checkpoints, verdicts) {
   const gone = (c) => (!c.available && !c.disputed && !["pending", "tainted"].includes(c.grade) ? " gone" : "");
   const mark = (c) => MARKS[c.disputed ? "disputed" : c.grade];
   const marks = checkpoints.filter(shown).map((c) => text(x(c.step), y(c.attempt) + 5.5, `mark ${mark(c)[1]}${gone(c)}`, mark(c)[0],
-    `${c.grade}${c.rescue ? " rescue" : ""} checkpoint at ${at(c)}${c.problem && `: ${c.problem}`}`));
+    `${c.grade}${c.rescue ? " rescue" : ""} checkpoint at ${at(c)}, ${date(c.time)}${c.problem && `: ${c.problem}`}`));
+  // Checkpoints come newest first. Each shows when it was graded, as far as there is room.
+  const timed = [], today = checkpoints.every((c) => Date.now() - new Date(c.time) < DAY_MS / 2);
+  for (const c of checkpoints.filter(shown)) {
+    if (!timed.some((other) => other.attempt === c.attempt && Math.abs(x(other.step) - x(c.step)) < LABEL_WIDTH)) timed.push(c);
+  }
+  const times = timed.map((c) => text(x(c.step), y(c.attempt) + 24, "quiet", today ? date(c.time).slice(11) : date(c.time).slice(5, 16)));
   const label = (point, below, kind, content) => text(Math.min(x(point.step), WIDTH - 60), y(point.attempt) + below, kind, content);
   const labelled = [];
   const flags = verdicts.slice(0, MAX_FLAGS).filter(shown).map((v) => {
     const free = !labelled.some((other) => other.attempt === v.attempt && Math.abs(x(other.step) - x(v.step)) < LABEL_WIDTH);
     if (free) labelled.push(v);
-    return [text(x(v.step), y(v.attempt) - 9, "bad", "▼", `${v.chip} was wrong at ${at(v)}`), free && label(v, -22, "bad", v.chip)];
+    return svg("a", { href: `#verdict=${v.id}` },
+      text(x(v.step), y(v.attempt) - 9, "bad", "▼", `${v.chip} was wrong at ${at(v)}, ${date(v.time)}`), free && label(v, -22, "bad", v.chip));
   });
   const bad = run.first_bad, resume = run.resume;
 
   return [
     svg("svg", { viewBox: `0 0 ${WIDTH} ${bottom + 18}`, role: "img", "aria-label": `Checkpoints and restarts up to ${at(run)}` },
       ticks(first, last).map((step) => [svg("path", { class: "grid", d: `M${x(step)} 4V${bottom}` }), text(x(step), bottom + 14, "quiet", number(step))]),
-      lanes, marks, flags,
-      shown(bad) && svg("text", { x: x(bad.step) - 1, y: y(bad.attempt) + 26, class: "bad" }, "▏first bad step"),
+      lanes, marks, times, flags,
+      shown(bad) && svg("text", { x: x(bad.step) - 1, y: y(bad.attempt) + 39, class: "bad" }, "▏first bad step"),
       shown(resume) && [
         svg("circle", { class: "ring", cx: x(resume.step), cy: y(resume.attempt), r: 10 }),
-        svg("text", { x: x(resume.step) - 6, y: y(resume.attempt) + 26, class: "link", "text-anchor": "end" }, "resume here"),
+        svg("text", { x: x(resume.step) - 6, y: y(resume.attempt) + 39, class: "link", "text-anchor": "end" }, "resume here"),
       ]),
     h("p.legend", Object.entries(MARKS).map(([grade, [sign, tone]]) => h(`span.${tone}`, `${sign} ${grade}`)), h("span.bad", "▼ chip named"), h("span.quiet", "┆ restart"),
       h("span.quiet", "small: deleted or not usable")),

@@ -6,6 +6,7 @@ from pathlib import Path
 from replayaudit import checkpoint, joining, reporting
 from replayaudit.board import Board
 from replayaudit.crew import Observer
+from replayaudit.doctor import check_set_up
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Lineage
 from replayaudit.exact import reopening
 from replayaudit.exact.crew import ExactCrew, data_has_changed, share_state
@@ -38,6 +39,7 @@ class Audit:
         self._job, self._chip, self._settings, self._observer = job, chip, settings, observer
         folder = RunFolder(settings.folder)
         self._key, self._secret = folder.key(), folder.secret()
+        check_set_up(settings, chip)
         self._spool = Spool.of(settings, chip)
         self._sampling = Sampling(
             self._key, job.micro_batches, settings.replay_share, settings.checkpoint_every

@@ -6,12 +6,14 @@ An operation finds its buffers' addresses once, which makes a call for one tile 
 import os
 from dataclasses import dataclass, field
 from pathlib import Path
+from time import perf_counter
 from typing import Any
 
 import cffi
 import numpy as np
 import xxhash
 
+from replayaudit.exact.stopwatch import audit_time
 from replayaudit.job import Array
 
 #: C parameters: a tile's first row and last plus one, then the matrices' rows and columns.
@@ -195,12 +197,16 @@ class Kernels:
 
     def sketch(self, keyed: Keyed, tile: slice) -> int:
         """These rows' share of `rows @ matrix @ columns` modulo the prime; perhaps MALFORMED."""
+        began_s = perf_counter()
         value: int = self._sketch(tile.start, tile.stop, *keyed.arguments)
+        audit_time.spent_s += perf_counter() - began_s
         return value
 
     def project(self, keyed: Keyed, into: Projections, tile: slice) -> int:
         """The same for 8-bit integers, adding these rows' share of both projections too."""
+        began_s = perf_counter()
         value: int = self._project(tile.start, tile.stop, *keyed.arguments, *into.arguments)
+        audit_time.spent_s += perf_counter() - began_s
         return value
 
     def dot(self, a: Array, b: Array) -> int:
@@ -214,7 +220,10 @@ class Kernels:
         Returns the sum of the result's squares (0 for an int32 source), then the sketches of the
         source and the result. The first is -1 if the result is wrong or a value is malformed.
         """
-        return self._requantised(tile.start, tile.stop, *op.arguments), op.found[0], op.found[1]
+        began_s = perf_counter()
+        squares = self._requantised(tile.start, tile.stop, *op.arguments)
+        audit_time.spent_s += perf_counter() - began_s
+        return squares, op.found[0], op.found[1]
 
     def digest(self, record: bytes) -> bytes:
         return xxhash.xxh3_128_digest(record)

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
+from time import perf_counter
 
 import numpy as np
 
@@ -11,6 +12,7 @@ from replayaudit.evidence_pb2 import Chip, Claim, Grade, Work
 from replayaudit.exact import saving
 from replayaudit.exact.crew import ExactCrew
 from replayaudit.exact.disputes import ExactInquest, own_alarm
+from replayaudit.exact.stopwatch import audit_time
 from replayaudit.inquest import raise_alarm, reasons_in
 from replayaudit.job import Array, Gradient, Outcome, PeerLostError, Update
 from replayaudit.sampling import Sampling
@@ -47,6 +49,7 @@ class Stepper:
     ) -> None:
         self.crew, self._settings, self._sampling = crew, settings, sampling
         self.steward = Steward(crew, settings, self._write, unheard, saved)
+        self._began_s, self._spent_before_s = perf_counter(), audit_time.spent_s
 
     def step(self) -> None:
         """A sound step waits for its peers once, at the tally, when all its work is done."""
@@ -58,7 +61,8 @@ class Stepper:
         crew.spool.note(f"{crew.lineage.attempt} {step} {crew.rank} {whole.fingerprint.hex()}\n")
         if failed and not self.steward.quiet:
             raise_alarm(crew, own_alarm(crew, gradient))
-        sampled, mismatch = self._replay_sample(gradient)
+        with audit_time.running():
+            sampled, mismatch = self._replay_sample(gradient)
         try:
             draft = self._draft(
                 crew.group.exchange(step, gradient.values),
@@ -84,6 +88,8 @@ class Stepper:
             if sampled:
                 self.steward.replays_agreed()
             self._commit(draft, grade)
+            spent_s = audit_time.spent_s - self._spent_before_s
+            crew.spool.audit_share = spent_s / (perf_counter() - self._began_s)
             return
 
         state, inquest = self._set_aside(), self._open_inquest(reasons[0])

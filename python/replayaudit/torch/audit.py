@@ -24,6 +24,7 @@ from replayaudit import joining, reporting
 from replayaudit.board import Board
 from replayaudit.crew import Crew, Observer
 from replayaudit.digest import digest
+from replayaudit.doctor import check_set_up
 from replayaudit.evidence_pb2 import Chip, Grade, Lineage
 from replayaudit.files import write_file
 from replayaudit.folder import RunFolder
@@ -485,6 +486,7 @@ def _as_list(model: Models) -> list[nn.Module]:
 
 
 def _form_crew(group: GlooGroup, chip: Chip, settings: TorchSettings, observer: Observer) -> Crew:
+    check_set_up(settings, chip)
     spool = Spool.of(settings, chip)
     spool.ensure_agent()
     board = Board(settings.listen_host, RunFolder(settings.folder).secret(), settings.deadline_s)

@@ -1,0 +1,191 @@
+package main
+
+import (
+	"encoding/json"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+func TestStatusCheckAndCheckpointsDoNotMislead(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	old := c.certify("run", 10, pb.Grade_clean)
+	c.certify("run", 20, pb.Grade_clean)
+	fixture.Must(t, os.RemoveAll(old.Path))
+	fixture.Eventually(t, "the old checkpoint shows as removed", func() bool {
+		return strings.Contains(expect(t, "checkpoints run"+c.service, 0), "as retention does")
+	})
+	for _, node := range c.addresses {
+		expect(t, "check h1 --service "+node, 0, "No verdict stands against h1.\n")
+		expect(t, "check hl --service "+node, 0, "DOES NOT KNOW")
+	}
+
+	timed := fixture.Reports("run", 21, pb.Grade_clean, nil)[:2]
+	timed[0].AuditShare, timed[1].AuditShare = 0.02, 0.04
+	c.write(timed...)
+	c.drain()
+	c.write(fixture.Inquest("run", 25, 2)...)
+	c.awaitVerdict(0, "run")
+	expect(t, "status"+c.service, exitFinding, "1 chip named;", "takes 3.0%")
+	expect(t, "repair h2 --note swapped"+c.service, 0)
+	expect(t, "status"+c.service, 0, "3 of 3 nodes", "since repaired")
+	kill(c.nodes[(c.leader(0)+1)%3])
+	expect(t, "status"+c.service, exitFinding, "2 of 3 nodes", "does not answer")
+}
+
+func TestTheDoctorFindsAWrongSetUp(t *testing.T) {
+	t.Parallel()
+	c, plain := startSecureCluster(t, 1), startCluster(t, 1)
+	spool, folder := t.TempDir(), t.TempDir()
+	doctor := "doctor --spool " + spool + " --folder " + folder + " --host "
+	expect(t, doctor+"h0"+c.as("host-h0"), 0, "is ready", "host-h0, good until", "another host too")
+	expect(t, doctor+"h1"+c.as("host-h1"), 0, "such as h0")
+	expect(t, doctor+"h1"+c.as("host-h0"), exitFinding, "failure", `its credential is for "h0"`)
+	expect(t, doctor+"h0"+c.as("reader-bo"), exitFinding, "failure", "role reader")
+	expect(t, doctor+"h0"+c.service, exitFinding, "failure", "has TLS")
+	expect(t, doctor+"h0"+c.as("host-h0")+plain.service, exitFinding, "failure", "has no TLS")
+	expect(t, doctor+"h0 --library 9.9"+plain.service, exitFinding, "warning", "9.9")
+	expect(t, doctor+"h0 --service "+freeAddresses(t, 1)[0], exitFinding, "warning", "does not answer")
+	expect(t, "doctor --spool /dev/null/spool"+plain.service, exitFinding, "cannot take evidence")
+	strangers := t.TempDir()
+	expect(t, "credentials --host h0 "+strangers, 0)
+	expect(t, doctor+"h0"+c.service+" --credential "+filepath.Join(strangers, "host-h0"), exitFinding, "failure", "another cluster")
+
+	// A job stops at once, and says why.
+	job := exec.Command(inRepository(t, ".venv/bin/python"), "-m", "standin", inRepository(t, "examples/supervised/job.json"),
+		"--host", "h0", "--slot", "0", "--pack", "--spool", spool, "--coordinator", freeAddresses(t, 1)[0], c.service[1:])
+	job.Dir, job.Env = folder, append(os.Environ(), "REPLAYAUDIT_CREDENTIAL="+filepath.Join(c.secrets, "reader-bo"))
+	if output, err := job.CombinedOutput(); err == nil || !strings.Contains(string(output), "h0 cannot send evidence: ") {
+		t.Errorf("with a reader's credential the job ended with %v:\n%s", err, output)
+	}
+
+	// So does an agent that was started apart with the wrong credential.
+	background(t, strings.Fields("agent --spool "+spool+c.as("reader-bo"))...)
+	fixture.Spool(t, spool, c.job("run").Own(fixture.Reports("run", 1, pb.Grade_clean, nil)[0])...)
+	fixture.Eventually(t, "the agent's refusal shows", func() bool {
+		output, _ := command(strings.Fields(doctor + "h0" + c.as("host-h0"))...).Output()
+		return strings.Contains(string(output), "refuses the agent")
+	})
+}
+
+func TestWhatALaterReleaseWroteIsRefusedAndLeftAlone(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("run", 10, pb.Grade_clean)
+	expect(t, "ledger members"+c.service, 0, "RELEASE", "FORMAT")
+
+	newer := fixture.Reports("run", 20, pb.Grade_clean, nil)[1]
+	newer.Format = 2
+	c.write(newer)
+	fixture.SpoolBytes(t, c.spool("h0"), []byte("RAE2\x00\x00\x00\x00"))
+	fixture.Eventually(t, "the refusal shows", func() bool {
+		output, _ := command("doctor", "--spool", c.spool("h1"), c.service[1:]).Output()
+		return strings.Contains(string(output), "the record has format 2")
+	})
+	for _, host := range []string{"h0", "h1"} {
+		if fixture.Count(c.spool(host), "outbox") != 1 {
+			t.Errorf("%s did not keep its record", host)
+		}
+	}
+
+	backup := filepath.Join(t.TempDir(), "backup")
+	expect(t, "ledger backup "+backup+c.service, 0)
+	saved, err := os.ReadFile(backup)
+	fixture.Must(t, err)
+	fixture.Must(t, os.WriteFile(backup, []byte(strings.Replace(string(saved), `"format":1`, `"format":2`, 1)), 0o600))
+	expect(t, "ledger restore "+backup+" --data "+t.TempDir(), exitUsage, "format 2", "upgrade replayaudit")
+
+	kill(c.nodes[0])
+	ledger := ledgerDir(c.data(0))
+	fixture.Must(t, os.Rename(filepath.Join(ledger, "format-1"), filepath.Join(ledger, "format-2")))
+	expect(t, strings.Join(c.args[0], " "), exitUsage, "format 2", "upgrade replayaudit")
+}
+
+func TestATokenOnlyReads(t *testing.T) {
+	t.Parallel()
+	c := startSecureCluster(t, 1)
+	reader := " --credential=" + filepath.Join(c.secrets, "reader-bo")
+	token := strings.TrimSpace(expect(t, "token"+reader, 0))
+	expect(t, "token --credential="+filepath.Join(c.secrets, "operator-ana"), exitUsage, "reader")
+	strangers := t.TempDir()
+	expect(t, "credentials --reader bo "+strangers, 0)
+	anonymous := c.load(t, "reader-bo").Client()
+	anonymous.Certificates = nil
+	browser := &http.Client{Transport: &http.Transport{TLSClientConfig: anonymous}}
+	call := func(procedure, token string, want int) {
+		t.Helper()
+		request, err := http.NewRequest(http.MethodPost, "https://"+c.addresses[0]+procedure, strings.NewReader("{}"))
+		fixture.Must(t, err)
+		request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + strings.TrimSpace(token)}}
+		response, err := browser.Do(request)
+		fixture.Must(t, err)
+		if response.Body.Close(); response.StatusCode != want {
+			t.Errorf("%s gave %s, not %d", procedure, response.Status, want)
+		}
+	}
+	call(apiconnect.AuditStatusProcedure, token, http.StatusOK)
+	call(apiconnect.AuditRepairProcedure, token, http.StatusForbidden)
+	call(apiconnect.AuditSubmitProcedure, token, http.StatusForbidden)
+	parts := strings.Split(token, ".")
+	for _, bad := range []string{
+		"", parts[0] + ".99999999999." + parts[2], expect(t, "token --for -1s"+reader, 0),
+		expect(t, "token --credential="+filepath.Join(strangers, "reader-bo"), 0),
+	} {
+		call(apiconnect.AuditStatusProcedure, bad, http.StatusUnauthorized)
+	}
+	expect(t, "revoke reader-bo --note left"+c.as("operator-ana"), 0)
+	call(apiconnect.AuditStatusProcedure, token, http.StatusForbidden)
+}
+
+func TestTheFleetInABrowserWithATokenAndOnTheCommandLine(t *testing.T) {
+	t.Parallel()
+	c := startSecureCluster(t, 1)
+	expect(t, "machines"+c.as("reader-bo"), 0, "No machine")
+	c.write(fixture.Inquest("first", 25, 2)...)
+	c.awaitVerdict(0, "first")
+	expect(t, "repair h2 --note swapped"+c.as("operator-ana"), 0)
+	c.certify("second", 10, pb.Grade_clean)
+	c.write(fixture.Inquest("second", 15, 3)...)
+	c.write(untraced("second", 17, 1)...)
+	c.drain()
+	expect(t, "machines"+c.as("reader-bo"), exitFinding, "h3: named since "+time.Now().UTC().Format("2006-01"), "h1: suspect", "h2: repaired", `"swapped" ana`)
+	var named struct {
+		Machines []struct{ Verdicts []struct{ ID string } }
+	}
+	fixture.Must(t, json.Unmarshal([]byte(expect(t, "machines h3 --json"+c.as("reader-bo"), exitFinding)), &named))
+	verdict := named.Machines[0].Verdicts[0].ID
+
+	p := openBrowser(t, chromedp.IgnoreCertErrors) // in place of trusting ca.pem
+	p.do(chromedp.Navigate("https://" + c.addresses[0] + "/#view=machines"))
+	p.shows("sign-in", "token")
+	p.do(chromedp.SendKeys(chromedp.CSS("#token"), "wrong\r"))
+	p.shows("sign-in", "Refused")
+	p.photograph("sign-in")
+	token := expect(t, "token --credential="+filepath.Join(c.secrets, "reader-bo"), 0)
+	p.eval("document.getElementById('token').value = '" + strings.TrimSpace(token) + "'")
+	p.do(chromedp.Click(chromedp.CSS("#sign-in button")))
+	p.shows("fleet", "1 named, 1 suspect, 1 repaired", "Repaired by ana: swapped", "Only suspect in second")
+	p.photograph("machines")
+	p.do(chromedp.Click(chromedp.CSS(`#fleet a[href="#host=h3"]`)))
+	p.shows("fleet", "h3 ✖ Named", "replayaudit repair h3")
+	p.photograph("machine")
+	p.do(chromedp.Click(chromedp.CSS(`#fleet a[href="#verdict=` + verdict + `"]`)))
+	p.shows("fleet", "Host h3 computed wrong numbers", "replayaudit export "+verdict)
+	p.photograph("verdict")
+	p.do(chromedp.Click(chromedp.CSS(`#fleet a[href="#run=second"]`)))
+	p.shows("verdict", "Host h3")
+	if times := p.eval(`/\d\d:\d\d:\d\d/.test([...document.querySelectorAll("#timeline text.quiet")].map(e => e.textContent))`); times != "true" {
+		t.Error("the timeline shows no time of day")
+	}
+}

@@ -1,0 +1,50 @@
+// The pages that span all runs: every named or suspect machine, one machine, and one verdict.
+
+import { at, command, count, date, h, hostLink, link, number, quote, runLink, verdictLink } from "./dom.js";
+import { evidence } from "./sections.js";
+
+const STATES = { named: ["✖ Named", "bad"], suspect: ["⚠ Suspect", "warn"], repaired: ["✔ Repaired", "good"] };
+const EVENTS_IN_LIST = 3;
+
+const state = (machine) => h(`b.${STATES[machine.state][1]}`, STATES[machine.state][0]);
+
+/** A machine's verdicts, repairs and suspicions, newest first. */
+function history(machine) {
+  return [
+    ...machine.verdicts.map((v) => [v.time, h("span.bad", "Named: "), `${v.chip} in `, runLink(v.run), ` at ${at(v)}; verdict `, verdictLink(v.id)]),
+    ...machine.repairs.map((r) => [r.time, h("span.good", "Repaired"), r.operator && ` by ${r.operator}`, `: ${r.note}`]),
+    ...machine.suspicions.map((s) => [s.time, h("span.warn", s.hosts === 1 ? "Only suspect" : `One of ${number(s.hosts)} suspects`), " in ", runLink(s.run), ` at ${at(s.work)}: ${s.reason}`]),
+  ].sort(([a], [b]) => new Date(b) - new Date(a)).map(([time, ...what]) => h("div.event", h("span.quiet", date(time)), h("span", what)));
+}
+
+export function fleet({ machines, matched }) {
+  if (!matched) return [h("h2", "Machines"), h("p.headline.good", "✔ No machine is named or suspect in any run")];
+  const tally = Object.keys(STATES).map((name) => `${number(machines.filter((m) => m.state === name).length)} ${name}`);
+  const row = (machine) => {
+    const events = history(machine), more = events.length - EVENTS_IN_LIST;
+    return h("tr", h("td", hostLink(machine.host)), h("td", state(machine)),
+      h("td", events.slice(0, EVENTS_IN_LIST), more > 0 && link(count(more, "earlier event"), { host: machine.host })));
+  };
+  return [
+    h("h2", "Machines"), h("p.headline", tally.join(", ")),
+    h("p.quiet", "Over all runs. A suspect is in an unresolved case: there is no verdict against it, and it may well be healthy."),
+    h("table", h("thead", h("tr", ["Host", "State", "History"].map((name) => h("th", name)))), h("tbody", machines.map(row))),
+    matched > machines.length && h("p.quiet", `${number(machines.length)} of ${count(matched, "machine")} are shown.`),
+  ];
+}
+
+export function machine(host, { machines: [found] }) {
+  if (!found) return [h("h2", "Machine"), h("p.headline", host), h("p", "It has never been named or suspect.")];
+  return [
+    h("h2", "Machine"), h("p.headline", `${host} `, state(found)), h("p.quiet", `Since ${date(found.since)}.`), history(found),
+    found.state === "named" && command(`replayaudit repair ${quote(host)} --note 'what was done'`),
+  ];
+}
+
+export function oneVerdict({ verdict: v }) {
+  return [
+    h("h2", "Verdict"), h(`p.headline.${v.repaired ? "quiet" : "bad"}`, "✖ Host ", hostLink(v.host), " computed wrong numbers"),
+    h("p", `${date(v.time)}, in `, runLink(v.run), "."), evidence(v),
+    h("p", "To send the evidence to the chip's vendor:"), command(`replayaudit export ${quote(v.id)}`),
+  ];
+}

@@ -1,0 +1,214 @@
+// Package doctor checks that a host is set up to take part in an audited run.
+package doctor
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/replayaudit/replayaudit/internal/agent"
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/credential"
+	"github.com/replayaudit/replayaudit/internal/version"
+)
+
+const (
+	minFreeBytes = 256 << 20
+	// A credential should outlast the longest run that starts now.
+	minCredentialLife = 40 * 24 * time.Hour
+)
+
+// Config says what to check. What is left empty is not checked.
+type Config struct {
+	Nodes      []string
+	Credential *credential.Credential
+	// Host is what this machine's workers call it.
+	Host, Spool, Folder string
+	// Library is the worker library's release.
+	Library string
+	Timeout time.Duration
+}
+
+// Level says how bad a finding is.
+type Level string
+
+const (
+	OK Level = "ok"
+	// Warning is for what may mend itself, or only costs time. A job starts in spite of it.
+	Warning Level = "warning"
+	// Failure means that the job's evidence could never count, so the job does not start.
+	Failure Level = "failure"
+)
+
+// Finding is the result of one check.
+type Finding struct {
+	Check string `json:"check"`
+	Level Level  `json:"level"`
+	Text  string `json:"text"`
+}
+
+// Examine runs every check. It makes the spool and the folder if they are missing.
+func Examine(ctx context.Context, c Config) []Finding {
+	findings := slices.Concat(c.checkService(ctx), c.checkCredential())
+	// An agent that is running has a credential of its own, and the job needs none.
+	if c.Credential == nil && c.Spool != "" && agent.IsRunning(c.Spool) {
+		for i, f := range findings {
+			if f.Level == Failure {
+				findings[i] = Finding{f.Check, Warning, f.Text + " (the spool's agent is running, and may have one)"}
+			}
+		}
+	}
+	if c.Spool != "" {
+		findings = append(findings, c.checkSpool()...)
+	}
+	if c.Folder != "" {
+		findings = append(findings, c.checkFolder())
+	}
+	if c.Library != "" && c.Library != version.Release {
+		findings = append(findings, found("versions", Warning, "the library is release %s, and this command %s; install both from one package", c.Library, version.Release))
+	}
+	return findings
+}
+
+func found(check string, level Level, format string, args ...any) Finding {
+	return Finding{check, level, fmt.Sprintf(format, args...)}
+}
+
+func (c Config) checkService(ctx context.Context) []Finding {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	findings := make([]Finding, len(c.Nodes))
+	var asking sync.WaitGroup
+	for i, address := range c.Nodes {
+		asking.Go(func() { findings[i] = c.checkNode(ctx, address) })
+	}
+	asking.Wait()
+	// Agents try every node, so one that takes their evidence is enough.
+	if slices.ContainsFunc(findings, func(f Finding) bool { return f.Level == OK }) {
+		for i, f := range findings {
+			if f.Level == Failure {
+				findings[i].Level = Warning
+			}
+		}
+	}
+	return findings
+}
+
+func (c Config) checkNode(ctx context.Context, address string) Finding {
+	say := func(level Level, format string, args ...any) Finding {
+		return found("service", level, "%s %s", address, fmt.Sprintf(format, args...))
+	}
+	hello, err := client.NodeAs(c.Credential, address).Hello(ctx, &api.HelloRequest{})
+	var untrusted *tls.CertificateVerificationError
+	switch code := connect.CodeOf(err); {
+	case err == nil && hello.EvidenceFormat < version.Evidence:
+		return say(Failure, "runs release %s, which cannot read the evidence of release %s; upgrade the service first", hello.Release, version.Release)
+	case err == nil && hello.Problem != "":
+		return say(Warning, "is not ready: %s", hello.Problem)
+	case err == nil:
+		return say(OK, "is ready: node %s, release %s", hello.Node, hello.Release)
+	case code == connect.CodeUnimplemented:
+		return say(Warning, "runs a release from before this check; upgrade the service before the hosts")
+	case code == connect.CodePermissionDenied:
+		return say(Failure, "refuses this host: %s", client.Message(err))
+	case errors.As(err, &untrusted):
+		return say(Failure, "is of another cluster than the credential in %s: %v", c.Credential.Dir, untrusted.Err)
+	case errors.Is(err, http.ErrSchemeMismatch):
+		return say(Failure, "has no TLS, but a credential was given; unset REPLAYAUDIT_CREDENTIAL")
+	case c.Credential == nil && speaksTLS(ctx, address):
+		return say(Failure, "has TLS; give this host's credential in REPLAYAUDIT_CREDENTIAL")
+	}
+	return say(Warning, "does not answer, so evidence may have to wait in the spool: %s", client.Message(err))
+}
+
+// speaksTLS needs no trust in the node: a certificate that cannot be verified is answer enough.
+func speaksTLS(ctx context.Context, address string) bool {
+	conn, err := (&tls.Dialer{}).DialContext(ctx, "tcp", address)
+	if err == nil {
+		conn.Close()
+	}
+	var untrusted *tls.CertificateVerificationError
+	return err == nil || errors.As(err, &untrusted)
+}
+
+func (c Config) checkCredential() []Finding {
+	own, finding := c.Credential, Finding{}
+	switch {
+	case own == nil:
+		return nil
+	case c.Host != "" && own.Role != credential.Host:
+		finding = found("credential", Failure, "%s is of role %s, but sending evidence takes role host; give this machine host-%s", own.Dir, own.Role, c.Host)
+	case c.Host != "" && own.Name != c.Host:
+		finding = found("host name", Failure, "the workers call this host %q, but its credential is for %q; the two must be the same", c.Host, own.Name)
+	case time.Until(own.Expiry()) < minCredentialLife:
+		finding = found("credential", Warning, "%s expires on %s", own.Identity, own.Expiry().Format(time.DateOnly))
+	default:
+		finding = found("credential", OK, "%s, good until %s", own.Identity, own.Expiry().Format(time.DateOnly))
+	}
+	return []Finding{finding}
+}
+
+func (c Config) checkSpool() []Finding {
+	if err := errors.Join(os.MkdirAll(c.Spool, 0o770), tryWriting(c.Spool)); err != nil {
+		return []Finding{found("spool", Warning, "%s cannot take evidence: %v", c.Spool, err)}
+	}
+	if refusal := agent.Refusal(c.Spool); refusal != "" {
+		return []Finding{found("spool", Warning, "the service refuses the agent of %s: %s", c.Spool, refusal)}
+	}
+	if aside, _ := os.ReadDir(filepath.Join(c.Spool, "set-aside")); len(aside) > 0 {
+		return []Finding{found("spool", Warning, "%d corrupt or rejected records are in %s/set-aside; see the agent's log", len(aside), c.Spool)}
+	}
+	waiting, _ := filepath.Glob(filepath.Join(c.Spool, "outbox", "*.ev"))
+	return []Finding{found("spool", OK, "%s can be written; %d records wait in it", c.Spool, len(waiting))}
+}
+
+// checkFolder leaves a trace of this host in the run's folder, and lists the other hosts' traces. One
+// machine cannot tell shared storage from its own disk in any other way.
+func (c Config) checkFolder() Finding {
+	traces := filepath.Join(c.Folder, "doctor")
+	err := errors.Join(os.MkdirAll(traces, 0o777), tryWriting(traces))
+	if err == nil {
+		err = os.WriteFile(filepath.Join(traces, filepath.Base(c.Host)), nil, 0o666)
+	}
+	if err != nil {
+		return found("storage", Warning, "%s cannot take checkpoints: %v", c.Folder, err)
+	}
+	entries, _ := os.ReadDir(traces)
+	var others []string
+	for _, each := range entries {
+		if name := each.Name(); name != c.Host && !strings.HasPrefix(name, ".") {
+			others = append(others, name)
+		}
+	}
+	if len(others) == 0 {
+		return found("storage", OK, "%s can be written; run this on another host too, to see that it is shared", c.Folder)
+	}
+	return found("storage", OK, "%s can be written, and is shared with %d other hosts, such as %s", c.Folder, len(others), others[0])
+}
+
+func tryWriting(dir string) error {
+	file, err := os.CreateTemp(dir, ".doctor-*")
+	if err != nil {
+		return err
+	}
+	var disk syscall.Statfs_t
+	if err := errors.Join(file.Close(), os.Remove(file.Name()), syscall.Statfs(dir, &disk)); err != nil {
+		return err
+	}
+	if free := int64(disk.Bavail) * int64(disk.Bsize); free < minFreeBytes {
+		return fmt.Errorf("its disk has only %d MiB free", free>>20)
+	}
+	return nil
+}

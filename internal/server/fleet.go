@@ -1,0 +1,139 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// A machine's history lists this many verdicts and as many suspicions, the newest.
+const maxHistory = 100
+
+// Machines implements the API.
+func (s *server) Machines(ctx context.Context, request *api.MachinesRequest) (*api.MachinesResponse, error) {
+	stale, err := s.barrier(ctx)
+	if err != nil {
+		return nil, err
+	}
+	fleet := map[string]*api.MachineHistory{}
+	machine := func(host string) *api.MachineHistory {
+		if fleet[host] == nil {
+			fleet[host] = &api.MachineHistory{Host: host}
+		}
+		return fleet[host]
+	}
+	for _, r := range s.recordedRuns() {
+		r.entries.RLock()
+		verdicts, cases := r.verdicts, r.judge.Cases()
+		r.entries.RUnlock()
+		for _, v := range s.machines.markRepaired(verdicts) {
+			if r.members.has(v.Host) {
+				m := machine(v.Host)
+				m.Verdicts = append(m.Verdicts, v)
+			}
+		}
+		cases = slices.DeleteFunc(cases, func(c *pb.Case) bool { return c.Outcome != pb.Case_unresolved })
+		for _, c := range cases[max(0, len(cases)-maxCasesListed):] {
+			hosts := map[string]bool{}
+			for _, chip := range c.Suspects {
+				hosts[chip.Host] = true
+			}
+			suspicion := &api.Suspicion{Run: identity.Name(r.name), Work: c.Work, Reason: c.Reason, Hosts: uint32(len(hosts)), Time: c.Time}
+			for host := range hosts {
+				if r.members.has(host) {
+					m := machine(host)
+					m.Suspicions = append(m.Suspicions, suspicion)
+				}
+			}
+		}
+	}
+	maps.DeleteFunc(fleet, func(host string, _ *api.MachineHistory) bool { return request.Host != "" && host != request.Host })
+	for _, m := range fleet {
+		s.completeHistory(m)
+	}
+	all := slices.SortedFunc(maps.Values(fleet), func(a, b *api.MachineHistory) int {
+		return cmp.Or(cmp.Compare(b.State, a.State), b.Since.AsTime().Compare(a.Since.AsTime()), cmp.Compare(a.Host, b.Host))
+	})
+	return &api.MachinesResponse{Stale: stale, Machines: all[:min(len(all), maxPageSize)], Matched: uint32(len(all))}, nil
+}
+
+// completeHistory adds a machine's repairs, puts everything in the order of time, and sums it up.
+func (s *server) completeHistory(m *api.MachineHistory) {
+	for _, v := range m.Verdicts {
+		if r := s.machines.repairOf(v); r != nil && !slices.Contains(m.Repairs, r) {
+			m.Repairs = append(m.Repairs, r)
+		}
+	}
+	slices.SortStableFunc(m.Verdicts, func(a, b *api.Verdict) int { return a.Time.AsTime().Compare(b.Time.AsTime()) })
+	slices.SortStableFunc(m.Repairs, func(a, b *api.Repair) int { return a.Time.AsTime().Compare(b.Time.AsTime()) })
+	slices.SortStableFunc(m.Suspicions, func(a, b *api.Suspicion) int { return a.Time.AsTime().Compare(b.Time.AsTime()) })
+	if n := len(m.Repairs); n > 0 {
+		m.State, m.Since = api.MachineHistory_repaired, m.Repairs[n-1].Time
+	}
+	if n := len(m.Suspicions); n > 0 && !m.Suspicions[n-1].Time.AsTime().Before(m.Since.AsTime()) {
+		m.State, m.Since = api.MachineHistory_suspect, m.Suspicions[n-1].Time
+	}
+	if i := slices.IndexFunc(m.Verdicts, func(v *api.Verdict) bool { return !v.Repaired }); i >= 0 {
+		m.State, m.Since = api.MachineHistory_named, m.Verdicts[i].Time
+	}
+	m.Verdicts, m.Suspicions = m.Verdicts[max(0, len(m.Verdicts)-maxHistory):], m.Suspicions[max(0, len(m.Suspicions)-maxHistory):]
+}
+
+// Verdict implements the API.
+func (s *server) Verdict(ctx context.Context, request *api.VerdictRequest) (*api.VerdictResponse, error) {
+	stale, err := s.barrier(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, r := range s.recordedRuns() {
+		r.entries.RLock()
+		shown, recorded := r.verdicts, r.judge.Verdicts()
+		r.entries.RUnlock()
+		if i := slices.IndexFunc(shown, func(v *api.Verdict) bool { return v.Id == request.Id }); i >= 0 {
+			return &api.VerdictResponse{
+				Stale: stale, Verdict: s.machines.markRepaired(shown[i : i+1])[0], Claims: recorded[i].Claims, Folder: r.describe().Folder,
+			}, nil
+		}
+	}
+	if stale {
+		return nil, unavailable("this node does not know that verdict, but may be out of date: %s", s.problem())
+	}
+	return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("no verdict has the id %.140q", request.Id))
+}
+
+// knowsHost reports whether any run has had that host. Without TLS hosts are not enrolled in the
+// ledger, so only the judging node knows of them, and only since it began to judge.
+func (s *server) knowsHost(ctx context.Context, host string) bool {
+	if s.machines.isEnrolled(host) {
+		return true
+	}
+	if l := s.leader.Load(); l.client != nil {
+		ctx, cancel := context.WithTimeout(ctx, leaderStatusTimeout)
+		defer cancel()
+		if theirs, _ := l.client.Machine(ctx, &api.MachineRequest{Machine: host}); theirs.GetKnown() {
+			return true
+		}
+	}
+	return s.hasHeardFrom(host)
+}
+
+// machineHere answers only what another node cannot: whether this one has heard from a host.
+func (s *server) machineHere(_ context.Context, request *api.MachineRequest) (*api.MachineResponse, error) {
+	return &api.MachineResponse{Known: s.hasHeardFrom(request.Machine)}, nil
+}
+
+func (s *server) hasHeardFrom(host string) bool {
+	return slices.ContainsFunc(s.recordedRuns(), func(r *run) bool {
+		r.entries.RLock()
+		defer r.entries.RUnlock()
+		return r.judge.HasHeardFrom(host)
+	})
+}

@@ -1,0 +1,34 @@
+// Package version says which release this is, and which formats it reads and writes.
+//
+// A format's number goes up only when an older program would misread it. Adding a field that is safe
+// to ignore does not count. Whatever has no number is of format 1. See docs/upgrades.md.
+package version
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Release is set when the package is built.
+var Release = "unknown"
+
+// The worker library has the same numbers in python/replayaudit/formats.py.
+const (
+	// Ledger covers a node's disk and backups.
+	Ledger = 1
+	// Spool covers the framing of a record's file. It is the digit in the file's first four bytes.
+	Spool = 1
+	// Evidence covers the meaning of a record.
+	Evidence = 1
+)
+
+// ErrNewer means that something was written by a later release. It is not damaged, and must be left alone.
+var ErrNewer = errors.New("upgrade replayaudit")
+
+// Check refuses a format that is newer than the known one.
+func Check(what string, found, known uint32) error {
+	if found <= known {
+		return nil
+	}
+	return fmt.Errorf("%s has format %d, and release %s reads only up to format %d: %w", what, found, Release, known, ErrNewer)
+}
