@@ -35,7 +35,9 @@ func (j *Judge) hearingSettled(h *pb.Hearing) bool {
 		return agreed == "" || !contradicts(h, agreed)
 	}
 	c := j.docket.cases[key]
-	if len(c.GetClosedBy()) == 0 && !j.docket.needless(key) {
+	// A verdict may put a needless case on record after some copies of its hearing were let go.
+	needless := j.docket.swamped(key.point) && (c == nil || c.Outcome == pb.Case_convicted)
+	if len(c.GetClosedBy()) == 0 && !needless {
 		return false
 	}
 	// The ledger must get as far as a named chip's error before its evidence goes. Or a node that

@@ -53,8 +53,8 @@ def contents(
 
 def manifest_text(lineage: Lineage, **facts: Any) -> bytes:
     """JSON with a digest of its own, so that `read_manifest` notices damage."""
-    manifest = {"lineage": json_format.MessageToDict(lineage, preserving_proto_field_name=True)}
-    manifest |= {"format": formats.MANIFEST, **facts}
+    described = json_format.MessageToDict(lineage, preserving_proto_field_name=True)
+    manifest = {"format": formats.MANIFEST, "lineage": described, **facts}
     return json.dumps({**manifest, "digest": _seal(manifest)}, indent=1, sort_keys=True).encode()
 
 
