@@ -50,6 +50,10 @@ test-go: all
 demo: all
 	.venv/bin/replayaudit drill scenarios/demo.toml --out out/demo $(if $(STAY),--stay)
 
+.PHONY: demo-llama
+demo-llama: torch
+	.venv/bin/replayaudit drill scenarios/demo-llama.toml --out out/demo-llama $(if $(STAY),--stay)
+
 proto: .venv/.locked
 	proto/generate.sh
 

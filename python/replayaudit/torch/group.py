@@ -75,8 +75,9 @@ def _unpack(row: torch.Tensor) -> bytes:
 
 @contextlib.contextmanager
 def peers() -> Iterator[None]:
-    """Gloo reports a lost peer as a plain RuntimeError."""
+    """Gloo reports a lost peer as a plain RuntimeError. No dispatch mode sees what is within."""
     try:
-        yield
+        with torch._C._DisableTorchDispatch():
+            yield
     except RuntimeError as error:
         raise PeerLostError(str(error)) from error

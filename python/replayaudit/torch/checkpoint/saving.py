@@ -110,6 +110,14 @@ def load(crew: Crew, state: State, path: Path) -> tuple[Lineage, str]:
     return (crew.lineage, damage) if damage else _load(crew, state, path)
 
 
+def saved_rest(path: Path, rank: int, device: torch.device) -> dict[str, Any]:
+    """Another rank's `State.rest()` in a checkpoint. Empty if it cannot be read."""
+    with contextlib.suppress(*_UNREADABLE), open(path / shards.file_name(rank), "rb") as file:
+        blob = shards.read(file, shards.read_index(file).records[0])
+        return dict(_unpack(blob.numpy().tobytes(), device)[0])
+    return {}
+
+
 def _plan(
     crew: Crew, state: State, held: list[Fingerprint], rest: dict[str, Any]
 ) -> tuple[copies.Plan, list[tuple[Record, Tensor]], bool]:

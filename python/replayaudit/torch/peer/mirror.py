@@ -18,6 +18,7 @@ from replayaudit.torch.check.fingerprint import bytes_of, fingerprint, resolve, 
 from replayaudit.torch.check.levels import NO_CHECKS
 from replayaudit.torch.check.log import Exhibit
 from replayaudit.torch.check.memory import View
+from replayaudit.torch.peer.tape import number_of
 
 #: The fingerprints of whole storages that are known to be right; the oldest are dropped.
 MAX_VOUCHED = 1 << 16
@@ -68,7 +69,7 @@ class Mirror(Checker):
         self._tape, self._fetch, self._own_blobs = json.loads(tape), fetch, own_blobs
         self._next, self._results = 0, list[int]()
         for each in own_outsiders:
-            self._note_vouched(each)
+            self.note_vouched(each)
         #: Where it has stopped until a hearing says which chip is right.
         self.difference: Difference | None = None
         #: Why it cannot go on with this section, or "".
@@ -183,7 +184,7 @@ class Mirror(Checker):
         args: Any,
         kwargs: Any,
         grad_mode: bool,
-        drawn: tuple[int, bool] | None,
+        drawn: tuple[int, bool, int] | None,
         product: int | None,
         made: list[int],
     ) -> None:
@@ -207,6 +208,8 @@ class Mirror(Checker):
             if entry.work != work and self.redone is None:
                 raise _Lost(f"it and its peer had different inputs for {name}")
             if (entry.work, entry.result()) == (work, claimed) and entry.sound:
+                if drawn and number_of(execution.drawn_to) != drawn[2]:  # type: ignore[arg-type]
+                    raise _Lost("it and its peer reached different random states")
                 self._agreed(execution)
                 return
             if drawn and not drawn[1]:  # It drew nothing, so no thread can have raced with it.
@@ -241,7 +244,7 @@ class Mirror(Checker):
         self._results.append(entry.result())
         self._proven.add(call.operator.name)
         if self.vouches and call.operator is HOLD and call.views[0].whole:
-            self._note_vouched(int(entry.found[0]))
+            self.note_vouched(int(entry.found[0]))
         self._keep_spares(execution.made)
 
     def _keep_spares(self, views: list[View]) -> None:
@@ -284,7 +287,8 @@ class Mirror(Checker):
         if whole is not into:
             into.copy_(whole)
 
-    def _note_vouched(self, whole: int) -> None:
+    def note_vouched(self, whole: int) -> None:
+        """Notes that a storage with this fingerprint is right, wherever it comes from."""
         self._vouched.pop(whole, None)
         self._vouched[whole] = None
         if len(self._vouched) > MAX_VOUCHED:

@@ -9,9 +9,11 @@ import logging
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
+from typing import Any
 
 import torch
 from torch import Tensor
+from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 from torch.utils._pytree import tree_leaves
 
 from replayaudit import joining
@@ -38,9 +40,10 @@ from replayaudit.torch.check.fingerprint import (
 )
 from replayaudit.torch.check.levels import NO_CHECKS, Level
 from replayaudit.torch.check.log import Exhibit, Log
-from replayaudit.torch.checkpoint.state import State
+from replayaudit.torch.checkpoint import saving
+from replayaudit.torch.checkpoint.state import State, resolved
 from replayaudit.torch.peer.mirror import Mirror
-from replayaudit.torch.peer.tape import Recorder, Section
+from replayaudit.torch.peer.tape import Origin, Recorder, Section
 from replayaudit.torch.replay.disputes import CallInquest
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.trail import Trail
@@ -82,11 +85,18 @@ class PeerStepper(Stepper):
         #: The tape's section, and the checker's `restoring`, when the present run began.
         self._run_began = 0, False
         self._outcomes: dict[str, Outcome] = {}
+        self._optimizer_settings: list[list[str]] | None = None
         self._verified_others: list[Fingerprint] = []
         #: The best grade that the job can still earn.
         self._best = Grade.clean
         # A resumed job's state is held to its certificate by the first tally. Its buffers are in no
-        # certificate, so they count as outsiders.
+        # certificate, so they count as outsiders, and its peer reads them from the checkpoint.
+        if trail.previous:
+            saved = saving.saved_rest(
+                crew.folder.path / trail.previous, self._audited, state.device
+            )
+            for each in resolved([fingerprint(each) for each in _tensors_of(saved)]):
+                self._mirror.note_vouched(int(each))
         start = [] if trail.previous else self._other_tensors()
         self._tape.give_state(self._own_tensors(start))
 
@@ -116,10 +126,32 @@ class PeerStepper(Stepper):
         return [each for each in others if calls.is_plain(each) and not is_wrapper(type(each))]
 
     def _hold_state(self) -> None:
+        self._watch_for_feedback()
         if self._update or not self.held:
             super()._hold_state()
             with self.checker.lifted():
                 self._verified_others = list(map(self.checker.hold, self._other_tensors()))
+
+    def _watch_for_feedback(self) -> None:
+        """No peer redoes an evaluation, so its results must not steer the optimizer."""
+        state, tape, earlier = self._state, self._tape, self._optimizer_settings
+        groups = [group for each in state.optimizers for group in each.param_groups]
+        now = [
+            [repr(v) for v in group.values() if isinstance(v, float | tuple)] for group in groups
+        ]
+        schedulers = (
+            [each for each in state.holders() if isinstance(each, LRScheduler)]
+            if tape.read_unverified
+            else []
+        )
+        scheduled = schedulers and not any(isinstance(s, ReduceLROnPlateau) for s in schedulers)
+        if tape.read_unverified and earlier not in (None, now) and not scheduled:
+            tape.note_gap(
+                "the script read the result of an evaluation or of a collective between steps, and "
+                "then changed the optimizer's settings. If those follow a fixed schedule, make it "
+                "an LRScheduler, and put that in `extra`"
+            )
+        self._optimizer_settings = now
 
     def _begin_run(self, gradient: Gradient, plan: Plan) -> Half:
         if self._update:
@@ -128,7 +160,9 @@ class PeerStepper(Stepper):
             self._verify_state_alone()
         self._run_began = self._tape.section.number, self.checker.restoring
         self.checker.restoring = False
-        return super()._begin_run(gradient, plan)
+        half = super()._begin_run(gradient, plan)
+        self._tape.begin_gradient(calls.default_generator(self._state.device))
+        return half
 
     def _end_run(self, gradient: Gradient, half: Half) -> Half:
         first, restoring = self._run_began
@@ -144,9 +178,9 @@ class PeerStepper(Stepper):
 
     def _take_in(self, batch: list[Tensor]) -> None:
         """What an earlier step computed is no input, even if it is passed as one."""
-        known = [self._tape.find(each.untyped_storage()) for each in batch]
-        fresh = (t for t, k in zip(batch, known, strict=True) if not k or k.changed_in < 0)
-        self._tape.give(fresh, whole=False)
+        tape = self._tape
+        data = [each for each in batch if tape.origin(each.untyped_storage()) is Origin.DATA]
+        tape.give(data, whole=False)
 
     def _confirm(
         self, gradient: Gradient, lasting: set[int], wanted: Iterable[int] = ()
@@ -202,9 +236,7 @@ class PeerStepper(Stepper):
 
     def _write(self, rescue: bool, accused: Sequence[Chip]) -> bool:
         """A checkpoint has copies of the buffers and the like, which no call on the tape made."""
-        rest = self.rest
-        copies = _floats_in([rest["gradients"], rest["modules"], rest["extra"]])
-        found = [fingerprint(each) for each in (*rest["buffers"].values(), *copies)]
+        found = [fingerprint(each) for each in _tensors_of(self.rest)]
         resolve(found, self._verified_others)
         if self.crew.tally.take(differs=not set(found) <= set(self._verified_others))["differs"]:
             step = self.crew.lineage.step
@@ -386,6 +418,12 @@ class PeerStepper(Stepper):
             self._best = Grade.sampled
             if crew.rank == 0:
                 log.warning("%s. From here on, checkpoints are only `sampled`", first)
+
+
+def _tensors_of(rest: dict[str, Any]) -> list[Tensor]:
+    """The copies that a `State.rest()` has of `_other_tensors`."""
+    floats = _floats_in([rest.get(name) for name in ("gradients", "modules", "extra")])
+    return [*rest.get("buffers", {}).values(), *floats]
 
 
 def _floats_in(nested: object) -> list[Tensor]:

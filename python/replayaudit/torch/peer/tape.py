@@ -18,13 +18,15 @@ import json
 import weakref
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
+from enum import Enum
 from typing import Any
 
 import torch
 from torch import Tensor
 
+from replayaudit.digest import draw
 from replayaudit.torch.check import calls, compiled, memory, products
-from replayaudit.torch.check.calls import OVERWRITE, READ, Call, Kind
+from replayaudit.torch.check.calls import OVERWRITE, Call, Kind
 from replayaudit.torch.check.checker import Checker, Plan
 from replayaudit.torch.check.collectives import Collective, Exchanges, moves_values
 from replayaudit.torch.check.evidence import encode
@@ -35,6 +37,7 @@ from replayaudit.torch.check.fingerprint import (
     fingerprint,
     host_bytes,
     resolve,
+    tensors_in,
     unwatched,
 )
 from replayaudit.torch.check.levels import NO_CHECKS
@@ -47,25 +50,21 @@ MAX_LITERAL_BYTES = 512
 _LIFT = torch.ops.aten.lift_fresh.default
 
 
+class Origin(Enum):
+    DATA = "nothing that the model computed went into it"
+    VERIFIED = "calls on the tape made it"
+    UNVERIFIED = "it descends from those, but by way of evaluation or of a step that was wrong"
+
+
 class Mirrored:
     """Marks a storage that the peer has a copy of. It is an attribute of that storage."""
-
-    __slots__ = (
-        "__weakref__",
-        "blank",
-        "changed_in",
-        "freed",
-        "number",
-        "seal",
-        "size",
-        "unvouched",
-    )
 
     def __init__(self, number: int, storage: torch.UntypedStorage, freed: list[int]) -> None:
         self.number, self.size, self.freed = number, storage.nbytes(), freed
         self.seal: memory.Seal | None = None
-        #: The last section of the tape that wrote it. -1 if it holds a batch.
+        #: The last section of the tape that wrote it. -1 if none did, since it holds a batch.
         self.changed_in = -1
+        self.was_batch = False
         #: It was allocated, and no call has used it.
         self.blank = False
         #: The stretches of an outsider's bytes that no call has read or overwritten.
@@ -117,6 +116,9 @@ class Tape:
         self.memory = _LastingSeals(self.live)
         #: Whether what this chip computed between steps is still its own work alone.
         self.independent = True
+        #: Whether the script has read a number of unverified origin.
+        self.read_unverified = False
+        self._random_states: dict[int, set[int]] = {}
         self._count = 0
         self._freed: list[int] = []
 
@@ -131,8 +133,23 @@ class Tape:
             return known
         return None
 
-    def forget(self, storage: torch.UntypedStorage) -> None:
-        vars(storage).pop("mirrored", None)
+    def origin(self, storage: torch.UntypedStorage) -> Origin:
+        marked = vars(storage)
+        if known := self.find(storage):
+            return Origin.DATA if known.changed_in < 0 else Origin.VERIFIED
+        stale = marked.get("mirrored")
+        return (
+            Origin.UNVERIFIED
+            if "mirrored" in marked and not (stale and stale.was_batch)
+            else Origin.DATA
+        )
+
+    def forget(self, storage: torch.UntypedStorage, sources: Iterable[Origin]) -> None:
+        """For a storage that is written off the tape, from values of these origins."""
+        if all(each is Origin.DATA for each in sources):
+            vars(storage).pop("mirrored", None)
+        else:
+            vars(storage)["mirrored"] = None
 
     def forget_since(self, section: int) -> None:
         """After a wrong step, the peer's copy of anything that it wrote may be wrong or stale."""
@@ -175,6 +192,7 @@ class Tape:
                         given[id(view.storage)] = self._mark_with_room(view)
                     known = given[id(view.storage)]
                     known.changed_in = self.section.number if whole else -1
+                    known.was_batch = not whole
                     start, stop = (0, known.size) if whole else (view.first, view.last)
                     self._send(view, known, start, stop, seal=True)
 
@@ -232,10 +250,25 @@ class Tape:
         kwargs.pop("generator", None)
         drawn = None
         if before is not None and after is not None:
-            drawn = self._blob(before), host_bytes(before) != host_bytes(after)
+            numbers = number_of(before), number_of(after)
+            drawn = self._blob(before), numbers[0] != numbers[1], numbers[1]
+            self._follow_generator(call.generator(), *numbers)
         facts = operator.name, args, list(kwargs.items()), torch.is_grad_enabled()
         self._add("call", len(section.entries), *facts, drawn, product, made)
         section.entries.append(execution.entry)
+
+    def begin_gradient(self, generator: Any) -> None:
+        """The random state that a step begins with is given, like its batch."""
+        self._random_states = {generator._cdata: {number_of(calls.random_state(generator))}}
+
+    def _follow_generator(self, generator: Any, before: int, after: int) -> None:
+        """A draw begins where an earlier one began or ended, or from a seed."""
+        seen = self._random_states.setdefault(generator._cdata, {before})
+        if before != after and before not in seen:
+            seeded = torch.Generator(generator.device).manual_seed(generator.initial_seed())
+            if number_of(calls.random_state(seeded)) != before:
+                self.note_gap("a random generator's state changed, and not by a draw or a seed")
+        seen.update((before, after))
 
     def _known(self, view: View, overwritten: bool = False) -> Mirrored:
         """Sends the whole storage as an outsider, unless the peer has it or will not need it."""
@@ -245,7 +278,7 @@ class Tape:
         if known and not known.blank:
             return known
         # What a wrong step has left behind may be wrong on every rank alike.
-        own = self.independent and "mirrored" not in vars(view.storage)
+        own = self.independent and self.origin(view.storage) is Origin.DATA
         sealed = self.memory.is_sealed(view)
         with unwatched(), self._opened(view):
             # C++ code fills small tensors through a pointer, as DDP does with its buckets' layout.
@@ -340,8 +373,11 @@ class Recorder(Checker):
 
     def read_by_host(self, tensor: Tensor) -> None:
         """Its values may become constants of later calls, so the peer must have the same."""
-        with self.lifted():
-            self.tape.claim(tensor, self.hold(tensor))
+        origin = self.tape.origin(tensor.untyped_storage())
+        if self.guarded is None or origin is Origin.VERIFIED:
+            with self.lifted():
+                self.tape.claim(tensor, self.hold(tensor))
+        self.tape.read_unverified |= origin is Origin.UNVERIFIED
 
     def zeroed(self, tensor: Tensor) -> None:
         storage = tensor.untyped_storage()
@@ -358,21 +394,27 @@ class Recorder(Checker):
         return tensor
 
     def _concerns(self, call: Call) -> bool:
-        """Between steps, a call is taped if it changes what the peer has, using only that."""
+        """Between steps, a call is taped if it goes on from the model's values and those alone."""
         if self.guarded is None:
             return True
-        known = [bool(self.tape.find(view.storage)) for view in call.views]
-        writes = [k for k, role in zip(known, call.roles, strict=True) if role != READ]
-        return bool(writes) and all(known) and not self.restoring
+        if self.restoring or not all(self.tape.find(view.storage) for view in call.views):
+            return False
+        return any(self.tape.origin(view.storage) is Origin.VERIFIED for view in call.views)
 
     def _unchecked(self, call: Call) -> Any:
-        if self.guarded is None and call.operator.kind is not Kind.METADATA:
-            self.tape.note_gap(f"{call.operator.name} cannot be run again on another chip")
-        elif self.guarded is not None and not self.restoring:
-            for view, role in zip(call.views, call.roles, strict=True):
-                if role != READ:
-                    self.tape.forget(view.storage)
-        return super()._unchecked(call)
+        operator, tape = call.operator, self.tape
+        if self.guarded is None and operator.kind is not Kind.METADATA:
+            tape.note_gap(f"{operator.name} cannot be run again on another chip")
+        if self.guarded is None or self.restoring:
+            return super()._unchecked(call)
+        sources = [tape.origin(call.views[place].storage) for place in call.places_read()]
+        result = super()._unchecked(call)
+        outputs = call.outputs(result, [view.tensor for view in call.views])
+        for output in filter(calls.is_plain, outputs):
+            tape.forget(output.untyped_storage(), sources)
+        if not outputs and any(each is not Origin.DATA for each in sources):
+            tape.read_unverified = True
+        return result
 
     def _checked(
         self, call: Call, random_state: Tensor | None = None, replaying: bool = False
@@ -402,8 +444,12 @@ class _TapedExchanges(Exchanges):
         result = super().run(func, args, kwargs)
         if self._recorder.guarded is not None and moves_values(func):
             self._tape.independent = False
-            for tensor in Collective(func, args, kwargs).received:
-                self._tape.forget(tensor.untyped_storage())
+            call = Collective(func, args, kwargs)
+            # What it only receives may be anything that the sender has.
+            sources = [self._tape.origin(each.untyped_storage()) for each in call.sent]
+            for tensor in tensors_in(result) if call.fills_result else call.received:
+                unknown = [Origin.UNVERIFIED] * (not sources and tensor.is_floating_point())
+                self._tape.forget(tensor.untyped_storage(), sources + unknown)
         # A message in flight changes memory at a moment that the tape cannot tell.
         if self.count > count and self._done[-1].views and self._done[-1].pattern != "pair":
             self._wait_and_land(self._done[-1])
@@ -439,6 +485,10 @@ class _TapedExchanges(Exchanges):
         return taken
 
 
+def number_of(random_state: Tensor) -> int:
+    return draw(host_bytes(random_state).tobytes())
+
+
 def _overwrite(known: Mirrored, view: View) -> None:
     if view.dense and known.unvouched:
         before = ((a, min(b, view.start)) for a, b in known.unvouched)
@@ -447,9 +497,9 @@ def _overwrite(known: Mirrored, view: View) -> None:
 
 
 def _recorder() -> Recorder | None:
-    """The one on this thread, if a step's work is under way."""
+    """The one on this thread, unless it is paused."""
     checker = compiled.active_checker()
-    return checker if isinstance(checker, Recorder) and checker.follows_values else None
+    return checker if isinstance(checker, Recorder) and not checker._paused else None
 
 
 @functools.cache
@@ -466,7 +516,7 @@ def _watch_host_reads() -> None:
     def watched_numpy(tensor: Tensor, **options: Any) -> Any:
         if _is_watched(tensor) and (recorder := _recorder()):
             recorder.read_by_host(tensor)
-            recorder.read_by_numpy.append(tensor)
+            recorder.read_by_numpy += [tensor] * recorder.follows_values
         return numpy(tensor, **options)
 
     def watched_resize(storage: torch.UntypedStorage, size_bytes: int) -> Any:
@@ -474,7 +524,7 @@ def _watch_host_reads() -> None:
         old_bytes, result = storage.nbytes(), resize(storage, size_bytes)
         if old_bytes != size_bytes:
             vars(storage).pop("mirrored", None)
-        if size_bytes and not old_bytes and (recorder := _recorder()):
+        if size_bytes and not old_bytes and (recorder := _recorder()) and recorder.follows_values:
             with unwatched():
                 recorder.zeroed(bytes_of(storage, 0, size_bytes).zero_())
         return result
