@@ -7,6 +7,7 @@ and the job must end on the state of an unaudited one. It exits with 1 if a prom
 
 import argparse
 import contextlib
+import gc
 import hashlib
 import json
 import random
@@ -26,6 +27,7 @@ from bitflip.memory import flip_bit
 from bitflip.torch_storages import live_storages
 from replayaudit.torch.checkpoint import shards
 from standin.damage import OPS, PICKS
+from standin.worker import STOPPED
 
 STEPS, CHECKPOINT_EVERY, PATIENCE_S, MAX_LAUNCHES = 60, 2, 90, 70
 SMALL = {"workload": "llama", "layers": 1, "micro_batches": 1, "width": 32, "rows": 16}
@@ -133,6 +135,7 @@ class Trial:
             if self.of("finished"):
                 return
             self.counts["restarts"] += 1
+            self.counts[f"  restarts {self._cause_of_stop(codes)}"] += 1
             resume = self._resume_point(service)
         self.broken.append("the job never finished")
 
@@ -167,6 +170,13 @@ class Trial:
         self.counts["jobs"] += 1
         self.counts["alarms"] += len(self.of("alarm"))
         self._count_injections()
+
+    def _cause_of_stop(self, codes: dict[str, int]) -> str:
+        if STOPPED not in codes.values():
+            return "after a crash"
+        stop, hits = self.of("stopped")[-1], self.of("injected")
+        output = f"{hits[-1]['output']} ({hits[-1]['during']})" if hits else "a flip"
+        return f"for {output}, {'with a chip' if stop['convicted'] else 'with nobody'} convicted"
 
     def _count_injections(self) -> None:
         """A hearing with witnesses is what names a chip. A damaged message has none."""
@@ -226,6 +236,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1)
     args = parser.parse_args()
 
+    gc.freeze()  # or each worker's collector would walk through all of PyTorch
     totals, broken, deadline = Counter[str](), 0, time.monotonic() + 60 * args.minutes
     with ProcessPoolExecutor(args.lanes) as pool:
         references = dict(zip(args.models, pool.map(fault_free, args.models), strict=True))

@@ -153,6 +153,10 @@ class PeerStepper(Stepper):
             )
         self._optimizer_settings = now
 
+    def _begin_gradient(self) -> None:
+        self._tape.random_states.clear()
+        super()._begin_gradient()
+
     def _begin_run(self, gradient: Gradient, plan: Plan) -> Half:
         if self._update:
             self._update_section = self._tape.cut()
@@ -160,9 +164,7 @@ class PeerStepper(Stepper):
             self._verify_state_alone()
         self._run_began = self._tape.section.number, self.checker.restoring
         self.checker.restoring = False
-        half = super()._begin_run(gradient, plan)
-        self._tape.begin_gradient(calls.default_generator(self._state.device))
-        return half
+        return super()._begin_run(gradient, plan)
 
     def _end_run(self, gradient: Gradient, half: Half) -> Half:
         first, restoring = self._run_began
@@ -181,6 +183,7 @@ class PeerStepper(Stepper):
         tape = self._tape
         data = [each for each in batch if tape.origin(each.untyped_storage()) is Origin.DATA]
         tape.give(data, whole=False)
+        tape.give_random_state(calls.default_generator(self._state.device))
 
     def _confirm(
         self, gradient: Gradient, lasting: set[int], wanted: Iterable[int] = ()

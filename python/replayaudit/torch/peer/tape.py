@@ -118,7 +118,8 @@ class Tape:
         self.independent = True
         #: Whether the script has read a number of unverified origin.
         self.read_unverified = False
-        self._random_states: dict[int, set[int]] = {}
+        #: By generator: the states that this step's draws may begin from.
+        self.random_states: dict[int, set[int]] = {}
         self._count = 0
         self._freed: list[int] = []
 
@@ -257,13 +258,14 @@ class Tape:
         self._add("call", len(section.entries), *facts, drawn, product, made)
         section.entries.append(execution.entry)
 
-    def begin_gradient(self, generator: Any) -> None:
-        """The random state that a step begins with is given, like its batch."""
-        self._random_states = {generator._cdata: {number_of(calls.random_state(generator))}}
+    def give_random_state(self, generator: Any) -> None:
+        """The random state that a micro-batch begins with is given, like its data."""
+        seen = self.random_states.setdefault(generator._cdata, set())
+        seen.add(number_of(calls.random_state(generator)))
 
     def _follow_generator(self, generator: Any, before: int, after: int) -> None:
         """A draw begins where an earlier one began or ended, or from a seed."""
-        seen = self._random_states.setdefault(generator._cdata, {before})
+        seen = self.random_states.setdefault(generator._cdata, {before})
         if before != after and before not in seen:
             seeded = torch.Generator(generator.device).manual_seed(generator.initial_seed())
             if number_of(calls.random_state(seeded)) != before:
