@@ -19,6 +19,11 @@ def scenario(seed):
 
 
 def excuses(scenario):
-    """A step that was checked with damaged keys is applied tainted, though it may be right."""
-    keys = scenario["corruption"][0]["output"] == "checker"
-    return ["^r: live: clean ends"] * (keys and scenario["run"][0]["on_named"] == "continue")
+    """Two limits that docs/promises.md lists."""
+    fault, events = scenario["corruption"][0], scenario["event"]
+    if fault["output"] == "checker" and scenario["run"][0]["on_named"] == "continue":
+        yield "^r: live: clean ends"  # the step is applied tainted, though it may be right
+    hearing = [e for e in events if e.get("on") in ("replay_started", "first_replay_done")]
+    cut_short = any(e["kind"] in ("crash", "power_loss", "remap_ranks") for e in hearing)
+    if cut_short and fault["output"] in ("sent", "received") and len(fault["steps"]) == 2:
+        yield "^r: P3"  # it takes a third fault, as in link-case-cut-short.toml

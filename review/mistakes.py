@@ -15,6 +15,10 @@ from pathlib import Path
 
 from by_hand import HOSTS, Job, Site, eventually
 
+from replayaudit import RunFolder
+from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
+from replayaudit.spool import Spool
+
 OUT = Path("out/mistakes").absolute()
 CASES = {}
 #: What the documents allow before silence is trouble, and a margin.
@@ -231,6 +235,23 @@ def revoked_while_training(site):
         yield f"{site.resume('job')} was certified after step {revoked_at}"
     if site.ask("verdicts", "job", "--timeout", "3s", holder="host-h0").returncode == 0:
         yield "a revoked host can read"
+
+
+@case
+def one_member_poses_as_two_hosts(site):
+    """It has no credential but its own. It writes to two second spools, in the run's folder."""
+    job = Job(site, steps=100_000, max_steps_per_s=10).reaches(20)
+    folder = RunFolder(job.folder)
+    run, membership = folder.identify("job")
+    work = Work(attempt=1, step=10, kind=Work.gradient, inputs="any")
+    *witnesses, victim = (Chip(host=h, name=f"{h}w0", serial=f"job/{h}w0") for h in HOSTS[:3])
+    claims = [Claim(work=work, chip=chip, replay=True, fingerprint="a") for chip in witnesses]
+    claims.append(Claim(work=work, chip=victim, fingerprint="b"))
+    for chip in witnesses:
+        spool = Spool(folder.overflow_spool(chip.host), run, chip, "", membership)
+        spool.hearing(Hearing(work=work, claims=claims))
+    if eventually(lambda: site.named("job"), 75):  # agents look there once a minute
+        yield f"a healthy chip is named: {site.ask('check', victim.host).stdout}"
 
 
 @case

@@ -20,7 +20,8 @@ for name in sorted({line["run"] for line in history}):
         found.append(f"{name}: did not finish")
     states |= {end["sha256"] for end in run.lines["finished"] if not run.taint(*check.point(end))}
     named = {verdict["chip"]: t for t, verdict in run.verdicts().values()}
-    waits += [(i["t"], named[i["chip"]] - i["t"]) for i in run.injected if i["chip"] in named]
+    last = {i["chip"]: i["t"] for i in run.injected}  # a link's first fault names nobody
+    waits += [(t, named[chip] - t) for chip, t in last.items() if chip in named]
     written = {check.point(c): c["t"] for c in run.lines["checkpoint"]}
     offers = [a for a in run.answers("newest_clean") if a["body"].get("available")]
     certified += [(a["t"], written[check.point(a["body"])]) for a in offers]
