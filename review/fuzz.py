@@ -119,8 +119,10 @@ def findings(seed, folder, outbox, service):
         path.unlink(missing_ok=True)
 
     history = [line | {"t": 0} for line in record.lines]
-    for query, verb in ("verdicts", "verdicts"), ("newest_clean", "resume"):
-        said = subprocess.run([BINARY, verb, name, "--json", *service], capture_output=True)
+    for query, verb in ("verdicts", "verdicts"), ("newest_clean", "resume --accept clean"):
+        said = subprocess.run(
+            [BINARY, *verb.split(), name, "--json", *service], capture_output=True
+        )
         answer = {"kind": "answer", "run": name, "query": query, "node": "n0", "final": True}
         history.append(answer | {"t": 1, "sent": 1, "body": json.loads(said.stdout or "{}")})
     run = check.Run(history, name)

@@ -62,7 +62,9 @@ def findings(seed, folder, outbox, service):
 
     def ask(query, verb, **more):
         sent = time.time()
-        said = subprocess.run([fuzz.BINARY, verb, name, "--json", *service], capture_output=True)
+        said = subprocess.run(
+            [fuzz.BINARY, *verb.split(), name, "--json", *service], capture_output=True
+        )
         answer = {"kind": "answer", "run": name, "query": query, "node": "n0", "sent": sent}
         history.append(answer | more | {"t": time.time(), "body": json.loads(said.stdout or "{}")})
         return history[-1]["body"]
@@ -83,7 +85,7 @@ def findings(seed, folder, outbox, service):
         history.extend(line | {"t": line["time"]} for line in record.lines)
         ship(folder, outbox)
         ask("verdicts", "verdicts")
-        offer = ask("newest_clean", "resume")
+        offer = ask("newest_clean", "resume --accept clean")
         return record, Path(offer["path"]) if offer.get("available") else None
 
     resume, data_changed = None, False
@@ -96,7 +98,7 @@ def findings(seed, folder, outbox, service):
             life([], resume, settle=True)
         if r.random() < 0.6:
             how["data_seed"], data_changed = r.randrange(1000), True
-    ask("newest_clean", "resume", final=True)
+    ask("newest_clean", "resume --accept clean", final=True)
     for path in outbox.iterdir():
         path.unlink(missing_ok=True)
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"strings"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/client"
+	"github.com/replayaudit/replayaudit/internal/embedded"
 )
 
 const defaultAddress = "127.0.0.1:7300"
@@ -41,7 +43,8 @@ const exitCodesHelp = `
 const runHelp = `
 
 RUN is the run's name, its full name NAME@ID, or its folder (any path with a slash in it).
-Scripts should give the folder, because another job may take the same name.`
+Scripts should give the folder, because another job may take the same name.
+A job that was given no service has its own, and only its folder leads to that.`
 
 func serviceAddresses(cmd *cobra.Command) func() string {
 	service := cmd.Flags().String("service", "", "the service's nodes, as HOST:PORT,... (default $REPLAYAUDIT_SERVICE, or "+defaultAddress+")")
@@ -75,6 +78,17 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 		}
 		q.out, q.err = cmd.OutOrStdout(), cmd.ErrOrStderr()
 		if takesRun && len(args) > 0 && strings.Contains(args[0], "/") {
+			if !cmd.Flags().Changed("service") && os.Getenv("REPLAYAUDIT_SERVICE") == "" && embedded.Exists(args[0]) {
+				slog.SetLogLoggerLevel(slog.LevelError)
+				address, stop, err := embedded.Reach(cmd.Context(), args[0], slog.Default())
+				if err != nil {
+					return exitError{exitUnreachable, fmt.Errorf("the run's own service did not start: %w", err)}
+				}
+				defer stop()
+				if q.service, err = client.NewAs(nil, address); err != nil {
+					return err
+				}
+			}
 			if args[0], err = q.runIn(cmd.Context(), args[0]); err != nil {
 				return err
 			}

@@ -15,9 +15,10 @@ import (
 func init() {
 	cmd := &cobra.Command{
 		Use:   "resume RUN",
-		Short: "Print the path of the newest clean checkpoint",
-		Long: `Print the path of the newest clean checkpoint whose files are intact, and nothing else.
-Explanations go to standard error. If this machine can see the files, it reads them once more.
+		Short: "Print the path of the checkpoint to resume from",
+		Long: `Print the path of the newest checkpoint whose files are intact, and nothing else. By default
+it has the best grade that the run has earned: clean if there is one, else screened, else sampled.
+Its grade and other explanations go to standard error. If this machine can see the files, it reads them once more.
 Of a checkpoint over 1 GiB it reads only the manifest: the ranks hash the rest as they load it, and
 mark it if it has rotted, so that it is passed over from then on.
 
@@ -25,7 +26,7 @@ Exit codes:
   0  a path was printed
   1  there is no usable checkpoint of that grade`,
 		Example: `  train.py --resume "$(replayaudit resume my-run)"
-  replayaudit resume my-run --accept sampled --json`,
+  replayaudit resume my-run --accept clean --json`,
 		Args: oneRun,
 	}
 	accept := acceptFlag(cmd)
@@ -56,13 +57,16 @@ Exit codes:
 }
 
 func acceptFlag(cmd *cobra.Command) func() (pb.Grade, error) {
-	accept := cmd.Flags().String("accept", "clean", "the lowest grade to take: clean, screened or sampled")
-	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("accept", cobra.FixedCompletions([]string{"clean", "screened", "sampled"}, cobra.ShellCompDirectiveNoFileComp)))
+	accept := cmd.Flags().String("accept", "best", "the lowest grade to take: clean, screened, sampled, or the best that the run has")
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("accept", cobra.FixedCompletions([]string{"best", "clean", "screened", "sampled"}, cobra.ShellCompDirectiveNoFileComp)))
 	return func() (pb.Grade, error) {
+		if *accept == "best" {
+			return client.Best, nil
+		}
 		if grade := pb.Grade(pb.Grade_value[*accept]); grade >= pb.Grade_sampled {
 			return grade, nil
 		}
-		return 0, fmt.Errorf("--accept takes clean, screened or sampled, not %q", *accept)
+		return 0, fmt.Errorf("--accept takes best, clean, screened or sampled, not %q", *accept)
 	}
 }
 

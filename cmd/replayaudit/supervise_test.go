@@ -80,7 +80,7 @@ func TestASupervisorKnowsWhenToCallAPerson(t *testing.T) {
 	expect(t, supervise("new", "--need 4", "false"), exitFinding, "failed 3 times")
 	expect(t, supervise("new", "--need 5", "true"), exitUsage, "--need")
 	c.certify("floats", 10, pb.Grade_screened)
-	expect(t, supervise("floats", "--need 4", "true"), exitFinding, "only screened")
+	expect(t, supervise("floats", "--need 4 --accept clean", "true"), exitFinding, "only screened")
 	expect(t, supervise("floats", "--need 4 --accept screened", "printenv REPLAYAUDIT_RESUME"), 0, "step-10")
 
 	cmd := command(strings.Fields(supervise("run", "--need 3 --removals-per-hour 0", "sh -c"))...)

@@ -89,6 +89,17 @@ func TestAFolderThatWasNeverSeenIsNotCalledLost(t *testing.T) {
 	}
 }
 
+func TestACheckpointMayBeASingleFile(t *testing.T) {
+	c := fixture.Checkpoint(t, t.TempDir(), 1)
+	c.Path = filepath.Join(c.Path, "state")
+	fixture.Must(t, checkpoint.Verify(c))
+	fixture.Must(t, os.Mkdir(c.Path+".audit", 0o777))
+	fixture.Must(t, os.WriteFile(filepath.Join(c.Path+".audit", checkpoint.Damaged), []byte("rot"), 0o666))
+	if checkpoint.Verify(c) == nil {
+		t.Error("missed the mark of damage")
+	}
+}
+
 func TestNamesCannotLeaveTheFolder(t *testing.T) {
 	c := fixture.Checkpoint(t, t.TempDir(), 1)
 	c.Files[0].Name = "../step-1/state"

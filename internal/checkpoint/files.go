@@ -46,6 +46,18 @@ func Verify(c *pb.Checkpoint) error {
 	return hashFiles(c)
 }
 
+// locate returns the path of one of a checkpoint's files. A framework's checkpoint may be a single
+// file, and then the audit's own files lie in a folder beside it.
+func locate(checkpoint, name string) string {
+	if info, err := os.Lstat(checkpoint); err != nil || !info.Mode().IsRegular() {
+		return filepath.Join(checkpoint, name)
+	}
+	if name == filepath.Base(checkpoint) {
+		return checkpoint
+	}
+	return filepath.Join(checkpoint+".audit", name)
+}
+
 // stamp changes whenever a file is written or replaced. A writer can put back a file's
 // modification time, but not its change time.
 type stamp struct {
@@ -67,7 +79,7 @@ func statFiles(c *pb.Checkpoint) ([]stamp, error) {
 			return nil, fmt.Errorf("%q is not a plain file name", f.Name)
 		}
 		var st unix.Stat_t
-		err := unix.Lstat(filepath.Join(c.Path, f.Name), &st)
+		err := unix.Lstat(locate(c.Path, f.Name), &st)
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
 			if _, err := os.Stat(c.Path); errors.Is(err, fs.ErrNotExist) {
@@ -88,7 +100,7 @@ func statFiles(c *pb.Checkpoint) ([]stamp, error) {
 
 // markedDamaged returns what the job's ranks found wrong with a checkpoint, if anything.
 func markedDamaged(folder string) error {
-	file, err := open(filepath.Join(folder, Damaged))
+	file, err := open(locate(folder, Damaged))
 	if err != nil {
 		return nil // If the folder is at fault, looking at its files says so.
 	}
@@ -106,7 +118,7 @@ func hashFiles(c *pb.Checkpoint) error {
 		if totalBytes > MaxWatchedBytes && f.Name != manifest {
 			continue
 		}
-		digest, err := Digest(filepath.Join(c.Path, f.Name))
+		digest, err := Digest(locate(c.Path, f.Name))
 		if err != nil {
 			return err
 		}

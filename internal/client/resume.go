@@ -8,9 +8,25 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
+// Best, as the grade to accept, stands for the best of which the run has a usable checkpoint.
+const Best = pb.Grade_pending
+
 // Resume finds where to resume. The service may only have an old report on the files, so if this
 // machine can see them it reads them too, says so in verified, and passes over any that are spoilt.
 func Resume(run string, accept pb.Grade, ask func(*api.NewestCleanRequest) (*api.NewestCleanResponse, error),
+) (answer *api.NewestCleanResponse, verified bool, err error) {
+	if accept != Best {
+		return resumeAt(run, accept, ask)
+	}
+	for _, grade := range []pb.Grade{pb.Grade_clean, pb.Grade_screened, pb.Grade_sampled} {
+		if answer, verified, err = resumeAt(run, grade, ask); err != nil || answer.Available || answer.Stale {
+			break
+		}
+	}
+	return answer, verified, err
+}
+
+func resumeAt(run string, accept pb.Grade, ask func(*api.NewestCleanRequest) (*api.NewestCleanResponse, error),
 ) (answer *api.NewestCleanResponse, verified bool, err error) {
 	request := &api.NewestCleanRequest{Run: run, Accept: accept, WithFiles: true}
 	for {

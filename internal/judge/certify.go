@@ -137,13 +137,13 @@ func flaw(r *pb.Report) string {
 		return "the workers could not vouch for every step that led here"
 	case r.ChipsCounted != r.Chips:
 		return fmt.Sprintf("its tally counted %d of %d chips", r.ChipsCounted, r.Chips)
-	case r.Hosts == 1:
+	case r.Hosts == 1 && l.Grade != pb.Grade_screened: // which rests on each chip's own checks
 		return "a job on one host has no other host to check it"
 	case len(r.Checkpoint.Files) == 0:
 		return "it has no files"
 	}
 	for _, f := range r.Checkpoint.Files {
-		if f.WriterHost == "" || f.ReaderHost == "" || f.ReaderHost == f.WriterHost {
+		if f.WriterHost == "" || f.ReaderHost == "" || f.ReaderHost == f.WriterHost && r.Hosts > 1 {
 			return fmt.Sprintf("%.140s was not read back by another host than its writer's", f.Name)
 		}
 		if !f.Matches || f.Digest == "" {

@@ -32,7 +32,7 @@ type Config struct {
 	// Hosts are those that the job may use, best first. It takes Need of them.
 	Hosts []string
 	Need  int
-	// Accept is the lowest grade to resume from.
+	// Accept is the lowest grade to resume from, or client.Best.
 	Accept pb.Grade
 	// RemovalsPerHour bounds the hosts left out. Many namings at once are more likely a bug or a
 	// bad rollout than many broken chips, and call for a person.

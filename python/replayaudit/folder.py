@@ -77,8 +77,12 @@ class RunFolder:
         return bool(self._taken())
 
     def note_one_host(self, attempt: int) -> None:
-        """Records that an attempt runs on one host, so that nothing it writes can be certified."""
+        """Records that an attempt runs on one host, which can earn no more than `screened`."""
         (self._attempts / f"{attempt}.one-host").touch()
+
+    def always_on_one_host(self) -> bool:
+        """If a run has had more, the service no longer hears a job on one host."""
+        return all(map(self._had_one_host, self._taken()))
 
     def data_order(self, attempt: int) -> str:
         return (self._attempts / str(attempt)).read_text()

@@ -56,8 +56,12 @@ def form_crew(
     terms = json.dumps([plan, holds, named], separators=(",", ":"))
     roster = Roster(_gather_intact(group, greeting(chip, board.address, terms)))
     holders, everyones_named = _compare_terms(roster)
-    if roster.host_count == 1 and group.rank == 0:
-        log.warning("one host can raise alarms, but it takes two to certify and three to name")
+    if roster.host_count < 3 and group.rank == 0:
+        log.warning(
+            "this job is on %s, so it can detect an error, but it takes three to name the chip%s",
+            "two hosts" if roster.host_count == 2 else "one host",
+            ". Only `screened` checkpoints can be certified" * (roster.host_count == 1),
+        )
     board.introduce(group.rank, roster.boards)
     crew = Crew(
         group=group,

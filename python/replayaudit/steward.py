@@ -98,7 +98,10 @@ class Steward:
             return False
         self._saved_step = crew.lineage.step
         if crew.rank == 0 and settings.checkpoint_keep:
-            may_be_pinned = settings.honour_pin and crew.roster.host_count > 1
+            certifiable = crew.roster.host_count > 1 or (
+                crew.lineage.grade == Grade.screened and crew.folder.always_on_one_host()
+            )
+            may_be_pinned = settings.honour_pin and certifiable
             feedback = crew.spool.feedback() if may_be_pinned else None
             if feedback and self.spared:
                 feedback.pinned.extend(map(str, crew.folder.path.glob(self.spared)))

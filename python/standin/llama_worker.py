@@ -61,6 +61,7 @@ class LlamaWorker(Seat):
             trainer = _Unaudited(self, state, self._beneath)
         else:
             options = {**vars(self.settings()), "resume": self.host.resume}
+            options |= {"check_data": False}  # A drill may roll back to other data on purpose.
             options |= {"screen": config.level} if config.level else {}
             options |= {"peer": config.peer} if config.peer and config.audit == "full" else {}
             options |= {"ordered_sums": config.orders_sums}

@@ -34,7 +34,7 @@ class Job:
     """Each rank stands for a host. `prepare` runs in each before the script, and may return a
     function that is called after it."""
 
-    def __init__(self, root, service, script, prepare=lambda: None, ranks=3):
+    def __init__(self, root, service, script, prepare=None, ranks=3):
         self.root, self.service, self.run = root, service, uuid.uuid4().hex
         self.script, self.prepare, self.ranks = script, prepare, ranks
         self.env = {
@@ -49,7 +49,7 @@ class Job:
         plan.write_text(json.dumps({"corruptions": faults}))
         argv, env = [str(each) for each in (self.script, *args)], self.env | env
         endings = on_ranks(self.ranks, _rank, self.ranks, argv, env, audited and plan, self.prepare)
-        if audited:
+        if (self.root / "spools").exists():
             self.service.catch_up(self.root / "spools")
         assert sum(each.struck for each in endings) >= len(faults), endings
         return endings
@@ -76,7 +76,7 @@ def _rank(rank, coordinator, ranks, argv, env, plan, prepare):
     os.environ.update({name: str(value) for name, value in place.items()}, **env)
     os.environ["GLOO_SOCKET_IFNAME"] = "lo"
     torch.set_num_threads(1)
-    afterwards, struck, error = prepare(), [], ""
+    afterwards, struck, error = prepare and prepare(), [], ""
     try:
         if plan:
             injector = TorchInjector(plan, f"h{rank}", emit=lambda **f: struck.append(f))

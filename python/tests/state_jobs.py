@@ -117,6 +117,34 @@ def lookahead(rank):
     return model, Lookahead(AdamW(model.parameters()))
 
 
+class Scale:
+    """Like DeepSpeed's loss scaler, it has no `state_dict`."""
+
+    def __init__(self):
+        self.value, self.kind = 1.0, torch.float16
+
+
+class Scaled(AdamW):
+    """It holds two objects whose state changes its steps."""
+
+    def __init__(self, weights):
+        super().__init__(weights)
+        self.scale = Scale()
+        self.schedule = torch.optim.lr_scheduler.LambdaLR(self, lambda step: 1 / (1 + step))
+
+    def step(self):
+        self.scale.value *= 2
+        for weight in self.param_groups[0]["params"]:
+            weight.grad /= self.scale.value
+        super().step()
+        self.schedule.step()
+
+
+def helpers(rank):
+    model = DistributedDataParallel(layers())
+    return model, Scaled(model.parameters())
+
+
 class InTurn(AdamW):
     """Like distributed Muon, each rank updates one weight, and only that one gets any state."""
 

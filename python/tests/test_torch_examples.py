@@ -45,7 +45,7 @@ def torchrun(folder, *args, **env):
     return done.stdout
 
 
-@pytest.mark.parametrize("name", ["ddp", "fsdp"])
+@pytest.mark.parametrize("name", ["ddp", "fsdp", "nanogpt"])
 def test_the_guide_shows_each_change_and_there_are_few(name):
     plain, audited = (ROOT / "examples" / f"{name}_{kind}.py" for kind in ("plain", "audited"))
     diff = difflib.ndiff(plain.read_text().splitlines(), audited.read_text().splitlines())
@@ -61,12 +61,13 @@ def test_an_example_survives_a_crash_and_is_verified(tmp_path, service, name):
     (tmp_path / "mortal.py").write_text(MORTAL)
     expected = torchrun(tmp_path, ROOT / "examples" / f"{name}_plain.py")
     restarting = "--max-restarts=1", "mortal.py", script
-    hosts = {"REPLAYAUDIT_HOST": "h{rank}", "REPLAYAUDIT_ACCEPT": "screened"}
+    hosts = {"REPLAYAUDIT_HOST": "h{rank}"}
     assert torchrun(tmp_path, *restarting, **env, **hosts) == expected
     service.catch_up(spools)
     written = "attempt-1-step-0", "attempt-1-step-5", "attempt-2-step-10"
     assert service.grades(name) == dict.fromkeys(written, "screened")
-    assert service.command("resume", name).returncode == 1
+    assert service.command("resume", name, "--accept", "clean").returncode == 1
+    assert "step 10 of attempt 2: screened" in service.command("resume", name).stderr
 
     def verify(hosts):
         others = os.environ | env | {"REPLAYAUDIT_HOST": hosts}

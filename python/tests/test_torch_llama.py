@@ -163,11 +163,11 @@ def test_a_fault_that_repeats_is_not_blamed_on_those_downstream(tmp_path, servic
     )
 
 
-def test_one_host_stops_on_an_error_but_names_and_certifies_nothing(tmp_path, service):
+def test_one_host_stops_on_an_error_and_names_nobody(tmp_path, service):
     job = Job(tmp_path, service, "fsdp", hosts=1, workers_per_host=2)
     assert job.train(fault("h0w1", 3, output="weights", bits=[0])).codes == {STOPPED}
     assert job.named == []
-    assert "screened" not in job.grades.values()
+    assert job.grades == dict.fromkeys(["attempt-1-step-0", "attempt-1-step-2"], "screened")
 
 
 @pytest.mark.parametrize(

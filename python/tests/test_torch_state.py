@@ -35,6 +35,7 @@ JOBS = {
     "flat_masters": (4, 4),
     "zero": (4, 4),
     "lookahead": (4, 20),
+    "helpers": (4, 16),
     "part_of_the_state": (4, 4),
     "own_experts": (4, 12),
     "sharded_experts": (1, 0),

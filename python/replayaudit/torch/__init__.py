@@ -3,6 +3,7 @@
 from replayaudit.steward import StoppedError
 from replayaudit.torch.audit import Audit, StepAudit
 from replayaudit.torch.check.ordered import OrderedSums
+from replayaudit.torch.checkpoint.state import Variables
 from replayaudit.torch.framework import Framework, FrameworkAudit
 from replayaudit.torch.preflight import SetupError
 
@@ -14,4 +15,5 @@ __all__ = [
     "SetupError",
     "StepAudit",
     "StoppedError",
+    "Variables",
 ]

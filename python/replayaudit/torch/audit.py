@@ -25,6 +25,7 @@ from replayaudit.board import Board
 from replayaudit.crew import Crew, Observer
 from replayaudit.digest import digest
 from replayaudit.doctor import check_set_up
+from replayaudit.embedded import EmbeddedService
 from replayaudit.evidence_pb2 import Chip, Grade, Lineage
 from replayaudit.files import write_file
 from replayaudit.folder import RunFolder
@@ -36,7 +37,7 @@ from replayaudit.torch import preflight
 from replayaudit.torch.check import compiled
 from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.check.levels import NO_CHECKS, Coverage, level_of
-from replayaudit.torch.checkpoint import restart, saving
+from replayaudit.torch.checkpoint import buckets, restart, saving
 from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.group import GlooGroup
 from replayaudit.torch.int8 import Int8Linear
@@ -93,11 +94,11 @@ class StepAudit:
         #: What ended the audit early. In report-only mode training goes on without it.
         self.failure: Exception | None = None
         self._proof: Proof | None = None
+        self._service: EmbeddedService | None = None
         self._joined = self._watching = self._finished = False
         self._phase = "not started"  # then "between steps", "begun", "gradient" and "update"
         self._depth = 0  # a subclass's step may call its parent's, which runs the hooks too
-        self._own_s = 0.0
-        self._metrics_since = time.perf_counter(), 0.0
+        self._steps_run, self._own_s = 0, 0.0
         StepAudit.active.append(self)
         with self._auditing():
             self._group = group = GlooGroup(options.get("deadline_s", TorchSettings.deadline_s))
@@ -106,6 +107,10 @@ class StepAudit:
             self._level = level_of(self._settings.screen)
             self._crew = _form_crew(group, chip, self._settings, observer)
             self._joined = True
+            if group.rank == 0 and self._settings.embedded:
+                self._service = EmbeddedService(self._settings.folder)
+            elif group.rank == 0 and not self._settings.service:
+                log.warning("replayaudit: nothing is certified until REPLAYAUDIT_SERVICE is set")
 
     @property
     def lineage(self) -> Lineage:
@@ -127,6 +132,8 @@ class StepAudit:
         batch is drawn. It may be called again, or be followed by `finish`, if no step came of it.
         """
         if self._may_go_on("begin_step", "between steps", "begun"):
+            if not self._steps_run:
+                self._started_at = self._logged_at = self._clocks()
             with self._auditing():
                 self._watch()
                 self._stepper.rest, self._phase = self._state.rest(), "begun"
@@ -155,6 +162,12 @@ class StepAudit:
         Such a step cannot be run again. So it cannot be repaired, and a fault whose evidence was
         not kept at once stops the job with a suspect and no verdict.
         """
+        if self._phase == "begun" and not self.failure:
+            with self._auditing(), self._stepper.checker.paused():
+                if self._steps_run == 0 and self.lineage.step:
+                    buckets.restore(self._crew, self._state)
+                elif self._steps_run == 2:
+                    buckets.record(self._crew, self._state)
         self._begin_micro_batch(None, batch)
 
     def end_gradient(self) -> list[Any]:
@@ -166,6 +179,7 @@ class StepAudit:
         if not self._may_go_on("end_gradient", "gradient"):
             return []
         stepper, self._phase = self._stepper, "update"
+        self._steps_run += 1
         with self._auditing():
             self._position.check(stepper.current)
             try:
@@ -182,6 +196,7 @@ class StepAudit:
             with self._auditing():
                 self._stepper.end_update()
                 self._phase = "between steps"
+                self._crew.spool.audit_share = self._share_since(self._started_at)
 
     def finish(self) -> None:
         """A collective. Checks the last update, and tells the service that the job has ended."""
@@ -203,11 +218,10 @@ class StepAudit:
         """
         if self.failure or not self.report:
             return {"audit_coverage": 0.0}
-        (then_s, spent_s), now_s = self._metrics_since, time.perf_counter()
-        self._metrics_since = now_s, self._own_s + self._stepper.checker.own_s
+        share, self._logged_at = self._share_since(self._logged_at), self._clocks()
         feedback = self._crew.spool.feedback()
         return {
-            "audit_time_share": (self._metrics_since[1] - spent_s) / (now_s - then_s),
+            "audit_time_share": share,
             "audit_coverage": self.report.arithmetic,
             "audit_certified_step": feedback.certified.step if feedback.pinned else -1,
         }
@@ -256,7 +270,15 @@ class StepAudit:
         for each in self._state.optimizers:
             each.register_step_pre_hook(self._stepping)
             each.register_step_post_hook(self._stepped)
-        self._phase, self._metrics_since = "between steps", (time.perf_counter(), self._own_s)
+        self._phase = "between steps"
+
+    def _clocks(self) -> tuple[float, float]:
+        """The time, and the seconds spent in the audit."""
+        return time.perf_counter(), self._own_s + self._stepper.checker.own_s
+
+    def _share_since(self, then: tuple[float, float]) -> float:
+        now = self._clocks()
+        return min(1.0, max(0.0, (now[1] - then[1]) / (now[0] - then[0])))
 
     def _watch(self) -> None:
         """Puts the checker on PyTorch's stack of modes, where it stays between steps too."""
@@ -340,6 +362,9 @@ class StepAudit:
             self._group.settle()
 
     def _retire(self) -> None:
+        if self._service:
+            self._service.stop()
+            self._service = None
         StepAudit.active = [each for each in StepAudit.active if each is not self]
 
     def _end_unless_crashed(self) -> None:
@@ -502,7 +527,7 @@ def _with_default_peer(
         return settings
     mine = any(isinstance(each, Int8Linear) for model in models for each in model.modules())
     exact = bool(crew.board.meet(b"y" * mine, max))
-    peer = "other host" if exact and settings.screen and crew.roster.host_count > 1 else None
+    peer = "other host" if exact and settings.screen and crew.roster.host_count > 2 else None
     return replace(settings, peer=peer, ordered_sums=settings.ordered_sums or exact)
 
 

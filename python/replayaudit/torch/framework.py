@@ -70,8 +70,8 @@ class FrameworkAudit(StepAudit):
         self._framework, self._rescuing = framework, False
         self._resumed: Path | None = None
         self._pending: list[Pending] = []
-        #: The two newest checkpoints that the job has no doubt of.
-        self._good: list[Path] = []
+        #: The newest checkpoint that the job has no doubt of.
+        self._good: Path | None = None
         self._written: tuple[Path, int] | None = None
         super().__init__(device, folder=folder, **options)
 
@@ -119,7 +119,7 @@ class FrameworkAudit(StepAudit):
             if path and self._has_manifest(path):
                 crew.lineage = self._lineage_of(path, step)
                 name = crew.folder.checkpoint_path(crew.lineage.attempt, step).name
-                self._good = [path]
+                self._good = path
             elif path or step:
                 self._adopt(path, step)
             self._first_step = step
@@ -165,10 +165,10 @@ class FrameworkAudit(StepAudit):
         if not self._joined or not self._settings.honour_pin:
             return False
         feedback = self._crew.spool.feedback()
-        if path in (*self._good, *(p.path for p in self._pending), *map(Path, feedback.pinned)):
+        if path in (self._good, *(p.path for p in self._pending), *map(Path, feedback.pinned)):
             return True
         # Without an answer from the service the disk would fill, and that would stop training.
-        if self.report_only or not self._settings.service:
+        if self.report_only or not self._settings.has_service:
             return False
         try:
             manifest = checkpoint.read_manifest(foreign.notes_of(path))
@@ -206,8 +206,10 @@ class FrameworkAudit(StepAudit):
         """A collective, so that all ranks act alike. One of another run does not count."""
         mine = b""
         if self._crew.rank == 0 and (foreign.notes_of(path) / checkpoint.MANIFEST).exists():
-            run = checkpoint.read_manifest(foreign.notes_of(path))["run"]
-            mine = b"y" * (run == foreign.run_of(self._crew))
+            mine = b"y"
+            with contextlib.suppress(ValueError):  # If it is damaged, all ranks will say so.
+                run = checkpoint.read_manifest(foreign.notes_of(path)).get("run")
+                mine *= run == foreign.run_of(self._crew)
         return bool(self._crew.board.meet(mine))
 
     def _lineage_of(self, path: Path, step: int) -> Lineage:
@@ -299,7 +301,7 @@ class FrameworkAudit(StepAudit):
                 good = foreign.certify(crew, pending, self._framework.read, self._state.device)
             del self._pending[0]
             if good and pending.lineage.grade != Grade.tainted:
-                self._good = [*self._good[-1:], pending.path]
+                self._good = pending.path
 
     @contextlib.contextmanager
     def _untouched(self) -> Iterator[None]:

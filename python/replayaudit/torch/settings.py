@@ -9,6 +9,7 @@ from typing import Any
 import torch
 import torch.distributed as dist
 
+from replayaudit import embedded
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.job import Ranks
 from replayaudit.settings import Settings
@@ -33,6 +34,9 @@ class TorchSettings(Settings):
     accept: str = "best"
     #: Nothing that the audit finds or suffers stops training. It implies on_error="continue".
     report_only: bool = False
+    #: The job runs a service of its own. By default it does if it is on one machine, and is given
+    #: neither a `service` nor a `spool`.
+    embedded: bool = False
     #: Refuse a restart whose first batch is not the one that followed its checkpoint before.
     check_data: bool = True
     #: Host memory for the calls that a chip keeps for a sampled replay, in each half of a step.
@@ -47,6 +51,10 @@ class TorchSettings(Settings):
         super().__post_init__()
         if self.peer not in ("default", "other host", "same host", None):
             raise ValueError(f"peer {self.peer!r}: give 'other host', 'same host' or None")
+
+    @property
+    def has_service(self) -> bool:
+        return bool(self.service or self.embedded)
 
     @classmethod
     def of(
@@ -64,6 +72,10 @@ class TorchSettings(Settings):
                 defaults[name] = os.environ[variable]
         if is_report_only(options):
             options = options | {"report_only": True, "on_error": "continue"}
+        if not (defaults["service"] or options.keys() & {"service", "spool"}):
+            defaults["embedded"] = len(set(group.gather(socket.gethostname().encode()))) == 1
+        if (defaults | options).get("embedded"):
+            defaults["spool"] = embedded.spools_of(Path(folder).absolute()) / chip.host
         if "listen_host" not in options:
             defaults["listen_host"] = _own_address(group)
         return cls(folder=Path(folder).absolute(), **defaults | options)

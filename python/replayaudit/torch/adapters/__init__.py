@@ -12,6 +12,7 @@ import logging
 import os
 import re
 import sys
+from collections import ChainMap
 from collections.abc import Callable
 from importlib.machinery import ModuleSpec
 from pathlib import Path
@@ -25,6 +26,9 @@ from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.settings import is_report_only
 
 log = logging.getLogger("replayaudit")
+
+#: The options of each call of `install`.
+_given: list[dict[str, Any]] = []
 
 
 class Adapter(NamedTuple):
@@ -45,6 +49,9 @@ def install(**options: Any) -> None:
     It turns on the settings that replays need. From then on an optimizer that steps outside an
     audit raises SetupError. `options` go to `FrameworkAudit`.
     """
+    _given.append(options)
+    if len(_given) > 1:  # The script has the line too, and runs under the launcher.
+        return
     _make_repeatable()
 
     def complain(problem: str) -> None:
@@ -84,7 +91,7 @@ def with_defaults(options: dict[str, Any], output: Path | str) -> dict[str, Any]
     name = re.sub(r"[^A-Za-z0-9._-]", "-", Path(output).absolute().name).lstrip("._-")
     run = os.environ.get("REPLAYAUDIT_RUN") or name[:128] or "run"
     folder = os.environ.get("REPLAYAUDIT_FOLDER") or Path(output) / "replayaudit"
-    return {"run": run, "folder": folder} | options
+    return {"run": run, "folder": folder} | dict(ChainMap(*reversed(_given))) | options
 
 
 def _make_repeatable() -> None:

@@ -7,14 +7,16 @@ in each one that it holds:
 - the tensors that it trains and that are not the model's: *masters*, such as float32 copies of the
   weights or this rank's flat shard of them;
 - its `state`;
-- its own attributes that are numbers or collections of tensors, such as Lookahead's slow weights.
+- its own attributes that are numbers or collections of tensors, such as Lookahead's slow weights;
+- its *helpers*, which are the other objects that it holds, such as a loss scaler.
 """
 
 from collections.abc import Iterator, Sequence
+from types import FunctionType, MethodType, ModuleType
 from typing import Any
 
 import numpy as np
-from torch import Tensor
+from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from replayaudit.torch.checkpoint import layouts
@@ -23,6 +25,7 @@ from replayaudit.torch.checkpoint import layouts
 _REFERENCE = "the tensor called"
 _NUMBERS = (bool, int, float, np.float64)
 _PLAIN_VALUES = (int, float, str, np.number, type(None))
+_NO_HELPERS = (Tensor, nn.Module, dict, list, type, ModuleType, FunctionType, MethodType)
 
 
 class Optimizers:
@@ -37,6 +40,7 @@ class Optimizers:
             raise ValueError("give the audit a torch.optim.Optimizer, or an object that holds one")
         # PyTorch's own classes keep only caches in their attributes.
         self._custom = [not type(each).__module__.startswith("torch.") for each in self.all]
+        self._first_numbers = {name: _numbers(each) for name, each in self._helpers().items()}
 
     def trained(self) -> list[Tensor]:
         return [
@@ -89,6 +93,28 @@ class Optimizers:
             for each in self._attributes()
         ]
 
+    def helper_states(self) -> dict[str, Any]:
+        """Each helper's `state_dict`. If it has none: its tensors of one element, and the numbers
+        that have changed since the job began, which leaves out what only configures it."""
+        states = {}
+        for name, helper in self._helpers().items():
+            if _saves_itself(helper):
+                states[name] = helper.state_dict()
+                continue
+            first = self._first_numbers.get(name, {})
+            changed = {k: v for k, v in _numbers(helper).items() if first.get(k) != v}
+            tensors = {k: v for k, v in vars(helper).items() if type(v) is Tensor}
+            states[name] = changed | {k: v for k, v in tensors.items() if v.numel() == 1}
+        return states
+
+    def set_helper_states(self, states: dict[str, Any]) -> None:
+        helpers = self._helpers()
+        for name, state in states.items():
+            if state and _saves_itself(helpers[name]):
+                helpers[name].load_state_dict(state)
+            elif state:
+                vars(helpers[name]).update(state)
+
     def set_numbers(self, numbers: list[dict[str, Any]]) -> None:
         for optimizer, saved in zip(self.all, numbers, strict=True):
             vars(optimizer).update(saved)
@@ -136,6 +162,15 @@ class Optimizers:
     def _attributes(self) -> list[dict[str, Any]]:
         return [vars(o) if custom else {} for o, custom in zip(self.all, self._custom, strict=True)]
 
+    def _helpers(self) -> dict[str, Any]:
+        return {
+            f"{index}.{key}": each
+            for index, attributes in enumerate(self._attributes())
+            for key, each in attributes.items()
+            if hasattr(each, "__dict__") and not isinstance(each, _NO_HELPERS)
+            if not any(each is optimizer for optimizer in self.all)
+        }
+
     def _attribute_tensors(self, names: dict[int, str]) -> dict[str, Tensor]:
         return {
             name: leaf
@@ -143,6 +178,14 @@ class Optimizers:
             for name, leaf in _leaves(str(index), _collections(attributes, names), names, True)
             if leaf is not None
         }
+
+
+def _saves_itself(helper: Any) -> bool:
+    return hasattr(type(helper), "state_dict") and hasattr(type(helper), "load_state_dict")
+
+
+def _numbers(helper: Any) -> dict[str, Any]:
+    return {key: value for key, value in vars(helper).items() if type(value) in _NUMBERS}
 
 
 def _groups(optimizer: Any) -> list[dict[str, Any]]:

@@ -78,9 +78,10 @@ def _acceptable(settings: TorchSettings, last: Trail) -> tuple[str, ...]:
 
 def _ask(settings: TorchSettings, grades: tuple[str, ...]) -> tuple[str, str]:
     """The path that the service recommends, or why there is none."""
-    if not settings.service:
+    if not settings.has_service:
         return "", f"the run in {settings.folder} has checkpoints, but no service is set. {HOW}"
-    command = [find_command(), "resume", str(settings.folder), "--service", settings.service]
+    command = [find_command(), "resume", str(settings.folder), "--timeout", "30s"]
+    command += ["--service", settings.service] * bool(settings.service)
     for grade in grades:
         try:
             asked = subprocess.run([*command, "--accept", grade], capture_output=True, text=True)

@@ -166,6 +166,7 @@ class State:
             "buffers": {name: local(each).clone() for name, each in self.buffers().items()},
             "settings": copy.deepcopy(self.settings()),
             "numbers": self._optimizers.numbers(),
+            "helpers": copy.deepcopy(self._optimizers.helper_states()),
             "gradients": {
                 name: (layouts.describe(gradient), self._carried(tensor, gradient))
                 for name, tensor in self._gradient_holders().items()
@@ -183,6 +184,7 @@ class State:
             each.load_state_dict(rest["extra"][name])
         self._optimizers.set_settings(rest["settings"])
         self._optimizers.set_numbers(rest["numbers"])
+        self._optimizers.set_helper_states(rest.get("helpers", {}))
         for module, saved in zip(self._stateful, rest["modules"], strict=True):
             module.set_extra_state(saved)
         holders = self._gradient_holders()
@@ -249,6 +251,22 @@ class State:
                 owner._buffers[key] = saved[name].clone() if name in saved else None
 
 
+class Variables:
+    """For `extra`: saves some of a script's variables, such as a batch that it has drawn ahead.
+
+    `namespace` is where they live: `globals()`, or `vars` of an object.
+    """
+
+    def __init__(self, namespace: dict[str, Any], *names: str) -> None:
+        self._namespace, self._names = namespace, names
+
+    def state_dict(self) -> dict[str, Any]:
+        return {name: self._namespace[name] for name in self._names}
+
+    def load_state_dict(self, values: dict[str, Any]) -> None:
+        self._namespace.update(values)
+
+
 def prints_of(value: Any) -> list[Fingerprint]:
     """Fingerprints of the tensors and plain values in nested lists and mappings."""
     if isinstance(value, Tensor):
@@ -299,7 +317,7 @@ def _replication(
     """The ranks that share the most weights with this one, and the `id`s of those weights."""
     groups: dict[int, Any] = {}
     own = _ignored_by_ddp(models)
-    for wrapper in _ddp_wrappers(models):
+    for wrapper in ddp_wrappers(models):
         groups |= {id(p): wrapper.process_group for p in wrapper.parameters() if id(p) not in own}
     placed = {
         id(weight): weight.device_mesh
@@ -319,7 +337,7 @@ def _replication(
     return dist.get_process_group_ranks(chosen), replicated
 
 
-def _ddp_wrappers(models: Sequence[nn.Module]) -> list[DistributedDataParallel]:
+def ddp_wrappers(models: Sequence[nn.Module]) -> list[DistributedDataParallel]:
     return [
         m for model in models for m in model.modules() if isinstance(m, DistributedDataParallel)
     ]
@@ -329,7 +347,7 @@ def _ignored_by_ddp(models: Sequence[nn.Module]) -> set[int]:
     """The `id`s of weights that differ from rank to rank, such as each rank's own experts."""
     return {
         id(weight)
-        for wrapper in _ddp_wrappers(models)
+        for wrapper in ddp_wrappers(models)
         for name, weight in wrapper.module.named_parameters()
         if name in wrapper.parameters_to_ignore
     }

@@ -1,0 +1,49 @@
+"""Gives a restarted job's DDP the buckets that it had before.
+
+DDP sums its first step in other buckets than later ones, and the buckets decide the order of the
+sums. So a restart's first step would not have an unbroken job's bits. A step that can be run again
+is simply run twice. For any other, a backward pass of zeros teaches DDP the earlier order.
+"""
+
+import contextlib
+import json
+
+import torch
+
+from replayaudit.crew import Crew
+from replayaudit.files import write_file
+from replayaudit.torch.checkpoint.state import State, ddp_wrappers
+
+_NAME = "ddp-buckets.json"
+
+
+def record(crew: Crew, state: State) -> None:
+    """Call it once DDP has settled on its buckets, which it does as its second step begins."""
+    orders = []
+    for ddp in ddp_wrappers(state.models):
+        places = {id(weight): place for place, weight in enumerate(ddp.parameters())}
+        buckets = ddp.reducer._get_zeros_like_grad_buckets() if ddp._has_rebuilt_buckets else []
+        orders.append([places[id(weight)] for each in buckets for weight in each.parameters()])
+    if crew.rank == 0 and any(orders):
+        with contextlib.suppress(OSError):
+            write_file(crew.folder.path / _NAME, json.dumps(orders).encode())
+
+
+def restore(crew: Crew, state: State) -> None:
+    """A collective. Call it before the first step after a restart."""
+    text = b""
+    with contextlib.suppress(OSError):
+        text = (crew.folder.path / _NAME).read_bytes() if crew.rank == 0 else b""
+    orders = json.loads(crew.board.meet(text) or b"[]")
+    for ddp, order in zip(ddp_wrappers(state.models), orders, strict=False):
+        weights = list(ddp.parameters())
+        trained = {place for place, weight in enumerate(weights) if weight.requires_grad}
+        if ddp._has_rebuilt_buckets or ddp.find_unused_parameters or set(order) != trained:
+            continue
+        if any(weight.grad is not None for weight in weights):
+            continue
+        ddp.reducer.prepare_for_forward()
+        ddp.reducer.prepare_for_backward([])
+        for place in order:
+            weights[place].backward(torch.zeros_like(weights[place]))
+        ddp.zero_grad()
