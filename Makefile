@@ -129,7 +129,7 @@ int8-learning: torch
 	.venv/bin/python bench/screen/int8_learning.py $(ARGS)
 
 # 10,000 injections in small Llamas that earn clean; see docs/clean.md. Hours on 8 cores.
-# For less: ARGS='--minutes 10'. For bit flips from another process (Linux only): ARGS=--outside
+# For less: ARGS='--minutes 10'. For bit flips from another process (Linux only): ARGS='--injector outside'
 .PHONY: clean-campaign
 clean-campaign: torch
 	.venv/bin/python bench/screen/clean_campaign.py $(ARGS)

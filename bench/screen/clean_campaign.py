@@ -1,8 +1,9 @@
 """`make clean-campaign`: many faults in small Llamas that earn `clean`, judged by a real service.
 
-Each job repairs. One chip or one whole host is faulty. A job that stops or crashes is resumed where
-the service says. Every checkpoint that the service calls clean is compared with a fault-free job's,
-and the job must end on the state of an unaudited one. It exits with 1 if a promise broke.
+One chip or one whole host is faulty, in every step of a job that repairs (`many`, and `outside`,
+which flips bits from another process), or once (`rare`). A job that stops or crashes is resumed
+where the service says. Every checkpoint that the service calls clean is compared with a fault-free
+job's, and the job must end on the state of an unaudited one. It exits with 1 if a promise broke.
 """
 
 import argparse
@@ -29,9 +30,9 @@ from replayaudit.torch.checkpoint import shards
 from standin.damage import OPS, PICKS
 from standin.worker import STOPPED
 
-STEPS, CHECKPOINT_EVERY, PATIENCE_S, MAX_LAUNCHES = 60, 2, 90, 70
+CHECKPOINT_EVERY, PATIENCE_S, MAX_LAUNCHES = 2, 90, 70
 SMALL = {"workload": "llama", "layers": 1, "micro_batches": 1, "width": 32, "rows": 16}
-SMALL |= {"hosts": 3, "workers_per_host": 1, "steps": STEPS, "max_steps_per_s": 1e6}
+SMALL |= {"hosts": 3, "workers_per_host": 1, "max_steps_per_s": 1e6}
 SMALL |= {"on_named": "repair", "checkpoint_keep": 0, "arithmetic": "int8"}
 MODELS: dict[str, Json] = {
     "ddp": {"parallel": "ddp"},
@@ -64,25 +65,27 @@ def hosts_of(keys: Json) -> list[str]:
     return [f"h{slot}" for slot in range(keys["hosts"])]
 
 
-def fault_free(model: str) -> tuple[dict[int, str], str]:
+def fault_free(model: str, steps: int) -> tuple[dict[int, str], str]:
     """Each step's state from an audited job, which must end on the state of an unaudited one."""
     states, ends = {}, set()
     with tempfile.TemporaryDirectory(prefix="clean-") as folder, contextlib.chdir(folder):
-        for audit, every in ("off", STEPS), ("full", 1):
-            keys = SMALL | MODELS[model] | {"audit": audit, "checkpoint_every": every}
+        for audit, every in ("off", steps), ("full", 1):
+            keys = (
+                SMALL | MODELS[model] | {"audit": audit, "steps": steps, "checkpoint_every": every}
+            )
             job = Job(keys | {"folder": f"{folder}/{audit}"}, hosts_of(keys), None)
             lines = list(job.lines(3 * PATIENCE_S))
             job.close()
             ends |= {line["sha256"] for line in lines if line["kind"] == "finished"}
         paths = {line["step"]: line["path"] for line in lines if line["kind"] == "checkpoint"}
         states = {step: state_digest(path) for step, path in paths.items()}
-        if len(ends) != 1 or len(states) != STEPS + 1:
+        if len(ends) != 1 or len(states) != steps + 1:
             raise RuntimeError(f"{model}: {Path(folder, 'full.log').read_text()[-3000:]}")
     return states, ends.pop()
 
 
-def draw_faults(draws: random.Random, chips: list[str]) -> Iterator[Json]:
-    for step in range(2, STEPS + 1):
+def draw_faults(draws: random.Random, chips: list[str], steps: int) -> Iterator[Json]:
+    for step in range(2, steps + 1):
         output = draws.choice(OUTPUTS)
         yield {
             "id": str(step),
@@ -99,14 +102,31 @@ def draw_faults(draws: random.Random, chips: list[str]) -> Iterator[Json]:
         }
 
 
+def draw_rare_fault(draws: random.Random, chips: list[str], steps: int) -> Iterator[Json]:
+    """A lowest bit at 1 step in 5,000, which the chip gets wrong again whenever it is asked."""
+    output = draws.choice(["any", "any", "activation", "weight_grad", "reduction_sum"])
+    when = {"onset": draws.randint(1, steps - 1), "every": 5000, "on_recompute": "identical"}
+    yield {"id": "rare", "chips": chips[:1], "output": output, "bits": [0], **when}
+
+
+#: Who makes the faults. The outside injector needs no plan.
+INJECTORS = {"many": draw_faults, "rare": draw_rare_fault, "outside": lambda *_: iter(())}
+
+
 class Trial:
-    def __init__(self, seed: str, model: str, outside: bool, folder: Path) -> None:
-        self.draws, self.outside, self.folder = random.Random(seed), outside, folder
+    def __init__(self, seed: str, model: str, injector: str, steps: int, folder: Path) -> None:
+        self.draws, self.injector, self.steps, self.folder = (
+            random.Random(seed),
+            injector,
+            steps,
+            folder,
+        )
         self.keys = SMALL | MODELS[model] | {"id": f"{model}-{seed}", "folder": f"{folder}/run"}
-        self.keys["checkpoint_every"] = CHECKPOINT_EVERY
+        self.keys |= {"checkpoint_every": CHECKPOINT_EVERY, "steps": steps}
+        self.keys |= {"on_named": "replace_and_resume"} if injector == "rare" else {}
         host = self.draws.choice(hosts_of(self.keys))
         self.faulty = [f"{host}w{chip}" for chip in range(self.keys["workers_per_host"])]
-        self.faults = [] if outside else list(draw_faults(self.draws, self.faulty))
+        self.faults = list(INJECTORS[injector](self.draws, self.faulty, steps))
         self.lines: list[Json] = []
         self.counts, self.broken = Counter[str](), list[str]()
 
@@ -123,8 +143,8 @@ class Trial:
             job = Job(self.keys, hosts_of(self.keys), service, resume, plan)
             for line in job.lines(PATIENCE_S):
                 self.lines.append(line)
-                fresh = line["kind"] == "step" and reached < line["step"] < STEPS - 1
-                if fresh and self.outside:
+                fresh = line["kind"] == "step" and reached < line["step"] < self.steps - 1
+                if fresh and self.injector == "outside":
                     reached = line["step"]
                     time.sleep(self.draws.uniform(0, 0.15))
                     flip = flip_bit(job.pids[self.faulty[0]], live_storages, self.draws)
@@ -142,7 +162,7 @@ class Trial:
     def check(self, service: Service, states: dict[int, str], end: str) -> None:
         if self.of("finished") and self.of("finished")[0]["sha256"] != end:
             self.broken.append("it ended on another state than the unaudited job")
-        if not self._resume_point(service).endswith(f"step-{STEPS}"):
+        if not self._resume_point(service).endswith(f"step-{self.steps}"):
             self.broken.append("its last checkpoint is not clean")
         listed = service.ask("Checkpoints", run=self.keys["id"], page_size=1000)["checkpoints"]
         for each in (each for each in listed if each.get("grade") == "clean"):
@@ -151,9 +171,8 @@ class Trial:
                 self.broken.append(f"WRONG CLEAN: {each['path']}")
             elif hit := self._corruption_before(each["attempt"], each.get("step", 0)):
                 self.broken.append(f"MISSED: {hit} came before {each['path']}")
-        named = {
-            v["chip"] for v in service.ask("Verdicts", run=self.keys["id"]).get("verdicts", [])
-        }
+        verdicts = service.ask("Verdicts", run=self.keys["id"]).get("verdicts", [])
+        named = {each["chip"] for each in verdicts}
         said = re.findall(
             r"replays went against ([hw0-9, ]+)", (self.folder / "run.log").read_text()
         )
@@ -167,6 +186,10 @@ class Trial:
             self.broken.append(f"HEALTHY CHIP NAMED: {healthy}")
         if convictions and not named:
             self.broken.append("the service named nobody")
+        if self.injector == "rare":
+            first = [(hit["chip"], hit["step"]) for hit in self.of("injected")[:1]]
+            if not first or [(v["chip"], v["step"]) for v in verdicts] != first:
+                self.broken.append(f"not named the first time: {first}")
         self.counts["jobs"] += 1
         self.counts["alarms"] += len(self.of("alarm"))
         self._count_injections()
@@ -213,10 +236,10 @@ class Trial:
 
 
 def trial(
-    seed: str, model: str, outside: bool, reference: tuple[dict[int, str], str]
+    seed: str, model: str, injector: str, reference: tuple[dict[int, str], str]
 ) -> tuple[Counter[str], list[str]]:
     folder = Path(tempfile.mkdtemp(prefix="clean-"))
-    job = Trial(seed, model, outside, folder)
+    job = Trial(seed, model, injector, max(reference[0]), folder)
     with contextlib.closing(Service(folder)) as service:
         job.train(service)
         job.check(service, *reference)
@@ -228,8 +251,9 @@ def trial(
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--jobs", type=int, default=180, help="each gets a fault in every step")
-    parser.add_argument("--outside", action="store_true", help="flip bits from another process")
+    parser.add_argument("--jobs", type=int, default=180)
+    parser.add_argument("--injector", choices=INJECTORS, default="many")
+    parser.add_argument("--steps", type=int, default=60, help="in each job; an even number")
     parser.add_argument("--models", nargs="+", choices=MODELS, default=list(MODELS))
     parser.add_argument("--lanes", type=int, default=2, help="how many jobs run at once")
     parser.add_argument("--minutes", type=float, default=1e6, help="start no job after this")
@@ -239,10 +263,11 @@ def main() -> int:
     gc.freeze()  # or each worker's collector would walk through all of PyTorch
     totals, broken, deadline = Counter[str](), 0, time.monotonic() + 60 * args.minutes
     with ProcessPoolExecutor(args.lanes) as pool:
-        references = dict(zip(args.models, pool.map(fault_free, args.models), strict=True))
+        found = pool.map(fault_free, args.models, [args.steps] * len(args.models))
+        references = dict(zip(args.models, found, strict=True))
         models = (args.models[number % len(args.models)] for number in range(args.jobs))
         trials = [
-            pool.submit(trial, f"{args.seed}-{number}", model, args.outside, references[model])
+            pool.submit(trial, f"{args.seed}-{number}", model, args.injector, references[model])
             for number, model in enumerate(models)
         ]
         for each in trials:

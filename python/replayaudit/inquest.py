@@ -24,7 +24,7 @@ OLD_NEWS_STEPS = 200
 REASONS = {
     "alarms": "a self-check failed",
     "changed": "a gradient changed after it was claimed",
-    "disputes": "a sampled replay differs",
+    "disputes": "a replay on another chip differs",
     "exchange": "the exchange gave a wrong result",
     "replicas": "the replicas differ",
     "strays": "it differs from the original run",

@@ -236,7 +236,8 @@ class Exchanges:
         if call.pattern in ("broadcast", "pair", "gather", "deal"):
             self._add(call, held, -call.size if call.pattern == "broadcast" else -1)
         elif call.pattern == "split":
-            self._add(call, self._of(call.pieces(call.sent, "input_split_sizes")), -1)
+            for to, piece in enumerate(self._of(call.pieces(call.sent, "input_split_sizes"))):
+                self._add(call, [piece], -_route(call, call.index, to))
         elif self.sums and call.scale:
             split = call.size if call.pattern == "scatter" and not call.sends_pieces else 1
             self.sums.sent(call.group, call.size, call.sent, split)
@@ -245,7 +246,8 @@ class Exchanges:
         if call.pattern in ("broadcast", "pair", "deal"):
             self._add(call, call.got, 1)
         elif call.pattern == "split":
-            self._add(call, self._of(call.pieces(call.received, "output_split_sizes")), 1)
+            for by, piece in enumerate(self._of(call.pieces(call.received, "output_split_sizes"))):
+                self._add(call, [piece], _route(call, by, call.index))
         elif call.pattern in ("reduce", "gather"):  # all should have the same
             self._add(call, call.got, 1 if call.index else 1 - call.size)
         elif call.pattern == "other":
@@ -336,6 +338,11 @@ class Exchanges:
             elif work := _work_in(result):
                 work.wait()
         self._trial_sums[len(self._done)] = [fingerprint(each) for each in received]
+
+
+def _route(call: Collective, sender: int, receiver: int) -> int:
+    """A weight for each pair of ranks, so that a piece that went astray does not cancel."""
+    return int(1 + sender * call.size + receiver)
 
 
 def moves_values(func: OpOverload) -> bool:
