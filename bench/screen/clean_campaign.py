@@ -24,7 +24,7 @@ from pathlib import Path
 
 import standin.llama_worker  # noqa: F401 - imported once, so that forked workers start at once
 from bitflip.cluster import Job, Json, Service, wait_for
-from bitflip.memory import flip_bit
+from bitflip.memory import Array, Memory, flip_bit
 from bitflip.torch_storages import live_storages
 from replayaudit.torch.checkpoint import shards
 from standin.damage import OPS, PICKS
@@ -59,6 +59,11 @@ def state_digest(checkpoint: str) -> str:
                 values = hashlib.sha256(file.read(record.length)).hexdigest()
                 parts.add(f"{record.key} {record.offsets} {values}")
     return hashlib.sha256(repr(sorted(parts)).encode()).hexdigest()
+
+
+def all_but_the_text(memory: Memory) -> list[Array]:
+    """The data set is the job's input, and so large that it would take half the flips."""
+    return [each for each in live_storages(memory) if each.size_bytes < 1 << 20]
 
 
 def hosts_of(keys: Json) -> list[str]:
@@ -147,7 +152,7 @@ class Trial:
                 if fresh and self.injector == "outside":
                     reached = line["step"]
                     time.sleep(self.draws.uniform(0, 0.15))
-                    flip = flip_bit(job.pids[self.faulty[0]], live_storages, self.draws)
+                    flip = flip_bit(job.pids[self.faulty[0]], all_but_the_text, self.draws)
                     self.counts["flips"] += bool(flip)
             codes = job.close()
             if 1 in (code for chip, code in codes.items() if chip not in self.faulty):
