@@ -42,4 +42,5 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [Hunting hangs](hunting-hangs.md), and combinations nobody wrote |
 | | [What starved cores showed](starved-cores.md) |
 | | [An independent review](independent-review.md), and [one of the PyTorch path](independent-review-of-pytorch.md) |
+| | [An independent review of the shadow engine](independent-review-of-the-shadow.md) |
 | | [Reading it as a newcomer](reading-it-as-a-newcomer.md) |
