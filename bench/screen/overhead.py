@@ -4,6 +4,7 @@ Two ranks each have half of the cores. At width 8,192 the two jobs need about 10
 """
 
 import os
+from argparse import BooleanOptionalAction
 from itertools import product
 from statistics import mean
 
@@ -13,15 +14,22 @@ from job import arguments, record
 from replayaudit.sampling import MAX_WINDOW_STEPS
 
 
+def peak_of(steps):
+    return max(step.peak_bytes for step in steps)
+
+
 def measure(options, parallel, mode):
     warm = 1 + options.warm  # The first step is a short one, for the audit's own start.
-    with turns.jobs(options, parallel, mode, [warm + options.rounds + 1]) as (plain, audited):
+    sampled_steps = [warm + options.rounds + 1] * options.sample
+    with turns.jobs(options, parallel, mode, sampled_steps) as (plain, audited):
         rounds = []
         for number in range(warm + options.rounds):
             rounds.append((plain(), audited()))
             times = [f"{step.wall_s:.2f} s" for step in rounds[-1]]
             print(f"  step {number + 1}: {times[0]}, audited {times[1]}", flush=True)
-        sampled = audited(), audited()  # A sample's work may spill into the next step.
+        # A sample's work may spill into the next step.
+        sampled = [audited(), audited()] if options.sample else []
+        parts = audited(accounted=True).parts if options.account else {}
     bases, ordinary = zip(*rounds[warm:], strict=True)
     assert not any(step.replayed for step in ordinary), "an ordinary step held a sample"
     base_s, ordinary_s = (mean(step.wall_s for step in steps) for steps in (bases, ordinary))
@@ -32,16 +40,19 @@ def measure(options, parallel, mode):
     ]
     tokens = options.rows * options.length * options.micro_batches
     gflops = 6 * tokens * bases[0].parameters / base_s / 1e9
-    peak, *peaks = (max(step.peak_bytes for step in each) for each in (bases, ordinary, sampled))
+    peak = peak_of(bases)
     results = {
         "baseline": f"{base_s:.2f} s, {gflops:.0f} GFLOP/s a rank, {peak / 1e9:.1f} GB",
-        "time added, samples included": f"{mean(added):+.2%}",
+        f"time added, samples {'included' if sampled else 'left out'}": f"{mean(added):+.2%}",
         "in each round": " ".join(f"{share:+.2%}" for share in added),
-        "a sample": f"{sample_steps:.2f} steps, once in {MAX_WINDOW_STEPS}",
-        "it was replayed by another rank": any(step.replayed for step in sampled),
-        "peak memory added": f"{peaks[0] / peak - 1:+.1%}",
-        "in a sampled step": f"{peaks[1] / peak - 1:+.1%}",
+        "peak memory added": f"{peak_of(ordinary) / peak - 1:+.1%}",
     }
+    if sampled:
+        results["in a sampled step"] = f"{peak_of(sampled) / peak - 1:+.1%}"
+        results["a sample"] = f"{sample_steps:.2f} steps, once in {MAX_WINDOW_STEPS}"
+        results["it was replayed by another rank"] = any(step.replayed for step in sampled)
+    for part in sorted(parts, key=parts.get, reverse=True):
+        results[part] = f"{parts[part]:.2f} s"
     for name, value in results.items():
         print(f"  {name}: {value}", flush=True)
     record(options, job=f"{parallel}, {mode}", **results)
@@ -59,7 +70,10 @@ def whole_step_arguments(about):
 
 
 if __name__ == "__main__":
-    options = whole_step_arguments(__doc__).parse_args()
+    parser = whole_step_arguments(__doc__)
+    parser.add_argument("--sample", action=BooleanOptionalAction, default=True)
+    parser.add_argument("--account", action="store_true", help="of one more audited step, by part")
+    options = parser.parse_args()
     for parallel, mode in product(options.parallel, options.modes):
         print(f"{parallel}, {mode}, width {options.width}, {options.threads} cores a rank")
         measure(options, parallel, mode)

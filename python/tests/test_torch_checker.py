@@ -9,6 +9,7 @@ from torch.nn import functional
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils.checkpoint import checkpoint
 
+from replayaudit.torch.check import memory
 from replayaudit.torch.check.calls import Kind, operator_of
 from replayaudit.torch.check.checker import Checker, Plan
 from replayaudit.torch.check.levels import level_of
@@ -198,3 +199,38 @@ def test_coverage_counts_what_was_left_out():
 def test_an_unknown_level_is_refused():
     with pytest.raises(ValueError, match="give one of"):
         level_of("most")
+
+
+@pytest.mark.parametrize("columns", [4, 50_001])
+def test_a_right_copy_is_not_run_again_and_a_wrong_one_is_caught(columns):
+    gathered, gradients = random(2, columns + 4), [random(2, 3), random(4, columns)]
+    weights, scattered = [random(2, 4), random(2, columns)], random(2, 3 + 2 * columns)
+
+    class Spoils(Fault):
+        def __torch_dispatch__(self, func, types, args=(), kwargs=None):
+            result = func(*args, **(kwargs or {}))
+            if not func.is_view:
+                if len(self.seen) == self.target:
+                    last = (scattered if "chunk" in str(func) else weights[1])[-1, -1]
+                    last.copy_(lowest_bit(last))
+                self.seen.append(func)
+            return result
+
+    for work in (
+        lambda: weights[1].copy_(gradients[1][1:3]),
+        lambda: torch._foreach_copy_(weights, [gathered[0, :8].view(2, 4), gradients[1][:2]]),
+        lambda: torch.ops.fsdp.split_with_sizes_copy(gathered, [4, columns], 1, out=weights),
+        lambda: torch.ops.fsdp.chunk_cat(gradients, 0, 2, out=scattered),
+    ):
+        assert not alarms(work, runs := Spoils())
+        assert len(runs.seen) == 1
+        assert alarms(work, Spoils(0))
+
+
+@pytest.mark.parametrize("work", [torch.mul, lambda x, _: x.float()])
+def test_the_lowest_bit_of_a_large_result_is_caught(work, monkeypatch):
+    monkeypatch.setattr(memory, "HUGE_FROM_BYTES", 1 << 16)
+    work = partial(work, random(256, 256), random(256))
+    assert not alarms(work, runs := Fault())
+    assert len(runs.seen) == len(set(runs.seen)) == 2  # The shadow was given its output.
+    assert alarms(work, Fault(0, lowest_bit))

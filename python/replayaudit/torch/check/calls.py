@@ -198,6 +198,8 @@ class Call:
         if self.operator.own and not self.operator.roles:
             return [result] if isinstance(result, Tensor) else list(tensors_in(result))
         written = [each for each, role in zip(tensors, self.roles, strict=True) if role != READ]
+        if result is None or (written and result is written[0]):
+            return written
         given = {id(each.untyped_storage()) for each in tensors}
         made = tensors_in(result)
         return written + [

@@ -159,7 +159,8 @@ def _zeroing(allocate: Callable[..., torch.Tensor]) -> Callable[..., torch.Tenso
         if checker and checker.follows_values:
             with unwatched():
                 storage = tensor.untyped_storage()
-                bytes_of(storage, 0, storage.nbytes()).zero_()
+                dense = tensor.nbytes == storage.nbytes() and tensor.is_contiguous()
+                (tensor if dense else bytes_of(storage, 0, storage.nbytes())).zero_()
             checker.zeroed(tensor)
         return tensor
 

@@ -14,7 +14,7 @@ import torch
 from torch import Tensor
 
 from replayaudit.digest import draw
-from replayaudit.torch.check import calls, memory
+from replayaudit.torch.check import calls, copying, memory, splitting
 from replayaudit.torch.check.calls import READ, Call
 from replayaudit.torch.check.evidence import Evidence
 from replayaudit.torch.check.fingerprint import (
@@ -80,7 +80,7 @@ class Execution:
             self.inputs_kept = as_evidence or (shadowed and small)
             if self.inputs_kept:
                 self.inputs = self._copies(views)
-            elif shadowed:
+            elif shadowed and any(roles[place] != calls.OVERWRITE for place in at_risk):
                 self._shadow_inputs = self._copies(views)
             for place in at_risk:
                 self._scan(views[place])
@@ -103,9 +103,14 @@ class Execution:
     def run_shadow(self) -> bool:
         """Returns False if the runs drew other numbers, as when another thread draws in between."""
         call, args, kwargs, tensors = self.call, self.call.args, self.call.kwargs, self.inputs
+        if self.changing and copying.expected_outputs(call) == self.entry.outputs:
+            self.entry.shadow = list(self.entry.outputs)
+            return True
+        if not self.changing and self._agrees_in_own_room():
+            return True
         if self.changing:
             with unwatched():
-                tensors = self._shadow_inputs or self._copies(list(map(View, self.inputs)))
+                tensors = self._shadow_inputs or self._copies(self._views_of_inputs())
             args, kwargs = call.with_tensors(tensors)
         if self.random_state is None:
             result, after = call.operator.run(*args, **kwargs), None
@@ -129,11 +134,12 @@ class Execution:
     def close(self) -> None:
         seals = self._seals
         if seals.sparing:
-            alike = self.entry.shadow == self.entry.outputs and len(self.made) == 1
+            alike = self.entry.shadow == self.entry.outputs and len(self.twins) == 1
             for view in self.made:
                 seals.keep_spare(view, self.twins[0] if alike and view.whole else None)
+        foreign = not self.call.operator.own
         for view in (*self.made, *self.call.views):
-            view.seal.lent |= not self.call.operator.own  # It may have kept a pointer.
+            view.seal.lent |= foreign  # It may have kept a pointer.
             seals.close(view)
 
     def replace_outputs(self, values: bytes) -> None:
@@ -180,6 +186,37 @@ class Execution:
         raced = raced and not torch.equal(self.state_after, self.random_state)  # type: ignore[arg-type]
         own = call.operator.own and usual_kernels and not raced
         return Evidence.of(call, inputs, self.random_state, own)
+
+    def _agrees_in_own_room(self) -> bool:
+        """Runs the shadow of a large pointwise call into memory that is cheaper than PyTorch's.
+
+        That takes another form of the operator, so only a true shadow's difference is an alarm.
+        """
+        call, made, operator = self.call, self.made, self.call.operator
+        if len(made) != 1 or made[0].last < memory.HUGE_FROM_BYTES:
+            return False
+        converts = operator.func is torch.ops.aten._to_copy.default
+        writing = splitting.with_output(operator.func) if operator.pointwise else None
+        if not ((writing or converts) and made[0].tensor.is_cpu and made[0].whole):
+            return False
+        with unwatched():
+            twin = memory.copies(made, blank=[True])[0]
+        if writing:
+            writing[0].run(*call.args, **call.kwargs, **{writing[1]: twin})
+        else:
+            twin.copy_(call.args[0])
+        with unwatched():
+            if [View(twin).fingerprint()] != self.entry.outputs:
+                return False
+        self.twins, self.entry.shadow = [twin], list(self.entry.outputs)
+        return True
+
+    def _views_of_inputs(self) -> list[View]:
+        """Only those that change have moved."""
+        views = list(self.call.views)
+        for place in self.changing:
+            views[place] = View(self.inputs[place])
+        return views
 
     def _has_input(self, place: int) -> bool:
         return self.inputs_kept or place not in self.changing

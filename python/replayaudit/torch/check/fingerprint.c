@@ -88,20 +88,45 @@ static void share(uint64_t count, int in_parallel, uint64_t *first, uint64_t *en
     *end = count * (number + 1) / threads;
 }
 
+struct piece {
+    const uint8_t *bytes;
+    uint64_t start, stop; // its place in the whole
+};
+
 struct scan {
     const uint8_t *bytes;
     uint64_t size, *table;
     int in_parallel;
     uint64_t before, after;
+    const struct piece *pieces; // If there are any, they stand for `bytes`, one after another.
 };
+
+// Returns where the `size` bytes from `start` lie. Those of several pieces are gathered in `room`.
+// `*piece` is the first that may hold any of them, and is moved on.
+static const uint8_t *gather(const struct piece **piece, uint64_t start, uint64_t size, uint8_t *room) {
+    for (uint64_t done = 0; done < size;) {
+        while ((*piece)->stop <= start + done)
+            ++*piece;
+        const uint8_t *from = (*piece)->bytes + (start + done - (*piece)->start);
+        uint64_t length = (*piece)->stop - (start + done);
+        if (!done && length >= size)
+            return from;
+        length = length < size - done ? length : size - done;
+        memcpy(room + done, from, length);
+        done += length;
+    }
+    return room;
+}
 
 static void scan_blocks(void *shared) {
     struct scan *job = shared;
     uint64_t before = 0, after = 0, first, end;
     share((job->size + BLOCK_BYTES - 1) / BLOCK_BYTES, job->in_parallel, &first, &end);
+    const struct piece *piece = job->pieces;
+    uint8_t room[piece ? BLOCK_BYTES : 1];
     for (uint64_t i = first; i < end; i++) {
-        uint64_t left = job->size - i * BLOCK_BYTES;
-        uint64_t now = hash_block(job->bytes + i * BLOCK_BYTES, left < BLOCK_BYTES ? left : BLOCK_BYTES);
+        uint64_t start = i * BLOCK_BYTES, size = job->size - start < BLOCK_BYTES ? job->size - start : BLOCK_BYTES;
+        uint64_t now = hash_block(piece ? gather(&piece, start, size, room) : job->bytes + start, size);
         after += mix(now + i * ODD);
         if (job->table) {
             before += mix((job->table[i] ? job->table[i] : now) + i * ODD);
@@ -120,6 +145,13 @@ int64_t scan(uintptr_t address, uint64_t size, int64_t *table, uint64_t first_en
     job.in_parallel ? parallel(scan_blocks, &job, 0, 0) : scan_blocks(&job);
     if (table)
         table[0] = job.before;
+    return job.after;
+}
+
+// Returns the fingerprint that these pieces would have if they lay one after another.
+int64_t scan_pieces(const uint64_t *pieces, uint64_t size) {
+    struct scan job = {0, size, 0, parallel && size >= PARALLEL_BYTES, 0, 0, (const struct piece *)pieces};
+    job.in_parallel ? parallel(scan_blocks, &job, 0, 0) : scan_blocks(&job);
     return job.after;
 }
 

@@ -35,6 +35,7 @@ _ffi = cffi.FFI()
 _ffi.cdef("""
     void prepare(uintptr_t, uintptr_t, uintptr_t);
     int64_t scan(uintptr_t, uint64_t, int64_t *, uint64_t);
+    int64_t scan_pieces(const uint64_t *, uint64_t);
     void fold(uintptr_t, uint64_t, uint64_t, uintptr_t);
 """)
 _native: Any = _ffi.dlopen(str(Path(__file__).with_name("libfingerprint.so")))
@@ -92,6 +93,16 @@ def fingerprint_of_bytes(tensor: Tensor, size_bytes: int) -> Fingerprint:
     kernels = device_kernels()
     now: Tensor = kernels.scan(kernels.address(tensor), size_bytes, 0, tensor.device)[1]
     return now
+
+
+def fingerprint_of_pieces(pieces: list[tuple[Tensor, int, int]]) -> Fingerprint:
+    """Of runs of elements in contiguous CPU tensors, as if they lay one after another."""
+    numbers, size_bytes = list[int](), 0
+    for tensor, first, count in pieces:
+        width = tensor.element_size()
+        numbers += _address(tensor) + first * width, size_bytes, size_bytes + count * width
+        size_bytes += count * width
+    return int(_native.scan_pieces(numbers, size_bytes))
 
 
 def new_table(storage: torch.UntypedStorage, on_cpu: bool) -> Table:

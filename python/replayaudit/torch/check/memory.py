@@ -27,7 +27,8 @@ from replayaudit.torch.check.fingerprint import BLOCK_BYTES, Fingerprint, bytes_
 
 ALIGNMENT_BYTES = 64
 
-_HUGE_PAGE_BYTES = 2 << 20
+#: From this size on, the C library maps fresh pages for each allocation. Ours are then huge ones.
+HUGE_FROM_BYTES = 32 << 20
 
 _is_copy_on_write, _set_copy_on_write = torch._C._is_cow_tensor, torch._lazy_clone
 _madvise = ctypes.CDLL(None).madvise
@@ -179,7 +180,7 @@ class Memory:
         seal = view.seal
         if twin is not None and twin.untyped_storage().nbytes() == seal.size_bytes:
             seal.spare = twin.untyped_storage()
-        elif seal.spare is None:
+        elif seal.spare is None or seal.size_bytes <= BLOCK_BYTES:
             seal.spare = view.storage.clone()
         else:
             bounds = view.first, view.last
@@ -276,11 +277,7 @@ def stretches(views: Sequence[View]) -> list[tuple[int, int, list[int]]]:
 def allocate(size_bytes: int, skew_bytes: int, device: torch.device) -> torch.UntypedStorage:
     """`skew_bytes` misaligns it, since a kernel may choose its order of addition by the address."""
     room = torch.UntypedStorage(skew_bytes + size_bytes, device=device)
-    if (
-        size_bytes > 16 * _HUGE_PAGE_BYTES
-        and device.type == "cpu"
-        and hasattr(mmap, "MADV_HUGEPAGE")
-    ):
+    if size_bytes >= HUGE_FROM_BYTES and device.type == "cpu" and hasattr(mmap, "MADV_HUGEPAGE"):
         # Most of the cost of filling fresh memory is its page faults.
         start = ctypes.c_void_p(room.data_ptr() & -mmap.PAGESIZE)
         _madvise(start, ctypes.c_size_t(size_bytes), mmap.MADV_HUGEPAGE)
@@ -294,10 +291,9 @@ def skew_of(view: View) -> int:
 
 def copies(views: Sequence[View], blank: Sequence[bool]) -> list[Tensor]:
     """Copies that overlap and are aligned as the originals are. `blank` ones need no values."""
-    made, only = [view.tensor for view in views], views[0]
-    small = len(views) == 1 and only.whole and only.last <= BLOCK_BYTES
-    if small and only.tensor.is_contiguous() and not skew_of(only):
-        return [only.tensor.clone()]
+    if all(map(_is_small, views)) and len({id(view.storage) for view in views}) == len(views):
+        return [view.tensor.clone() for view in views]
+    made = [view.tensor for view in views]
     for first, last, places in stretches(views):
         source = views[places[0]]
         room = allocate(last - first, skew_of(source), source.tensor.device)
@@ -308,6 +304,11 @@ def copies(views: Sequence[View], blank: Sequence[bool]) -> list[Tensor]:
             offset = (views[place].start - first) // old.element_size() if old.numel() else 0
             made[place] = old.new_empty(0).set_(room, offset, old.shape, old.stride())
     return made
+
+
+def _is_small(view: View) -> bool:
+    """Whether `clone` gives a copy of its blocks, with the same layout."""
+    return view.whole and view.last <= BLOCK_BYTES and view.storage.resizable()
 
 
 @functools.lru_cache(1 << 16)

@@ -58,7 +58,7 @@ def run_pointwise(
         return run(operator, args, kwargs)
     length = _part_length(first, list(tensors_in([args, list(kwargs.values())])))
     if length and not operator.roles:
-        writing = _with_output(operator.func)
+        writing = with_output(operator.func)
         # Then the result has the type of the inputs, which a trial on no elements confirms.
         with unwatched():
             dtype = (
@@ -101,7 +101,7 @@ def _part_length(first: Tensor, tensors: list[Tensor]) -> int:
 
 
 @functools.cache
-def _with_output(func: Any) -> tuple[Operator, str] | None:
+def with_output(func: Any) -> tuple[Operator, str] | None:
     """The form of an operator that writes into a given tensor, and that argument's name."""
 
     def inputs(schema: Any) -> list[tuple[str, str]]:
