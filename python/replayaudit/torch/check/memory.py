@@ -308,7 +308,8 @@ def copies(views: Sequence[View], blank: Sequence[bool]) -> list[Tensor]:
 
 def _is_small(view: View) -> bool:
     """Whether `clone` gives a copy of its blocks, with the same layout."""
-    return view.whole and view.last <= BLOCK_BYTES and view.storage.resizable()
+    small = view.whole and view.last <= BLOCK_BYTES
+    return small and view.tensor.is_contiguous() and view.storage.resizable()
 
 
 @functools.lru_cache(1 << 16)
