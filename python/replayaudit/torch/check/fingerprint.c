@@ -139,19 +139,14 @@ static void scan_blocks(void *shared) {
 
 // Returns the fingerprint of `size` bytes. If there is a `table`, the blocks' own fingerprints
 // replace its entries from `first_entry` on, and table[0] gets what the old entries added up to.
-int64_t scan(uintptr_t address, uint64_t size, int64_t *table, uint64_t first_entry) {
+// The bytes lie at `address`, or in `pieces` if those are given.
+int64_t scan(uintptr_t address, uint64_t size, int64_t *table, uint64_t first_entry, const uint64_t *pieces) {
     uint64_t *entries = table ? (uint64_t *)table + first_entry : 0;
-    struct scan job = {(const uint8_t *)address, address ? size : 0, entries, parallel && size >= PARALLEL_BYTES, 0, 0};
+    struct scan job = {(const uint8_t *)address, address || pieces ? size : 0, entries,
+                       parallel && size >= PARALLEL_BYTES, 0, 0, (const struct piece *)pieces};
     job.in_parallel ? parallel(scan_blocks, &job, 0, 0) : scan_blocks(&job);
     if (table)
         table[0] = job.before;
-    return job.after;
-}
-
-// Returns the fingerprint that these pieces would have if they lay one after another.
-int64_t scan_pieces(const uint64_t *pieces, uint64_t size) {
-    struct scan job = {0, size, 0, parallel && size >= PARALLEL_BYTES, 0, 0, (const struct piece *)pieces};
-    job.in_parallel ? parallel(scan_blocks, &job, 0, 0) : scan_blocks(&job);
     return job.after;
 }
 

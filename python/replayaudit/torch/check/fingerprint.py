@@ -34,8 +34,7 @@ unwatched = torch._C._DisableTorchDispatch
 _ffi = cffi.FFI()
 _ffi.cdef("""
     void prepare(uintptr_t, uintptr_t, uintptr_t);
-    int64_t scan(uintptr_t, uint64_t, int64_t *, uint64_t);
-    int64_t scan_pieces(const uint64_t *, uint64_t);
+    int64_t scan(uintptr_t, uint64_t, int64_t *, uint64_t, const uint64_t *);
     void fold(uintptr_t, uint64_t, uint64_t, uintptr_t);
 """)
 _native: Any = _ffi.dlopen(str(Path(__file__).with_name("libfingerprint.so")))
@@ -102,7 +101,7 @@ def fingerprint_of_pieces(pieces: list[tuple[Tensor, int, int]]) -> Fingerprint:
         width = tensor.element_size()
         numbers += _address(tensor) + first * width, size_bytes, size_bytes + count * width
         size_bytes += count * width
-    return int(_native.scan_pieces(numbers, size_bytes))
+    return _scan_host(0, size_bytes, _ffi.NULL, 0, numbers)[1]
 
 
 def new_table(storage: torch.UntypedStorage, on_cpu: bool) -> Table:
@@ -217,9 +216,11 @@ def combine(fingerprints: list[Fingerprint]) -> int:
     return draw(*map(int, fingerprints))
 
 
-def _scan_host(address: int, size_bytes: int, table: Table, first: int) -> tuple[int, int]:
-    now = _native.scan(address, size_bytes, table, first)
+def _scan_host(
+    address: int, size_bytes: int, table: Table, first: int, pieces: Any = _ffi.NULL
+) -> tuple[int, int]:
+    now = _native.scan(address, size_bytes, table, first, pieces)
     before = table[0] if first else 0
-    if Care.taken and now != _native.scan(address, size_bytes, table, first):
-        now = _native.scan(address, size_bytes, table, first)
+    if Care.taken and now != _native.scan(address, size_bytes, table, first, pieces):
+        now = _native.scan(address, size_bytes, table, first, pieces)
     return before, now
