@@ -26,16 +26,17 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [What a large job costs one worker](joining-a-large-job.md) |
 | | [Checkpoints that cost a rank the same in any job](checkpoints-at-any-size.md) |
 | | [Reads through an election](reads-through-an-election.md) |
-| **PyTorch** | [Witnesses play a tape](witnesses-play-a-tape.md) |
+| **PyTorch** | [Checking one call at a time](one-call-at-a-time.md) |
+| | [Checking products before they are rounded](products-before-rounding.md) |
+| | [An injector that does not know why an operator runs](an-injector-that-asks-no-questions.md) |
+| | [Finding the state of any optimizer](the-state-of-any-optimizer.md) |
+| **The first PyTorch engine**, since replaced | [Witnesses play a tape](witnesses-play-a-tape.md) |
 | | [What a tape cannot show](what-a-tape-cannot-show.md), and one protocol for both kinds of job |
 | | [Faulty chips that still went unnamed](chips-that-went-unnamed.md), and repairs that stick |
 | | [Screening floating point](screening-floating-point.md) |
-| | [Checking products before they are rounded](products-before-rounding.md) |
 | | [What `verify` may hold against a chip](what-verify-may-hold-against-a-chip.md) |
 | | [Following every value to an output](following-every-value.md) |
 | | [What the whole PyTorch audit costs](the-whole-pytorch-audit.md) |
-| | [An injector that does not know why an operator runs](an-injector-that-asks-no-questions.md) |
-| | [Finding the state of any optimizer](the-state-of-any-optimizer.md) |
 | **Proof** | [Simulating the judge](simulating-the-judge.md) |
 | | [Staging faults without root](staging-faults-without-root.md) |
 | | [How `make chaos` gets to a thousand faults](chaos.md) |

@@ -2,7 +2,7 @@
 
 **The problem.** Checksums on products alone leave most of a step unwatched. On the same 3,000 flips `sdcguard`
 caught 53% of the harmful ones in products and none of 1,058 elsewhere. We needed more than both, for under 5%
-at width 8,192. [docs/screen.md](../docs/screen.md) has the derivation and the tables.
+at width 8,192. `docs/screen.md` had the derivation and the tables, until 471d3f5.
 
 ## The tolerance
 

@@ -4,7 +4,7 @@
 check of the sums, the tally and the samples. We guessed about 7.5%. It was **13.3%**: 12.2% on a sound step and 1.2%
 for samples (the library of 4778dfb; bfloat16, DDP, 2,048 tokens a step on each of two ranks of three threads).
 A first round of work brought it to about 6.5% on 4,096 tokens (we estimated 8% on 2,048), and
-[a second](#the-second-round) to [4.9%](../docs/pytorch.md#what-it-costs).
+[a second](#the-second-round) to 4.9%.
 
 ## Measuring it
 
