@@ -239,6 +239,14 @@ def test_a_screened_checkpoint_shows_the_weakest_checks_that_led_to_it(tmp_path,
     assert later["coverage"] <= first["coverage"] and later["tolerance"] >= first["tolerance"]
 
 
+@pytest.mark.parametrize("parallel", ["ddp", "fsdp"])
+def test_a_weight_that_is_zeroed_in_memory_names_its_chip(tmp_path, service, parallel):
+    job = Job(tmp_path, service, parallel)
+    wrong = fault("h1w0", 3, output="weights", when="at_rest", op="zero", elements=16)
+    assert job.train(wrong).codes == {STOPPED}
+    assert [chip for chip, _ in job.named] == ["h1w0"]
+
+
 def test_a_repaired_step_leaves_no_trace(tmp_path, service):
     job = Job(tmp_path, service, "ddp", on_named="repair")
     assert final(job.train(fault("h0w0", 3, **LARGE))) == job.unaudited()

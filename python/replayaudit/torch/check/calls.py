@@ -180,6 +180,7 @@ class Call:
         numbers = [*self._numbers, torch.is_grad_enabled(), kernels_replaced()]
         # Reading every switch is slow, and most operators depend on these alone.
         numbers += torch.get_num_threads(), torch._C._get_mkldnn_enabled(), _TINY / 2 == 0
+        numbers.append(_number_for(torch.get_default_dtype()))
         if self.operator.multiplies:
             numbers.append(_number_for(_precisions(self.views[0].tensor.is_cpu)))
         numbers += [memory.skew_of(view) if view.seal.lent else 0 for view in self.views]

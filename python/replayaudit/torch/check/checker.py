@@ -19,7 +19,7 @@ from torch.utils._pytree import tree_map_only
 
 from replayaudit.torch.check import calls, memory, ordered, products, splitting
 from replayaudit.torch.check.calls import HOLD, READ, Call, Kind, Operator
-from replayaudit.torch.check.collectives import Exchanges
+from replayaudit.torch.check.collectives import Exchanges, count_begun
 from replayaudit.torch.check.evidence import Evidence
 from replayaudit.torch.check.execution import Execution
 from replayaudit.torch.check.fingerprint import Fingerprint, resolve, unwatched
@@ -198,10 +198,11 @@ class Checker(TorchDispatchMode):
     def hold(self, tensor: Tensor) -> Fingerprint:
         """Checks a tensor against its seal. Returns the fingerprint of its elements, in order."""
         call = Call(HOLD, [tensor], {})
-        found = self._checked(call)[1].entry.found[0]
         if call.views[0].whole and tensor.is_contiguous():
-            return found
-        return self.memory.fingerprint(call.views[0])
+            return self._checked(call)[1].entry.found[0]
+        in_order = self.memory.fingerprint(call.views[0])
+        self._checked(call)  # which comes last, so that it vouches for what was read before
+        return in_order
 
     def zeroed(self, tensor: Tensor) -> None:
         """Is told of memory that was allocated without an operator, and now holds zeros."""
@@ -281,6 +282,7 @@ class Checker(TorchDispatchMode):
                 as_evidence = sampled or self._attentive or (plan.waits and shadowed)
                 execution.prepare(shadowed or operator.product, as_evidence)
 
+        collectives = None if operator.own else count_begun()
         product, began_s = None, time.perf_counter()
         repair = plan.repairs.get(execution.work_as_found()) if plan.repairs else None
         if operator.product and level.products and not repair:
@@ -301,7 +303,8 @@ class Checker(TorchDispatchMode):
         self._job_s = time.perf_counter() - began_s
 
         outputs, entry = call.outputs(result, [view.tensor for view in call.views]), execution.entry
-        if not all(map(calls.is_plain, outputs)):
+        local = operator.own or collectives == count_begun()  # or no witness could run it alone
+        if not (local and all(map(calls.is_plain, outputs))):
             return self._give_up(call, outputs, result)
         with unwatched():
             execution.seal_outputs(result, outputs)
@@ -335,6 +338,7 @@ class Checker(TorchDispatchMode):
             for view, role in zip(call.views, call.roles, strict=True):
                 if role != READ:
                     memory.unseal(view.storage)
+                view.seal.lent |= not call.operator.own
                 self.memory.close(view)
         self.log.coverage.count_out_of_reach(call.operator.name, sum(map(Tensor.numel, outputs)))
         return result, None
@@ -359,6 +363,8 @@ class Checker(TorchDispatchMode):
         """The slow path, for a call that failed or whose evidence may be wanted."""
         log, plan, entry = self.log, self.plan, execution.entry
         slip = None if entry.sound else execution.take_fingerprints_again()
+        if entry.sealed != entry.found and log.alarm_count < MAX_ALARMS:
+            execution.note_other_writers()
         work, result = entry.work, entry.result()
         exhibit = log.add(entry)
         if not exhibit:

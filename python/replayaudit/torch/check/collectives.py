@@ -5,6 +5,7 @@ weights that cancel over a group if all copies are exact, and the step's tally s
 over ranks has no such fingerprint, and is held to a bound (sums.py).
 """
 
+import contextlib
 from collections import Counter
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any
@@ -13,7 +14,7 @@ import torch
 import torch.distributed as dist
 from torch import Tensor
 from torch._ops import OpOverload
-from torch.distributed.distributed_c10d import _resolve_process_group
+from torch.distributed.distributed_c10d import _resolve_process_group, _world
 from torch.utils._pytree import tree_map_only
 
 from replayaudit.digest import draw
@@ -249,7 +250,9 @@ class Exchanges:
             for by, piece in enumerate(self._of(call.pieces(call.received, "output_split_sizes"))):
                 self._add(call, [piece], _route(call, by, call.index))
         elif call.pattern in ("reduce", "gather"):  # all should have the same
-            self._add(call, call.got, 1 if call.index else 1 - call.size)
+            for place, each in enumerate(call.got):
+                weight = _route(call, place, place)
+                self._add(call, [each], weight if call.index else weight * (1 - call.size))
         elif call.pattern == "other":
             values = sum(map(Tensor.numel, call.received))
             self._checker.log.coverage.count_out_of_reach("an unusual collective", values)
@@ -347,6 +350,15 @@ def _route(call: Collective, sender: int, receiver: int) -> int:
 
 def moves_values(func: OpOverload) -> bool:
     return func._opname in _OPERATORS
+
+
+def count_begun() -> int:
+    """A number that grows with each collective, even one inside an operator, which no mode sees."""
+    total = 0
+    for group in list(_world.pg_map):
+        with contextlib.suppress(RuntimeError):  # Some back ends do not count.
+            total += group._get_sequence_number_for_group()  # type: ignore[attr-defined]
+    return total
 
 
 def _fills(call: Collective, view: View) -> bool:

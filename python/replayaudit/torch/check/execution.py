@@ -7,6 +7,7 @@
 4. Its other inputs are held to their seals, after their use.
 """
 
+import time
 from dataclasses import replace
 from typing import Any
 
@@ -30,6 +31,8 @@ from replayaudit.torch.check.memory import Memory, View
 
 #: An input of up to this size is copied twice, once for the shadow and once as evidence.
 SMALL_BYTES = 4 << 20
+#: An operator counts its write only when it ends, so another thread's gets this long to do so.
+WRITER_GRACE_S = 0.05
 
 
 class Execution:
@@ -52,6 +55,7 @@ class Execution:
     def __init__(self, call: Call, seals: Memory, random_state: Tensor | None) -> None:
         self.call, self._seals, self.random_state = call, seals, random_state
         self.inputs = [view.tensor for view in call.views]
+        self._versions = _versions_of(call)
         self._read = read = call.places_read()
         self._scans: dict[tuple[int, int, int], tuple[Fingerprint, Fingerprint]] = {}
         #: How many of its input values were written by something that the audit cannot see.
@@ -141,6 +145,13 @@ class Execution:
         for view in (*self.made, *self.call.views):
             view.seal.lent |= foreign  # It may have kept a pointer.
             seals.close(view)
+
+    def note_other_writers(self) -> None:
+        """Marks as lent any input that another thread has written with an operator meanwhile."""
+        time.sleep(WRITER_GRACE_S)
+        versions = zip(self.call.views, self._versions, _versions_of(self.call), strict=True)
+        for view, before, now in versions:
+            view.seal.lent |= before != now
 
     def replace_outputs(self, values: bytes) -> None:
         """Puts a witness's outputs in place of its own."""
@@ -251,6 +262,10 @@ class Execution:
         for place, copy in zip(self.changing, copies, strict=True):
             tensors[place] = copy
         return tensors
+
+
+def _versions_of(call: Call) -> list[int]:
+    return [0 if view.tensor.is_inference() else view.tensor._version for view in call.views]
 
 
 def _number_for(result: Any) -> int:

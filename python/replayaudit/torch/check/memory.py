@@ -7,13 +7,15 @@ A broken seal is the hardware's doing only if no software can have written there
 past the dispatcher: through NumPy, raw pointers, extensions and other threads. But each of those
 must first ask PyTorch for a writable pointer, and that clears a storage's copy-on-write flag. So we
 set that flag between calls (it copies nothing, as no copy is kept). A storage whose flag we find
-cleared has been *lent*, and a change in it never counts against the chip.
+cleared has been *lent*, and a change in it never counts against the chip. So has one whose address
+a script asked for while the flag was not set, as before the audit began.
 """
 
 import contextlib
 import ctypes
 import functools
 import mmap
+import sys
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
@@ -29,8 +31,17 @@ ALIGNMENT_BYTES = 64
 
 #: From this size on, the C library maps fresh pages for each allocation. Ours are then huge ones.
 HUGE_FROM_BYTES = 32 << 20
+#: These ask for addresses only to compare them, or to read there.
+_NEVER_WRITE = (
+    *("torch.distributed.fsdp.", "torch.serialization", "torch._dynamo."),
+    *("transformers.modeling_utils", "safetensors.", "accelerate.utils."),
+)
 
 _is_copy_on_write, _set_copy_on_write = torch._C._is_cow_tensor, torch._lazy_clone
+_clear_flag = torch.UntypedStorage.data_ptr
+_inside_an_operator = functools.partial(
+    torch._C._dispatch_tls_is_dispatch_key_excluded, torch._C.DispatchKey.PythonTLSSnapshot
+)
 _madvise = ctypes.CDLL(None).madvise
 
 
@@ -129,13 +140,11 @@ class Memory:
         storage = view.storage
         view.seal = seal = storage.replayaudit_seal
         if seal is None:
-            view.seal = seal = storage.replayaudit_seal = Seal()
-            # NumPy's memory, mapped files and shared memory cannot be resized.
-            seal.lent = not storage.resizable()
+            view.seal = seal = _ensure_seal(storage)
         elif seal.armed:
             seal.armed = False
             seal.lent |= not _is_copy_on_write(view.tensor)
-            storage.data_ptr()  # Some kernels would fail on clearing the flag from their threads.
+            _clear_flag(storage)  # Some kernels would fail on doing that from their threads.
         size_bytes = storage.nbytes()
         if seal.period == self._period and seal.size_bytes == size_bytes:
             return True
@@ -217,7 +226,7 @@ def unseal(storage: Any) -> None:
     """For a storage that is about to be written or replaced, and not by a checked call."""
     if seal := storage.replayaudit_seal:
         if seal.armed:
-            storage.data_ptr()
+            _clear_flag(storage)
         seal.period, seal.armed, seal.spare = -1, False, None
 
 
@@ -240,9 +249,7 @@ def only_bits_flipped(right: View, found: Tensor) -> bool:
 
 
 def await_message(tensor: Tensor) -> None:
-    storage: Any = tensor.untyped_storage()
-    storage.replayaudit_seal = storage.replayaudit_seal or Seal()
-    storage.replayaudit_seal.awaited = True
+    _ensure_seal(tensor.untyped_storage()).awaited = True
 
 
 def is_awaited(tensor: Tensor) -> bool:
@@ -334,6 +341,34 @@ def _seal_of(tensor: Tensor) -> Seal | None:
     return tensor.untyped_storage().replayaudit_seal  # type: ignore[attr-defined,no-any-return]
 
 
+def _ensure_seal(storage: Any) -> Seal:
+    if not storage.replayaudit_seal:
+        storage.replayaudit_seal = Seal()
+        # NumPy's memory, mapped files and shared memory cannot be resized.
+        storage.replayaudit_seal.lent = not storage.resizable()
+    return storage.replayaudit_seal  # type: ignore[no-any-return]
+
+
+def _lending(give_pointer: Any) -> Any:
+    @functools.wraps(give_pointer)
+    def give(owner: Any, *args: Any, **kwargs: Any) -> Any:
+        caller = sys._getframe(1).f_globals.get("__name__", "")
+        if caller.startswith("replayaudit.torch.") or _inside_an_operator():
+            return give_pointer(owner, *args, **kwargs)
+        storage = owner.untyped_storage() if isinstance(owner, Tensor) else owner
+        seal = _ensure_seal(storage)
+        if not caller.startswith(_NEVER_WRITE):
+            seal.lent |= not seal.armed
+        elif seal.armed:
+            with unwatched():
+                whole = bytes_of(storage, 0, storage.nbytes())
+            with borrowed([whole]):
+                return give_pointer(owner, *args, **kwargs)
+        return give_pointer(owner, *args, **kwargs)
+
+    return give
+
+
 def _unsealing(resize: Any) -> Any:
     @functools.wraps(resize)
     def resize_(storage: torch.UntypedStorage, size_bytes: int) -> Any:
@@ -346,3 +381,7 @@ def _unsealing(resize: Any) -> Any:
 torch.UntypedStorage.replayaudit_seal = None  # type: ignore[attr-defined]
 # FSDP2 frees and reallocates its gathered weights this way, and no dispatch mode is told.
 torch.UntypedStorage.resize_ = _unsealing(torch.UntypedStorage.resize_)  # type: ignore[method-assign]
+for _owner in (Tensor, torch.UntypedStorage):
+    _owner.data_ptr = _lending(_owner.data_ptr)  # type: ignore[method-assign]
+Tensor.__dlpack__ = _lending(Tensor.__dlpack__)  # type: ignore[method-assign]
+torch.to_dlpack = torch.utils.dlpack.to_dlpack = _lending(torch._C._to_dlpack)  # type: ignore[attr-defined]

@@ -4,8 +4,8 @@ Witnesses decide which result is right. Whether a wrong one may be held against 
 by one rule, `_is_answerable`, which asks nothing of the script:
 
     A chip answers for a call of PyTorch's own code, on inputs that only calls have written, if it
-    contradicts itself: it gets two results for that call, fails the call's checksum, has bits
-    flipped in an input that it had sealed, or has matched other hosts with that kernel before.
+    contradicts itself: it gets two results for that call, fails the call's checksum, finds a change
+    in an input that it had sealed, or has matched other hosts with that kernel before.
 
 Anything else that differs stops the job just the same, but the case is unresolved and the chip only
 a suspect. A chip that was fed a wrong value is never accused, since its own calls are all right.
@@ -142,7 +142,7 @@ class CallInquest(Inquest):
             known = operator.name in self._witness.proven
             usual = operator.own and not (kernels_replaced() or self._witness.switches_changed)
             usual &= operator.takes_generator or not operator.may_draw
-            if number in alarms and _may_be_software(alarms[number]):
+            if number in alarms and self._may_be_software(alarms[number]):
                 return LENT
             return "" if usual and known else NOT_ANSWERABLE.format(operator.name)
 
@@ -193,7 +193,9 @@ class CallInquest(Inquest):
     def hear(self, mine: Sequence[Claim]) -> None:
         for claim in mine:
             exhibit = self._exhibits.get(claim.work.inputs)
-            if exhibit and not (claim.replay or exhibit.used_both or _may_be_software(exhibit)):
+            if exhibit and not (
+                claim.replay or exhibit.used_both or self._may_be_software(exhibit)
+            ):
                 self._witness.keep(claim, exhibit)
         for case, ruling in self.replayed(mine):
             if self._all_answer(case, ruling, self._is_answerable):
@@ -279,7 +281,7 @@ class CallInquest(Inquest):
         """Says why this chip's outvoted claim may be no fault of the chip, or gives ""."""
         witness, exhibit = self._witness, self._exhibits.get(claim.work.inputs)
         evidence = witness.fetch(claim.work)
-        if exhibit and _may_be_software(exhibit):
+        if exhibit and self._may_be_software(exhibit):
             return LENT
         if evidence.fact("own"):
             if exhibit and (exhibit.damaged or exhibit.checksum_failed or exhibit.other_result):
@@ -290,6 +292,21 @@ class CallInquest(Inquest):
                 if other != claim.fingerprint or not again.entry.sound or known:
                     return ""
         return NOT_ANSWERABLE.format(evidence.fact("name"))
+
+    def _may_be_software(self, exhibit: Exhibit) -> bool:
+        """Whether the script may have written a call's memory.
+
+        An extension may have kept a pointer from before the audit, unseen. That shows in step 1,
+        where it writes other numbers, and not the same ones with single bits flipped.
+        """
+        if exhibit.lent or any(seal.lent for seal in exhibit.written):
+            return True
+        if exhibit.damaged is None:
+            return False
+        if not (exhibit.damaged and exhibit.evidence):
+            return True
+        views, damaged = exhibit.evidence.rebuild()[0].views, exhibit.damaged.items()
+        return self._step == 1 and not all(only_bits_flipped(views[i], raw) for i, raw in damaged)
 
     def _all_answer(self, case: Hearing, ruling: Ruling, excuse: Callable[[Claim], str]) -> bool:
         """Whether a case may go on record. If not, the chips that it is against become suspects."""
@@ -308,22 +325,6 @@ class CallInquest(Inquest):
         everyones = Hearing.FromString(self._crew.board.meet(mine.SerializeToString(), _first))
         self.note = self.note or everyones.note
         return list(everyones.suspects)
-
-
-def _may_be_software(exhibit: Exhibit) -> bool:
-    """Whether the script may have written a call's memory, though we saw it take no pointer.
-
-    It may have taken one before the audit began, or on another thread while the call ran. But what
-    software writes are other numbers, and not the same ones with single bits flipped.
-    """
-    if exhibit.lent or any(seal.lent for seal in exhibit.written):
-        return True
-    if exhibit.damaged is None:
-        return False
-    if not (exhibit.damaged and exhibit.evidence):
-        return True
-    views = exhibit.evidence.rebuild()[0].views
-    return not all(only_bits_flipped(views[place], raw) for place, raw in exhibit.damaged.items())
 
 
 def _number(work: Work) -> int:
