@@ -40,9 +40,15 @@ A bit that flips in memory and a write through a raw pointer leave the same brok
 | **Set the storage's copy-on-write flag between calls** | Whoever takes a writable pointer, from any thread or language, clears it. With no second reference it copies nothing, and costs 0.8 µs |
 
 We thought that was the whole answer. [A review](independent-review-of-the-shadow.md) named healthy chips within ten minutes: with a pointer taken before the audit began,
-one kept by a custom operator, and a thread that wrote while a call had the flag down. So whatever a custom operator touches is lent for good, and a second
-condition was added: the change must be single flipped bits, measured against the right values. Software writes other numbers. A fault that zeroes or swaps values at rest now
-makes a lone suspect and no verdict, as does any change in a large state that has no spare copy.
+one kept by a custom operator, and a thread that wrote while a call had the flag down. So whatever a custom operator touches is lent for good.
+
+We then added a second condition (5f6051d): the change must be single flipped bits, as software writes other numbers. It was wrong both ways. A kept pointer
+that flips a sign still named a healthy chip, and a zeroed cache line named nobody, in 3 of 21 random drills. So we took the option that we had dismissed, as well:
+`data_ptr` and DLPack are patched from the import on, and another thread's operator shows in the version counter. The test for single bits is left for step 1, where an
+extension's old pointer would first show. A writer who avoids all of these does just what our own injector does, and no audit could tell them apart.
+
+The patch also mended a silent miss. FSDP2 compares its weights' addresses before the first step, which had lent them all, so no fault in a sharded update was ever named.
+A change in a large state that has no spare copy still makes a lone suspect, and no verdict.
 
 What witnesses replay in such a case is the call that read the value, with the inputs that were sealed. If no call has read it yet, that is only the read itself.
 There they add little: the real evidence is the spare copy that matches the seal.
@@ -68,4 +74,6 @@ There they add little: the real evidence is the spare copy that matches the seal
 
 ## Size
 
-The package was 6,169 lines, and was to shrink. SIZE
+The package was 6,169 lines, and was to shrink. It did not: it had 7,187 lines when this engine replaced the old one. The checks themselves got smaller, as no operator
+has a formula. But the same change took in compiled kernels, any optimizer's state, checkpoints that no rank gathers, and products of three more types.
+[The peer](what-a-tape-cannot-show.md), GPU kernels and the frameworks have since brought it to about 11,000.

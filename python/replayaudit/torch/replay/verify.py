@@ -95,7 +95,10 @@ class Verifier(Stepper):
         return half, False
 
     def _strays(self, step: int) -> bool:
-        halves = filter(None, (self._gradient, self._update))
+        halves = list(filter(None, (self._gradient, self._update)))
+        exchanges = [half.exchanges.record() for half in halves]
+        if exchanges != self._proof.at(step)[1].exchanges:
+            return True
         return self._reached_another_state(step) or any(half.log.requested for half in halves)
 
     def _reached_another_state(self, step: int) -> bool:
@@ -109,10 +112,10 @@ class Verifier(Stepper):
         inquest = CallInquest(self._witness, "strays", update.step)
         self._hear_contradictions(inquest, trail, entry, [gradient.log, update.log])
         if not (inquest.heard or inquest.note):
-            if not inquest.anyone(self._reached_another_state(update.step)):
-                return False
             self._find_untraced_error(inquest, trail, entry, [gradient, update])
         if not (inquest.heard or inquest.note):
+            if not inquest.anyone(self._reached_another_state(update.step)):
+                return False
             why = "the job's data, random state or code is not what it was, or a verifier erred"
             reason = f"step {update.step} differs from the original run: {why}. Nothing is recorded"
             raise StoppedError(Finding(unresolved=reason))
