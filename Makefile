@@ -41,6 +41,15 @@ lint: all .venv/.torch
 test-python: all .venv/.torch
 	.venv/bin/pytest -q -n auto --maxprocesses 4
 
+.venv-frameworks/.installed: requirements-frameworks.txt | .venv/.locked
+	rm -rf .venv-frameworks
+	.venv/bin/python -m pip install -q --disable-pip-version-check --no-deps --target .venv-frameworks -r $<
+	touch $@
+
+.PHONY: test-frameworks
+test-frameworks: torch .venv-frameworks/.installed
+	PYTHONPATH=$(CURDIR)/.venv-frameworks:$(CURDIR)/python/tests .venv/bin/pytest -q -n auto --maxprocesses 4 python/tests/frameworks $(ARGS)
+
 test-go: all
 	go test -race ./...
 	@command -v chromium >/dev/null || echo "SKIPPED: the dashboard's tests need chromium"
