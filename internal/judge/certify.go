@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -120,7 +121,12 @@ func (j *Judge) draft(r *pb.Report, d digest, senders []string) *pb.Certificate 
 	case pb.Grade_clean:
 		c.PeerShadow = l.PeerShadow
 	}
-	if c.Reason = flaw(r); c.Reason != "" {
+	c.Reason = flaw(r)
+	// Or one member of a new run could pose as a job on one host, and have any path certified.
+	if first := cmp.Or(j.facts, j.reports.facts); c.Reason == "" && r.Hosts == 1 && first.GetHosts() > 1 {
+		c.Reason = "the run began on several hosts, so one host's word does not certify it"
+	}
+	if c.Reason != "" {
 		c.Grade = pb.Grade_tainted
 	}
 	return c

@@ -67,7 +67,11 @@ while loop.step < steps:
     if mishap == "broken-audit" and loop.step == 3 and dist.get_rank() == 1:
         audit._crew.tally.take = None
     for batch in torch.randn(2, 4, 16, generator=draws):
-        audit.micro_batch(forward_backward, batch)
+        if mishap == "no-function":
+            audit.begin_gradient(batch)
+            forward_backward(batch)
+        else:
+            audit.micro_batch(forward_backward, batch)
     audit.end_gradient()
     optimizer.step()
     optimizer.zero_grad()

@@ -1,6 +1,7 @@
 """The lower-level API, under a framework with checkpoints of its own, and the launcher."""
 
 import importlib.metadata
+import io
 import json
 import os
 import subprocess
@@ -8,7 +9,8 @@ import sys
 from pathlib import Path
 
 import pytest
-from framework_jobs import EXAMPLES, Job
+import torch
+from framework_jobs import EXAMPLES, Job, fault
 
 SCRIPT = Path(__file__).with_name("own_framework.py")
 
@@ -25,25 +27,46 @@ def job(tmp_path, service):
     return Job(tmp_path, service, SCRIPT)
 
 
-def test_a_wrong_write_is_tainted_and_wrong_data_is_refused_and_fewer_ranks_go_on(job):
+def test_restarts_after_a_wrong_write_with_wrong_data_after_a_fault_and_on_fewer_ranks(job):
     _, weights = train(job, 5, "wrong-write")
     assert job.grades == {"step-2": "screened", "step-4": "tainted"}
 
     for ending in job.train(job.root / "out", 5, "wrong-data"):
         assert "at the wrong position in its data" in ending.error
-    assert train(job, 5) == (2, weights)
+
+    for ending in job.train(job.root / "out", 5, "no-function", faults=[fault(4)]):
+        assert ending.error == "StoppedError: replays went against h1/cpu1"
+    assert job.named == [("h1/cpu1", 4)]
+    assert train(job, 5, REPLAYAUDIT_HOST="new{rank}") == (3, weights)
 
     job.ranks = 2
     assert train(job, 6)[0] == 4
     listed = json.loads(job.service.command("checkpoints", job.run, "--json").stdout)
     newest = listed["checkpoints"][0]
-    assert (newest["attempt"], newest["step"], newest["grade"]) == (4, 6, "screened")
+    assert (newest["attempt"], newest["step"], newest["grade"]) == (5, 6, "screened")
 
 
 def test_in_report_only_mode_an_audit_that_breaks_on_one_rank_stops_no_training(job):
     train(job, 6, "broken-audit", REPLAYAUDIT_REPORT_ONLY="1")
     assert job.grades.keys() <= {"step-2"}
     assert (job.root / "out" / "step-6" / ".metadata").exists()
+
+
+def keep_output():
+    os.chdir(os.environ["TEST_FOLDER"])
+    torch.compiler.set_stance("force_eager")  # Compiling would take a minute.
+    sys.stdout = printed = io.StringIO()
+    return printed.getvalue
+
+
+def test_nanogpts_kind_of_script_restarts_bit_for_bit(tmp_path, service):
+    def run(kind):
+        job = Job(tmp_path, service, EXAMPLES / f"nanogpt_{kind}.py", keep_output)
+        return job.train(audited=kind == "audited", TEST_FOLDER=str(tmp_path))[0].seen
+
+    assert run("plain") == run("audited") == run("audited") != ""
+    assert (tmp_path / "checkpoints" / "attempts" / "2").exists()
+    assert not (tmp_path / "checkpoints" / "attempt-2-step-5").exists()
 
 
 def pretend_another_version():

@@ -168,7 +168,7 @@ class StepAudit:
                     buckets.restore(self._crew, self._state)
                 elif self._steps_run == 2:
                     buckets.record(self._crew, self._state)
-        self._begin_micro_batch(None, batch)
+        self._begin_micro_batch(None, (batch, {}))
 
     def end_gradient(self) -> list[Any]:
         """A collective. Call it when the gradients are summed over the ranks, before any clipping.

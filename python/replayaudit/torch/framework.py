@@ -147,6 +147,8 @@ class FrameworkAudit(StepAudit):
                 with contextlib.suppress(OSError):  # It was about the files that are replaced now.
                     (foreign.notes_of(path) / name).unlink()
         if self.failure or not audited:
+            if self._watching and self._crew.rank == 0:
+                log.warning("replayaudit: %s is written within a step, so it gets no grade", path)
             yield pending
             return
         self._pending.append(pending)
@@ -167,6 +169,8 @@ class FrameworkAudit(StepAudit):
         feedback = self._crew.spool.feedback()
         if path in (self._good, *(p.path for p in self._pending), *map(Path, feedback.pinned)):
             return True
+        if self._watching and self._phase in ("gradient", "update") and not self._rescuing:
+            return True  # The checkpoint that replaces it will get no certificate.
         # Without an answer from the service the disk would fill, and that would stop training.
         if self.report_only or not self._settings.has_service:
             return False
@@ -225,7 +229,8 @@ class FrameworkAudit(StepAudit):
             read, device = self._framework.read, self._state.device
             problem = foreign.mismatch(path, crew.rank, loaded, read, device)
             refuse(crew, problem and f"{path} was not loaded rightly: {problem}")
-            lineage.state = ""
+            # That leaves out what the framework does not save as it is, so it is no proof.
+            lineage.state, lineage.grade = "", min(lineage.grade, Grade.screened)
         return lineage
 
     def _adopt(self, path: Path | None, step: int) -> None:
@@ -242,8 +247,8 @@ class FrameworkAudit(StepAudit):
         unknown = f"{path} was not audited as part of this run, which has begun. {restart.HOW}"
         refuse(crew, "" if known or self.report_only else unknown)
         crew.lineage.step = step
-        if not known:
-            crew.lineage.grade = Grade.tainted
+        # `clean` would say that every step before it had passed its audit.
+        crew.lineage.grade = min(crew.lineage.grade, Grade.screened if known else Grade.tainted)
         if crew.rank == 0:
             what = "it is taken as given" if known else "all later checkpoints are tainted"
             log.warning("replayaudit: %s was not audited, so %s", path, what)
@@ -264,8 +269,8 @@ class FrameworkAudit(StepAudit):
         pending.lineage = copy.deepcopy(crew.lineage)
         with self._untouched():
             pending.expected = foreign.expect(self._framework.contents(), crew.rank)
-            derived = self._framework.derived
-            unsaved = foreign.unsaved(self._state, stepper.held, pending.expected, derived)
+            voted, derived = (stepper.held, stepper.rest["buffers"]), self._framework.derived
+            unsaved = foreign.unsaved(self._state, *voted, pending.expected, derived)
         pending.problem = pending.problem or unsaved
 
     def _save(self, _held: list[Fingerprint], rest: dict[str, Any], _: Path, rescue: bool) -> None:

@@ -72,7 +72,9 @@ class TorchSettings(Settings):
                 defaults[name] = os.environ[variable]
         if is_report_only(options):
             options = options | {"report_only": True, "on_error": "continue"}
-        if not (defaults["service"] or options.keys() & {"service", "spool"}):
+        # Whoever chooses a spool means to ship it.
+        chosen = options.keys() & {"service", "spool"} or "REPLAYAUDIT_SPOOL" in os.environ
+        if not (defaults["service"] or chosen):
             defaults["embedded"] = len(set(group.gather(socket.gethostname().encode()))) == 1
         if (defaults | options).get("embedded"):
             defaults["spool"] = embedded.spools_of(Path(folder).absolute()) / chip.host

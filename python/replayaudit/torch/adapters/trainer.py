@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import functools
+import importlib
 import json
 import random
 import shutil
@@ -24,6 +25,7 @@ from replayaudit.torch.framework import Framework, FrameworkAudit
 
 #: The trainer's methods that `AuditedTrainer` wraps, in methods of the same names.
 _WRAPPED = (
+    "_load_from_checkpoint",
     "_run_epoch",
     "training_step",
     "_maybe_log_save_evaluate",
@@ -118,14 +120,14 @@ class AuditedTrainer(Framework):
         """Replicas have voted that they are alike, so two can stand for all."""
         return self._args.process_index in (0, self._args.world_size - 1)
 
+    def _model(self) -> Any:
+        return self._trainer.accelerator.unwrap_model(self._trainer.model, keep_torch_compile=False)
+
     def _weights(self) -> dict[str, Any]:
         """The weights under the names and in the shapes that `Trainer` saves them in."""
-        model = self._trainer.accelerator.unwrap_model(
-            self._trainer.model, keep_torch_compile=False
-        )
+        model = self._model()
         if hasattr(model, "peft_config"):
-            peft: Any = __import__("peft")
-            return dict(peft.get_peft_model_state_dict(model))
+            return dict(importlib.import_module("peft").get_peft_model_state_dict(model))
         weights: dict[str, Any] = model.state_dict()
         if isinstance(model, modeling_utils.PreTrainedModel):
             for name in model._keys_to_ignore_on_save or ():
@@ -145,6 +147,17 @@ class AuditedTrainer(Framework):
         if args.save_only_model:
             return "no job can resume from a checkpoint with save_only_model; turn it off"
         return ""
+
+    def _load_from_checkpoint(self, load: Callable[..., None], path: str, *args: Any) -> None:
+        """`Trainer` saves some weights under other names, such as Mixtral's experts, and then
+        resumes without them, with only a warning. `from_pretrained` knows their names."""
+        load(path, *args)
+        model = self._model()
+        if self.audit.report_only or hasattr(model, "peft_config"):
+            return
+        if self._weights().keys() - model.state_dict().keys():
+            saved = type(model).from_pretrained(path, config=model.config, dtype=model.dtype)
+            model.load_state_dict(saved.state_dict())
 
     def _run_epoch(self, run_epoch: Callable[..., None], *args: Any, **kwargs: Any) -> None:
         trainer = self._trainer

@@ -88,19 +88,27 @@ def expect(contents: Mapping[str, Any], rank: int) -> list[Expected]:
 
 
 def unsaved(
-    state: State, held: list[Fingerprint], expected: list[Expected], derived: Callable[[str], bool]
+    state: State,
+    held: list[Fingerprint],
+    buffers: Mapping[str, Tensor],
+    expected: list[Expected],
+    derived: Callable[[str], bool],
 ) -> str:
     """Says why `expected` does not stand for the state that was voted, or gives ""."""
     listed, tensors = {each.fingerprint for each in expected}, state.tensors()
     frozen = {f"model.{n}" for n, p in state.parameters.items() if id(p) not in state.trained}
     for (name, tensor), voted in zip(tensors.items(), held, strict=True):
-        if voted in listed or not local(tensor).numel():
-            continue
-        # What was made from it is right only if it is still as it was voted.
+        # What was listed is right only if the state is still as it was voted.
         if all(resolved([fingerprint(tensor)]) != [voted] for _ in range(_TRIES)):
             return f"{name} changed after the vote"
-        if not (derived(name) or name in frozen):
+        if not (voted in listed or derived(name) or name in frozen) and local(tensor).numel():
             return f"the framework does not save {name}"
+    for name, buffer in state.buffers().items():
+        was = buffers.get(name, buffer)
+        if all(
+            len(set(resolved([fingerprint(buffer), fingerprint(was)]))) > 1 for _ in range(_TRIES)
+        ):
+            return f"the buffer {name} changed after the vote"
     return ""
 
 
