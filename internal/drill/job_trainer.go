@@ -35,7 +35,7 @@ func trainersFor(s *scenario.Scenario, binary string) ([]trainer, error) {
 	if s.Mode == "synthetic" {
 		return make([]trainer, len(s.Runs)), nil
 	}
-	python, err := findPython(binary)
+	python, err := FindPython(binary)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +52,8 @@ func trainersFor(s *scenario.Scenario, binary string) ([]trainer, error) {
 	return trainers, nil
 }
 
-func findPython(binary string) (string, error) {
+// FindPython returns the Python that the binary was installed with, or else the one on PATH.
+func FindPython(binary string) (string, error) {
 	beside := filepath.Dir(binary)
 	for _, name := range []string{filepath.Join(beside, "python"), filepath.Join(beside, "python3"), "python3"} {
 		if path, err := exec.LookPath(name); err == nil {

@@ -1,0 +1,1 @@
+"""`replayaudit estimate`: what the audit would cost a large job, found without its hardware."""

@@ -1,0 +1,111 @@
+"""Predicts what each level of the audit would cost a Llama under FSDP2. See docs/70b.md."""
+
+import argparse
+import gc
+import json
+import time
+from collections import Counter
+from dataclasses import asdict, fields
+from typing import Any
+
+from replayaudit.torch.check.levels import LEVELS
+from replayaudit.torch.estimate.device import Device, Rates
+from replayaudit.torch.estimate.job import Job, Shape
+
+#: The first is slower, and the last only ends the one before it.
+_STEPS = 3
+_ROWS = {
+    "python_s": ("Python time added, s", 1),
+    "device_bytes": ("device memory added, GB", 1e-9),
+    "bytes_read": ("read or written on the device, GB", 1e-9),
+    "launches": ("kernels launched, thousands", 1e-3),
+    "bytes_sent": ("sent, kB", 1e-3),
+    "waits": ("waits for the device", 1),
+    "evidence_bytes": ("largest evidence, GB", 1e-9),
+    "arithmetic": ("arithmetic checked, %", 100),
+    "values": ("values checked, %", 100),
+    "device_overhead": ("PREDICTED device time added, %", 100),
+    "overhead": ("PREDICTED overhead, %", 100),
+}
+
+
+def rehearse(job: Job, device: Device, level: str) -> dict[str, Any]:
+    """The counts of one usual step, for its gradient and for the rest of it."""
+    marks: list[Any] = []
+
+    def mark(_part: str) -> None:
+        host_s = time.thread_time() - device.counts["own_s"]
+        marks.append(Counter(device.counts, host_s=host_s))
+
+    gc.collect()
+    device.peak_bytes = device.evidence_bytes = 0
+    coverage = job.train(level, _STEPS, mark)
+    before, between, after = marks[-4:-1]
+    return {
+        "parts": [between - before, after - between],
+        "step": after - before,
+        "peak_bytes": device.peak_bytes,
+        "evidence_bytes": device.evidence_bytes,
+        "coverage": coverage,
+    }
+
+
+def estimate(shape: Shape, rates: Rates, levels: list[str]) -> dict[str, Any]:
+    job, device, found = Job(shape, "meta"), Device(rates), {}
+    plain = rehearse(job, device, "")
+    # Unaudited, the host runs ahead of the device. Audited, it waits for it before the update.
+    plain_s = max(plain["step"]["host_s"], plain["step"]["device_s"])
+    for level in levels:
+        audited = rehearse(job, device, level)
+        added = audited["step"] - plain["step"]
+        step_s = sum(max(part["host_s"], part["device_s"]) for part in audited["parts"])
+        found[level] = {
+            "python_s": added["host_s"],
+            "device_bytes": max(0, audited["peak_bytes"] - plain["peak_bytes"]),
+            "bytes_read": added["bytes"],
+            **{name: added[name] for name in ("launches", "bytes_sent", "waits")},
+            "evidence_bytes": audited["evidence_bytes"],
+            "arithmetic": audited["coverage"].arithmetic,
+            "values": audited["coverage"].values,
+            "device_overhead": added["device_s"] / plain["step"]["device_s"],
+            "overhead": step_s / plain_s - 1,
+            "gradient": audited["parts"][0],
+            "rest": audited["parts"][1],
+        }
+    return {
+        "level": levels[0],
+        **{name: found[levels[0]][name] for name in _ROWS},
+        "predicted": ["step_s", "device_overhead", "overhead"],
+        "step_s": plain_s,
+        "unaudited": plain["step"] | Counter(peak_bytes=plain["peak_bytes"]),
+        "levels": found,
+        "shape": asdict(shape),
+        "rates": asdict(rates),
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser("replayaudit estimate", description=__doc__)
+    for each in fields(Shape):
+        parser.add_argument(f"--{each.name}", type=int, default=each.default, help="%(default)s")
+    parser.add_argument("--flops", type=float, default=Rates.flops, help="a second: %(default)g")
+    parser.add_argument("--bytes", type=float, default=Rates.bytes, help="a second: %(default)g")
+    parser.add_argument("--levels", nargs="+", choices=LEVELS, default=list(LEVELS))
+    parser.add_argument("--json", action="store_true", help="its top level is the first level's")
+    options = parser.parse_args()
+    shape = Shape(**{each.name: getattr(options, each.name) for each in fields(Shape)})
+    found = estimate(shape, Rates(options.flops, options.bytes), options.levels)
+    if options.json:
+        print(json.dumps(found, indent=1))
+        return
+    print(f"One step of one rank, in eager mode: {shape}")
+    print(f"PREDICTED unaudited step: {found['step_s']:.2f} s, at {found['rates']}\n")
+    print(" " * 36, *(f"{level:>9}" for level in options.levels))
+    for name, (title, scale) in _ROWS.items():
+        print(f"{title:36}", *(f"{each[name] * scale:9.2f}" for each in found["levels"].values()))
+    print("\nPython time is this machine's, with an assumed time for each of Triton's launches.")
+    print("The other figures that are not marked were counted, with no accelerator.")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,193 @@
+"""A pretend accelerator. Its tensors have no values, and its kernels only count what they would do.
+
+It takes over PyTorch's meta device and parts of the audit for good, so it needs its own process.
+"""
+
+import contextlib
+import functools
+import time
+import warnings
+import weakref
+from collections import Counter
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import Any
+from unittest.mock import patch
+
+import numpy as np
+import torch
+from torch import Tensor
+
+from replayaudit.torch.check import calls, checker, fingerprint, memory, products, sums
+from replayaudit.torch.check.calls import Call, Kind
+from replayaudit.torch.check.execution import Execution
+from replayaudit.torch.check.fingerprint import tensors_in
+
+
+_META = torch._C.DispatchKeySet(torch._C.DispatchKey.Meta)
+
+
+@dataclass(frozen=True)
+class Rates:
+    """By default, 80% and 90% of those published for an H200: 989 TFLOP/s and 4.8 TB/s."""
+
+    flops: float = 791e12
+    bytes: float = 4.32e12
+    #: The device's pause between two kernels, and the host's time to launch one of Triton's.
+    gap_s: float = 2e-6
+    launch_s: float = 12e-6
+
+
+class Device:
+    def __init__(self, rates: Rates) -> None:
+        self._rates = rates
+        #: `launches`, `bytes` read and written, `flops`, `waits`, `bytes_sent` and `device_s`; and
+        #: `own_s`, the host's time for pretending less that of real launches.
+        self.counts: Any = Counter()
+        self.peak_bytes = self.evidence_bytes = self._live_bytes = 0
+        self._sizes: dict[int, int] = {}
+        self._known: dict[Any, Any] = {}
+        self._busy = False
+        self._library = torch.library.Library("aten", "IMPL")
+        for name in torch._C._dispatch_get_all_op_names():
+            if name.startswith("aten::"):
+                self._take_over(name)
+        self._stand_in_for_kernels()
+
+    def _take_over(self, name: str) -> None:
+        has_kernel = functools.partial(torch._C._dispatch_has_kernel_for_dispatch_key, name)
+        packet, _, overload = name.removeprefix("aten::").partition(".")
+        if not (has_kernel("Meta") or packet in ("copy_", "clone", "_foreach_copy_")):
+            return
+        if has_kernel("CompositeImplicitAutograd"):
+            return
+        func = getattr(getattr(torch.ops.aten, packet), overload or "default")
+        if calls.operator_of(func).kind is Kind.COMPUTATION and packet != "_lazy_clone":
+            boxed = functools.partial(torch.library.get_kernel(func, "Meta").call_boxed, _META)
+            original = func.py_kernels.get(torch._C.DispatchKey.Meta, boxed)
+            if packet in ("copy_", "clone"):  # Their Python versions call each other.
+                original = boxed
+            with warnings.catch_warnings(action="ignore"):
+                run = functools.partial(self._run, calls.operator_of(func), original)
+                self._library.impl(func, run, "Meta", allow_override=True)
+
+    def _run(self, operator: calls.Operator, run: Any, /, *args: Any, **kwargs: Any) -> Any:
+        # An operator may call others, and DTensor any, just to work out a shape.
+        if self._busy or torch._C._meta_in_tls_dispatch_include():
+            return run(*args, **kwargs)
+        with self._pretending():
+            call = Call(operator, args, kwargs)
+            if (known := self._known.get(key := tuple(call._numbers))) is None:
+                # Only operators that are called from Python take numbers in place of tensors.
+                kinds = (str(each.type) for each in operator.func._schema.arguments)
+                pairs = zip(args, kinds, strict=False)
+                full = [
+                    torch.tensor(x) if k == "Tensor" and np.isscalar(x) else x for x, k in pairs
+                ]
+                result = run(*full, **kwargs)
+                known = self._known[key] = _describe(call, result)
+            make, size_bytes, flops = known
+            self._count(size_bytes, flops)
+            result = make([view.tensor for view in call.views])
+            for each in (*call.views, *map(memory.View, tensors_in(result))):
+                self._note(each.storage)
+            return result
+
+    def _count(self, size_bytes: int, flops: int) -> None:
+        seconds = max(size_bytes / self._rates.bytes, flops / self._rates.flops) + self._rates.gap_s
+        self.counts.update(launches=1, bytes=size_bytes, flops=flops, device_s=seconds)
+
+    @contextlib.contextmanager
+    def _pretending(self) -> Iterator[None]:
+        began, self._busy = time.thread_time(), True
+        try:
+            yield
+        finally:
+            self._busy = False
+            self.counts["own_s"] += time.thread_time() - began
+
+    def _note(self, storage: Any) -> None:
+        key = id(storage)
+        if key not in self._sizes:
+            weakref.finalize(storage, self._freed, key)
+        self._live_bytes += storage.nbytes() - self._sizes.get(key, 0)
+        self._sizes[key], self.peak_bytes = storage.nbytes(), max(self.peak_bytes, self._live_bytes)
+
+    def _freed(self, key: int) -> None:
+        self._live_bytes -= self._sizes.pop(key)
+
+    def _stand_in_for_kernels(self) -> None:
+        kernels, resize = fingerprint.device_kernels(), torch.UntypedStorage.resize_
+        check_inputs, unbalanced = Execution.check_inputs, sums._unbalanced
+
+        def launch(kernel: Any, _grid: Any, *args: Any, variant: Any = None) -> None:
+            with self._pretending():
+                tensors = {id(each): each for each in tensors_in(args)}.values()
+                size_bytes, flops = sum(map(_bytes_in, tensors)), 0
+                if kernel is kernels._scan:
+                    size_bytes = args[1]
+                elif kernel is kernels._fold_buckets:
+                    size_bytes = args[2] * args[3] * args[5].primitive_bitwidth // 8
+                elif kernel is kernels._compare:
+                    flops = 4 * args[0].numel() * kernels.CHECKSUMS
+                self._count(size_bytes, flops)
+                self.counts["own_s"] -= self._rates.launch_s
+
+        def fetch(words: Tensor) -> Any:
+            self.counts["waits"] += 1
+            return np.zeros(len(words), np.int64)
+
+        def summed(books: Tensor, group: Any) -> Tensor:
+            self.counts["bytes_sent"] += 2 * books.nbytes  # as in a ring
+            return unbalanced(books, group)
+
+        def resized(storage: Any, size_bytes: int) -> None:
+            resize(storage, size_bytes)
+            self._note(storage)
+
+        def checked(execution: Execution) -> None:
+            check_inputs(execution)
+            with self._pretending():
+                call = execution.call
+                if call.operator is not calls.HOLD:
+                    read = memory.stretches([call.views[place] for place in call.places_read()])
+                    size_bytes = sum(last - first for first, last, _ in read)
+                    self.evidence_bytes = max(self.evidence_bytes, size_bytes)
+
+        for owner, name, replacement in (
+            (kernels, "launch", launch),
+            (fingerprint, "fetch", fetch),
+            (sums, "_unbalanced", summed),
+            (torch.UntypedStorage, "resize_", resized),
+            (Execution, "check_inputs", checked),
+            (products.sums, "keeps_bits", lambda *_: True),  # type: ignore[attr-defined]
+            (calls, "default_generator", lambda _device: torch.default_generator),
+            (Tensor, "is_meta", False),
+        ):
+            patch.object(owner, name, replacement).start()
+
+
+def _describe(call: Call, result: Any) -> tuple[Callable[[list[Tensor]], Any], int, int]:
+    """How to make a call's result again from its tensors; its bytes moved; and its arithmetic."""
+    given, operator = [view.tensor for view in call.views], call.operator
+
+    def maker(value: Any) -> Callable[[list[Tensor]], Any]:
+        if isinstance(value, list | tuple):
+            parts, kind = list(map(maker, value)), list if isinstance(value, list) else tuple
+            return lambda tensors: kind(part(tensors) for part in parts)
+        if not isinstance(value, Tensor):
+            return lambda _: value
+        for place, tensor in enumerate(given):
+            if tensor is value:
+                return lambda tensors: tensors[place]  # noqa: B023
+        layout, dtype = (value.shape, value.stride()), value.dtype
+        return lambda _: torch.empty_strided(*layout, dtype=dtype, device="meta")
+
+    read = [each for each, role in zip(given, call.roles, strict=True) if role != calls.OVERWRITE]
+    moved = [*read * (not operator.shapes_only), *call.outputs(result, given)]
+    flops = checker._arithmetic(call) // (2 if operator.attention else 1)  # It is causal.
+    return maker(result), sum(map(_bytes_in, moved)), flops
+
+
+def _bytes_in(tensor: Tensor) -> int:
+    return min(tensor.nbytes, tensor.untyped_storage().nbytes())

@@ -1,0 +1,131 @@
+"""Rank 0 of a Llama under FSDP2, in a fake group, trained through the real audit."""
+
+import contextlib
+import logging
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+from unittest.mock import patch
+
+import torch
+import torch.distributed as dist
+import torch.distributed._tools.fake_collectives
+from torch.distributed._composable import checkpoint
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
+from torch.testing._internal.distributed.fake_pg import FakeStore
+from transformers import AttentionInterface, LlamaConfig, LlamaForCausalLM
+
+from replayaudit.steward import Steward
+from replayaudit.torch import Audit
+from replayaudit.torch.check import sums
+from replayaudit.torch.check.checker import Plan
+from replayaudit.torch.check.collectives import Exchanges
+from replayaudit.torch.step import Stepper
+
+
+@dataclass(frozen=True, kw_only=True)
+class Shape:
+    """Llama 3 70B's, by default."""
+
+    layers: int = 80
+    width: int = 8192
+    vocabulary: int = 128256
+    tokens: int = 8192  #: on each rank, in each step
+    ranks: int = 4096
+
+
+class Job:
+    """It has float32 masters, computes in bfloat16, recomputes each layer's activations, clips its
+    gradients and takes a fused AdamW step. `device` is "meta", or "cpu" to compute for real."""
+
+    def __init__(self, shape: Shape, device: str) -> None:
+        torch.use_deterministic_algorithms(True)
+        torch.backends.cuda.matmul.allow_bf16_reduced_precision_reduction = False
+        logging.getLogger("replayaudit").setLevel(logging.ERROR)
+        dist.init_process_group("fake", rank=0, world_size=shape.ranks, store=FakeStore())
+        _stand_in_for_other_ranks()
+        if device == "meta":
+            _allow_meta()
+        heads = max(8, shape.width // 128)
+        sizes = {"hidden_size": shape.width, "intermediate_size": shape.width * 7 // 2}
+        sizes |= {"num_attention_heads": heads, "num_key_value_heads": heads // 8}
+        sizes |= {"num_hidden_layers": shape.layers, "vocab_size": shape.vocabulary}
+        config = LlamaConfig.from_dict(sizes, attn_implementation="fused", use_cache=False)
+        AttentionInterface.register("fused", _attention)
+        with torch.device(device):
+            self._model: Any = LlamaForCausalLM(config)
+            self._tokens = torch.randint(shape.vocabulary, (1, shape.tokens))
+        for layer in self._model.model.layers:
+            checkpoint(layer, preserve_rng_state=False)
+        mesh = init_device_mesh(device, (shape.ranks,))
+        precision = MixedPrecisionPolicy(torch.bfloat16, reduce_dtype=torch.float32)
+        for module in *self._model.model.layers, self._model:
+            fully_shard(module, mesh=mesh, mp_policy=precision)
+
+    def train(self, level: str, steps: int, mark: Callable[[str], None]) -> Any:
+        """Returns the coverage. `mark` is told when the "gradient" begins, and when the "rest" of
+        the step does: the tally, the update, and readying the next gradient."""
+        model, optimizer = self._model, torch.optim.AdamW(self._model.parameters(), fused=True)
+
+        def gradient(tokens: torch.Tensor) -> None:
+            mark("gradient")
+            model(tokens, labels=tokens).loss.backward()
+            mark("rest")
+
+        with _audited(model, optimizer, level) as audit:
+            run = audit.gradient(gradient) if audit else gradient
+            for _ in audit.steps(steps) if audit else range(steps):
+                run(self._tokens)
+                torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0, foreach=True)
+                optimizer.step()
+                optimizer.zero_grad()
+            return audit and audit.report
+
+
+@contextlib.contextmanager
+def _audited(model: Any, optimizer: Any, level: str) -> Iterator[Any]:
+    with tempfile.TemporaryDirectory() as root:
+        places: dict[str, Any] = {"folder": Path(root, "run"), "spool": Path(root), "service": ""}
+        yield level and Audit(model, optimizer, run="estimate", resume=None, screen=level, **places)
+
+
+def _attention(_module: Any, *tensors: Any, scaling: float, **_: Any) -> tuple[Any, None]:
+    """On the meta device PyTorch would choose unfused attention."""
+    aten, (queries, keys, values, _mask) = torch.ops.aten, tensors
+    fused = aten._scaled_dot_product_flash_attention
+    if queries.is_cpu:
+        fused = aten._scaled_dot_product_flash_attention_for_cpu
+    return fused(queries, keys, values, 0.0, True, scale=scaling)[0].transpose(1, 2), None
+
+
+def _stand_in_for_other_ranks() -> None:
+    """The audit's own group is this rank alone. There are no checkpoints and no sampled replays."""
+    imbalance = Exchanges.imbalance
+    alone = SimpleNamespace(rank=0, size=1, gather=lambda item: [item], settle=lambda: None)
+    alone.tally = lambda _phase, words: words
+    patch("replayaudit.torch.audit.GlooGroup", lambda *_: alone).start()
+    patch.object(Exchanges, "imbalance", lambda self: imbalance(self) & Counter()).start()
+    patch.object(Steward, "checkpoint_is_due", lambda *_: False).start()
+    patch.object(Stepper, "_plan", lambda *_: Plan()).start()
+
+
+def _allow_meta() -> None:
+    meta = torch.device("meta")
+    patch.object(torch, "meta", torch.cpu, create=True).start()  # for its streams and events
+    fsdp, ours = "torch.distributed.fsdp._fully_shard.", "replayaudit.torch."
+    for name, answer in {
+        fsdp + "_fully_shard._get_device_from_mesh": meta,
+        fsdp + "_fsdp_param_group.FSDPParamGroup._validate_no_meta_params": None,
+        fsdp + "_fsdp_collectives.record_grad_output_stream": None,
+        "torch.optim.adam._device_dtype_check_for_fused": None,
+        "torch.utils._foreach_utils._get_foreach_kernels_supported_devices": ["meta"],
+        ours + "preflight.unsupported": "",
+        ours + "checkpoint.state._generator": torch.default_generator,
+    }.items():
+        patch(name, lambda *_, answer=answer, **__: answer, create=True).start()
