@@ -2,7 +2,7 @@
 
 import contextlib
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from datetime import timedelta
 from typing import Any
 
@@ -11,6 +11,7 @@ import torch
 import torch.distributed as dist
 from torch.utils._python_dispatch import _disable_current_modes
 
+from replayaudit.board import FAN_OUT
 from replayaudit.job import Array, PeerLostError
 from replayaudit.tally import MAX_FIELDS
 
@@ -37,12 +38,23 @@ class GlooGroup:
         return list(map(_unpack, rows))
 
     def tally(self, phase: int, words: Array) -> Array:
-        """A rank in another phase spoils the tally's check word, so `phase` need not be sent."""
+        """Sums up a tree and down again. Gloo's all-reduce is a ring, with two hops for each rank.
+
+        A rank in another phase spoils the tally's check word, so `phase` need not be sent.
+        """
         # Gloo aborts the process if lengths differ, so all tallies have the same.
         total = np.zeros(2 * MAX_FIELDS + 2, np.int64)
         total[: len(words)] = words
-        with peers():
-            dist.all_reduce(torch.from_numpy(total), group=self.raw)
+        first, parent = self.rank * FAN_OUT + 1, (self.rank - 1) // FAN_OUT
+        children = range(first, min(first + FAN_OUT, self.size))
+        with peers(), torch._C._DisableTorchDispatch():
+            own, parts = torch.from_numpy(total), np.zeros((len(children), len(total)), np.int64)
+            _wait(self.raw.recv([torch.from_numpy(parts[c - first])], c, 0) for c in children)
+            total += parts.sum(0)
+            if self.rank:
+                self.raw.send([own], parent, 0).wait()
+                self.raw.recv([own], parent, 0).wait()
+            _wait(self.raw.send([own], child, 0) for child in children)
         return total[: len(words)]
 
     def settle(self) -> None:
@@ -61,6 +73,11 @@ class GlooGroup:
         longest = torch.tensor([size_bytes], device="cpu")
         dist.all_reduce(longest, dist.ReduceOp.MAX, self.raw)
         return list(torch.from_numpy(np.zeros((count, _LENGTH_BYTES + int(longest)), np.uint8)))
+
+
+def _wait(works: Iterable[Any]) -> None:
+    for work in list(works):
+        work.wait()
 
 
 def _pack(item: bytes, size_bytes: int) -> torch.Tensor:

@@ -22,7 +22,7 @@ from replayaudit.torch.check.calls import HOLD, READ, Call, Kind, Operator
 from replayaudit.torch.check.collectives import Exchanges, count_begun
 from replayaudit.torch.check.evidence import Evidence
 from replayaudit.torch.check.execution import Execution
-from replayaudit.torch.check.fingerprint import Fingerprint, resolve, unwatched
+from replayaudit.torch.check.fingerprint import Fingerprint, resolve, tensors_in, unwatched
 from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.log import MAX_ALARMS, Entry, Exhibit, Log
 from replayaudit.torch.check.memory import Memory, View
@@ -106,7 +106,7 @@ class Checker(TorchDispatchMode):
 
     def __init__(self, level: Level, device: torch.device) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self.level, self.device, self.memory = level, device, Memory()
+        self.level, self.device, self.memory = level, device, Memory(level.memory)
         #: Between steps, only calls that write these storages are checked. None checks all.
         self.guarded: Collection[int] | None = ()
         #: Replace each sum over ranks with copies and ordinary calls.
@@ -121,7 +121,7 @@ class Checker(TorchDispatchMode):
         self.log, self.plan = Log(), plan
         self.exchanges = Exchanges(self, self.level.products, plan.sums_twice)
         self._attentive = bool(plan.wanted or plan.expected or plan.repairs)
-        self._waits = plan.waits or self._attentive or self._on_cpu
+        self._waits = self._attentive or self._on_cpu
         return self.log
 
     @property
@@ -184,6 +184,12 @@ class Checker(TorchDispatchMode):
         """Runs an operator or a compiled kernel, and checks it if the level says so."""
         if self._paused:
             return operator.run(*args, **kwargs)
+        if not self.level.memory and self._ignores(operator, args, kwargs):
+            result = operator.run(*args, **kwargs)
+            made = args[:1] if result is None else result
+            values = sum(map(Tensor.numel, tensors_in(made)))
+            self.log.coverage.count(values, values, checked=False)
+            return result
         call = Call(operator, args, kwargs)
         if self.exchanges.in_flight and self.exchanges.is_own_copy(call):
             with unwatched():
@@ -216,6 +222,16 @@ class Checker(TorchDispatchMode):
             result, execution = witness._checked(call, random_state, replaying=True)
         outputs, arguments = ([v.tensor for v in each] for each in (execution.made, call.views))
         return Replay(execution.entry, outputs, result, arguments, execution.drawn_to)
+
+    def _ignores(self, operator: Operator, args: Sequence[Any], kwargs: dict[str, Any]) -> bool:
+        """For a level that checks only products: whether a call can be run with nothing around it."""
+        usual = operator.func and operator.own and operator.kind is Kind.COMPUTATION
+        if not usual or operator.product or operator.attention or self.guarded is not None:
+            return False
+        if self.level.others or self.plan.sample_share:
+            return False
+        busy, tensors = self.exchanges.in_flight, tensors_in([*args, *kwargs.values()])
+        return all(calls.is_plain(t) and id(t.untyped_storage()) not in busy for t in tensors)
 
     def _concerns(self, call: Call) -> bool:
         if self.guarded is not None:
@@ -316,7 +332,7 @@ class Checker(TorchDispatchMode):
 
         with unwatched():
             execution.check_inputs()
-            if self._waits or sampled:
+            if self._waits or plan.waits or sampled:
                 if not self._on_cpu:
                     resolve(*entry.waiting())
                 if not replaying and (sampled or self._attentive or not log.add_if_sound(entry)):

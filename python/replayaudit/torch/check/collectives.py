@@ -322,7 +322,7 @@ class Exchanges:
             for view in views:
                 seals.close(view)
         # No copy shows what went into a sum, so what was sent is checked again after its use.
-        if call.scale or call.pattern == "split":
+        if (call.scale or call.pattern == "split") and self._checker.level.memory:
             for view in views[:sent]:
                 if not _fills(call, view):
                     self._checker.hold(view.tensor)

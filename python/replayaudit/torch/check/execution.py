@@ -60,6 +60,7 @@ class Execution:
         self._scans: dict[tuple[int, int, int], tuple[Fingerprint, Fingerprint]] = {}
         #: How many of its input values were written by something that the audit cannot see.
         self.unseen_values = 0
+        computes = call.operator is not calls.HOLD
         for place, view in enumerate(call.views):
             had_seal, seal = seals.open(view), view.seal
             if not had_seal and seal.lent and place in read and view.tensor.is_floating_point():
@@ -69,7 +70,7 @@ class Execution:
             if seal.blank and seal.lent and place in read and view.tensor.is_floating_point():
                 self.unseen_values += view.tensor.numel()
                 seal.blank = False
-            if not had_seal and call.roles[place] == READ and place in read:
+            if not had_seal and call.roles[place] == READ and place in read and computes:
                 seals.scan(view)
         self.entry = Entry(call.operator, call.signature(random_state), [], [], [], [], [])
 

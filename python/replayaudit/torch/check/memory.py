@@ -119,7 +119,9 @@ class View:
 class Memory:
     """Call `open`, then `scan`, then `close`, and all of them `unwatched`."""
 
-    def __init__(self) -> None:
+    def __init__(self, sees_all_calls: bool = True) -> None:
+        #: If it does not, it cannot tell who has taken a pointer, so all memory counts as lent.
+        self._sees_all_calls = sees_all_calls
         self._period = 0
         #: Whether what is written gets a spare copy.
         self.sparing = False
@@ -197,6 +199,7 @@ class Memory:
 
     def close(self, view: View) -> None:
         seal = view.seal
+        seal.lent |= not self._sees_all_calls
         if not (seal.armed or seal.lent or seal.in_flight) and seal.size_bytes:
             try:
                 _set_copy_on_write(view.tensor)

@@ -12,8 +12,6 @@ from replayaudit.torch.check.levels import LEVELS
 from replayaudit.torch.estimate.device import Device, Rates
 from replayaudit.torch.estimate.job import Job, Shape
 
-#: The first is slower, and the last only ends the one before it.
-_STEPS = 3
 _ROWS = {
     "python_s": ("Python time added, s", 1),
     "device_bytes": ("device memory added, GB", 1e-9),
@@ -32,19 +30,22 @@ _ROWS = {
 def rehearse(job: Job, device: Device, level: str) -> dict[str, Any]:
     """The counts of one usual step, for its gradient and for the rest of it."""
     marks: list[Any] = []
+    peaks: list[int] = []
 
     def mark(_part: str) -> None:
         host_s = time.thread_time() - device.counts["own_s"]
         marks.append(Counter(device.counts, host_s=host_s))
+        peaks.append(device.peak_bytes)
+        device.peak_bytes = 0
 
     gc.collect()
-    device.peak_bytes = device.evidence_bytes = 0
-    coverage = job.train(level, _STEPS, mark)
-    before, between, after = marks[-4:-1]
+    device.evidence_bytes = 0
+    coverage = job.train(level, 2, mark)  # The first step fills caches.
+    before, between, after = marks[-3:]
     return {
         "parts": [between - before, after - between],
         "step": after - before,
-        "peak_bytes": device.peak_bytes,
+        "peak_bytes": max(peaks[-2:]),
         "evidence_bytes": device.evidence_bytes,
         "coverage": coverage,
     }

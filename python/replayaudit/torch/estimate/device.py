@@ -23,7 +23,6 @@ from replayaudit.torch.check.calls import Call, Kind
 from replayaudit.torch.check.execution import Execution
 from replayaudit.torch.check.fingerprint import tensors_in
 
-
 _META = torch._C.DispatchKeySet(torch._C.DispatchKey.Meta)
 
 
@@ -179,7 +178,7 @@ def _describe(call: Call, result: Any) -> tuple[Callable[[list[Tensor]], Any], i
             return lambda _: value
         for place, tensor in enumerate(given):
             if tensor is value:
-                return lambda tensors: tensors[place]  # noqa: B023
+                return lambda tensors: tensors[place]
         layout, dtype = (value.shape, value.stride()), value.dtype
         return lambda _: torch.empty_strided(*layout, dtype=dtype, device="meta")
 

@@ -3,7 +3,6 @@
 import contextlib
 import logging
 import tempfile
-import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -23,7 +22,6 @@ from transformers import AttentionInterface, LlamaConfig, LlamaForCausalLM
 
 from replayaudit.steward import Steward
 from replayaudit.torch import Audit
-from replayaudit.torch.check import sums
 from replayaudit.torch.check.checker import Plan
 from replayaudit.torch.check.collectives import Exchanges
 from replayaudit.torch.step import Stepper
@@ -73,19 +71,21 @@ class Job:
         the step does: the tally, the update, and readying the next gradient."""
         model, optimizer = self._model, torch.optim.AdamW(self._model.parameters(), fused=True)
 
-        def gradient(tokens: torch.Tensor) -> None:
+        def gradient(tokens: torch.Tensor, step: int) -> None:
             mark("gradient")
-            model(tokens, labels=tokens).loss.backward()
-            mark("rest")
+            if step < steps:  # One more is begun, since a step's state is checked by the next.
+                model(tokens, labels=tokens).loss.backward()
+                mark("rest")
 
         with _audited(model, optimizer, level) as audit:
             run = audit.gradient(gradient) if audit else gradient
-            for _ in audit.steps(steps) if audit else range(steps):
-                run(self._tokens)
+            for step in audit.steps(steps + 1) if audit else range(steps + 1):
+                coverage = audit and audit.report
+                run(self._tokens, step)
                 torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0, foreach=True)
                 optimizer.step()
                 optimizer.zero_grad()
-            return audit and audit.report
+            return coverage
 
 
 @contextlib.contextmanager

@@ -1,0 +1,24 @@
+"""`replayaudit estimate`, on one layer of the 70B model."""
+
+import json
+import subprocess
+
+import pytest
+
+from replayaudit.spool import find_command
+
+pytest.importorskip("triton")
+
+
+def test_the_rehearsal_counts_what_arithmetic_says_it_must():
+    command = [find_command(), "estimate", "--json", "--layers=1", "--levels", "light", "full"]
+    found = json.loads(subprocess.check_output(command))
+    light, full, tokens, width = found["levels"]["light"], found["levels"]["full"], 8192, 8192
+    # A layer's products run forward twice and backward twice over; the head's, forward once.
+    layer, head = width * (2 * width + 2 * 1024 + 3 * 28672), width * 128256
+    products = 2 * tokens * (4 * layer + 3 * head)
+    assert 0.93 * products < found["unaudited"]["flops"] < 1.1 * products
+    assert found["evidence_bytes"] == 2 * 2 * head  # the logits' gradient, and the head's weight
+    assert 0 < found["overhead"] and found["python_s"] > 0 and light["waits"] <= 3
+    assert light["bytes_read"] < full["bytes_read"] and full["arithmetic"] == 1
+    assert full["device_bytes"] > 2 * head  # a shadow of the logits
