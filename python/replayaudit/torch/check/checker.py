@@ -224,7 +224,7 @@ class Checker(TorchDispatchMode):
         return Replay(execution.entry, outputs, result, arguments, execution.drawn_to)
 
     def _ignores(self, operator: Operator, args: Sequence[Any], kwargs: dict[str, Any]) -> bool:
-        """For a level that checks only products: whether a call can be run with nothing around it."""
+        """For a level that checks only products: whether a call needs nothing around it."""
         usual = operator.func and operator.own and operator.kind is Kind.COMPUTATION
         if not usual or operator.product or operator.attention or self.guarded is not None:
             return False

@@ -159,7 +159,7 @@ class Device:
             (sums, "_unbalanced", summed),
             (torch.UntypedStorage, "resize_", resized),
             (Execution, "check_inputs", checked),
-            (products.sums, "keeps_bits", lambda *_: True),  # type: ignore[attr-defined]
+            (products.sums, "keeps_bits", lambda *_: True),
             (calls, "default_generator", lambda _device: torch.default_generator),
             (Tensor, "is_meta", False),
         ):
