@@ -20,9 +20,9 @@ For 8,192 × 8,192 × 28,672, which takes 4.9 ms at 791 TFLOP/s. All is computed
 
 | | extra bytes | predicted | tolerance | |
 |---|---|---|---|---|
-| The rounded result | 1.1 GB | 5% | 0.33 | the level `light` |
-| A float32 output, then rounded and compared | 3.4 GB | 16% | 0.005 | the other levels |
-| In the product's epilogue | 0.6 GB | 4%, and whatever Triton loses to cuBLAS | about 0.003 | not kept |
+| The rounded result | 1.1 GB | 5% | 0.47 | the level `light` |
+| A float32 output, then rounded and compared | 3.4 GB | 16% | 0.007 | the other levels |
+| In the product's epilogue | 0.6 GB | 4%, and whatever Triton loses to cuBLAS | about 0.004 | not kept |
 
 We compiled a persistent Triton product for Hopper with and without the epilogue. It goes from 156
 registers to all 255, and does not spill. It replaces the job's kernel, so only a GPU can say whether it keeps

@@ -76,8 +76,13 @@ class GlooGroup:
 
 
 def _wait(works: Iterable[Any]) -> None:
-    for work in list(works):
-        work.wait()
+    """A work keeps its group's connections open, so none may live on in an error's traceback."""
+    waiting = list(works)
+    try:
+        while waiting:
+            waiting.pop().wait()
+    finally:
+        waiting.clear()
 
 
 def _pack(item: bytes, size_bytes: int) -> torch.Tensor:
