@@ -1,8 +1,21 @@
 """The peer shadow: a Llama that earns `clean` while it runs, judged by a real service."""
 
-import pytest
-from test_torch_llama import Job, fault, final
+import contextlib
+import os
 
+import pytest
+import torch
+import torch.distributed as dist
+from ranks import on_ranks
+from test_torch_llama import Job, fault, final
+from torch import nn
+from torch.distributed import _functional_collectives as functional
+from torch.distributed.fsdp import fully_shard
+from torch.nn.parallel import DistributedDataParallel
+
+from replayaudit.evidence_pb2 import Grade
+from replayaudit.torch import Audit, OrderedSums, SetupError, StoppedError
+from standin import gloo
 from standin.worker import STOPPED
 
 LOWEST = {"bits": [0], "on_recompute": "identical"}
@@ -43,3 +56,85 @@ def test_a_peer_redoes_a_wrong_update_of_a_shard(tmp_path, service):
     assert final(job.train(*faults)) == job.unaudited()
     assert job.named == [("h1w0", 2)]
     assert list(job.grades.values()) == ["clean"] * len(job.grades)
+
+
+def sums(rank, coordinator):
+    """Small integers, so that every order of addition gives the same."""
+    gloo.connect(coordinator, rank, 3)
+    results = []
+    for mode in contextlib.nullcontext(), OrderedSums():
+        values = torch.arange(30.0).view(6, 5) * 3 * (rank - 3)
+        total, largest, part = values[:5].clone(), values.long(), torch.empty(2, 5)
+        with mode:
+            dist.all_reduce(total, async_op=True).wait()
+            dist.all_reduce(largest, dist.ReduceOp.MAX)
+            dist.reduce_scatter_tensor(part, values, dist.ReduceOp.AVG)
+            returned = functional.reduce_scatter_tensor(values, "sum", 0, dist.group.WORLD) + 0
+        results.append([each.tolist() for each in (total, largest, part, returned)])
+    return results
+
+
+def test_ordered_sums_are_the_sums():
+    for plain, ordered in on_ranks(3, sums):
+        assert ordered == plain
+
+
+def script(root, habit):
+    """Returns the grade that a small job with this habit ends with, or the error that stops it."""
+    torch.manual_seed(0)
+    layers = nn.Sequential(nn.Linear(8, 8), nn.Dropout(), nn.Linear(8, 2))
+    model = fully_shard(layers) if "evaluat" in habit else DistributedDataParallel(layers)
+    optimizer = torch.optim.AdamW(model.parameters())
+    schedule = torch.optim.lr_scheduler.StepLR(optimizer, 1)
+    torch.manual_seed(dist.get_rank())
+    mask = torch.rand(8) if habit == "reads its own tensor" else torch.ones(8)
+    options = {"peer": "same host" if habit == "same host" else "other host", "run": "r"}
+    options["extra"] = {"schedule": schedule} if habit == "evaluates" else {}
+    audit = Audit(model, optimizer, folder=root / habit, checkpoint_every=2, **options)
+
+    @audit.gradient
+    def gradient(batch):
+        scores = model(batch * mask)
+        if habit == "writes through NumPy":
+            scores.detach().numpy()[0] = 0
+        scores.square().mean().backward()
+
+    try:
+        for _ in audit.steps(4):
+            gradient(torch.rand(4, 8))
+            optimizer.step()
+            optimizer.zero_grad(set_to_none=habit != "evaluates")
+            with torch.no_grad():
+                if habit == "adds noise":
+                    layers[0].bias += torch.rand(8, generator=torch.Generator()) * len(mask)
+                elif habit in ("evaluates", "steers by evaluation"):
+                    loss = model(torch.rand(4, 8)).square().mean().item()
+                    model.reshard()
+                if habit == "evaluates":
+                    schedule.step()
+                elif habit == "steers by evaluation" and audit.lineage.step:
+                    optimizer.param_groups[0]["lr"] = loss / 100
+    except (SetupError, StoppedError) as error:
+        return str(error)
+    return Grade.Name(audit.lineage.grade) + " on one host" * audit.lineage.peer_shadow.same_host
+
+
+def scripts(rank, coordinator, root, habits):
+    os.environ |= {"REPLAYAUDIT_HOST": f"h{rank // 2}", "REPLAYAUDIT_SPOOL": str(root / "spools")}
+    torch.use_deterministic_algorithms(True)
+    torch.set_num_threads(1)
+    gloo.connect(coordinator, rank, 4)
+    return {habit: script(root, habit) for habit in habits}
+
+
+def test_what_no_peer_verified_is_never_clean(tmp_path):
+    expected = {
+        "same host": "clean on one host",
+        "evaluates": "clean",
+        "steers by evaluation": "sampled",
+        "adds noise": "computed outside the audited function",
+        "reads its own tensor": "computed outside the audited function",
+        "writes through NumPy": "NumPy",
+    }
+    for found in on_ranks(4, scripts, tmp_path, list(expected)):
+        assert {h: found[h] for h in found if expected[h] not in found[h]} == {}

@@ -49,11 +49,11 @@ class Mirror(Checker):
         self._attentive = True  # so that each call's inputs are kept, as a hearing would need them
         self._proven = proven
         self._storages: dict[int, torch.UntypedStorage] = {}
-        self._imported: dict[int, int] = {}  # each storage's last blob, by its fingerprint
-        self._vouched: dict[int, None] = {}
+        self._imported: dict[int, int] = {}  # each storage's first blob, by its fingerprint
+        self._vouched: dict[int, int] = {}  # by fingerprint: the last step that it counts in
         #: Whether to keep a second copy of each value, so that it can put right its own memory.
         self.keeps_spares = False
-        self.load(b'{"events":[]}', lambda *_: None, {}, [])
+        self.load(b'{"events":[]}', lambda *_: None, {}, [], 0)
 
     def load(
         self,
@@ -61,15 +61,16 @@ class Mirror(Checker):
         fetch: Callable[[int, Tensor, bool], None],
         own_blobs: Mapping[int, Tensor],
         own_outsiders: list[int],
+        step: int,
     ) -> None:
         """Takes the next section. `fetch` fills a tensor with a blob, authenticated or not.
 
         Values that this chip has too are not fetched.
         """
         self._tape, self._fetch, self._own_blobs = json.loads(tape), fetch, own_blobs
-        self._next, self._results = 0, list[int]()
+        self._next, self._results, self._step = 0, list[int](), step
         for each in own_outsiders:
-            self.note_vouched(each)
+            self.note_vouched(each, step)
         #: Where it has stopped until a hearing says which chip is right.
         self.difference: Difference | None = None
         #: Why it cannot go on with this section, or "".
@@ -159,16 +160,21 @@ class Mirror(Checker):
         resolve(arrived)
         if arrived != [self._tape["blobs"][blob]]:
             raise _Lost("a value changed on its way to its peer")
-        self._imported[number] = self._tape["blobs"][blob]
+        self._imported.setdefault(number, self._tape["blobs"][blob])
 
-    def _vouch(self, number: int, use: str) -> None:
+    def _vouch(self, number: int, again: bool, use: str) -> None:
         """A tensor from outside the step counts if this chip's own job has made the same bytes, or
-        if this chip has verified those bytes before."""
-        if self._imported[number] not in self._vouched:
+        if this chip has just verified them. Older ones count only for a tensor that is sent
+        `again`, or a stale value would pass."""
+        if self._vouched.get(self._imported[number], -1) < (0 if again else self._step):
             self.gap = self.gap or (
                 f"{use} that was computed outside the audited function and the update, and that "
                 "differs from rank to rank. Compute it there, or pass it as an argument"
             )
+
+    def _held(self, place: Any, index: int) -> None:
+        if self.redone is None:  # or the audited chip is about to take this chip's values
+            self._claim(place, index)
 
     def _claim(self, place: Any, index: int) -> None:
         with unwatched():
@@ -244,7 +250,7 @@ class Mirror(Checker):
         self._results.append(entry.result())
         self._proven.add(call.operator.name)
         if self.vouches and call.operator is HOLD and call.views[0].whole:
-            self.note_vouched(int(entry.found[0]))
+            self.note_vouched(int(entry.found[0]), self._step + 1)
         self._keep_spares(execution.made)
 
     def _keep_spares(self, views: list[View]) -> None:
@@ -287,9 +293,8 @@ class Mirror(Checker):
         if whole is not into:
             into.copy_(whole)
 
-    def note_vouched(self, whole: int) -> None:
+    def note_vouched(self, whole: int, until_step: int) -> None:
         """Notes that a storage with this fingerprint is right, wherever it comes from."""
-        self._vouched.pop(whole, None)
-        self._vouched[whole] = None
+        self._vouched[whole] = max(until_step, self._vouched.pop(whole, 0))
         if len(self._vouched) > MAX_VOUCHED:
             del self._vouched[next(iter(self._vouched))]

@@ -44,7 +44,7 @@ from replayaudit.torch.checkpoint import saving
 from replayaudit.torch.checkpoint.state import State, resolved
 from replayaudit.torch.peer.mirror import Mirror
 from replayaudit.torch.peer.tape import Origin, Recorder, Section
-from replayaudit.torch.replay.disputes import CallInquest
+from replayaudit.torch.replay.disputes import LENT, CallInquest
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.trail import Trail
 from replayaudit.torch.replay.witness import Beneath
@@ -84,6 +84,8 @@ class PeerStepper(Stepper):
         self._update_section: Section | None = None
         #: The tape's section, and the checker's `restoring`, when the present run began.
         self._run_began = 0, False
+        #: How often this step's gradient has been begun.
+        self._runs = 0
         self._outcomes: dict[str, Outcome] = {}
         self._optimizer_settings: list[list[str]] | None = None
         self._verified_others: list[Fingerprint] = []
@@ -96,7 +98,7 @@ class PeerStepper(Stepper):
                 crew.folder.path / trail.previous, self._audited, state.device
             )
             for each in resolved([fingerprint(each) for each in _tensors_of(saved)]):
-                self._mirror.note_vouched(int(each))
+                self._mirror.note_vouched(int(each), crew.step)
         start = [] if trail.previous else self._other_tensors()
         self._tape.give_state(self._own_tensors(start))
 
@@ -154,6 +156,7 @@ class PeerStepper(Stepper):
         self._optimizer_settings = now
 
     def _begin_gradient(self) -> None:
+        self._runs = 0
         self._tape.random_states.clear()
         super()._begin_gradient()
 
@@ -163,7 +166,7 @@ class PeerStepper(Stepper):
         elif self._tape.section.events:  # so that the state's copy outlasts a spoiled run
             self._verify_state_alone()
         self._run_began = self._tape.section.number, self.checker.restoring
-        self.checker.restoring = False
+        self.checker.restoring, self._runs = False, self._runs + 1
         return super()._begin_run(gradient, plan)
 
     def _end_run(self, gradient: Gradient, half: Half) -> Half:
@@ -269,6 +272,7 @@ class PeerStepper(Stepper):
             fetch,
             dict(zip(fingerprints, section.blobs, strict=True)),
             [fingerprints[index] for index in section.own_outsiders],
+            half.step,
         )
         state_bytes = sum(each.nbytes for each in self._own_tensors([]))
         mirror.keeps_spares = state_bytes <= self._settings.max_spare_bytes
@@ -280,6 +284,10 @@ class PeerStepper(Stepper):
         while True:
             with self.checker.lifted(), self._beneath(step, "replay"):
                 mirror.play()
+            if mirror.gap and is_gradient and self._runs > 1 and self._best == Grade.clean:
+                # The first run had no such gap, so what was put back for this one is damaged.
+                mirror.give_up("a tensor was not as it had been when the step was run again")
+                mirror.gap = ""
             sums = crew.tally.take(
                 differences=bool(mirror.difference),
                 gaps=bool(section.gap or mirror.gap),
@@ -342,8 +350,6 @@ class PeerStepper(Stepper):
         self.checker.begin(Plan())
         with self.checker.lifted():
             self.held = list(map(self.checker.hold, tensors))
-        for tensor, held in zip(tensors, self.held, strict=True):
-            tape.claim(tensor, held)
         self._verify_state_alone()
         resolve(self.held)
         update.log.results.clear()  # A proof must not find the error again.
@@ -366,6 +372,7 @@ class PeerStepper(Stepper):
             for against in inquest.collect(mine)
             if against.work.rank == crew.rank
         ]
+        inquest.may_be_at_fault(LENT * any(each.lent for each in exhibits))
         heard_before = len(inquest.heard)
         inquest.into_samples([each for each in exhibits if not each.lent], mine)
         heard = inquest.heard[heard_before:]
@@ -413,14 +420,12 @@ class PeerStepper(Stepper):
         whose, why = (crew.chip, own_gap) if own_gap else (chips[self._audited], audited_gap)
         mine = f"{whose.name}, step {step}: {why}".encode() if why else b""
         first = crew.board.meet(mine, lambda items: next(filter(None, items), b"")).decode()
-        if min(self._best, crew.lineage.grade) < Grade.clean:
-            self._best = Grade.sampled
-        elif step <= self._first_step and not self._has_updated:
-            raise preflight.SetupError(f"{first}. To train without `clean`, give peer=None")
-        else:
-            self._best = Grade.sampled
+        if min(self._best, crew.lineage.grade) > Grade.sampled:
+            if step <= self._first_step and not self._has_updated:
+                raise preflight.SetupError(f"{first}. To train without `clean`, give peer=None")
             if crew.rank == 0:
                 log.warning("%s. From here on, checkpoints are only `sampled`", first)
+        self._best = Grade.sampled
 
 
 def _tensors_of(rest: dict[str, Any]) -> list[Tensor]:

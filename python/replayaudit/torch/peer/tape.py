@@ -65,6 +65,8 @@ class Mirrored:
         #: The last section of the tape that wrote it. -1 if none did, since it holds a batch.
         self.changed_in = -1
         self.was_batch = False
+        #: It is an outsider that the peer has had before, or that came out of an evaluation.
+        self.sent_again = False
         #: It was allocated, and no call has used it.
         self.blank = False
         #: The stretches of an outsider's bytes that no call has read or overwritten.
@@ -208,11 +210,11 @@ class Tape:
                 known.blank, known.changed_in = False, self.section.number
                 self._send(view, known, view.start, view.stop, seal=False)
 
-    def claim(self, tensor: Tensor, claimed: Fingerprint) -> None:
+    def claim(self, tensor: Tensor, claimed: Fingerprint, event: str = "claim") -> None:
         """Has the peer take the fingerprint of its own copy of a tensor."""
         self.section.claims.append(claimed)
         self._add(
-            "claim",
+            event,
             self.place(View(tensor), "a collective or the script"),
             len(self.section.claims) - 1,
         )
@@ -226,7 +228,7 @@ class Tape:
             if reader and any(a < view.stop and view.start < b for a, b in known.unvouched):
                 known.unvouched, known.changed_in = [], self.section.number
                 kind = f"{tensor.dtype} tensor of shape {list(tensor.shape)}".removeprefix("torch.")
-                self._add("vouch", number, f"{reader} read a {kind}")
+                self._add("vouch", number, known.sent_again, f"{reader} read a {kind}")
         layout = tensor.storage_offset(), tensor.shape, tensor.stride()
         return {"tensor": [number, tensor.device, tensor.dtype, *layout]}
 
@@ -280,6 +282,7 @@ class Tape:
         if known and not known.blank:
             return known
         # What a wrong step has left behind may be wrong on every rank alike.
+        again = self.origin(view.storage) is Origin.UNVERIFIED
         own = self.independent and self.origin(view.storage) is Origin.DATA
         sealed = self.memory.is_sealed(view)
         with unwatched(), self._opened(view):
@@ -288,7 +291,7 @@ class Tape:
             if known and not by_host:
                 return known
             known = self._mark_with_room(view)
-            known.unvouched = [(0, known.size)]
+            known.unvouched, known.sent_again = [(0, known.size)], again
             self._send(view, known, 0, known.size, seal=not sealed or by_host)
             if own or by_host:
                 self.section.own_outsiders.append(len(self.section.blobs) - 1)
@@ -372,6 +375,13 @@ class Recorder(Checker):
             if storage.nbytes() <= MAX_LITERAL_BYTES and not self.tape.find(storage):
                 self.tape.give([result], whole=True)
         return result
+
+    def hold(self, tensor: Tensor) -> Fingerprint:
+        """Unless a tensor fills its blocks in order, its fingerprint takes a second reading."""
+        held = super().hold(tensor)
+        if not (View(tensor).whole and tensor.is_contiguous()):
+            self.tape.claim(tensor, held, "held")
+        return held
 
     def read_by_host(self, tensor: Tensor) -> None:
         """Its values may become constants of later calls, so the peer must have the same."""
