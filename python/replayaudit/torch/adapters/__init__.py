@@ -40,6 +40,7 @@ class Adapter(NamedTuple):
 #: By the framework's module whose import installs the adapter.
 ADAPTERS = {
     "transformers.trainer": Adapter("trainer", "transformers", ("5.27",)),
+    "lightning.pytorch.trainer.trainer": Adapter("lightning", "lightning", ("2.6",)),
 }
 
 

@@ -1,0 +1,234 @@
+"""Audits Lightning's `Trainer.fit`."""
+
+import contextlib
+import copy
+import functools
+import importlib
+import shutil
+from collections import OrderedDict
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+import torch
+
+from replayaudit.torch import adapters
+from replayaudit.torch.checkpoint import foreign
+from replayaudit.torch.checkpoint.formats import read_torch
+from replayaudit.torch.framework import Framework, FrameworkAudit
+from replayaudit.torch.preflight import SetupError
+from replayaudit.torch.settings import is_report_only
+
+#: Lightning saves no random state, so a restart would shuffle its data anew. We add each rank's.
+RANDOM_STATES = "replayaudit_random_states"
+
+_STRATEGIES = ("SingleDeviceStrategy", "DDPStrategy")
+
+
+def install(**options: Any) -> None:
+    base = importlib.import_module("lightning.pytorch.trainer.trainer").Trainer
+    fit = base.fit
+
+    @functools.wraps(fit)
+    def audited(trainer: Any, *args: Any, **kwargs: Any) -> Any:
+        strategy = trainer.strategy
+        if strategy.launcher and not strategy.cluster_environment.creates_processes_externally:
+            if is_report_only(options):
+                return fit(trainer, *args, **kwargs)  # Its first update says that it is unaudited.
+            raise SetupError("start Lightning's processes with torchrun or Slurm")
+        with AuditedFit(trainer, options).wrapping():
+            return fit(trainer, *args, **kwargs)
+
+    base.fit = audited
+
+
+class AuditedFit(Framework):
+    """One call of `Trainer.fit`. It wraps methods of the trainer's parts, and adds no callback."""
+
+    def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
+        self._trainer = trainer
+        self._options = adapters.with_defaults(options, trainer.default_root_dir)
+        self._asked_for_newest = True
+        self._in_step = self._updating = False
+        self._random_states: Any = None
+        #: Each metric and its totals, as they were before this step.
+        self._metrics_before: dict[int, dict[str, Any]] = {}
+        #: Checkpoints that Lightning has asked to delete, and that are still needed.
+        self._spared: list[str] = []
+
+    @contextlib.contextmanager
+    def wrapping(self) -> Iterator[None]:
+        trainer = self._trainer
+        checkpoints, epoch = trainer._checkpoint_connector, trainer.fit_loop.epoch_loop
+        wrappers: list[tuple[Any, str, Callable[..., Any]]] = [
+            (checkpoints, "_select_ckpt_path", self._select),
+            (checkpoints, "_restore_modules_and_callbacks", self._restore),
+            (checkpoints, "dump_checkpoint", self._dump),
+            (trainer.fit_loop, "run", self._fit),
+            (epoch, "advance", self._advance),
+            (epoch.automatic_optimization, "_make_closure", self._make_closure),
+            (epoch, "update_lr_schedulers", self._schedule),
+            (trainer, "save_checkpoint", self._save),
+            (trainer.strategy, "remove_checkpoint", self._remove),
+            (trainer._logger_connector, "log_metrics", self._log),
+        ]
+        with contextlib.ExitStack() as self._stack:
+            for owner, name, wrapper in wrappers:
+                wrapped = functools.partial(wrapper, getattr(owner, name))
+                self._stack.enter_context(mock.patch.object(owner, name, wrapped))
+            yield
+
+    def contents(self) -> Mapping[str, Any]:
+        trainer, module = self._trainer, self._trainer.lightning_module
+        weights = module.state_dict()
+        if not trainer.is_global_zero:  # Only rank 0's buffers are saved, and others' may differ.
+            buffers = dict(module.named_buffers(remove_duplicate=False))
+            weights = {name: each for name, each in weights.items() if name not in buffers}
+        return {
+            "global_step": trainer.global_step,
+            "state_dict": weights,
+            "optimizer_states": [each.state_dict() for each in trainer.optimizers],
+            "lr_schedulers": [each.scheduler.state_dict() for each in trainer.lr_scheduler_configs],
+            "random_state": torch.get_rng_state(),
+        }
+
+    def read(self, path: Path, rank: int) -> Mapping[str, Any]:
+        found: dict[str, Any] = read_torch(path)
+        states = found.pop(RANDOM_STATES)
+        return found | {"random_state": states[rank % len(states)]}
+
+    def rescue(self) -> None:
+        """Writes none, since Lightning cannot resume an ordinary data loader within an epoch."""
+
+    def _unsupported(self) -> str:
+        trainer, strategy = self._trainer, self._trainer.strategy
+        if type(strategy).__name__ not in _STRATEGIES:
+            return "Lightning can be audited only on one device or under DDP"
+        if not trainer.lightning_module.automatic_optimization:
+            return "with manual optimization, audit the loop with replayaudit.torch.FrameworkAudit"
+        if type(strategy.checkpoint_io).__name__ != "TorchCheckpointIO":
+            return "only checkpoints that Lightning's TorchCheckpointIO writes can be certified"
+        return ""
+
+    def _select(self, select: Callable[..., Any], stage: Any, asked: Any, **kwargs: Any) -> Any:
+        self._asked_for_newest = asked in (None, "last", "hpc")
+        return select(stage, asked, **kwargs)
+
+    def _restore(self, restore: Callable[..., None], asked: Any, *args: Any) -> None:
+        """This is Lightning's first use of the path, and its process group is up by now."""
+        trainer = self._trainer
+        self.audit = FrameworkAudit(self, trainer.strategy.root_device, **self._options)
+        self._stack.callback(self.audit.close)
+        self.audit.refuse(self._unsupported())
+        path = self.audit.resume_point(asked, self._asked_for_newest)
+        restore(path and str(path), *args)
+        self._random_states = trainer._checkpoint_connector._loaded_checkpoint.get(RANDOM_STATES)
+
+    def _fit(self, run: Callable[[], None]) -> None:
+        trainer = self._trainer
+        if self._random_states is not None and len(self._random_states) == trainer.world_size:
+            torch.set_rng_state(self._random_states[trainer.global_rank].clone())
+        self.audit.start(trainer.strategy.model, trainer.optimizers, trainer.global_step)
+        run()
+        self.audit.finish()
+
+    def _advance(self, advance: Callable[..., None], *args: Any) -> None:
+        if not self._in_step:
+            self.audit.begin_step()
+        advance(*args)
+
+    def _make_closure(
+        self, make: Callable[..., Any], kwargs: dict[str, Any], optimizer: Any, index: int
+    ) -> Any:
+        """A closure runs one micro-batch. The optimizer's `step` calls that of the last."""
+        trainer, audit = self._trainer, self.audit
+        first, last = not self._in_step, not trainer.fit_loop._should_accumulate()
+
+        def micro_batch(**kwargs: Any) -> Any:
+            run = make(OrderedDict(kwargs), optimizer, index).closure
+            if not audit.replaying:
+                return run()
+            if first:
+                self._rewind_metrics()
+            trainer._logger_connector.on_batch_start(kwargs["batch"])
+            waits = not last and hasattr(trainer.strategy, "block_backward_sync")
+            syncing = trainer.strategy.block_backward_sync() if waits else contextlib.nullcontext()
+            with syncing, self._without_trace():
+                return run()
+
+        def audited() -> Any:
+            if first:
+                self._metrics_before = {id(each): _totals(each) for each in self._metrics()}
+            self._in_step, self._updating = True, last
+            result = audit.micro_batch(micro_batch, **kwargs)
+            return (audit.end_gradient() or [result])[-1] if last else result
+
+        closure = make(kwargs, optimizer, index)
+        closure.closure = audited
+        return closure
+
+    @contextlib.contextmanager
+    def _without_trace(self) -> Iterator[None]:
+        progress = self._trainer.fit_loop.epoch_loop.automatic_optimization.optim_progress
+        counts = progress.state_dict()
+        with mock.patch.object(self._trainer, "callbacks", []):
+            yield
+        progress.load_state_dict(counts)
+
+    def _metrics(self) -> list[Any]:
+        """What `self.log` adds to, and the module's own torchmetrics."""
+        kind = importlib.import_module("torchmetrics").Metric
+        owners = *self._trainer._results.values(), *self._trainer.lightning_module.modules()
+        return [each for each in owners if isinstance(each, kind)]
+
+    def _rewind_metrics(self) -> None:
+        """A replay logs in place of the run before it, so a repair mends the logged loss too."""
+        for metric in self._metrics():
+            if id(metric) not in self._metrics_before:
+                metric.reset()
+            for name, value in self._metrics_before.get(id(metric), {}).items():
+                setattr(metric, name, _copy(value))
+
+    def _schedule(self, step_schedulers: Callable[..., None], *args: Any, **kwargs: Any) -> None:
+        step_schedulers(*args, **kwargs)
+        if self._updating:
+            self._in_step = self._updating = False
+            self.audit.end_step()
+
+    def _save(
+        self, save: Callable[..., None], path: Any, weights_only: Any = None, **kw: Any
+    ) -> None:
+        # No job can resume from weights alone, so those get no grade.
+        audited = hasattr(self, "audit") and not weights_only
+        with self.audit.saving(path) if audited else contextlib.nullcontext():
+            save(path, weights_only, **kw)
+
+    def _dump(self, dump: Callable[..., dict[str, Any]], weights_only: Any = None) -> Any:
+        strategy, mine = self._trainer.strategy, torch.get_rng_state()
+        states = strategy.all_gather(mine.to(strategy.root_device)).cpu().view(-1, len(mine))
+        return dump(weights_only) | ({} if weights_only else {RANDOM_STATES: states})
+
+    def _remove(self, remove: Callable[[str], None], path: str) -> None:
+        unwanted, self._spared = [*self._spared, path], []
+        for each in unwanted if self._trainer.is_global_zero else ():
+            if self.audit.protects(each):
+                self._spared.append(each)
+            elif Path(each).is_file():
+                shutil.rmtree(foreign.notes_of(Path(each)), ignore_errors=True)
+                remove(each)
+
+    def _log(
+        self, log: Callable[..., None], metrics: dict[str, Any], *args: Any, **kw: Any
+    ) -> None:
+        if metrics and self._trainer.training:
+            metrics = metrics | self.audit.metrics()
+        log(metrics, *args, **kw)
+
+
+def _totals(metric: Any) -> dict[str, Any]:
+    return {name: _copy(getattr(metric, name)) for name in (*metric._defaults, "_update_count")}
+
+
+def _copy(value: Any) -> Any:
+    return value.detach().clone() if isinstance(value, torch.Tensor) else copy.copy(value)
