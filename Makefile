@@ -219,3 +219,23 @@ scale: all
 .PHONY: gpu-check
 gpu-check: $(if $(WITH),,torch)
 	$(or $(WITH),.venv/bin/python) bench/gpu_check.py $(ARGS)
+
+# Deployment, against the real tools; see docs/deployment.md. The first two need root, and Debian's
+# packages: buildah for one; slurmctld, slurmd, slurm-client and munge for the other.
+.PHONY: check-image check-slurm check-chart
+check-image: all
+	deploy/checks/image.sh
+
+check-slurm: all
+	deploy/checks/slurm.sh
+
+check-chart: all
+	test -x build/tools/bin/pip || $(PYTHON) -m venv build/tools
+	build/tools/bin/pip install -q --disable-pip-version-check kubernetes-validate
+	GOBIN=$(CURDIR)/build/tools/bin go install helm.sh/helm/v4/cmd/helm@v4.3.2
+	PATH=$(CURDIR)/build/tools/bin:$$PATH deploy/checks/chart.sh
+
+# Upgrades three nodes one at a time under load, and restores an old backup. It builds old commits.
+.PHONY: upgrade
+upgrade: all
+	go test -tags upgrade -run Upgrade -count 1 -v ./cmd/replayaudit

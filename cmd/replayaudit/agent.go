@@ -3,10 +3,13 @@ package main
 import (
 	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/replayaudit/replayaudit/internal/agent"
+	"github.com/replayaudit/replayaudit/internal/credential"
 )
 
 func init() {
@@ -24,10 +27,16 @@ says so and exits with 0.`,
 	service := serviceFlag(cmd)
 	cmd.Flags().StringVar(&config.Spool, "spool", "", "the folder that this host's workers write evidence to")
 	cmd.Flags().DurationVar(&config.ExitWhenIdle, "exit-when-idle", 0, "exit once there has been nothing to ship for this long, such as 1m")
+	cmd.Flags().BoolVar(&config.Shared, "shared", false, "the spool is a second spool, which other hosts can write to: ship only what this host has tagged")
 	cobra.CheckErr(cmd.MarkFlagRequired("spool"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if config.Service, err = service(); err != nil {
 			return err
+		}
+		if own != nil {
+			if config.Key, err = os.ReadFile(filepath.Join(own.Dir, credential.KeyFile)); err != nil {
+				return err
+			}
 		}
 		config.Log = slog.Default()
 		if err = agent.Run(cmd.Context(), config); errors.Is(err, agent.ErrRunning) {

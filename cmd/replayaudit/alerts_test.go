@@ -1,7 +1,10 @@
 package main
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -54,6 +57,17 @@ func TestPrometheusScrapesADrillAndTheAlertFires(t *testing.T) {
 	for _, word := range strings.FieldsFunc(string(rules), func(r rune) bool { return strings.ContainsRune(" ()\n", r) }) {
 		if strings.HasPrefix(word, "replayaudit_") && !strings.Contains(word, "_hook_") && !strings.Contains(scraped, `"`+word+`"`) {
 			t.Errorf("the rules use %s, which was not scraped", word)
+		}
+	}
+	var grafana struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	dashboard, err := os.ReadFile(inRepository(t, "deploy/grafana/replayaudit.json"))
+	fixture.Must(t, errors.Join(err, json.Unmarshal(dashboard, &grafana)))
+	for _, panel := range grafana.Panels {
+		query := strings.ReplaceAll(panel.Targets[0].Expr, "$run", "larchmont")
+		if answer := get("http://" + address + "/api/v1/query?query=" + url.QueryEscape(query)); !strings.Contains(answer, `"value":[`) {
+			t.Errorf("Grafana's query %s gets %s", query, answer)
 		}
 	}
 	expect(t, "repair h2 --note swapped --service "+strings.Join(nodes, ","), 0)

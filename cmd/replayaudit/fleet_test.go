@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"net/http"
 	"os"
@@ -12,8 +13,10 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"github.com/replayaudit/replayaudit/internal/agent"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
 	"github.com/replayaudit/replayaudit/internal/fixture"
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -71,12 +74,86 @@ func TestTheDoctorFindsAWrongSetUp(t *testing.T) {
 	}
 
 	// So does an agent that was started apart with the wrong credential.
-	background(t, strings.Fields("agent --spool "+spool+c.as("reader-bo"))...)
+	background(t, strings.Fields("agent --exit-when-idle 1m --spool "+spool+c.as("reader-bo"))...)
 	fixture.Spool(t, spool, c.job("run").Own(fixture.Reports("run", 1, pb.Grade_clean, nil)[0])...)
 	fixture.Eventually(t, "the agent's refusal shows", func() bool {
 		output, _ := command(strings.Fields(doctor + "h0" + c.as("host-h0"))...).Output()
-		return strings.Contains(string(output), "refuses the agent")
+		return strings.Contains(string(output), "refuses this host")
 	})
+	// One with the right credential takes its place.
+	background(t, strings.Fields("agent --spool "+spool+c.as("host-h0"))...)
+	fixture.Eventually(t, "the record is shipped", func() bool { return fixture.Count(spool, "outbox") == 0 })
+}
+
+func TestAResumedRunThatIsNotHeardIsSilent(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, "--silent-after=1s")
+	status := func(text string) func() bool {
+		return func() bool {
+			said, _ := command("status", c.service[1:]).Output()
+			return strings.Contains(string(said), text)
+		}
+	}
+	c.certify("run", 10, pb.Grade_clean)
+	fixture.Eventually(t, "it is silent", status("SILENT"))
+	expect(t, "end run"+c.service, 0)
+	fixture.Must(t, os.WriteFile(filepath.Join(c.job("run").Membership.Folder, identity.TrainingFile), []byte("2"), 0o666))
+	fixture.Eventually(t, "it is silent again", status("SILENT"))
+	expect(t, "end run"+c.service, 0, "attempt 2")
+	expect(t, "status run"+c.service, 0, "it has ended")
+}
+
+func TestCopiedFoldersAndSecondJobsAreNotMistakenForTheRun(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.certify("run", 10, pb.Grade_clean)
+	folder, copied := c.job("run").Membership.Folder, t.TempDir()
+	fixture.Must(t, os.CopyFS(copied, os.DirFS(folder)))
+	expect(t, "resume "+copied+c.service, exitUsage, "copied or moved from "+folder)
+
+	second := fixture.Reports("run", 5, pb.Grade_clean, fixture.Checkpoint(t, folder, 5))
+	second[0].GetReport().Lineage.Attempt = 2
+	c.write(second...)
+	c.drain()
+	expect(t, "status run"+c.service, 0)
+	further := c.certify("run", 20, pb.Grade_clean)
+	expect(t, "status run"+c.service, exitFinding, "TWO JOBS")
+	expect(t, "resume "+folder+c.service, 0, "TWO JOBS", further.Path)
+}
+
+func TestOneHostCannotSpeakThroughAnothersSecondSpool(t *testing.T) {
+	t.Parallel()
+	c := startSecureCluster(t, 1)
+	const worker = `import sys; from pathlib import Path; from replayaudit import Chip, Claim, spool
+own, second = map(Path, sys.argv[1:3])
+it = spool.Spool(own, "run", Chip(host="h0", name="h0w0"), "")
+it.overflow_to(second)
+(own / "outbox").rmdir(); (own / "outbox").touch()
+it.claim(Claim())`
+	second := t.TempDir()
+	write := func(own string, env ...string) {
+		cmd := exec.Command(inRepository(t, ".venv/bin/python"), "-c", worker, own, second)
+		cmd.Env = append(os.Environ(), env...)
+		if output, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+	}
+	// One worker has h0's credential, one shares a spool with h0's agent, and one is of h3.
+	write(t.TempDir(), "REPLAYAUDIT_CREDENTIAL="+filepath.Join(c.secrets, "host-h0"))
+	write(t.TempDir(), "REPLAYAUDIT_CREDENTIAL="+filepath.Join(c.secrets, "host-h3"))
+	own := t.TempDir()
+	fixture.Must(t, os.WriteFile(filepath.Join(own, "agent.key"), []byte(rand.Text()), 0o600))
+	write(own)
+	fixture.Must(t, os.Remove(filepath.Join(own, "outbox")))
+	background(t, strings.Fields("agent --spool "+own+c.as("host-h0"))...)
+	count := func(pattern string) int { found, _ := filepath.Glob(filepath.Join(second, pattern)); return len(found) }
+	// The service refuses the others, which have no membership, so they stay.
+	fixture.Eventually(t, "the agent has tried to ship", func() bool { return agent.Trouble(own) != "" && count("outbox/*.set-aside") > 0 })
+	if count("outbox/*.ev") != 2 {
+		t.Errorf("%d of 3 records count as h0's", count("outbox/*.ev"))
+	}
+	background(t, strings.Fields("agent --shared --spool "+second+c.as("host-h1"))...)
+	fixture.Eventually(t, "h1's agent takes none as its own", func() bool { return count("set-aside/*") == 2 })
 }
 
 func TestWhatALaterReleaseWroteIsRefusedAndLeftAlone(t *testing.T) {

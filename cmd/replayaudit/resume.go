@@ -49,11 +49,18 @@ Exit codes:
 			return q.print(answer, func() {}, findingIf(true))
 		}
 		fmt.Fprintf(q.err, "Resume from %s: %s.\n", at(answer), explainGrade(answer))
+		if answer.Rival != nil {
+			fmt.Fprintf(q.err, "But %s.\n", explainRival(answer.Rival))
+		}
 		if !verified {
 			fmt.Fprintln(q.err, "This machine cannot see the run's folder, so the files were not checked here.")
 		}
 		return q.print(answer, func() { fmt.Fprintln(q.out, answer.Path) }, nil)
 	})
+}
+
+func explainRival(c *api.CheckpointStatus) string {
+	return fmt.Sprintf("TWO JOBS may be training in this folder: an older attempt has since certified %s (%s), which is further on", at(c), c.Path)
 }
 
 func acceptFlag(cmd *cobra.Command) func() (pb.Grade, error) {

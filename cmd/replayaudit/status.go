@@ -12,7 +12,9 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
+	"github.com/replayaudit/replayaudit/internal/server"
 )
 
 const casesShown = 5
@@ -33,6 +35,12 @@ Exit codes:
 		status, err := ask(ctx, q, apiconnect.AuditClient.Status, &api.StatusRequest{Run: strings.Join(args, ""), AskNodes: true})
 		if err != nil {
 			return err
+		}
+		if len(args) > 0 && len(status.Runs) > 0 { // The nodes may not see the run's folder.
+			r := status.Runs[0]
+			if silent := server.UnheardAttempt(r.FullName, r.Activity, identity.Look(r.Folder), server.DefaultSilentAfter); silent != nil {
+				r.Activity = silent
+			}
 		}
 		troubled := slices.ContainsFunc(status.Runs, func(r *api.RunStatus) bool { return len(troubles(r)) > 0 })
 		troubled = troubled || slices.ContainsFunc(status.Members, func(m *api.Member) bool { return m.Problem != "" })
@@ -97,6 +105,9 @@ func troubles(r *api.RunStatus) (lines []string) {
 		say(true, "DISPUTED: the %s checkpoint at %s is no longer offered: %s", c.Grade, at(c), c.Problem)
 	}
 	say(int(r.Disputes) > min(len(r.Disputed), casesShown), "%s disputed in all; see 'replayaudit checkpoints %s'", count(int(r.Disputes), "certificate"), r.Run)
+	if r.Rival != nil {
+		say(true, "%s", explainRival(r.Rival))
+	}
 	say(r.NotDeterministic, "the job is not deterministic: replays disagree with each other, so nobody can be named")
 	say(r.Unrepaired > 0, "%s named; see 'replayaudit verdicts %s'", count(int(r.Unrepaired), "chip"), r.Run)
 	say(r.FirstBad != nil, "training is tainted from %s", at(r.FirstBad))

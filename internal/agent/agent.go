@@ -44,6 +44,10 @@ var ErrRunning = errors.New("another agent is shipping this spool")
 type Config struct {
 	Spool   string
 	Service *client.Client
+	// Key is the private key of the agent's credential, if it has one. See tags.go.
+	Key []byte
+	// Shared says that other hosts can write to the spool.
+	Shared bool
 	// ExitWhenIdle, if not zero, ends the agent once the outbox has been empty for that long.
 	// It never ends while the service has yet to see a record.
 	ExitWhenIdle time.Duration
@@ -67,12 +71,14 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("cannot open the spool: %w", err)
 	}
 	defer spool.lock.Close()
-	if err := takeLock(spool); err != nil {
+	if err := takeOver(spool, config.Spool); err != nil {
 		return err
 	}
+	spool.keys, spool.shared = hostKeys(config), config.Shared
 	host, _ := os.Hostname()
 	id := fmt.Sprintf("%s/%08x", host, crc32.ChecksumIEEE([]byte(config.Spool)))
 	a := &agent{Config: config, id: id, spool: spool, shippers: map[string]*shipper{}}
+	a.noteTrouble("")
 	defer a.running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -98,7 +104,7 @@ func Run(ctx context.Context, config Config) error {
 		if len(names) > 0 {
 			idleFor *= heldIdleFactor
 		}
-		if idleFor > 0 && time.Since(busyAt) > idleFor && a.mayLeave(names) {
+		if idleFor > 0 && time.Since(busyAt) > idleFor && a.mayLeave(names) || a.shouldMakeWay() {
 			return nil
 		}
 		select {

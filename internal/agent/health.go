@@ -1,15 +1,20 @@
 package agent
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 )
 
 const (
 	lockFile = "agent.lock"
-	// refusalFile says why the service refuses the agent, for as long as it does.
-	refusalFile = "agent.refused"
+	// errorFile says why the agent's calls fail, for as long as they do.
+	errorFile = "agent.error"
+	// successorFile says that another agent is waiting for the lock.
+	successorFile = "agent.next"
+	handoverLimit = 5 * scanEvery
 )
 
 // IsRunning reports whether an agent is shipping a spool.
@@ -22,23 +27,43 @@ func IsRunning(spool string) bool {
 	return syscall.Flock(int(lock.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) == syscall.EWOULDBLOCK
 }
 
-// Refusal returns why the service refuses the agent that is shipping a spool, or "".
-func Refusal(spool string) string {
-	reason, _ := os.ReadFile(filepath.Join(spool, refusalFile))
+// Trouble returns why the agent that is shipping a spool does not get through, or "".
+func Trouble(spool string) string {
+	reason, _ := os.ReadFile(filepath.Join(spool, errorFile))
 	if !IsRunning(spool) {
 		return ""
 	}
 	return string(reason)
 }
 
-// noteRefusal takes "" once the service takes calls. An agent without a spool on disk notes nothing.
-func (a *agent) noteRefusal(reason string) {
+// noteTrouble takes "" once the service takes calls. An agent without a spool on disk notes nothing.
+func (a *agent) noteTrouble(reason string) {
 	if a.Spool == "" {
 		return
 	}
-	if path := filepath.Join(a.Spool, refusalFile); reason == "" {
+	if path := filepath.Join(a.Spool, errorFile); reason == "" {
 		_ = os.Remove(path)
 	} else {
 		_ = os.WriteFile(path, []byte(reason), 0o666)
 	}
+}
+
+// takeOver takes the spool's lock. If its holder does not get through, that may be for a credential
+// or an address that has since been put right, so it is asked to make way.
+func takeOver(s *spool, dir string) error {
+	err := takeLock(s)
+	if errors.Is(err, ErrRunning) && Trouble(dir) != "" {
+		request := filepath.Join(dir, successorFile)
+		defer os.Remove(request)
+		for began := time.Now(); errors.Is(err, ErrRunning) && time.Since(began) < handoverLimit; err = takeLock(s) {
+			_ = os.WriteFile(request, nil, 0o666)
+		}
+	}
+	return err
+}
+
+// shouldMakeWay is true only for an agent that a job started, and only while a successor is waiting.
+func (a *agent) shouldMakeWay() bool {
+	request, err := os.Stat(filepath.Join(a.Spool, successorFile))
+	return a.ExitWhenIdle > 0 && err == nil && time.Since(request.ModTime()) < scanEvery && Trouble(a.Spool) != ""
 }

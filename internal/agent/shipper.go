@@ -110,7 +110,7 @@ func (s *shipper) waiting() (records []*record, sinceNews time.Duration) {
 }
 
 func (s *shipper) ship(ctx context.Context) {
-	failures, callAt, refusal := 0, time.Now(), "unknown"
+	failures, callAt, refused := 0, time.Now(), false
 	if records, _ := s.waiting(); len(records) > 0 {
 		callAt = callAt.Add(maxRest)
 	}
@@ -120,15 +120,17 @@ func (s *shipper) ship(ctx context.Context) {
 			return
 		}
 		var pause time.Duration
-		if now := refusalIn(err); now != refusal {
-			if refusal = now; refusal != "" {
-				s.Log.Error("the service refuses this host, so evidence stays in the spool; run 'replayaudit doctor'", "run", s.run, "reason", refusal)
-			}
-			s.noteRefusal(refusal)
-		}
 		if err != nil {
-			if failures++; failures == 1 && refusal == "" {
-				s.Log.Warn("the service is away, so evidence stays in the spool; if that lasts, run 'replayaudit doctor'", "run", s.run, "error", client.Message(err))
+			// A refusal is news even after other failures, since trying again will not mend it.
+			code := connect.CodeOf(err)
+			refusal := code == connect.CodePermissionDenied || code == connect.CodeInvalidArgument
+			if failures++; failures == 1 || refusal && !refused {
+				trouble := "the service is away"
+				if refused = refusal; refused {
+					trouble = "the service refuses this host"
+				}
+				s.Log.Warn(trouble+", so evidence stays in the spool; see 'replayaudit doctor'", "run", s.run, "error", client.Message(err))
+				s.noteTrouble(trouble + ": " + client.Message(err))
 			}
 			pause = min(time.Duration(failures)*50*time.Millisecond, urgentPause)
 			if overloaded(err) {
@@ -139,6 +141,7 @@ func (s *shipper) ship(ctx context.Context) {
 		} else {
 			if failures > 0 {
 				s.Log.Info("reached the service again", "run", s.run)
+				s.noteTrouble("")
 			}
 			failures, pause = 0, s.pause()
 		}
@@ -197,14 +200,6 @@ func (s *shipper) jobCrowd() crowd {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.crowd
-}
-
-// refusalIn returns the reason of an error that trying again will not mend, or "".
-func refusalIn(err error) string {
-	if code := connect.CodeOf(err); code == connect.CodePermissionDenied || code == connect.CodeInvalidArgument {
-		return client.Message(err)
-	}
-	return ""
 }
 
 // overloaded tells a service that is busy or slow from one that is not there.

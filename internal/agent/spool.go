@@ -76,7 +76,10 @@ type spool struct {
 	lock                *os.File
 	setAsideCount       atomic.Uint32
 	log                 *slog.Logger
-	complainOfNewer     sync.Once
+	// keys are for checkTag, and shared says that this is itself a second spool.
+	keys            [][]byte
+	shared          bool
+	complainOfNewer sync.Once
 	// overflowLinks is a folder of links to second spools, and overflowed has the paths of their records.
 	overflowLinks string
 	overflowed    atomic.Pointer[[]string]
@@ -131,6 +134,9 @@ func (s *spool) read(name string) (run string, body []byte, ok bool) {
 	data, err := readAtMost(s.path(name), int64(headerBytes+api.MaxRecordBytes+1))
 	if err == nil {
 		run, body, err = decode(data)
+	}
+	if err == nil {
+		err = s.checkTag(name, data)
 	}
 	switch {
 	case errors.Is(err, errCorrupt):

@@ -637,6 +637,9 @@ type NewestCleanResponse struct {
 	Time *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=time,proto3" json:"time,omitempty"`
 	// For `screened`: the measured coverage and tolerance.
 	Screening *pb.Screening `protobuf:"bytes,13,opt,name=screening,proto3" json:"screening,omitempty"`
+	// A checkpoint of an older attempt that is further on than this one, and was certified after it.
+	// That happens when two jobs train in one folder. Its files were not looked at.
+	Rival *CheckpointStatus `protobuf:"bytes,20,opt,name=rival,proto3" json:"rival,omitempty"`
 	// For `clean`, if a peer shadow earned it.
 	PeerShadow    *pb.PeerShadow `protobuf:"bytes,30,opt,name=peer_shadow,json=peerShadow,proto3" json:"peer_shadow,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -760,6 +763,13 @@ func (x *NewestCleanResponse) GetTime() *timestamppb.Timestamp {
 func (x *NewestCleanResponse) GetScreening() *pb.Screening {
 	if x != nil {
 		return x.Screening
+	}
+	return nil
+}
+
+func (x *NewestCleanResponse) GetRival() *CheckpointStatus {
+	if x != nil {
+		return x.Rival
 	}
 	return nil
 }
@@ -3212,6 +3222,8 @@ type RunStatus struct {
 	Unrepaired uint32 `protobuf:"varint,50,opt,name=unrepaired,proto3" json:"unrepaired,omitempty"`
 	// The share of training time that workers say the audit takes, as a mean over hosts. 0 if unknown.
 	AuditShare float64 `protobuf:"fixed64,51,opt,name=audit_share,json=auditShare,proto3" json:"audit_share,omitempty"`
+	// As in NewestCleanResponse, for `resume`.
+	Rival *CheckpointStatus `protobuf:"bytes,52,opt,name=rival,proto3" json:"rival,omitempty"`
 	// Cases that nobody could be named for, and cases whose evidence is still due; at most 100 of each.
 	Unresolved []*Case `protobuf:"bytes,8,rep,name=unresolved,proto3" json:"unresolved,omitempty"`
 	Open       []*Case `protobuf:"bytes,9,rep,name=open,proto3" json:"open,omitempty"`
@@ -3347,6 +3359,13 @@ func (x *RunStatus) GetAuditShare() float64 {
 		return x.AuditShare
 	}
 	return 0
+}
+
+func (x *RunStatus) GetRival() *CheckpointStatus {
+	if x != nil {
+		return x.Rival
+	}
+	return nil
 }
 
 func (x *RunStatus) GetUnresolved() []*Case {
@@ -3767,7 +3786,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x06accept\x18\x02 \x01(\x0e2\x12.replayaudit.GradeR\x06accept\x12\x1d\n" +
 	"\n" +
 	"with_files\x18\x03 \x01(\bR\twithFiles\x126\n" +
-	"\bunusable\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\bunusable\"\x86\x04\n" +
+	"\bunusable\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\bunusable\"\xbf\x04\n" +
 	"\x13NewestCleanResponse\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -3783,7 +3802,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	" \x03(\v2!.replayaudit.api.CheckpointStatusR\x04lost\x12'\n" +
 	"\x05files\x18\v \x03(\v2\x11.replayaudit.FileR\x05files\x12.\n" +
 	"\x04time\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x124\n" +
-	"\tscreening\x18\r \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x128\n" +
+	"\tscreening\x18\r \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x127\n" +
+	"\x05rival\x18\x14 \x01(\v2!.replayaudit.api.CheckpointStatusR\x05rival\x128\n" +
 	"\vpeer_shadow\x18\x1e \x01(\v2\x17.replayaudit.PeerShadowR\n" +
 	"peerShadow\"\x92\x04\n" +
 	"\x10CheckpointStatus\x12\x18\n" +
@@ -3973,7 +3993,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x18\n" +
-	"\arelease\x18\x04 \x01(\tR\arelease\"\xb8\a\n" +
+	"\arelease\x18\x04 \x01(\tR\arelease\"\xf1\a\n" +
 	"\tRunStatus\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
 	"\tfull_name\x18( \x01(\tR\bfullName\x12\x16\n" +
@@ -3988,7 +4008,8 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"unrepaired\x182 \x01(\rR\n" +
 	"unrepaired\x12\x1f\n" +
 	"\vaudit_share\x183 \x01(\x01R\n" +
-	"auditShare\x125\n" +
+	"auditShare\x127\n" +
+	"\x05rival\x184 \x01(\v2!.replayaudit.api.CheckpointStatusR\x05rival\x125\n" +
 	"\n" +
 	"unresolved\x18\b \x03(\v2\x15.replayaudit.api.CaseR\n" +
 	"unresolved\x12)\n" +
@@ -4142,92 +4163,94 @@ var file_replayaudit_api_proto_depIdxs = []int32{
 	53, // 10: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
 	54, // 11: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
 	55, // 12: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
-	56, // 13: replayaudit.api.NewestCleanResponse.peer_shadow:type_name -> replayaudit.PeerShadow
-	52, // 14: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
-	54, // 15: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
-	57, // 16: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
-	55, // 17: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
-	56, // 18: replayaudit.api.CheckpointStatus.peer_shadow:type_name -> replayaudit.PeerShadow
-	13, // 19: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
-	14, // 20: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
-	58, // 21: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
-	59, // 22: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
-	54, // 23: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
-	10, // 24: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
-	13, // 25: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
-	28, // 26: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
-	21, // 27: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
-	1,  // 28: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
-	54, // 29: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
-	13, // 30: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
-	28, // 31: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
-	22, // 32: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
-	58, // 33: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
-	54, // 34: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
-	13, // 35: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
-	60, // 36: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
-	54, // 37: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
-	54, // 38: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
-	54, // 39: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
-	33, // 40: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
-	54, // 41: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
-	61, // 42: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
-	41, // 43: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
-	44, // 44: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
-	45, // 45: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
-	10, // 46: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
-	46, // 47: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
-	46, // 48: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
-	30, // 49: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
-	57, // 50: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
-	10, // 51: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
-	52, // 52: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
-	10, // 53: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
-	61, // 54: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
-	58, // 55: replayaudit.api.Case.work:type_name -> replayaudit.Work
-	62, // 56: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
-	13, // 57: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
-	10, // 58: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	46, // 59: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
-	10, // 60: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
-	61, // 61: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
-	2,  // 62: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
-	8,  // 63: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
-	11, // 64: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
-	15, // 65: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
-	17, // 66: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
-	19, // 67: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
-	23, // 68: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
-	25, // 69: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
-	27, // 70: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
-	29, // 71: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
-	37, // 72: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
-	31, // 73: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
-	34, // 74: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
-	39, // 75: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
-	42, // 76: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
-	47, // 77: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
-	5,  // 78: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
-	9,  // 79: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
-	12, // 80: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
-	16, // 81: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
-	18, // 82: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
-	20, // 83: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
-	24, // 84: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
-	26, // 85: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
-	18, // 86: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
-	30, // 87: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
-	38, // 88: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
-	32, // 89: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
-	35, // 90: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
-	40, // 91: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
-	43, // 92: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
-	48, // 93: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
-	78, // [78:94] is the sub-list for method output_type
-	62, // [62:78] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	10, // 13: replayaudit.api.NewestCleanResponse.rival:type_name -> replayaudit.api.CheckpointStatus
+	56, // 14: replayaudit.api.NewestCleanResponse.peer_shadow:type_name -> replayaudit.PeerShadow
+	52, // 15: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
+	54, // 16: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
+	57, // 17: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
+	55, // 18: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
+	56, // 19: replayaudit.api.CheckpointStatus.peer_shadow:type_name -> replayaudit.PeerShadow
+	13, // 20: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
+	14, // 21: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
+	58, // 22: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
+	59, // 23: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
+	54, // 24: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
+	10, // 25: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
+	13, // 26: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
+	28, // 27: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
+	21, // 28: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
+	1,  // 29: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
+	54, // 30: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
+	13, // 31: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
+	28, // 32: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
+	22, // 33: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
+	58, // 34: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
+	54, // 35: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
+	13, // 36: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
+	60, // 37: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
+	54, // 38: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
+	54, // 39: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
+	54, // 40: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
+	33, // 41: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
+	54, // 42: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
+	61, // 43: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
+	41, // 44: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
+	44, // 45: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
+	45, // 46: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
+	10, // 47: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
+	10, // 48: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
+	46, // 49: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
+	46, // 50: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
+	30, // 51: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
+	57, // 52: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
+	10, // 53: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
+	52, // 54: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
+	10, // 55: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
+	61, // 56: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
+	58, // 57: replayaudit.api.Case.work:type_name -> replayaudit.Work
+	62, // 58: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
+	13, // 59: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
+	10, // 60: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	46, // 61: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
+	10, // 62: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
+	61, // 63: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
+	2,  // 64: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
+	8,  // 65: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
+	11, // 66: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
+	15, // 67: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
+	17, // 68: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
+	19, // 69: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
+	23, // 70: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
+	25, // 71: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
+	27, // 72: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
+	29, // 73: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
+	37, // 74: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
+	31, // 75: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
+	34, // 76: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
+	39, // 77: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
+	42, // 78: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
+	47, // 79: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
+	5,  // 80: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
+	9,  // 81: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
+	12, // 82: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
+	16, // 83: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
+	18, // 84: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
+	20, // 85: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
+	24, // 86: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
+	26, // 87: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
+	18, // 88: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
+	30, // 89: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
+	38, // 90: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
+	32, // 91: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
+	35, // 92: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
+	40, // 93: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
+	43, // 94: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
+	48, // 95: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
+	80, // [80:96] is the sub-list for method output_type
+	64, // [64:80] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_api_proto_init() }

@@ -2,6 +2,8 @@ package client
 
 import (
 	"errors"
+	"fmt"
+	"os"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -16,9 +18,15 @@ import (
 // If the job began before runs had identities, its checkpoints are those of a run without an ID,
 // until it has saved one under its new name.
 func RunIn(folder string, status func(*api.StatusRequest) (*api.StatusResponse, error)) (string, error) {
-	run, err := identity.ReadLabel(folder)
+	label, err := identity.ReadLabel(folder)
 	if err != nil {
 		return "", err
+	}
+	run := label.Run
+	here, _ := os.Stat(folder)
+	if there, _ := os.Stat(label.Folder); !os.SameFile(here, there) {
+		return "", fmt.Errorf("%s was copied or moved from %s, and the service knows only the checkpoints there; ask for %s to see those, "+
+			"and give the job the same checkpoint in this folder", folder, label.Folder, run)
 	}
 	// If the service does not answer, it is safe to go by the label.
 	old, _ := status(&api.StatusRequest{Run: identity.Exact(identity.Name(run))})

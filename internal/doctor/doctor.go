@@ -164,8 +164,8 @@ func (c Config) checkSpool() []Finding {
 	if err := errors.Join(os.MkdirAll(c.Spool, 0o770), tryWriting(c.Spool)); err != nil {
 		return []Finding{found("spool", Warning, "%s cannot take evidence: %v", c.Spool, err)}
 	}
-	if refusal := agent.Refusal(c.Spool); refusal != "" {
-		return []Finding{found("spool", Warning, "the service refuses the agent of %s: %s", c.Spool, refusal)}
+	if trouble := agent.Trouble(c.Spool); trouble != "" {
+		return []Finding{found("spool", Warning, "the agent of %s does not get through; %s", c.Spool, trouble)}
 	}
 	if aside, _ := os.ReadDir(filepath.Join(c.Spool, "set-aside")); len(aside) > 0 {
 		return []Finding{found("spool", Warning, "%d corrupt or rejected records are in %s/set-aside; see the agent's log", len(aside), c.Spool)}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -20,25 +21,42 @@ import (
 // LabelFile, in a run's folder, says which run the folder belongs to. It is no secret.
 const LabelFile = "run.json"
 
-// Label is what that file holds.
+// TrainingFile, in a run's folder, holds the number of the newest attempt that began to train.
+const TrainingFile = "training"
+
+// Label is what LabelFile holds.
 type Label struct {
 	Run    string `json:"run"`
 	Folder string `json:"folder"`
 }
 
-// ReadLabel returns the full name of the run that a folder belongs to.
-func ReadLabel(folder string) (run string, err error) {
+// ReadLabel says which run a folder belongs to.
+func ReadLabel(folder string) (Label, error) {
 	// Any host can choose the path, so it may be a pipe, or endless.
 	file, err := os.OpenFile(filepath.Join(folder, LabelFile), os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
-		return "", err
+		return Label{}, err
 	}
 	defer file.Close()
 	var label Label
 	if json.NewDecoder(io.LimitReader(file, 8*maxFolderBytes)).Decode(&label) != nil || CheckRun(label.Run) != nil {
-		return "", fmt.Errorf("%s is damaged; the job writes it again when it starts", file.Name())
+		return Label{}, fmt.Errorf("%s is damaged; the job writes it again when it starts", file.Name())
 	}
-	return label.Run, nil
+	return label, nil
+}
+
+// readTraining returns the newest attempt that began to train in a folder, and when; or 0.
+func readTraining(folder string) (attempt uint32, since time.Time) {
+	file, err := os.OpenFile(filepath.Join(folder, TrainingFile), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return 0, since
+	}
+	defer file.Close()
+	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+		_, _ = fmt.Fscan(io.LimitReader(file, 16), &attempt)
+		since = info.ModTime()
+	}
+	return attempt, since
 }
 
 // Sighting is what one machine sees of a run's folder. The zero value means that it cannot tell.
@@ -47,6 +65,9 @@ type Sighting struct {
 	Run string
 	// Missing says that the folder's parent is here, and the folder is not.
 	Missing bool
+	// Attempt is the newest that began to train there, if any, and Since is when.
+	Attempt uint32
+	Since   time.Time
 }
 
 // Look looks at a run's folder.
@@ -55,8 +76,9 @@ func Look(folder string) Sighting {
 		return Sighting{}
 	}
 	if _, err := os.Stat(folder); !errors.Is(err, fs.ErrNotExist) {
-		run, _ := ReadLabel(folder)
-		return Sighting{Run: run}
+		label, _ := ReadLabel(folder)
+		attempt, since := readTraining(folder)
+		return Sighting{Run: label.Run, Attempt: attempt, Since: since}
 	}
 	_, err := os.Stat(filepath.Dir(folder))
 	return Sighting{Missing: err == nil}

@@ -87,6 +87,13 @@ func (in *inbox) touch(key workKey) {
 	}
 }
 
+// reconsider has the cases that wait for a summary tried again, when one may lead to a verdict or a halt after all.
+func (in *inbox) reconsider() {
+	for _, b := range in.due {
+		b.summary = nil
+	}
+}
+
 // release lets go of the records of b for which done is true.
 func (in *inbox) release(b *bundle, done func(*pb.Evidence) bool) {
 	b.records = slices.DeleteFunc(b.records, func(r record) bool {

@@ -148,6 +148,7 @@ func (j *Judge) Apply(e *pb.Entry) {
 		j.applyVerdict(v)
 	case *pb.Entry_Repaired:
 		j.applyRepair(body.Repaired)
+		j.inbox.reconsider()
 	case *pb.Entry_Case:
 		j.recordedUpTo = later(j.recordedUpTo, pointOf(body.Case.Work))
 		j.docket.record(body.Case, e.Time)
@@ -175,6 +176,7 @@ func (j *Judge) Apply(e *pb.Entry) {
 		j.halts.standing.Time = e.Time
 	case *pb.Entry_HaltLifted:
 		j.halts.lift(body.HaltLifted, e.Time)
+		j.inbox.reconsider()
 	case *pb.Entry_Facts:
 		j.facts = body.Facts
 	}

@@ -1415,7 +1415,10 @@ type Feedback struct {
 	// The newest usable certified checkpoint. Any newer one may still become the resume point.
 	Certified *Point `protobuf:"bytes,2,opt,name=certified,proto3" json:"certified,omitempty"`
 	// Serials of named chips, which cannot be witnesses.
-	Named         []string `protobuf:"bytes,3,rep,name=named,proto3" json:"named,omitempty"`
+	Named []string `protobuf:"bytes,3,rep,name=named,proto3" json:"named,omitempty"`
+	// The newest attempt that the service has heard of. A new one must have a higher number, even if
+	// the run's folder has forgotten it.
+	Attempt       uint32 `protobuf:"varint,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1469,6 +1472,13 @@ func (x *Feedback) GetNamed() []string {
 		return x.Named
 	}
 	return nil
+}
+
+func (x *Feedback) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
 }
 
 var File_replayaudit_evidence_proto protoreflect.FileDescriptor
@@ -1598,11 +1608,12 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"writerHost\x12\x1f\n" +
 	"\vreader_host\x18\x05 \x01(\tR\n" +
 	"readerHost\x12\x18\n" +
-	"\amatches\x18\x06 \x01(\bR\amatches\"j\n" +
+	"\amatches\x18\x06 \x01(\bR\amatches\"\x84\x01\n" +
 	"\bFeedback\x12\x16\n" +
 	"\x06pinned\x18\x01 \x03(\tR\x06pinned\x120\n" +
 	"\tcertified\x18\x02 \x01(\v2\x12.replayaudit.PointR\tcertified\x12\x14\n" +
-	"\x05named\x18\x03 \x03(\tR\x05named*G\n" +
+	"\x05named\x18\x03 \x03(\tR\x05named\x12\x18\n" +
+	"\aattempt\x18\x04 \x01(\rR\aattempt*G\n" +
 	"\x05Grade\x12\v\n" +
 	"\apending\x10\x00\x12\v\n" +
 	"\atainted\x10\x01\x12\v\n" +

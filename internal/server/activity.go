@@ -12,6 +12,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/client"
 	"github.com/replayaudit/replayaudit/internal/credential"
+	"github.com/replayaudit/replayaudit/internal/identity"
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
@@ -192,6 +193,41 @@ func (s *server) watchActivity(ctx context.Context) {
 			})
 		}
 	}
+}
+
+// watchFolders finds runs that had ended and were resumed, but whose evidence has not arrived since.
+func (s *server) watchFolders(ctx context.Context) {
+	for {
+		select {
+		case <-time.After(s.SilentAfter / 4):
+		case <-ctx.Done():
+			return
+		}
+		l := s.leader.Load()
+		if !l.here || time.Since(l.since) < s.SilentAfter || s.mustBeCaughtUp() != nil {
+			continue
+		}
+		for _, r := range s.recordedRuns() {
+			r.entries.RLock()
+			ended := r.activity.GetState() == pb.Activity_ended
+			r.entries.RUnlock()
+			if !ended {
+				continue
+			}
+			seen := s.look(r.describe().Folder, time.Now().Add(lookTimeout))
+			_ = s.recordActivity(l.reign, r, func() *pb.Activity { return UnheardAttempt(r.name, r.activity, seen, s.SilentAfter) })
+		}
+	}
+}
+
+// UnheardAttempt returns the silence of a run that has ended as far as the ledger knows, if its folder
+// shows that a later attempt began to train some time ago. Otherwise it returns nil.
+func UnheardAttempt(run string, recorded *pb.Activity, seen identity.Sighting, silentAfter time.Duration) *pb.Activity {
+	if recorded.GetState() != pb.Activity_ended || seen.Run != run || seen.Attempt <= recorded.Attempt || time.Since(seen.Since) < silentAfter {
+		return nil
+	}
+	// Any member can write the file, so it is believed only that there was a next attempt.
+	return &pb.Activity{State: pb.Activity_silent, Attempt: recorded.Attempt + 1, Since: timestamppb.New(seen.Since)}
 }
 
 // recordActivity appends what change returns, unless that is nil. It calls it with the run's entries locked.

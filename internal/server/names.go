@@ -59,17 +59,20 @@ func (s *server) choose(runs []*run) (meant, replaced []*api.Namesake) {
 	}
 	slices.SortFunc(namesakes, func(a, b *api.Namesake) int { return cmp.Compare(a.Run, b.Run) })
 	deadline := time.Now().Add(lookTimeout)
-	return identity.Choose(namesakes, func(folder string) identity.Sighting {
-		if s.NoFileChecks || time.Now().After(deadline) {
-			return identity.Sighting{}
-		}
-		select {
-		case seen := <-s.looks.DoChan(folder, func() (any, error) { return identity.Look(folder), nil }):
-			return seen.Val.(identity.Sighting)
-		case <-time.After(time.Until(deadline)):
-			return identity.Sighting{}
-		}
-	})
+	return identity.Choose(namesakes, func(folder string) identity.Sighting { return s.look(folder, deadline) })
+}
+
+// look gives up at the deadline, since the storage may hang.
+func (s *server) look(folder string, deadline time.Time) identity.Sighting {
+	if s.NoFileChecks || time.Now().After(deadline) {
+		return identity.Sighting{}
+	}
+	select {
+	case seen := <-s.looks.DoChan(folder, func() (any, error) { return identity.Look(folder), nil }):
+		return seen.Val.(identity.Sighting)
+	case <-time.After(time.Until(deadline)):
+		return identity.Sighting{}
+	}
 }
 
 func (r *run) describe() *api.Namesake {

@@ -62,6 +62,7 @@ func (r *run) newest(ctx context.Context, accept pb.Grade, unusable map[string]e
 			response.PeerShadow, response.Files = c.PeerShadow, folder.GetFiles()
 		}
 		if response.Available = err == nil; response.Available {
+			response.Rival = r.rivalOf(c)
 			return response
 		}
 		if len(response.Lost) < maxLostListed {
@@ -89,6 +90,22 @@ func (r *run) newest(ctx context.Context, accept pb.Grade, unusable map[string]e
 		break
 	}
 	return response
+}
+
+// rivalOf looks among the newest checkpoints for one that shows an older attempt training on beside c's.
+func (r *run) rivalOf(c judge.Checkpoint) *api.CheckpointStatus {
+	r.entries.RLock()
+	defer r.entries.RUnlock()
+	looked := 0
+	for other := range r.judge.Resumable(c.Grade) {
+		if other.Attempt < c.Attempt && other.Step > c.Step && other.Seq > c.Seq {
+			return showCheckpoint(other.Certificate, nil)
+		}
+		if looked++; looked == checkpointPageSize {
+			break
+		}
+	}
+	return nil
 }
 
 // Verdicts implements the API. A page's token is the number of verdicts before it.

@@ -114,6 +114,7 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	group.Go(func() error { return s.follow(ctx) })
 	group.Go(func() error { s.trackLeader(ctx); return nil })
 	group.Go(func() error { s.watchActivity(ctx); return nil })
+	group.Go(func() error { s.watchFolders(ctx); return nil })
 	for _, h := range s.Hooks {
 		c := s.newCourier(h)
 		s.couriers = append(s.couriers, c)

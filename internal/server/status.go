@@ -92,7 +92,7 @@ func (s *server) statusHere(ctx context.Context, request *api.StatusRequest) (*a
 		status := r.status(&s.machines)
 		status.FullName, status.Folder = identity.Exact(r.name), r.describe().Folder
 		status.Run = cmp.Or(labels[r.name], status.FullName)
-		status.Resume, status.Lost = r.bestResume(ctx)
+		r.addBestResume(ctx, status)
 		response.Runs = append(response.Runs, status)
 	}
 	return response, nil
@@ -160,15 +160,15 @@ func (r *run) status(fleet *machines) *api.RunStatus {
 	return status
 }
 
-func (r *run) bestResume(ctx context.Context) (resume *api.CheckpointStatus, lost []*api.CheckpointStatus) {
+func (r *run) addBestResume(ctx context.Context, status *api.RunStatus) {
 	for _, grade := range []pb.Grade{pb.Grade_clean, pb.Grade_screened, pb.Grade_sampled} {
 		c := r.newest(ctx, grade, nil, false)
-		if lost = c.Lost; c.Available {
-			return &api.CheckpointStatus{
+		if status.Lost, status.Rival = c.Lost, c.Rival; c.Available {
+			status.Resume = &api.CheckpointStatus{
 				Attempt: c.Attempt, Step: c.Step, Grade: c.Grade, Path: c.Path, Available: true, State: c.State, MissChance: c.MissChance,
-				Screening: c.Screening, PeerShadow: c.PeerShadow, Time: c.Time,
-			}, lost
+				Screening: c.Screening, Time: c.Time,
+			}
+			return
 		}
 	}
-	return nil, lost
 }

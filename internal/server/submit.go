@@ -96,6 +96,9 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 		response.Feedback, response.Check = s.feedback(l, r, request)
 	}
 	if response.Feedback != nil {
+		r.entries.RLock()
+		response.Feedback.Attempt = r.reached().Attempt
+		r.entries.RUnlock()
 		if response.Feedback.Named, response.NamedVersion = r.members.barredSerials(&s.machines); response.NamedVersion == request.NamedVersion {
 			response.Feedback.Named = nil
 		}

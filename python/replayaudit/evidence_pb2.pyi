@@ -253,11 +253,13 @@ class File(_message.Message):
     def __init__(self, name: _Optional[str] = ..., size_bytes: _Optional[int] = ..., digest: _Optional[str] = ..., writer_host: _Optional[str] = ..., reader_host: _Optional[str] = ..., matches: _Optional[bool] = ...) -> None: ...
 
 class Feedback(_message.Message):
-    __slots__ = ("pinned", "certified", "named")
+    __slots__ = ("pinned", "certified", "named", "attempt")
     PINNED_FIELD_NUMBER: _ClassVar[int]
     CERTIFIED_FIELD_NUMBER: _ClassVar[int]
     NAMED_FIELD_NUMBER: _ClassVar[int]
+    ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     pinned: _containers.RepeatedScalarFieldContainer[str]
     certified: Point
     named: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, pinned: _Optional[_Iterable[str]] = ..., certified: _Optional[_Union[Point, _Mapping]] = ..., named: _Optional[_Iterable[str]] = ...) -> None: ...
+    attempt: int
+    def __init__(self, pinned: _Optional[_Iterable[str]] = ..., certified: _Optional[_Union[Point, _Mapping]] = ..., named: _Optional[_Iterable[str]] = ..., attempt: _Optional[int] = ...) -> None: ...

@@ -17,7 +17,16 @@ from google.protobuf.message import DecodeError
 
 from replayaudit.checkpoint import MANIFEST, MAX_SHARDS, read_lineage, read_manifest
 from replayaudit.digest import digest
-from replayaudit.evidence_pb2 import Claim, Feedback, Grade, Hearing, Lineage, Link, Membership
+from replayaudit.evidence_pb2 import (
+    Claim,
+    Feedback,
+    Grade,
+    Hearing,
+    Lineage,
+    Link,
+    Membership,
+    Work,
+)
 from replayaudit.files import write_file
 
 MAX_OPEN_CLAIMS = 1024
@@ -84,6 +93,11 @@ class RunFolder:
         """If a run has had more, the service no longer hears a job on one host."""
         return all(map(self._had_one_host, self._taken()))
 
+    def note_training(self, attempt: int) -> None:
+        """Lets the service see that a run goes on, even if none of its evidence gets through."""
+        with contextlib.suppress(OSError):
+            write_file(self.path / "training", str(attempt).encode(), sync=False)
+
     def data_order(self, attempt: int) -> str:
         return (self._attempts / str(attempt)).read_text()
 
@@ -105,6 +119,10 @@ class RunFolder:
     def evidence_path(self, claim: Claim) -> Path:
         """Where a PyTorch job may keep the call that an open claim is about."""
         return self._claim_path(claim).with_suffix(".call")
+
+    def convicted_call_path(self, work: Work) -> Path:
+        """Where a PyTorch job keeps a call that a chip was convicted for. `export` looks there."""
+        return self.path / "evidence" / f"{work.attempt}-{work.step}-{work.inputs}.call"
 
     def open_claims(self) -> list[Claim]:
         claims = []

@@ -6,3 +6,4 @@ The command has the same numbers in internal/version. Whatever has no number is 
 SPOOL = 1
 EVIDENCE = 1
 MANIFEST = 1
+BUNDLE = 1

@@ -109,7 +109,7 @@ def begin_attempt(crew: Crew) -> None:
     """Starts a new attempt from the committed state, because its next step may run again."""
     lineage, number = crew.lineage, b""
     if crew.rank == 0:
-        known = max(lineage.attempt, crew.spool.feedback().certified.attempt)
+        known = max(lineage.attempt, crew.spool.feedback().attempt)
         number = str(crew.folder.new_attempt(crew.data_order, after=known)).encode()
     attempt = int(crew.board.meet(number))
     before = lineage.attempt or None

@@ -51,6 +51,8 @@ def start_heartbeat(crew: Crew) -> None:
                 return
             report(crew, chips_counted=0)
 
+    if crew.rank == 0:
+        crew.folder.note_training(crew.lineage.attempt)
     if crew.roster.reporters.get(crew.rank, HEARTBEAT_HOSTS) < HEARTBEAT_HOSTS:
         threading.Thread(target=beat, name="replayaudit heartbeat", daemon=True).start()
 

@@ -7,6 +7,7 @@ memory, up to a bound, for room.
 
 import contextlib
 import fcntl
+import hmac
 import logging
 import os
 import shutil
@@ -152,9 +153,13 @@ class Spool:
         if not self._service or (folder in self._agents and self._agents[folder].poll() is None):
             return
         try:
-            with open(folder / "agent.lock", "a") as lock:
-                fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            # An earlier job's agent that does not get through is replaced, once, by one with this
+            # job's credential and addresses.
+            if folder in self._agents or not (folder / "agent.error").exists():
+                with open(folder / "agent.lock", "a") as lock:
+                    fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
             command = [find_command(), "agent", "--spool", str(folder)]
+            command += ["--shared"] * (folder == self._overflow)
             # Appends, or an agent that gives up would overwrite the log of the one that runs.
             with open(folder / "agent.log", "a") as output:
                 if output.tell() > MAX_LOG_BYTES:
@@ -222,12 +227,27 @@ class Spool:
         evidence.dropped, evidence.audit_share = self._dropped, self.audit_share
         evidence.format = formats.EVIDENCE
         body = evidence.SerializeToString()
-        path = folder / "outbox" / f"{time.time_ns():020d}-{os.urandom(6).hex()}.ev"
+        record = b"RAE%d" % formats.SPOOL + zlib.crc32(body).to_bytes(4, "little") + body
+        tags = self._tags(record) if folder == self._overflow else ""
+        path = folder / "outbox" / f"{time.time_ns():020d}-{os.urandom(6).hex()}{tags}.ev"
         if len(os.listdir(path.parent)) >= max_records:
             raise OSError("the spool is full; is the service reachable?")
-        header = b"RAE%d" % formats.SPOOL + zlib.crc32(body).to_bytes(4, "little")
-        write_file(path, header + body, sync=sync)
+        write_file(path, record, sync=sync)
         return path
+
+    def _tags(self, record: bytes) -> str:
+        """Every host can write to a second spool, so a record's name there shows which host did.
+
+        It has an HMAC under each key that this worker shares with its agent. Those of a credential
+        need no room on the disk, and an agent that was started apart leaves its own in the spool.
+        """
+        keys, tags = [self._folder / "agent.key"], ""
+        if credential := os.environ.get("REPLAYAUDIT_CREDENTIAL"):
+            keys.append(Path(credential) / "key.pem")
+        for key in keys:
+            with contextlib.suppress(OSError):
+                tags += "." + hmac.digest(key.read_bytes(), record, "sha256")[:16].hex()
+        return tags
 
     def _retry(self) -> None:
         self._retry_at_s = time.monotonic() + RETRY_S

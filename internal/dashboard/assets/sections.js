@@ -30,6 +30,7 @@ const silent = (run) => run.activity?.state === "silent";
 const warnings = (run) => [
   silent(run) && `Silent for ${age(run.activity.since)}: too few hosts are heard from to certify anything. Check the job and its agents.`,
   run.disputes > 0 && `${count(run.disputes, "certificate")} disputed, and no longer offered.`,
+  run.rival && `Two jobs may be training in this folder: ${at(run.rival)} is further on than the resume point, and was certified after it.`,
   run.halted && `Certified no more: ${run.halted}`,
   run.not_deterministic && "The job is not deterministic: replays disagree with each other, so nobody can be named.",
   run.first_bad && `Training is tainted from ${at(run.first_bad)}. Stop it, and resume.`,

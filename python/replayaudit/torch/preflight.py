@@ -144,6 +144,10 @@ def warn_of_other_bits(kernels: set[str]) -> None:
         )
 
 
+#: The one entry of `environment` that a broken chip can change.
+EXERCISES = "the results of their kernels"
+
+
 def environment(device: torch.device) -> dict[str, str]:
     """All that is known to change a right answer's bits, and the answers to a few exercises."""
     facts: dict[str, object] = {
@@ -158,7 +162,7 @@ def environment(device: torch.device) -> dict[str, str]:
     else:
         facts["the processor"] = _processor()
     facts["torch.backends, OMP_NUM_THREADS or the flushing of denormals"] = kernel_switches()
-    facts["the results of their kernels"] = _exercise(device)
+    facts[EXERCISES] = _exercise(device)
     facts["the builds of PyTorch, libm, BLAS or Triton"] = _builds()
     return {name: str(value) for name, value in facts.items()}
 

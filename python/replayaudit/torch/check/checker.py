@@ -403,6 +403,7 @@ class Checker(TorchDispatchMode):
         room = len(kept) < MAX_ALARMS and sum(each.size_bytes for each in kept) < MAX_EVIDENCE_BYTES
         if room and not exhibit.lent:
             exhibit.evidence = execution.evidence(self._has_usual_kernels())
+            exhibit.outputs = execution.packed_outputs()
 
     def _has_usual_kernels(self) -> bool:
         return not (self.switches_changed or calls.kernels_replaced())

@@ -21,6 +21,7 @@ from replayaudit.torch.check.evidence import Evidence
 from replayaudit.torch.check.fingerprint import (
     Fingerprint,
     bytes_of,
+    packed,
     resolve,
     tensors_in,
     unpack,
@@ -33,6 +34,8 @@ from replayaudit.torch.check.memory import Memory, View
 SMALL_BYTES = 4 << 20
 #: An operator counts its write only when it ends, so another thread's gets this long to do so.
 WRITER_GRACE_S = 0.05
+
+MAX_KEPT_OUTPUT_BYTES = 128 << 20
 
 
 class Execution:
@@ -229,6 +232,13 @@ class Execution:
         for place in self.changing:
             views[place] = View(self.inputs[place])
         return views
+
+    def packed_outputs(self) -> list[bytes]:
+        """Its outputs and its shadow's, to show a vendor which bits were wrong. None if large."""
+        runs = [view.tensor for view in self.made], self.twins
+        if sum(each.nbytes for each in runs[0]) > MAX_KEPT_OUTPUT_BYTES:
+            return []
+        return [packed(outputs) for outputs in runs if outputs]
 
     def _has_input(self, place: int) -> bool:
         return self.inputs_kept or place not in self.changing

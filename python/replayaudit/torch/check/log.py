@@ -70,6 +70,8 @@ class Exhibit:
     result: int
     #: None if its inputs are gone.
     evidence: Evidence | None = None
+    #: For an alarm with evidence: its outputs, packed, and then its shadow's.
+    outputs: Sequence[bytes] = ()
     #: What failed, for the operator. Empty for a sample.
     reason: str = ""
     #: Another result that this chip got for the same work.

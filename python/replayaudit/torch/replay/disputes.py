@@ -260,6 +260,10 @@ class CallInquest(Inquest):
             self.heard, self.note = [], "most chips differ from replays; is the job repeatable?"
         for case, ruling in self.heard:
             self._record(case, ruling)
+        for case, ruling in self.heard if crew.chip.serial not in crew.named else ():
+            exhibit = self._exhibits.get(case.work.inputs)
+            if exhibit and exhibit.evidence and any(c.chip == crew.chip for c in ruling.convicted):
+                self._witness.save_for_vendor(case.work, exhibit, ruling.right[0])
         known = finding.convicted.keys() | set(crew.lineage.convicted) if finding.spoiled else ()
         suspects = [chip for chip in self._suspects if chip.serial not in known]
         if suspects or (self.note and not finding.spoiled):

@@ -14,6 +14,7 @@ from replayaudit.job import Outcome
 from replayaudit.torch.check.checker import Checker, Replay
 from replayaudit.torch.check.evidence import Evidence
 from replayaudit.torch.check.log import Exhibit
+from replayaudit.torch.replay import bundle
 
 #: Gives the context that a step's "train", "update" or "replay" work runs in, beneath the audit's
 #: own dispatch mode. "replay" is work done for another chip. A drill's injector lives there.
@@ -119,6 +120,11 @@ class Witness:
                     file.writestr(str(number), blob.numpy().tobytes())
         except OSError as error:
             log.warning("this case may be lost in a crash: %s", error)
+
+    def save_for_vendor(self, work: Work, exhibit: Exhibit, right: Claim) -> None:
+        """Saves a call that this chip was convicted for, for `replayaudit export`."""
+        path = self.crew.folder.convicted_call_path(work)
+        bundle.save_call(path, exhibit, self._checker, right.result)
 
     def offer_kept(self, claim: Claim) -> bool:
         """Offers what `keep` saved. Returns whether it is whole."""

@@ -1,0 +1,122 @@
+package main
+
+import (
+	"archive/zip"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/version"
+)
+
+func init() {
+	export := &cobra.Command{
+		Use:   "export VERDICT",
+		Short: "Write a verdict's evidence to one file, for the chip's vendor",
+		Long: `Write a verdict's evidence to one ZIP file: the chip's serial and the claims; and for a PyTorch job the
+operator, its first wrong value, versions, and a reproducer. See docs/vendor.md.
+
+Run it as the job's user, on a healthy machine like the job's that sees the run's folder. The
+reproducer gets made-up inputs, unless --with-data asks for the job's own weights and data.
+
+Exit codes:
+  0  the bundle has a reproducer
+  1  it has only the verdict and its claims`,
+		Example: "  replayaudit export df32aa59c7a509d1 --out h2w1.zip",
+		Args:    cobra.ExactArgs(1),
+	}
+	out := export.Flags().String("out", "", "the file to write (default verdict-ID.zip)")
+	withData := export.Flags().Bool("with-data", false, "include the call's real inputs, which are confidential")
+	addQuery(export, func(ctx context.Context, q *query, args []string) error {
+		answer, err := ask(ctx, q, apiconnect.AuditClient.Verdict, &api.VerdictRequest{Id: args[0]})
+		if err != nil {
+			return err
+		}
+		v, bundle := answer.Verdict, cmp.Or(*out, "verdict-"+answer.Verdict.Id+".zip")
+		// The library's RunFolder.convicted_call_path has the same name.
+		call := filepath.Join(answer.Folder, "evidence", filepath.Base(fmt.Sprintf("%d-%d-%s.call", v.Attempt, v.Step, v.Work.GetInputs())))
+		answer.Folder = "" // The vendor has no use for it.
+		if err := writeBundle(bundle, answer); err != nil {
+			return err
+		}
+		fmt.Fprintf(q.out, "Wrote %s, about %s (serial %s).\n", bundle, v.Chip, v.Serial)
+		if _, err := os.Stat(call); err != nil {
+			return exitError{exitFinding, fmt.Errorf("it has no reproducer, since the job saved no call or this machine cannot see it: %w", err)}
+		}
+		flags := []string{"--add", call}
+		if *withData {
+			flags = append(flags, "--with-data")
+		}
+		if err := runBundleModule(ctx, bundle, flags...); err != nil {
+			return exitError{exitFinding, errors.New("the bundle has no reproducer")}
+		}
+		return nil
+	})
+
+	reproduce := &cobra.Command{
+		Use:   "reproduce BUNDLE",
+		Short: "Run a bundle's reproducer many times on this machine's chip",
+		Long: `Run the reproducer of a bundle from 'replayaudit export' many times on this machine's chip, and
+compare every bit of each result. CUDA_VISIBLE_DEVICES chooses the GPU. It needs neither the job nor
+the service. A bundle may hold a compiled kernel's source, so run only bundles that you trust.
+
+Exit codes:
+  0  every run was right
+  1  a run was wrong
+  2  it cannot tell; the last line says why`,
+		Example: "  replayaudit reproduce h2w1.zip --times 10000",
+		Args:    cobra.ExactArgs(1),
+	}
+	times := reproduce.Flags().Uint32("times", 1000, "how many times to run it")
+	reproduce.RunE = func(cmd *cobra.Command, args []string) error {
+		if *times == 0 {
+			return errors.New("--times must be at least 1")
+		}
+		return runBundleModule(cmd.Context(), args[0], "--times", fmt.Sprint(*times))
+	}
+	root.AddCommand(reproduce)
+}
+
+func writeBundle(path string, answer *api.VerdictResponse) error {
+	verdict, err := api.JSON(answer)
+	var indented, bundle bytes.Buffer
+	if err = cmp.Or(err, json.Indent(&indented, verdict, "", " ")); err != nil {
+		return err
+	}
+	archive := zip.NewWriter(&bundle)
+	file, err := archive.Create("verdict.json")
+	if err != nil {
+		return err
+	}
+	_, err = indented.WriteTo(file)
+	return errors.Join(err, archive.SetComment("replayaudit "+version.Release), archive.Close(), os.WriteFile(path, bundle.Bytes(), 0o600))
+}
+
+// runBundleModule uses the Python that this command was installed for, and passes its exit code on.
+func runBundleModule(ctx context.Context, bundle string, flags ...string) error {
+	const module = "replayaudit.torch.replay.bundle"
+	self, _ := os.Executable()
+	python, err := exec.LookPath(filepath.Join(filepath.Dir(self), "python"))
+	if err != nil {
+		python = "python3"
+	}
+	// Without PyTorch, Python would exit with 1, which says that the chip failed.
+	const program = "import sys\ntry: from " + module + " import main\nexcept Exception as error: print(f'{error}; install replayaudit[torch]'); sys.exit(2)\nsys.exit(main())"
+	cmd := exec.CommandContext(ctx, python, append(append([]string{"-c", program}, flags...), "--", bundle)...)
+	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+	if err := cmd.Run(); cmd.ProcessState.ExitCode() > 0 {
+		return exitError{code: cmd.ProcessState.ExitCode()}
+	} else {
+		return err
+	}
+}

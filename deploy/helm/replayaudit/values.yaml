@@ -1,0 +1,29 @@
+# Build it from the Dockerfile, and push it to a registry of your own.
+image: replayaudit:0.1.0
+
+service:
+  # 3 or 5. It is fixed once the cluster has formed; docs/ledger.md says how to add or remove a node.
+  nodes: 3
+  # A Secret with the files of a node's credential:
+  #   kubectl create secret generic replayaudit-node --from-file=secrets/node-replayaudit
+  credentialSecret: replayaudit-node
+  storage: 20Gi
+  # More flags of `replayaudit serve`, such as --webhook.
+  flags: []
+  resources:
+    requests: {cpu: "1", memory: 2Gi}
+
+agent:
+  enabled: true
+  # Folders on each training host. Mount the spool in the job's pods too. The credential is that
+  # host's own, so it cannot come from a Secret that all hosts share.
+  spool: /var/lib/replayaudit-spool
+  credential: /etc/replayaudit/credential
+  # The user that trains, who must own both.
+  user: 1000
+  nodeSelector: {}
+  tolerations:
+    - operator: Exists
+  # The shared storage, mounted where the job has it: agents check checkpoints and ship second spools.
+  volumes: []
+  volumeMounts: []
