@@ -47,4 +47,5 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [An independent review](independent-review.md), and [one of the PyTorch path](independent-review-of-pytorch.md) |
 | | [An independent review of the shadow engine](independent-review-of-the-shadow.md) |
 | | [The device path](the-device-path.md), and a rehearsal of the 70B job |
+| | [Ready for a fleet](ready-for-a-fleet.md), and four bugs in the judge |
 | | [Reading it as a newcomer](reading-it-as-a-newcomer.md) |

@@ -21,7 +21,7 @@ from replayaudit import formats
 from replayaudit.torch import preflight
 from replayaudit.torch.check.checker import Checker, Replay
 from replayaudit.torch.check.evidence import Evidence
-from replayaudit.torch.check.fingerprint import host_bytes, packed
+from replayaudit.torch.check.fingerprint import packed
 from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.log import Exhibit
 
@@ -69,6 +69,9 @@ def add_call(bundle: Path, saved: Path, with_data: bool) -> int:
     if not with_data:
         evidence = _made_up(evidence.header, facts["blob_bytes"])
         right = checker.replay(evidence)
+    if not right.entry.sound:
+        print("The call fails its own check here, so it could not test a chip.")
+        return FAILED
     facts["expected_result"] = _result_of(right)
     facts["environment"] = preflight.environment(checker.device)
     with ZipFile(bundle, "a") as file:
@@ -151,7 +154,7 @@ def _made_up(header: bytes, blob_bytes: Sequence[int]) -> Evidence:
     for number, size_bytes in enumerate(blob_bytes):
         dtype = dtypes[number]
         values = torch.from_numpy(random.uniform(0.25, 1, -(-size_bytes // dtype.itemsize)))
-        blobs.append(host_bytes((values * (127 if dtype == torch.int8 else 1)).to(dtype)))
+        blobs.append(packed([(values * (127 if dtype == torch.int8 else 1)).to(dtype)]))
     return Evidence.from_parts(header, [b[:n] for b, n in zip(blobs, blob_bytes, strict=True)])
 
 
