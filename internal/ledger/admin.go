@@ -115,7 +115,7 @@ func (l *Ledger) serveCopy(w http.ResponseWriter, _ *http.Request) error {
 		return fmt.Errorf("%w: %s", ErrUnavailable, l.Status().Reason)
 	}
 	return m.attached(func() error {
-		db := m.etcd.Backend().Snapshot()
+		db := m.etcd.Snapshot()
 		defer db.Close()
 		w.Header().Set("Content-Length", strconv.FormatInt(db.Size(), 10))
 		db.WriteTo(impatientWriter{m.ctx, w, stallTimeout}) // the receiver notices a short copy

@@ -12,20 +12,9 @@ import (
 	"syscall"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/client/pkg/v3/fileutil"
-	"go.etcd.io/etcd/pkg/v3/pbutil"
-	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
-	"go.etcd.io/etcd/server/v3/storage/backend"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/schema"
-	"go.etcd.io/etcd/server/v3/storage/wal"
-	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
-	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 
+	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 	"github.com/replayaudit/replayaudit/internal/version"
 )
 
@@ -40,14 +29,11 @@ const (
 	formatFile  = "format-%d"
 )
 
-// etcd reserves two log segments at every start, and its default is 64 MB each.
-func init() { wal.SegmentSizeBytes = 16 << 20 }
-
 type disk struct {
 	dir  string
 	net  peerNet
 	log  *zap.Logger
-	lock *fileutil.LockedFile
+	lock *etcd.Lock
 	// reserve is how many bytes stay free for the appends in flight and for raft's own records.
 	reserve atomic.Int64
 }
@@ -59,13 +45,13 @@ func openDisk(dir string, net peerNet, log *zap.Logger) (*disk, error) {
 	if err == nil {
 		// The last holder may be a process that is still dying, or a child that it was forking.
 		for deadline := time.Now().Add(2 * time.Second); ; time.Sleep(10 * time.Millisecond) {
-			d.lock, err = fileutil.TryLockFile(d.path("lock"), os.O_WRONLY|os.O_CREATE, 0o600)
-			if !errors.Is(err, fileutil.ErrLocked) || time.Now().After(deadline) {
+			d.lock, err = etcd.TryLock(d.path("lock"))
+			if !errors.Is(err, etcd.ErrLocked) || time.Now().After(deadline) {
 				break
 			}
 		}
 	}
-	if errors.Is(err, fileutil.ErrLocked) {
+	if errors.Is(err, etcd.ErrLocked) {
 		return nil, fmt.Errorf("ledger: a running node is using %s; stop it, or give another --data", dir)
 	}
 	if err != nil {
@@ -116,7 +102,7 @@ func (d *disk) checkRoom(bytes int64) error {
 // found makes this disk's entries, those that raft had not yet committed included, the beginning of
 // a new generation. Its log still ends at end: the new copy knows no more than the old one did.
 func (d *disk) found(t ticket, r roster, end position) error {
-	if info, err := os.Stat(datadir.ToBackendFileName(d.path(currentDir))); err == nil {
+	if info, err := os.Stat(etcd.DatabasePath(d.path(currentDir))); err == nil {
 		if err := d.checkRoom(info.Size()); err != nil {
 			return err
 		}
@@ -157,10 +143,10 @@ func (d *disk) replace(t ticket, write func(db string) (roster, error)) (r roste
 	if err := d.settle(); err != nil {
 		return r, err
 	}
-	if err := os.MkdirAll(datadir.ToSnapDir(dir), 0o700); err != nil {
+	if err := os.MkdirAll(etcd.Folders(dir)[0], 0o700); err != nil {
 		return r, err
 	}
-	if r, err = write(datadir.ToBackendFileName(dir)); err != nil {
+	if r, err = write(etcd.DatabasePath(dir)); err != nil {
 		return r, err
 	}
 	if err := survive(func() error { return d.writeLog(dir, t, r) }); err != nil {
@@ -168,7 +154,7 @@ func (d *disk) replace(t ticket, write func(db string) (roster, error)) (r roste
 	}
 	err = errors.Join(
 		os.WriteFile(filepath.Join(dir, historyFile), []byte(r.History), 0o600),
-		syncPaths(filepath.Join(dir, historyFile), datadir.ToSnapDir(dir), datadir.ToMemberDir(dir), dir))
+		syncPaths(filepath.Join(dir, historyFile)), syncPaths(etcd.Folders(dir)...))
 	if err == nil {
 		err = d.rename(partialDir, nextDir)
 	}
@@ -178,38 +164,12 @@ func (d *disk) replace(t ticket, write func(db string) (roster, error)) (r roste
 	return r, err
 }
 
-// writeLog gives the database a raft log that begins with a snapshot at its last applied entry.
 func (d *disk) writeLog(dir string, t ticket, r roster) error {
-	db := backend.NewDefaultBackend(d.log, datadir.ToBackendFileName(dir))
-	defer db.Close()
-	index, term := schema.ReadConsistentIndex(db.ReadTx())
-	cluster := membership.NewCluster(d.log)
-	cluster.SetBackend(schema.NewMembershipBackend(d.log, db))
-	cluster.UnsafeLoad()
-	var voters raftpb.ConfState
-	for _, id := range cluster.MemberIDs() {
-		voters.Voters = append(voters.Voters, uint64(id))
-	}
-	if len(r.Seats) > 0 && !slices.Contains(voters.Voters, uint64(t)) {
+	members, err := etcd.WriteLog(d.log, dir, uint64(t), r.ClusterID, r.firstTerm())
+	if err == nil && len(r.Seats) > 0 && !slices.Contains(members, uint64(t)) {
 		return errors.New("this node has no seat in the copy")
 	}
-	tx := db.BatchTx()
-	tx.LockOutsideApply()
-	schema.MustUnsafeSaveConfStateToBackend(d.log, tx, &voters)
-	tx.Unlock()
-
-	log, err := wal.Create(d.log, datadir.ToWALDir(dir), pbutil.MustMarshal(&etcdserverpb.Metadata{NodeID: uint64(t), ClusterID: r.ClusterID}))
-	if err != nil {
-		return err
-	}
-	return errors.Join(
-		snap.New(d.log, datadir.ToSnapDir(dir)).SaveSnap(raftpb.Snapshot{
-			Data:     etcdserver.GetMembershipInfoInV2Format(d.log, cluster),
-			Metadata: raftpb.SnapshotMetadata{Index: index, Term: term, ConfState: voters},
-		}),
-		log.SaveSnapshot(walpb.Snapshot{Index: index, Term: term, ConfState: &voters}),
-		log.Save(raftpb.HardState{Term: max(term, r.firstTerm()), Commit: index}, nil),
-		log.Close())
+	return err
 }
 
 // settle finishes a replacement. The new copy contains all that was acknowledged in its own history;

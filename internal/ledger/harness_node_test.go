@@ -82,7 +82,7 @@ func runNode(encoded string) {
 			m.tellRaft(raftpb.MsgHup)
 			time.Sleep(4 * heartbeatMs * time.Millisecond)
 		case "term":
-			resp.Term = l.runningMember().etcd.Term()
+			resp.Term = l.runningMember().etcd.Server().Term()
 		case "head":
 			resp.Head, err = l.Head(r.Context(), req.Stream)
 		case "read":

@@ -4,7 +4,7 @@
 // To read the code: streams.go is the API, and chain.go its encoding. admission.go is a node's life,
 // with roster.go for joining a live quorum and coldstart.go for when there is none. member.go and
 // tend.go run etcd, and succession.go replaces a dead leader early. disk.go writes etcd's files, and
-// scan.go and database.go read them back without trusting them.
+// scan.go reads them back without trusting them. All use of etcd itself goes through the package etcd.
 package ledger
 
 import (
@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 	"github.com/replayaudit/replayaudit/internal/version"
 )
 
@@ -70,7 +71,7 @@ func Open(ctx context.Context, cfg Config) (*Ledger, error) {
 	if l.client, err = l.net.client(cfg.Name); err != nil {
 		return nil, err
 	}
-	if l.disk, err = openDisk(cfg.Dir, l.net, etcdLogger(cfg.Log)); err != nil {
+	if l.disk, err = openDisk(cfg.Dir, l.net, etcd.Logger(cfg.Log)); err != nil {
 		return nil, err
 	}
 	l.routePeerPort()

@@ -12,11 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/types"
-	"go.etcd.io/etcd/server/v3/config"
-	"go.etcd.io/etcd/server/v3/etcdserver"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
-	"go.etcd.io/etcd/server/v3/features"
+	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 )
 
 // A follower calls an election after 8 to 16 heartbeats of silence: 0.8 to 1.6 s. Only the tests of
@@ -34,9 +30,8 @@ const (
 
 // A member is one run of etcd under one ticket.
 type member struct {
-	etcd          *etcdserver.EtcdServer
+	etcd          *etcd.Node
 	net           peerNet
-	raftHandler   http.Handler
 	firstRevision Revision // keeps revisions growing across cold starts, which renumber etcd's
 	caughtUp      atomic.Bool
 
@@ -48,32 +43,16 @@ type member struct {
 
 // serve runs etcd on the disk that admission has just written, and returns why it stopped.
 func (l *Ledger) serve(ctx context.Context, r roster) error {
-	urls, err := types.NewURLs([]string{l.PeerURL(l.cfg.self())})
-	if err != nil {
-		return err
-	}
-	etcd, err := etcdserver.NewServer(config.ServerConfig{
-		Name: l.cfg.Name, DataDir: l.disk.path(currentDir), PeerURLs: urls, PeerTLSInfo: l.net.etcdTLS(),
-		TickMs: heartbeatMs, ElectionTicks: electionTicks, PreVote: true,
-		// How far the database may trail the log, which is what makes an append durable. Its timer wakes an idle node.
-		BackendBatchInterval: time.Second,
-		// The entries for catching up stay in memory. A node that is further behind gets a whole copy.
-		SnapshotCount: 10_000, SnapshotCatchUpEntries: 1_000, MaxSnapFiles: 2, MaxWALFiles: 2,
-		AutoCompactionMode: "periodic", AutoCompactionRetention: 5 * time.Minute, // drops only old heads
-		// etcd's alarms refuse writes that are already in the log, which a cold start could not
-		// replay, and one node's alarm stops all. Append and scrub do those jobs instead.
-		QuotaBackendBytes: -1,
-		MaxRequestBytes:   MaxAppendBytes + 1<<20, WarningApplyDuration: time.Second,
-		Logger: l.disk.log, ServerFeatureGate: features.NewDefaultServerFeatureGate(l.cfg.Name, l.disk.log),
+	node, err := etcd.Start(etcd.Config{
+		Name: l.cfg.Name, Dir: l.disk.path(currentDir), URL: l.PeerURL(l.cfg.self()), TLS: l.net.etcdTLS(),
+		HeartbeatMs: heartbeatMs, ElectionTicks: electionTicks, MaxWriteBytes: MaxAppendBytes, Log: l.disk.log,
 	})
 	if err != nil {
 		return fmt.Errorf("could not start etcd: %w", err)
 	}
-	m := &member{etcd: etcd, net: l.net, firstRevision: Revision(r.Generation << 40)}
-	m.raftHandler = etcdhttp.NewPeerHandler(l.disk.log, etcd)
+	m := &member{etcd: node, net: l.net, firstRevision: Revision(r.Generation << 40)}
 	m.ctx, m.end = context.WithCancelCause(ctx)
 	m.reign.Store(&m.ctx)
-	etcd.Start()
 	l.update(func() {
 		l.member, l.phase, l.holding, l.overrideUntil, l.status.Members = m, running, nil, time.Time{}, r.peers()
 	})
@@ -85,17 +64,17 @@ func (l *Ledger) serve(ctx context.Context, r roster) error {
 	go l.tend(m) // not awaited: etcd can leave a change of members hanging when it stops
 	select {
 	case <-m.ctx.Done():
-	case <-etcd.StoppingNotify():
+	case <-node.Stopping():
 		m.fail(errors.New("its seat was taken away"))
 	}
 	wg.Wait()
 	l.notReady(context.Cause(m.ctx).Error())
 	l.update(func() { l.member, l.phase = nil, busy })
 	if ctx.Err() != nil { // a planned stop hands over, and spares the others an election
-		defer time.AfterFunc(time.Second, etcd.HardStop).Stop()
-		etcd.Stop()
+		defer time.AfterFunc(time.Second, node.HardStop).Stop()
+		node.Stop()
 	}
-	etcd.HardStop()
+	node.HardStop()
 	return context.Cause(m.ctx)
 }
 
@@ -109,14 +88,14 @@ func (m *member) fail(err error) error {
 // database can panic; that ends the member, not the process.
 func (m *member) attached(f func() error) error {
 	done := make(chan error, 1)
-	m.etcd.GoAttach(func() { done <- survive(f) })
+	m.etcd.Attach(func() { done <- survive(f) })
 	select {
 	case err := <-done:
 		if errors.Is(err, ErrDamaged) {
 			return m.fail(err)
 		}
 		return err
-	case <-m.etcd.StopNotify():
+	case <-m.etcd.Stopped():
 		return fmt.Errorf("%w: the node is stopping", ErrUnavailable)
 	}
 }
@@ -145,32 +124,35 @@ func (m *member) scrub() {
 			m.walk(func(string, Entry) error { return nil })
 			last, releasedAtBytes = time.Now(), 0
 		}
-		if size := m.etcd.Backend().Size(); size >= releasedAtBytes+releaseEveryBytes {
+		if size := m.etcd.FileBytes(); size >= releasedAtBytes+releaseEveryBytes {
 			m.releasePages()
 			releasedAtBytes = size
 		}
 	}
 }
 
+func (m *member) releasePages() {
+	m.attached(func() error { m.etcd.ReleasePages(); return nil })
+}
+
 // watch keeps the status current, and wakes whoever waits on Changed.
 func (l *Ledger) watch(m *member) {
 	// The watch only ends the wait early. If etcd drops it, polling still sees every change.
-	stream := m.etcd.KV().NewWatchStream()
-	defer stream.Close()
-	stream.Watch(0, []byte(headPrefix), []byte(headsEnd), 0)
+	changes, stop := m.etcd.Watch([]byte(headPrefix), []byte(headsEnd))
+	defer stop()
 
-	var leader types.ID
+	var leader uint64
 	var revision Revision
 	endReign := func() {}
 	defer func() { endReign() }()
 	for first := true; m.ctx.Err() == nil; first = false {
-		elected := m.etcd.LeaderChangedNotify()
+		elected := m.etcd.LeaderChanged()
 		if now := m.etcd.Leader(); now != leader || first {
 			reign, cancel := context.WithCancel(m.ctx)
 			m.reign.Store(&reign)
 			endReign()
 			leader, endReign = now, cancel
-			if leader != 0 && leader != m.etcd.MemberID() {
+			if leader != 0 && leader != m.etcd.ID() {
 				go l.follow(m.ctx, reign, m, ticket(leader))
 			}
 		}
@@ -178,14 +160,14 @@ func (l *Ledger) watch(m *member) {
 		l.setLeader(peer, unready)
 		if now := m.revision(); now != revision {
 			revision = now
-			l.update(func() { l.status.SizeBytes = m.etcd.Backend().SizeInUse() })
+			l.update(func() { l.status.SizeBytes = m.etcd.BytesInUse() })
 		}
 		poll := untilPoll()
 		if unready != "" {
 			poll = leaderPoll
 		}
 		select {
-		case <-stream.Chan():
+		case <-changes:
 		case <-elected:
 		case <-time.After(poll):
 		case <-m.ctx.Done():
@@ -194,7 +176,7 @@ func (l *Ledger) watch(m *member) {
 }
 
 // describe returns the leader if this member is ready, and otherwise why it is not.
-func (m *member) describe(leader types.ID) (Peer, string) {
+func (m *member) describe(leader uint64) (Peer, string) {
 	if leader == 0 {
 		return Peer{}, "without a leader: an election is under way, or a majority is out of reach"
 	}
@@ -207,8 +189,8 @@ func (m *member) describe(leader types.ID) (Peer, string) {
 }
 
 func (m *member) voters() (seats []seat) {
-	for _, v := range m.etcd.Cluster().Members() {
-		_, addr, _ := strings.Cut(v.PeerURLs[0], "://")
+	for _, v := range m.etcd.Members() {
+		_, addr, _ := strings.Cut(v.URL, "://")
 		seats = append(seats, seat{Peer{v.Name, addr}, ticket(v.ID)})
 	}
 	return seats
@@ -223,10 +205,10 @@ func (l *Ledger) serveRaft(w http.ResponseWriter, r *http.Request) {
 	}
 	// etcd answers 403 to a message meant for our previous ticket, and a sender that gets a 403
 	// believes that it has been removed itself, and stops.
-	if from, _ := strconv.ParseUint(r.Header.Get("X-Server-From"), 16, 64); r.Method == http.MethodPost && !m.etcd.IsIDRemoved(from) {
+	if from, _ := strconv.ParseUint(r.Header.Get("X-Server-From"), 16, 64); r.Method == http.MethodPost && !m.etcd.WasRemoved(from) {
 		w = neverForbidden{w}
 	}
-	m.raftHandler.ServeHTTP(w, r)
+	m.etcd.Handler.ServeHTTP(w, r)
 }
 
 type neverForbidden struct{ http.ResponseWriter }

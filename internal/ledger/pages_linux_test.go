@@ -28,7 +28,7 @@ func TestReleasedPagesLeaveMemoryAndCanBeReadAgain(t *testing.T) {
 		return kiB
 	}
 	// etcd serves its last writes from memory, even after their commit, until there is another.
-	l.runningMember().etcd.Backend().ForceCommit()
+	l.runningMember().etcd.Server().Backend().ForceCommit()
 	appendSurely(t, l, "other", Head{}, nil)
 	l.runningMember().releasePages() // what is mapped from here on, a read has mapped
 	eventually(t, "a release takes out what a read has mapped", func() bool {

@@ -8,8 +8,7 @@ import (
 	"fmt"
 	"slices"
 
-	"go.etcd.io/etcd/client/pkg/v3/types"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 )
 
 // A ticket is a raft member ID. A node draws a new one each time it asks to take part, keeps it in
@@ -98,12 +97,8 @@ func decodeRoster(data []byte) (r roster, err error) {
 	return r, nil
 }
 
-func (n peerNet) raftMember(s seat) *membership.Member {
-	return &membership.Member{
-		ID:             types.ID(s.Ticket),
-		RaftAttributes: membership.RaftAttributes{PeerURLs: []string{n.url(s.Addr)}},
-		Attributes:     membership.Attributes{Name: s.Name},
-	}
+func (n peerNet) raftMember(s seat) etcd.Member {
+	return etcd.Member{ID: uint64(s.Ticket), Name: s.Name, URL: n.url(s.Addr)}
 }
 
 // readRoster reads this member's copy, which may be behind.
@@ -147,16 +142,16 @@ func (m *member) changeSeat(ctx context.Context, r roster, head Head, name strin
 func (m *member) finishChange(ctx context.Context, r roster) error {
 	ctx, cancel := m.bound(ctx)
 	defer cancel()
-	gone := func(s seat) bool { return s == seat{} || m.etcd.IsIDRemoved(uint64(s.Ticket)) }
+	gone := func(s seat) bool { return s == seat{} || m.etcd.WasRemoved(uint64(s.Ticket)) }
 	remove := func() (err error) {
 		if !gone(r.Out) {
-			_, err = m.etcd.RemoveMember(ctx, uint64(r.Out.Ticket))
+			err = m.etcd.Remove(ctx, uint64(r.Out.Ticket))
 		}
 		return err
 	}
 	add := func() (err error) {
-		if !gone(r.In) && !m.etcd.IsMemberExist(types.ID(r.In.Ticket)) {
-			_, err = m.etcd.AddMember(ctx, *m.net.raftMember(r.In))
+		if !gone(r.In) && !m.etcd.IsMember(uint64(r.In.Ticket)) {
+			err = m.etcd.Add(ctx, m.net.raftMember(r.In))
 		}
 		return err
 	}
@@ -164,7 +159,7 @@ func (m *member) finishChange(ctx context.Context, r roster) error {
 		if !gone(r.Out) && !gone(r.In) {
 			out := r.Out
 			out.Addr = "retired@" + out.Addr
-			_, err = m.etcd.UpdateMember(ctx, *m.net.raftMember(out))
+			err = m.etcd.Update(ctx, m.net.raftMember(out))
 		}
 		return err
 	}
@@ -175,7 +170,7 @@ func (m *member) finishChange(ctx context.Context, r roster) error {
 		steps = []func() error{freeAddress, add, remove}
 	}
 	for _, step := range steps {
-		if err := step(); err != nil && (!gone(r.Out) || !gone(r.In) && !m.etcd.IsMemberExist(types.ID(r.In.Ticket))) {
+		if err := step(); err != nil && (!gone(r.Out) || !gone(r.In) && !m.etcd.IsMember(uint64(r.In.Ticket))) {
 			return unavailable(err)
 		}
 	}

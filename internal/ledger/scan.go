@@ -2,22 +2,14 @@ package ledger
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"os"
-	"path/filepath"
 	"runtime/debug"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/mvcc"
-	"go.etcd.io/etcd/server/v3/storage/schema"
-	"go.etcd.io/etcd/server/v3/storage/wal"
-	"go.etcd.io/raft/v3/raftpb"
+	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 )
 
 // A visitor is given entries in the order in which they were appended.
@@ -55,17 +47,13 @@ func (c *chains) put(key, value []byte) (err error) {
 	return c.visit(stream, e)
 }
 
-// record takes one row of etcd's key bucket. Every revision appends an entry, and entries are never
+// record takes etcd's next record. Every revision appends an entry, and entries are never
 // compacted, so a gap in the revisions shows a loss even if it took a whole stream.
-func (c *chains) record(row, value []byte) error {
-	var kv mvccpb.KeyValue
-	if err := kv.Unmarshal(value); err != nil || kv.ModRevision != mvcc.BytesToRev(row).Main || kv.Version < 1 || kv.Lease != 0 {
-		return fmt.Errorf("%w: an unreadable record after revision %d", ErrDamaged, c.revision)
+func (c *chains) record(kv etcd.Record) error {
+	if kv.Revision != c.revision && kv.Revision != c.revision+1 {
+		return fmt.Errorf("%w: revision %d follows %d", ErrDamaged, kv.Revision, c.revision)
 	}
-	if kv.ModRevision != c.revision && kv.ModRevision != c.revision+1 {
-		return fmt.Errorf("%w: revision %d follows %d", ErrDamaged, kv.ModRevision, c.revision)
-	}
-	c.revision = kv.ModRevision
+	c.revision = kv.Revision
 	return c.put(kv.Key, kv.Value)
 }
 
@@ -79,15 +67,9 @@ func (c *chains) checkHeads() error {
 // readDatabase follows a database file, and returns the last log entry that was applied to it.
 func (c *chains) readDatabase(path string) (applied position, err error) {
 	err = survive(func() error {
-		return withDatabase(path, func(db database) error {
-			meta := map[string][]byte{}
-			if err := db.rows(schema.Meta.Name(), func(key, value []byte) error { meta[string(key)] = value; return nil }); err != nil {
-				return err
-			}
-			applied.Index = binary.BigEndian.Uint64(meta[string(schema.MetaConsistentIndexKeyName)])
-			applied.Term = binary.BigEndian.Uint64(meta[string(schema.MetaTermKeyName)])
-			return db.rows(schema.Key.Name(), c.record)
-		})
+		at, err := etcd.ReadDatabase(path, c.record)
+		applied = position(at)
+		return err
 	})
 	if err == nil {
 		err = c.checkHeads()
@@ -97,20 +79,16 @@ func (c *chains) readDatabase(path string) (applied position, err error) {
 
 // replay does to the chains what etcd would do with a log entry. An entry that the database claims
 // to have applied must have no effect left: its fence was a head that had already existed.
-func (c *chains) replay(e raftpb.Entry, applied bool) error {
-	var request pb.InternalRaftRequest
-	if e.Type != raftpb.EntryNormal || request.Unmarshal(e.Data) != nil || request.Txn == nil {
-		return nil
-	}
-	fence := request.Txn.Compare[0]
-	if !bytes.Equal(fence.GetValue(), c.heads[string(fence.Key[len(headPrefix):])].fence()) {
+func (c *chains) replay(e etcd.LogEntry, applied bool) error {
+	write, ok := etcd.WriteIn(e)
+	if !ok || !bytes.Equal(write.Fence.Value, c.heads[string(write.Fence.Key[len(headPrefix):])].fence()) {
 		return nil
 	}
 	if applied {
 		return fmt.Errorf("%w: the database lacks log entry %d", ErrDamaged, e.Index)
 	}
-	for _, op := range request.Txn.Success {
-		if err := c.put(op.GetRequestPut().Key, op.GetRequestPut().Value); err != nil {
+	for _, put := range write.Puts {
+		if err := c.put(put.Key, put.Value); err != nil {
 			return err
 		}
 	}
@@ -121,13 +99,13 @@ func (c *chains) replay(e raftpb.Entry, applied bool) error {
 func (d *disk) scan(visit visitor) (h holding, err error) {
 	dir := d.path(currentDir)
 	c := newChains(visit)
-	var log []raftpb.Entry
+	var log []etcd.LogEntry
 	logErr := survive(func() (err error) { h.End, log, err = d.readLog(dir); return err })
 
 	// A snapshot from the leader is in the log a moment before its database takes the old one's place.
-	db := filepath.Join(datadir.ToSnapDir(dir), fmt.Sprintf("%016x.snap.db", h.End.Index))
+	db := etcd.ReceivedDatabasePath(dir, h.End.Index)
 	if _, err := os.Stat(db); err != nil {
-		db = datadir.ToBackendFileName(dir)
+		db = etcd.DatabasePath(dir)
 	}
 	applied, err := c.readDatabase(db)
 	switch {
@@ -151,23 +129,9 @@ func (d *disk) scan(visit visitor) (h holding, err error) {
 	return h, err
 }
 
-// readLog returns the log's last snapshot and the entries after it. A torn last write is left out.
-func (d *disk) readLog(dir string) (position, []raftpb.Entry, error) {
-	snapshots, err := wal.ValidSnapshotEntries(d.log, datadir.ToWALDir(dir))
-	if err != nil {
-		return position{}, nil, err
-	}
-	if len(snapshots) == 0 || snapshots[len(snapshots)-1].Index == 0 {
-		return position{}, nil, errors.New("it has no beginning")
-	}
-	last := snapshots[len(snapshots)-1]
-	log, err := wal.OpenForRead(d.log, datadir.ToWALDir(dir), last)
-	if err != nil {
-		return position{}, nil, err
-	}
-	defer log.Close()
-	_, _, entries, err := log.ReadAll()
-	return position{Term: last.Term, Index: last.Index}, entries, err
+func (d *disk) readLog(dir string) (position, []etcd.LogEntry, error) {
+	start, entries, err := etcd.ReadLog(d.log, dir)
+	return position(start), entries, err
 }
 
 func (d *disk) empty() bool {
@@ -191,24 +155,10 @@ func (d *disk) inspect() holding {
 
 // walk visits a running member's entries as of one moment. Damage ends the member.
 func (m *member) walk(visit visitor) error {
-	const window = 1000 // revisions
-	row := func(revision int64) []byte { return mvcc.RevToBytes(mvcc.Revision{Main: revision}, mvcc.NewRevBytes()) }
 	return m.attached(func() error {
-		tx := m.etcd.Backend().ConcurrentReadTx()
-		defer tx.RUnlock()
 		c := newChains(visit)
-		var done []byte
-		for from, last := int64(0), m.etcd.KV().Rev()+1; from <= last; from += window {
-			rows, values := tx.UnsafeRange(schema.Key, row(from), row(from+window), 0)
-			for i := range rows {
-				if bytes.Compare(rows[i], done) <= 0 {
-					continue // just after a commit, etcd returns recent rows from its cache as well
-				}
-				done = rows[i]
-				if err := errors.Join(m.ctx.Err(), c.record(rows[i], values[i])); err != nil {
-					return err
-				}
-			}
+		if err := m.etcd.Walk(func(r etcd.Record) error { return errors.Join(m.ctx.Err(), c.record(r)) }); err != nil {
+			return err
 		}
 		return c.checkHeads()
 	})

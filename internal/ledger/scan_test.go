@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -81,8 +82,8 @@ func TestAPageThatPointsAtItselfIsDamage(t *testing.T) {
 	file, err := os.ReadFile(path)
 	must(err)
 	for page := range slices.Chunk(file, os.Getpagesize()) {
-		if native.Uint16(page[8:]) == branchPage {
-			copy(page[pageHeaderBytes+8:], page[:8])
+		if binary.NativeEndian.Uint16(page[8:]) == 1 { // a branch, whose first child's id is at byte 24
+			copy(page[24:], page[:8])
 		}
 	}
 	must(os.WriteFile(path, file, 0o600))
@@ -96,10 +97,10 @@ func TestRotUnderARunningNodeIsNeverServed(t *testing.T) {
 	rotten := func(t *testing.T, part func(heads map[string]Head) []byte) *Ledger {
 		l := openReady(t, Config{Dir: t.TempDir()})
 		good := part(fill(t, l, 30, 1)) // bbolt keeps a smaller bucket in memory, out of reach of rot
-		l.runningMember().etcd.Backend().ForceCommit()
+		l.runningMember().etcd.Server().Backend().ForceCommit()
 		_, err := l.Append(t.Context(), "other", Head{}, nil) // and etcd keeps the last writes
 		must(err)
-		l.runningMember().etcd.Backend().ForceCommit()
+		l.runningMember().etcd.Server().Backend().ForceCommit()
 		db, err := os.OpenFile(datadir.ToBackendFileName(l.disk.path(currentDir)), os.O_RDWR, 0)
 		must(err)
 		data, _ := os.ReadFile(db.Name())
@@ -172,13 +173,13 @@ func TestAHealthyNodeIsNotCalledDamaged(t *testing.T) {
 	fill(t, l, 30, 1)
 	_, err := l.Head(t.Context(), "s0")
 	must(err)
-	l.runningMember().etcd.Backend().ForceCommit()
+	l.runningMember().etcd.Server().Backend().ForceCommit()
 	entries := 0
 	if err := l.runningMember().walk(func(string, Entry) error { entries++; return nil }); err != nil || entries != 31 {
 		t.Errorf("walked %d entries, %v", entries, err)
 	}
 
-	etcd := l.runningMember().etcd
+	etcd := l.runningMember().etcd.Server()
 	_, err = etcd.Compact(t.Context(), &pb.CompactionRequest{Revision: etcd.KV().Rev() - 1, Physical: true})
 	must(err)
 	if err := l.runningMember().walk(func(string, Entry) error { entries--; return nil }); err != nil || entries != 0 {

@@ -12,6 +12,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 	"go.uber.org/zap"
 )
 
@@ -65,7 +67,7 @@ func startStock(t *testing.T, i int, dir string, addrs []string) stock {
 	cfg.Name, cfg.Dir, cfg.InitialCluster = fmt.Sprint("n", i), dir, strings.Join(members, ",")
 	cfg.ListenPeerUrls = []url.URL{{Scheme: "http", Host: addrs[i]}}
 	cfg.AdvertisePeerUrls, cfg.ListenClientUrls = cfg.ListenPeerUrls, nil
-	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger(onlyErrors).WithOptions(zap.IncreaseLevel(zap.FatalLevel)))
+	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcd.Logger(onlyErrors).WithOptions(zap.IncreaseLevel(zap.FatalLevel)))
 	e, err := embed.StartEtcd(cfg)
 	must(err)
 	s := stock{e.Server, sync.OnceFunc(e.Close)}
@@ -88,4 +90,8 @@ func stockDecide(t *testing.T, e stock, key, value string) (stands string) {
 		return err == nil
 	})
 	return stands
+}
+
+func put(key, value []byte) *pb.RequestOp {
+	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: value}}}
 }

@@ -2,13 +2,10 @@ package ledger
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
-	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
+	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 )
 
 // These are a member's operations on etcd. Reads are local; a barrier before them makes them linearizable.
@@ -16,11 +13,11 @@ import (
 func (m *member) barrier(ctx context.Context) error {
 	ctx, cancel := m.bound(ctx)
 	defer cancel()
-	return unavailable(m.etcd.LinearizableReadNotify(ctx))
+	return unavailable(m.etcd.Barrier(ctx))
 }
 
 func (m *member) revision() Revision {
-	return m.firstRevision + Revision(m.etcd.KV().Rev())
+	return m.firstRevision + Revision(m.etcd.Revision())
 }
 
 // append is the only kind of write that the ledger makes. chains.replay mirrors it.
@@ -28,32 +25,22 @@ func (m *member) append(ctx context.Context, stream string, after Head, entries 
 	if err := m.checkReached(ctx, stream, after); err != nil {
 		return Head{}, err
 	}
-	key := []byte(headPrefix + stream)
-	fence := &pb.Compare{Key: key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: after.fence()}}
-	if after.fence() == nil {
-		fence.Target, fence.TargetUnion = pb.Compare_VERSION, &pb.Compare_Version{}
-	}
-	head := after
-	var puts []*pb.RequestOp
+	key, head := []byte(headPrefix+stream), after
+	write := etcd.Write{Fence: etcd.Record{Key: key, Value: after.fence()}}
 	for _, data := range entries {
 		e := Entry{Head: head.Next(stream, data), Data: data}
-		puts = append(puts, put(entryKey(stream, e.Seq), encodeEntry(head, e)))
+		write.Puts = append(write.Puts, etcd.Record{Key: entryKey(stream, e.Seq), Value: encodeEntry(head, e)})
 		head = e.Head
 	}
-	txn := &pb.TxnRequest{Compare: []*pb.Compare{fence}, Success: append(puts, put(key, head.encode()))}
+	write.Puts = append(write.Puts, etcd.Record{Key: key, Value: head.encode()})
 
 	ctx, cancel := m.bound(ctx)
 	defer cancel()
-	resp, err := m.etcd.Txn(ctx, txn)
+	held, err := m.etcd.Write(ctx, write)
 	if err != nil {
-		if errors.Is(err, etcderrors.ErrTooManyRequests) {
-			// After a snapshot from the leader, etcd thinks itself far behind until it applies one
-			// more entry, and proposes none. Removing a member that never existed is exempt.
-			m.etcd.RemoveMember(ctx, 1)
-		}
 		return Head{}, unavailable(err)
 	}
-	if !resp.Succeeded {
+	if !held {
 		return Head{}, ErrConflict
 	}
 	return head, nil
@@ -76,7 +63,7 @@ func (m *member) checkReached(ctx context.Context, stream string, after Head) er
 }
 
 func (m *member) head(ctx context.Context, stream string) (Head, error) {
-	kvs, err := m.get(ctx, &pb.RangeRequest{Key: []byte(headPrefix + stream)})
+	kvs, err := m.get(ctx, []byte(headPrefix+stream), nil)
 	if err != nil || len(kvs) == 0 {
 		return Head{}, err
 	}
@@ -89,13 +76,13 @@ func (m *member) head(ctx context.Context, stream string) (Head, error) {
 
 // streams checks every head, and lists those that changed after since.
 func (m *member) streams(ctx context.Context, since Revision) (streams []Stream, err error) {
-	kvs, err := m.get(ctx, &pb.RangeRequest{Key: []byte(headPrefix), RangeEnd: []byte(headsEnd)})
+	kvs, err := m.get(ctx, []byte(headPrefix), []byte(headsEnd))
 	for _, kv := range kvs {
 		head, err := decodeHead(kv.Value)
 		if err != nil {
 			return nil, m.fail(err)
 		}
-		if name := string(kv.Key[len(headPrefix):]); name != rosterStream && m.firstRevision+Revision(kv.ModRevision) > since {
+		if name := string(kv.Key[len(headPrefix):]); name != rosterStream && m.firstRevision+Revision(kv.Revision) > since {
 			streams = append(streams, Stream{Name: name, Head: head})
 		}
 	}
@@ -107,7 +94,7 @@ func (m *member) read(ctx context.Context, stream string, from uint64, limit int
 	const step = 16
 	for size := 0; len(page) < limit && size < MaxAppendBytes; {
 		want := uint64(min(step, limit-len(page)))
-		kvs, err := m.get(ctx, &pb.RangeRequest{Key: entryKey(stream, from), RangeEnd: entryKey(stream, from+min(want, math.MaxUint64-from))})
+		kvs, err := m.get(ctx, entryKey(stream, from), entryKey(stream, from+min(want, math.MaxUint64-from)))
 		if err != nil {
 			return nil, err
 		}
@@ -128,21 +115,16 @@ func (m *member) read(ctx context.Context, stream string, from uint64, limit int
 	return page, nil
 }
 
-func (m *member) get(ctx context.Context, r *pb.RangeRequest) ([]*mvccpb.KeyValue, error) {
-	r.Serializable = true
-	var resp *pb.RangeResponse
+func (m *member) get(ctx context.Context, key, end []byte) ([]etcd.Record, error) {
+	var records []etcd.Record
 	err := m.attached(func() (err error) {
-		resp, err = m.etcd.Range(ctx, r)
+		records, err = m.etcd.Range(ctx, key, end)
 		return unavailable(err)
 	})
 	if err != nil {
 		return nil, err
 	}
-	return resp.Kvs, nil
-}
-
-func put(key, value []byte) *pb.RequestOp {
-	return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: value}}}
+	return records, nil
 }
 
 func unavailable(err error) error {

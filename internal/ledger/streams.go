@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 )
 
 var (
@@ -17,7 +19,7 @@ var (
 	// ErrFull means that the ledger has reached its quota. Nothing was written; reads go on.
 	ErrFull = errors.New("ledger: full")
 	// ErrDamaged means that stored bytes do not match their hashes.
-	ErrDamaged = errors.New("ledger: damaged")
+	ErrDamaged = etcd.ErrDamaged
 )
 
 const (
@@ -51,7 +53,7 @@ func (l *Ledger) Append(ctx context.Context, stream string, after Head, entries 
 	if err != nil {
 		return Head{}, err
 	}
-	if used := m.etcd.Backend().SizeInUse(); used+int64(size) > l.cfg.QuotaBytes {
+	if used := m.etcd.BytesInUse(); used+int64(size) > l.cfg.QuotaBytes {
 		return Head{}, fmt.Errorf("%w: %d of %d bytes are used; restart the nodes one at a time with a larger quota",
 			ErrFull, used, l.cfg.QuotaBytes)
 	}

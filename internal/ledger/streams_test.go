@@ -101,7 +101,7 @@ func TestLimits(t *testing.T) {
 		}
 	}
 	head := appendSurely(t, l, name, Head{}, largest...)
-	l.runningMember().etcd.Backend().ForceCommit()
+	l.runningMember().etcd.Server().Backend().ForceCommit()
 	if _, err := l.Append(ctx, name, head, largest...); !errors.Is(err, ErrFull) {
 		t.Errorf("beyond the quota: got %v", err)
 	}

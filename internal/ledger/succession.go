@@ -9,8 +9,7 @@ import (
 	"strconv"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
+	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 )
 
 // Raft waits a second for a silent leader, which may only be slow. But when a process dies, its machine
@@ -32,14 +31,14 @@ const (
 // serveLifeline answers at once, and ends the answer only when the member with that ticket has stopped.
 func (l *Ledger) serveLifeline(w http.ResponseWriter, r *http.Request) error {
 	m := l.runningMember()
-	if m == nil || r.PathValue("ticket") != strconv.FormatUint(uint64(m.etcd.MemberID()), 10) {
+	if m == nil || r.PathValue("ticket") != strconv.FormatUint(m.etcd.ID(), 10) {
 		return fmt.Errorf("%w: that ticket does not run here", ErrUnavailable)
 	}
 	if err := http.NewResponseController(w).Flush(); err != nil {
 		return err
 	}
 	select {
-	case <-m.etcd.StopNotify(): // not m.ctx, which ends before a planned stop has handed over
+	case <-m.etcd.Stopped(): // not m.ctx, which ends before a planned stop has handed over
 	case <-r.Context().Done():
 	}
 	return nil
@@ -50,10 +49,10 @@ type follower interface {
 	self() ticket
 	leader() ticket
 	voters() []seat
-	tellRaft(raftpb.MessageType)
+	tellRaft(etcd.Signal)
 }
 
-func (m *member) self() ticket   { return ticket(m.etcd.MemberID()) }
+func (m *member) self() ticket   { return ticket(m.etcd.ID()) }
 func (m *member) leader() ticket { return ticket(m.etcd.Leader()) }
 
 // follow lasts for one leader's reign. An election that it calls outlasts that, and ends with life.
@@ -96,21 +95,19 @@ func holdLifeline(reign context.Context, dial func() (io.ReadCloser, error), hun
 // at once could split the vote; and the first may be down, or lack an entry.
 func succeed(ctx context.Context, f follower, dead ticket) {
 	heirs := slices.DeleteFunc(f.voters(), func(s seat) bool { return s.Ticket == dead }) // etcd sorts them
-	f.tellRaft(raftpb.MsgForgetLeader)
+	f.tellRaft(etcd.ForgetLeader)
 	sleep(ctx, firstTurn)
 	for turn := 0; turn < turns && len(heirs) > 0; turn++ {
 		if now := f.leader(); now != 0 && (now != dead || turn > 0) {
 			return // Until the first turn, etcd may not have taken in that we forgot.
 		}
 		if heirs[turn%len(heirs)].Ticket == f.self() {
-			f.tellRaft(raftpb.MsgHup)
+			f.tellRaft(etcd.Campaign)
 		}
 		sleep(ctx, secondTurn<<turn)
 	}
 }
 
-// tellRaft stands in for raft's ForgetLeader and Campaign, which etcd does not expose. Raft takes
-// such a message only from one of its own threads.
-func (m *member) tellRaft(what raftpb.MessageType) {
-	m.etcd.Process(m.ctx, raftpb.Message{Type: what, From: raft.LocalApplyThread, To: uint64(m.etcd.MemberID())}) // fails only on stopping
+func (m *member) tellRaft(what etcd.Signal) {
+	m.etcd.Tell(m.ctx, what)
 }

@@ -108,7 +108,7 @@ func (l *Ledger) report() report {
 		Override: time.Now().Before(l.overrideUntil),
 	}
 	if l.member != nil {
-		r.ClusterID, r.Voters = uint64(l.member.etcd.Cluster().ID()), l.member.voters()
+		r.ClusterID, r.Voters = l.member.etcd.ClusterID(), l.member.voters()
 	}
 	return r
 }

@@ -36,7 +36,7 @@ func (l *Ledger) tend(m *member) {
 			l.update(func() { l.status.Members, l.status.DiskFull = r.peers(), full })
 		}
 		switch m.etcd.Leader() {
-		case m.etcd.MemberID():
+		case m.etcd.ID():
 			err := m.finishChange(m.ctx, r)
 			if err == nil && (l.asked.Swap(false) || time.Since(lastSurvey) > unaskedSurvey) {
 				lastSurvey, err = time.Now(), l.admitWaiting(m, r, head)
@@ -92,7 +92,7 @@ func (l *Ledger) handOver(m *member, r roster) {
 			l.cfg.Log.Warn("ledger: the disk is nearly full; passing the lead on", "to", peer.Name)
 			ctx, cancel := m.bound(m.ctx)
 			defer cancel()
-			m.etcd.MoveLeader(ctx, uint64(m.etcd.MemberID()), uint64(peer.Ticket)) // or else at the next poll
+			m.etcd.PassLeadTo(ctx, uint64(peer.Ticket)) // or else at the next poll
 			return
 		}
 	}

@@ -6,9 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/transport"
-
 	"github.com/replayaudit/replayaudit/internal/credential"
+	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 )
 
 // FromHeader names the node that sent a request to a peer port.
@@ -23,11 +22,11 @@ type peerNet struct {
 func (n peerNet) url(addr string) string { return n.own.URL(addr) }
 
 // etcdTLS is the same credential, for the connections that etcd dials itself.
-func (n peerNet) etcdTLS() transport.TLSInfo {
+func (n peerNet) etcdTLS() etcd.TLS {
 	if n.own == nil {
-		return transport.TLSInfo{}
+		return etcd.TLS{}
 	}
-	return transport.TLSInfo{
+	return etcd.TLS{
 		CertFile: filepath.Join(n.own.Dir, credential.CertificateFile), KeyFile: filepath.Join(n.own.Dir, credential.KeyFile),
 		TrustedCAFile: filepath.Join(n.own.Dir, credential.AuthorityFile), ServerName: credential.NodeName,
 	}
@@ -42,7 +41,7 @@ func peerRoles(path string) []credential.Role {
 }
 
 func (n peerNet) client(from string) (*http.Client, error) {
-	t, err := transport.NewTransport(n.etcdTLS(), time.Second)
+	t, err := etcd.NewTransport(n.etcdTLS(), time.Second)
 	if err != nil {
 		return nil, err
 	}

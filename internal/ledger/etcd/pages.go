@@ -1,4 +1,4 @@
-package ledger
+package etcd
 
 import (
 	"bytes"
@@ -14,7 +14,7 @@ import (
 // A database is a bbolt file that may be damaged. bbolt trusts its pages: it follows their offsets with
 // unchecked pointers, and a page that points back at itself overflows the stack, which no recover
 // survives. So it only finds the root, which has a checksum, and the tree is read here, as slices.
-// An offset that leaves its page panics; use it within survive.
+// An offset that leaves its page panics.
 type database struct {
 	file      []byte
 	pageBytes uint64

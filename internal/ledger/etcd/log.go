@@ -1,4 +1,4 @@
-package ledger
+package etcd
 
 import (
 	"context"
@@ -8,9 +8,9 @@ import (
 	"go.uber.org/zap/zapcore"
 )
 
-// etcdLogger sends etcd's errors to log. Its warnings come many times a second while a node is
+// Logger sends etcd's errors to log. Its warnings come many times a second while a node is
 // down, and Status says the same more plainly, so they are shown at debug level only.
-func etcdLogger(log *slog.Logger) *zap.Logger {
+func Logger(log *slog.Logger) *zap.Logger {
 	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "msg", SkipLineEnding: true})
 	at := func(level slog.Level, takes zap.LevelEnablerFunc) zapcore.Core {
 		if !log.Enabled(context.Background(), level) {

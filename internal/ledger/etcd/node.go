@@ -1,0 +1,239 @@
+// Package etcd is all that the ledger knows of etcd, raft and bbolt. No other package imports them.
+//
+// It uses parts of etcd that promise no compatibility, because the ledger must read and write a stopped
+// node's files. etcd_test.go states what it relies on, and fails if an upgrade of etcd changes that.
+//
+// node.go is a running etcd, files.go a stopped one's files, and pages.go reads a database that may be damaged.
+package etcd
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/config"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
+	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+)
+
+// TLS names the files of a credential. The zero value means none.
+type TLS = transport.TLSInfo
+
+// NewTransport dials as etcd does.
+func NewTransport(tls TLS, timeout time.Duration) (*http.Transport, error) {
+	return transport.NewTransport(tls, timeout)
+}
+
+// Member is a member of raft.
+type Member struct {
+	ID        uint64
+	Name, URL string
+}
+
+func (m Member) raft() *membership.Member {
+	return &membership.Member{
+		ID: types.ID(m.ID), RaftAttributes: membership.RaftAttributes{PeerURLs: []string{m.URL}}, Attributes: membership.Attributes{Name: m.Name},
+	}
+}
+
+// Record is a key and its value, as of the revision that wrote it. Revision is 0 in a Write.
+type Record struct {
+	Key, Value []byte
+	Revision   int64
+}
+
+// Write is the only kind of change that the ledger makes: all Puts, if the fence's key has the
+// fence's value. A nil value means that the key must not exist.
+type Write struct {
+	Fence Record
+	Puts  []Record
+}
+
+// Config describes a node whose Dir was made by Seed and WriteLog.
+type Config struct {
+	Name, Dir, URL             string
+	TLS                        TLS
+	HeartbeatMs, ElectionTicks int
+	MaxWriteBytes              int
+	Log                        *zap.Logger
+}
+
+// Node is a running etcd. It has no client port.
+type Node struct {
+	server *etcdserver.EtcdServer
+	// Handler serves raft's messages.
+	Handler http.Handler
+}
+
+// Start starts a node.
+func Start(c Config) (*Node, error) {
+	urls, err := types.NewURLs([]string{c.URL})
+	if err != nil {
+		return nil, err
+	}
+	server, err := etcdserver.NewServer(config.ServerConfig{
+		Name: c.Name, DataDir: c.Dir, PeerURLs: urls, PeerTLSInfo: c.TLS,
+		TickMs: uint(c.HeartbeatMs), ElectionTicks: c.ElectionTicks, PreVote: true,
+		// How far the database may trail the log, which is what makes an append durable. Its timer wakes an idle node.
+		BackendBatchInterval: time.Second,
+		// The entries for catching up stay in memory. A node that is further behind gets a whole copy.
+		SnapshotCount: 10_000, SnapshotCatchUpEntries: 1_000, MaxSnapFiles: 2, MaxWALFiles: 2,
+		AutoCompactionMode: "periodic", AutoCompactionRetention: 5 * time.Minute, // drops only old heads
+		// etcd's alarms refuse writes that are already in the log, which a cold start could not
+		// replay, and one node's alarm stops all. The ledger's Append and scrub do those jobs instead.
+		QuotaBackendBytes: -1,
+		MaxRequestBytes:   uint(c.MaxWriteBytes) + 1<<20, WarningApplyDuration: time.Second,
+		Logger: c.Log, ServerFeatureGate: features.NewDefaultServerFeatureGate(c.Name, c.Log),
+	})
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{server: server, Handler: etcdhttp.NewPeerHandler(c.Log, server)}
+	server.Start()
+	return n, nil
+}
+
+// Server is for tests.
+func (n *Node) Server() *etcdserver.EtcdServer { return n.server }
+
+// Stop hands the lead over first, and HardStop does not.
+func (n *Node) Stop()                     { n.server.Stop() }
+func (n *Node) HardStop()                 { n.server.HardStop() }
+func (n *Node) Stopping() <-chan struct{} { return n.server.StoppingNotify() }
+func (n *Node) Stopped() <-chan struct{}  { return n.server.StopNotify() }
+
+// Attach runs f in the background while the storage is sure to stay open, or not at all.
+func (n *Node) Attach(f func()) { n.server.GoAttach(f) }
+
+func (n *Node) ID() uint64                     { return uint64(n.server.MemberID()) }
+func (n *Node) ClusterID() uint64              { return uint64(n.server.Cluster().ID()) }
+func (n *Node) Leader() uint64                 { return uint64(n.server.Leader()) }
+func (n *Node) LeaderChanged() <-chan struct{} { return n.server.LeaderChangedNotify() }
+func (n *Node) IsMember(id uint64) bool        { return n.server.IsMemberExist(types.ID(id)) }
+func (n *Node) WasRemoved(id uint64) bool      { return n.server.IsIDRemoved(id) }
+
+// Members lists raft's members in the order of their IDs.
+func (n *Node) Members() (members []Member) {
+	for _, m := range n.server.Cluster().Members() {
+		members = append(members, Member{uint64(m.ID), m.Name, m.PeerURLs[0]})
+	}
+	return members
+}
+
+// Add adds a given ID at most once, and Remove removes it at most once.
+func (n *Node) Add(ctx context.Context, m Member) error {
+	_, err := n.server.AddMember(ctx, *m.raft())
+	return err
+}
+
+func (n *Node) Remove(ctx context.Context, id uint64) error {
+	_, err := n.server.RemoveMember(ctx, id)
+	return err
+}
+
+func (n *Node) Update(ctx context.Context, m Member) error {
+	_, err := n.server.UpdateMember(ctx, *m.raft())
+	return err
+}
+
+func (n *Node) PassLeadTo(ctx context.Context, id uint64) error {
+	return n.server.MoveLeader(ctx, n.ID(), id)
+}
+
+// Signal stands in for raft's ForgetLeader and Campaign, which etcd does not expose.
+type Signal = raftpb.MessageType
+
+const (
+	ForgetLeader Signal = raftpb.MsgForgetLeader
+	Campaign     Signal = raftpb.MsgHup
+)
+
+// Tell poses as one of raft's own threads, since raft takes a signal from no other. It fails only on stopping.
+func (n *Node) Tell(ctx context.Context, what Signal) {
+	_ = n.server.Process(ctx, raftpb.Message{Type: what, From: raft.LocalApplyThread, To: n.ID()})
+}
+
+// Barrier returns once this node has applied all that was acknowledged before the call.
+func (n *Node) Barrier(ctx context.Context) error { return n.server.LinearizableReadNotify(ctx) }
+
+func (n *Node) Revision() int64   { return n.server.KV().Rev() }
+func (n *Node) FileBytes() int64  { return n.server.Backend().Size() }
+func (n *Node) BytesInUse() int64 { return n.server.Backend().SizeInUse() }
+
+// Snapshot is a copy of the database. Use it within Attach, and close it.
+func (n *Node) Snapshot() backend.Snapshot { return n.server.Backend().Snapshot() }
+
+// Write reports whether the fence held. WriteIn mirrors it.
+func (n *Node) Write(ctx context.Context, w Write) (bool, error) {
+	fence := &pb.Compare{Key: w.Fence.Key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: w.Fence.Value}}
+	if w.Fence.Value == nil {
+		fence.Target, fence.TargetUnion = pb.Compare_VERSION, &pb.Compare_Version{}
+	}
+	txn := &pb.TxnRequest{Compare: []*pb.Compare{fence}}
+	for _, put := range w.Puts {
+		txn.Success = append(txn.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: put.Key, Value: put.Value}}})
+	}
+	response, err := n.server.Txn(ctx, txn)
+	if errors.Is(err, etcderrors.ErrTooManyRequests) {
+		// After a snapshot from the leader, etcd thinks itself far behind until it applies one
+		// more entry, and proposes none. Removing a member that never existed is exempt.
+		_ = n.Remove(ctx, 1)
+	}
+	return err == nil && response.Succeeded, err
+}
+
+// Range reads this node's own copy, from key up to end; or just key, if end is nil. Use it within Attach.
+func (n *Node) Range(ctx context.Context, key, end []byte) ([]Record, error) {
+	response, err := n.server.Range(ctx, &pb.RangeRequest{Key: key, RangeEnd: end, Serializable: true})
+	if err != nil {
+		return nil, err
+	}
+	records := make([]Record, len(response.Kvs))
+	for i, kv := range response.Kvs {
+		records[i] = Record{kv.Key, kv.Value, kv.ModRevision}
+	}
+	return records, nil
+}
+
+// Watch wakes its reader when a key in a range changes, unless etcd drops the watch. Use it within Attach.
+func (n *Node) Watch(key, end []byte) (changes <-chan mvcc.WatchResponse, stop func()) {
+	stream := n.server.KV().NewWatchStream()
+	_, _ = stream.Watch(0, key, end, 0)
+	return stream.Chan(), stream.Close
+}
+
+// Walk visits the records of all revisions in order, as of one moment. Use it within Attach.
+func (n *Node) Walk(visit func(Record) error) error {
+	const window = 1000 // revisions
+	row := func(revision int64) []byte { return mvcc.RevToBytes(mvcc.Revision{Main: revision}, mvcc.NewRevBytes()) }
+	tx := n.server.Backend().ConcurrentReadTx()
+	defer tx.RUnlock()
+	var done []byte
+	for from, last := int64(0), n.Revision()+1; from <= last; from += window {
+		rows, values := tx.UnsafeRange(schema.Key, row(from), row(from+window), 0)
+		for i := range rows {
+			if bytes.Compare(rows[i], done) <= 0 {
+				continue // just after a commit, etcd returns recent rows from its cache as well
+			}
+			done = rows[i]
+			if err := visitRow(rows[i], values[i], visit); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package etcd
+
+// ReleasePages leaves the matter to the kernel.
+func (*Node) ReleasePages() {}
