@@ -76,3 +76,33 @@ def test_report_only_trains_on_and_retention_spares_the_last_good_checkpoint(job
     offer = job.service.command("resume", job.run, "--accept", "screened").stdout
     assert offer == f"{output / 'checkpoint-4'}\n"
     assert not (output / "checkpoint-6").exists()
+
+
+def use_mixtral_with_a_buffer():
+    """Trainer saves its experts under other names, and only rank 0's value of the buffer."""
+    import torch
+    import transformers
+
+    def note_tokens(embedding, inputs):
+        embedding.tokens.add_(inputs[0].sum())
+
+    def mixtral(llama):
+        sizes = "vocab_size", "hidden_size", "intermediate_size", "num_hidden_layers"
+        heads = {"num_attention_heads": 2, "num_key_value_heads": 2, "num_local_experts": 2}
+        config = transformers.MixtralConfig(**{n: getattr(llama, n) for n in sizes}, **heads)
+        model = transformers.MixtralForCausalLM(config)
+        model.model.embed_tokens.register_buffer("tokens", torch.zeros(()))
+        model.model.embed_tokens.register_forward_pre_hook(note_tokens)
+        return model
+
+    transformers.LlamaForCausalLM = mixtral
+
+
+def test_renamed_weights_and_buffers_that_differ_by_rank_are_certified_and_resumed(
+    tmp_path, service
+):
+    job = Job(tmp_path, service, EXAMPLES / "trainer.py", use_mixtral_with_a_buffer, ranks=2)
+    for _ in range(2):  # The second run must load the very state that the first one ended on.
+        assert [each.error for each in job.train(tmp_path / "out")] == [""] * 2
+        assert set(job.grades.values()) == {"screened"}
+    assert b"block_sparse_moe" in (tmp_path / "out" / "model.safetensors").read_bytes()

@@ -126,9 +126,12 @@ class AuditedTrainer(Framework):
     def _weights(self) -> dict[str, Any]:
         """The weights under the names and in the shapes that `Trainer` saves them in."""
         model = self._model()
-        if hasattr(model, "peft_config"):
-            return dict(importlib.import_module("peft").get_peft_model_state_dict(model))
         weights: dict[str, Any] = model.state_dict()
+        if self._args.process_index:  # Buffers may differ between ranks, and rank 0's are saved.
+            for name, _ in model.named_buffers(remove_duplicate=False):
+                weights.pop(name, None)
+        if hasattr(model, "peft_config"):
+            return dict(importlib.import_module("peft").get_peft_model_state_dict(model, weights))
         if isinstance(model, modeling_utils.PreTrainedModel):
             for name in model._keys_to_ignore_on_save or ():
                 weights.pop(name, None)
@@ -157,7 +160,7 @@ class AuditedTrainer(Framework):
             return
         if self._weights().keys() - model.state_dict().keys():
             saved = type(model).from_pretrained(path, config=model.config, dtype=model.dtype)
-            model.load_state_dict(saved.state_dict())
+            model.load_state_dict(saved.state_dict(), strict=False)
 
     def _run_epoch(self, run_epoch: Callable[..., None], *args: Any, **kwargs: Any) -> None:
         trainer = self._trainer
