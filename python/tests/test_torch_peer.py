@@ -90,6 +90,7 @@ def script(root, habit):
     mask = torch.rand(8) if habit == "reads its own tensor" else torch.ones(8)
     options = {"peer": "same host" if habit == "same host" else "other host", "run": "r"}
     options["extra"] = {"schedule": schedule} if habit == "evaluates" else {}
+    options |= {"max_spare_bytes": 0} if habit in ("evaluates", "same host") else {}
     audit = Audit(model, optimizer, folder=root / habit, checkpoint_every=2, **options)
 
     @audit.gradient

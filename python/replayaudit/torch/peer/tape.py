@@ -246,7 +246,8 @@ class Tape:
         if operator.product and products.is_exact(operator.func, call.args):
             result = execution.made[0].tensor
             with unwatched(), memory.borrowed([result]):
-                product = self._blob(result.clone(memory_format=torch.contiguous_format))
+                copy = result.clone(memory_format=torch.contiguous_format)
+            product = self._blob(copy, is_product=True)
         if operator.source:
             section.kernels[operator.name] = operator.source
         args, kwargs = call.with_tensors(places)
@@ -306,9 +307,10 @@ class Tape:
             self.memory.scan(sealing)
         self._add("write", known.number, start, self._blob(raw.clone()))
 
-    def _blob(self, values: Tensor) -> int:
+    def _blob(self, values: Tensor, is_product: bool = False) -> int:
+        """A product needs no fingerprint, since it has a checksum."""
         self.section.blobs.append(values)
-        self.section.blob_fingerprints.append(fingerprint(values))
+        self.section.blob_fingerprints.append(0 if is_product else fingerprint(values))
         return len(self.section.blobs) - 1
 
     def _mark_with_room(self, view: View) -> Mirrored:
