@@ -1,7 +1,6 @@
 """The peer's side: it plays another chip's tape on its own copies of that chip's tensors."""
 
 import json
-import weakref
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 from typing import Any
@@ -15,16 +14,10 @@ from replayaudit.torch.check.calls import HOLD, Call, Operator
 from replayaudit.torch.check.checker import MAX_EVIDENCE_BYTES, Checker, Plan
 from replayaudit.torch.check.evidence import decode, operator_named
 from replayaudit.torch.check.execution import Execution
-from replayaudit.torch.check.fingerprint import (
-    Fingerprint,
-    bytes_of,
-    fingerprint,
-    resolve,
-    unwatched,
-)
+from replayaudit.torch.check.fingerprint import bytes_of, fingerprint, resolve, unwatched
 from replayaudit.torch.check.levels import NO_CHECKS
 from replayaudit.torch.check.log import Exhibit
-from replayaudit.torch.check.memory import Memory, Seal, View
+from replayaudit.torch.check.memory import View
 from replayaudit.torch.peer.tape import number_of
 
 #: The fingerprints of whole storages that are known to be right; the oldest are dropped.
@@ -47,43 +40,19 @@ class Difference:
     execution: Execution
 
 
-class _UnreadSeals(Memory):
-    """Does not read an input again just to fingerprint it. Had it changed, the call's result would
-    differ, and without a spare copy the peer could do no more about it than it does then."""
-
-    def __init__(self) -> None:
-        super().__init__()
-        self._last = weakref.WeakKeyDictionary[Seal, Fingerprint]()
-
-    def scan(self, view: View) -> tuple[Fingerprint, Fingerprint]:
-        entire = view.last - view.first == view.seal.size_bytes
-        if entire and (last := self._last.get(view.seal)) is not None:
-            return last, last
-        sealed, found = super().scan(view)
-        if entire:
-            self._last[view.seal] = found
-        return sealed, found
-
-    def written(self, view: View) -> Fingerprint:
-        self._last.pop(view.seal, None)
-        return super().written(view)
-
-
 class Mirror(Checker):
     """It is no dispatch mode here. It only numbers each call just as the audited chip did."""
 
-    def __init__(self, device: torch.device, proven: set[str], keeps_spares: bool) -> None:
-        """With a spare copy of each value, it can put right its own memory."""
+    def __init__(self, device: torch.device, proven: set[str]) -> None:
         super().__init__(NO_CHECKS, device)
-        self.keeps_spares = keeps_spares
-        if not keeps_spares:
-            self.memory = _UnreadSeals()
         self.begin(Plan(waits=True))
         self._attentive = True  # so that each call's inputs are kept, as a hearing would need them
         self._proven = proven
         self._storages: dict[int, torch.UntypedStorage] = {}
         self._imported: dict[int, int] = {}  # each storage's first blob, by its fingerprint
         self._vouched: dict[int, int] = {}  # by fingerprint: the last step that it counts in
+        #: Whether to keep a second copy of each value, so that it can put right its own memory.
+        self.keeps_spares = False
         self.load(b'{"events":[]}', lambda *_: None, {}, [], 0)
 
     def load(

@@ -79,10 +79,7 @@ class PeerStepper(Stepper):
         trail: Trail,
     ) -> None:
         super().__init__(crew, state, settings, NO_CHECKS, beneath, trail, Recorder(state.device))
-        weight_bytes = sum(local(each).nbytes for each in state.parameters.values())
-        small = 3 * weight_bytes <= settings.max_spare_bytes  # with the optimizer's state to come
-        self._tape = self.checker.tape
-        self._mirror = Mirror(state.device, self._witness.proven, keeps_spares=small)
+        self._tape, self._mirror = self.checker.tape, Mirror(state.device, self._witness.proven)
         self._audited, self._peer = _neighbours(crew, settings.peer == "same host")
         self._update_section: Section | None = None
         #: The tape's section, and the checker's `restoring`, when the present run began.
@@ -277,6 +274,8 @@ class PeerStepper(Stepper):
             [fingerprints[index] for index in section.own_outsiders],
             half.step,
         )
+        state_bytes = sum(each.nbytes for each in self._own_tensors([]))
+        mirror.keeps_spares = state_bytes <= self._settings.max_spare_bytes
         mirror.vouches = not is_gradient
         # A gradient can be run again. An update works in place, so only the peer can redo it.
         may_take_over = half is self._update and self._settings.on_error == "repair"
