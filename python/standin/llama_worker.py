@@ -64,6 +64,7 @@ class LlamaWorker(Seat):
             options |= {"check_data": False}  # A drill may roll back to other data on purpose.
             options |= {"screen": config.level} if config.level else {}
             options |= {"peer": config.peer} if config.peer and config.audit == "full" else {}
+            options |= {"peer": None} if config.parallel == "pp" and not config.peer else {}
             options |= {"ordered_sums": config.orders_sums}
             options |= {"screen": None} if config.audit == "replay" else {}
             trainer = Audit(

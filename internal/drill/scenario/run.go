@@ -53,7 +53,7 @@ type Run struct {
 func (r Run) Exact() bool {
 	replaysAll := r.ReplayShare != nil && *r.ReplayShare == 1
 	if r.Workload == "llama" {
-		return r.Audit == "full" && (r.Arithmetic == "int8" && r.Hosts >= 3 || r.Peer != "")
+		return r.Audit == "full" && (r.Arithmetic == "int8" && r.Hosts >= 3 && r.Parallel != "pp" || r.Peer != "")
 	}
 	return r.Audit == "full" || r.Audit == "replay" && replaysAll
 }

@@ -479,6 +479,8 @@ class _TapedExchanges(Exchanges):
     def _leaving(self, call: Collective) -> None:
         if call.pattern in ("reduce", "scatter", "other"):
             self._tape.note_gap(f"a collective reduces in a way ({call.reduction}) that is hidden")
+        elif call.pattern == "pair":  # Waiting for it at once could deadlock.
+            self._tape.note_gap("a peer cannot follow point-to-point messages, as in a pipeline")
         super()._leaving(call)
         for tensor, claimed in zip(call.sent, call.gave[1:], strict=True):
             self._tape.claim(tensor, claimed)
