@@ -41,6 +41,7 @@ takes over the kernels of the meta device, which also sees the audit's own copie
 
 Reading the code found a wait for each product's tolerance, and that the tally went round gloo's ring, in 8,190 hops
 at 4,096 ranks. It now takes 8 along a tree. At 64 ranks on one machine that changed nothing measurable.
+The first tree hung a report-only job: a failed receive lived on in the error's traceback, and kept the group's connections open.
 
 **Our wrong guess** was that checksums would be the cost. Of the 59 GB that `light` adds to a layer,
 checksums are 17, the collectives' checks 15, and **fingerprints of the products' operands 27**. Those are
