@@ -155,7 +155,7 @@ class Site(contextlib.ExitStack):
         return json.loads(self.ask(*words, "--json").stdout or "{}")
 
     def resume(self, run):
-        return self.ask("resume", run).stdout.strip()
+        return self.ask("resume", run, "--accept", "clean").stdout.strip()
 
     def offers(self, run, step, within_s=30):
         return eventually(lambda: self.resume(run).endswith(f"-step-{step}"), within_s)
