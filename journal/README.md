@@ -48,4 +48,5 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [An independent review of the shadow engine](independent-review-of-the-shadow.md) |
 | | [The device path](the-device-path.md), and a rehearsal of the 70B job |
 | | [Ready for a fleet](ready-for-a-fleet.md), and four bugs in the judge |
+| | [An independent review of the fixes for faults from outside](independent-review-of-outside-faults.md) |
 | | [Reading it as a newcomer](reading-it-as-a-newcomer.md) |
