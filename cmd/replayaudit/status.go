@@ -36,7 +36,8 @@ Exit codes:
 		if err != nil {
 			return err
 		}
-		if len(args) > 0 && len(status.Runs) > 0 { // The nodes may not see the run's folder.
+		// The nodes may not see the run's folder.
+		if len(args) > 0 && len(status.Runs) > 0 && status.Runs[0].Activity.GetState() == pb.Activity_ended {
 			r := status.Runs[0]
 			if silent := server.UnheardAttempt(r.FullName, r.Activity, identity.Look(r.Folder), server.DefaultSilentAfter); silent != nil {
 				r.Activity = silent
