@@ -21,7 +21,9 @@ No fault of one chip gave a wrong `clean` or named a healthy chip. The nine case
 | 8 | Resuming in a new folder said that a sound checkpoint was damaged. One over 1 GiB was then marked so, and withdrawn | A refusal that says to copy `key` |
 | 9 | With one full disk for both the spools and the run's folder, a chip that stops the job with a one-off fault is never named. The run shows as silent, and resumes rightly | **Open** |
 
-Three things are on the safe side, and are listed under [what is not promised](../docs/promises.md#what-is-not-promised):
+At bf694ed all 22 cases of `make review-mistakes` pass. It leaves out the two for findings 7 and 9, which fail when asked for by name.
+
+Three more things came up. The first two are on the safe side, and are listed under [what is not promised](../docs/promises.md#what-is-not-promised):
 
 - Under `continue`, a flip in the audit's keys taints a run whose numbers are right (7 of 150 drawn drills).
 - If the job dies while a link's second fault is being heard, it takes a third (1 of 150).
@@ -40,6 +42,7 @@ disk filled. The hosts were cut off, and in the first pass their agents were kil
 |---|---|---|---|---|---|---|
 | before the fixes above | 40 | 13 | 19,378 | 280, 20 of them on links | 0 | 1.4 s |
 | after them | 20 | 8 | 10,204 | 140 | 0 | 2.0 s |
+| at bf694ed, after etcd was put behind one package | 12 | 6 | 7,624 | 84 | 0 | not timed |
 
 ## The campaigns
 
@@ -83,4 +86,4 @@ also compared with a fault-free run's.
 
 ## Not checked
 
-All this took 34 core-hours of virtual machines. It left out training across machines, since they had no shared folder, and the cost: `make bench` was not run again.
+All this took 36 core-hours of virtual machines. It left out training across machines, since they had no shared folder, and the cost: `make bench` was not run again.
