@@ -7,7 +7,7 @@ fixes then checked them, in exact jobs and the service: with [faults of its own]
 
 ## What it found
 
-No fault of one chip gave a wrong `clean` or named a healthy chip. The nine cases themselves were mended. Their neighbours were not.
+Within the fault model, no fault of one chip gave a wrong `clean` or named a healthy chip. The nine cases themselves were mended. Their neighbours were not.
 
 | | finding | now |
 |---|---|---|
