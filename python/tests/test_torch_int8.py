@@ -129,3 +129,15 @@ def test_products_are_exact_without_vnni():
 def test_a_model_with_nothing_to_convert_is_refused():
     with pytest.raises(ValueError, match=r"no nn\.Linear"):
         int8.convert(nn.Sequential(nn.Conv1d(1, 1, 1)))
+
+
+def test_rotation_loses_less_to_a_feature_that_stands_out():
+    torch.manual_seed(0)
+    layer, rows = nn.Linear(60, 24), torch.randn(50, 60)
+    rows[:, 7] *= 100
+    layer.weight.data[:, 7] = 0
+    right, errors = layer(rows), {}
+    for rotate in False, True:
+        int8.convert(layer, rotate=rotate)
+        errors[rotate] = distance(layer(rows), right)
+    assert errors[True] < 0.7 * errors[False] < 0.5

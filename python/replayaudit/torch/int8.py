@@ -27,10 +27,13 @@ _LONGEST_SUM = 1 << 16
 _FEWEST_ROWS, _MULTIPLE = 17, 8
 
 
-def convert(model: nn.Module, skip: Collection[str] = KEPT_IN_FLOAT) -> None:
+def convert(
+    model: nn.Module, skip: Collection[str] = KEPT_IN_FLOAT, *, rotate: bool = False
+) -> None:
     """Changes every `nn.Linear` in `model`, and the experts of a `transformers` model, in place.
 
     `skip` holds the modules to leave alone, by their whole name or by its last part.
+    `rotate` spreads large values over their neighbours, so rounding loses less. It is slower.
     """
     converted = 0
     for name, module in model.named_modules():
@@ -42,38 +45,49 @@ def convert(model: nn.Module, skip: Collection[str] = KEPT_IN_FLOAT) -> None:
             module.forward = functools.partial(_experts_forward, module)
         else:
             continue
+        vars(module)["int8_rotates"] = rotate
         converted += 1
     if not converted:
         raise ValueError("the model has no nn.Linear and no experts to convert to int8")
 
 
 class Int8Linear(nn.Linear):
+    int8_rotates = False
+
     def forward(self, input: Tensor) -> Tensor:
-        return linear(input, self.weight, self.bias)
+        return linear(input, self.weight, self.bias, self.int8_rotates)
 
 
-def linear(input: Tensor, weight: Tensor, bias: Tensor | None = None) -> Tensor:
+def linear(
+    input: Tensor, weight: Tensor, bias: Tensor | None = None, rotate: bool = False
+) -> Tensor:
     """As `torch.nn.functional.linear`."""
     if not input.numel():
         return functional.linear(input, weight, bias)
-    output = (_split_linear if isinstance(weight, DTensor) else _whole_linear)(input, weight)
+    output = (_split_linear if isinstance(weight, DTensor) else _whole_linear)(
+        input, weight, rotate
+    )
     return output if bias is None else output + bias.to(output.dtype)
 
 
-def grouped_linear(rows: Tensor, weights: Tensor, counts: Sequence[int]) -> Tensor:
+def grouped_linear(
+    rows: Tensor, weights: Tensor, counts: Sequence[int], rotate: bool = False
+) -> Tensor:
     """The first `counts[0]` rows go through `weights[0]`, the next through `weights[1]`, etc."""
     groups = zip(torch.split(rows, list(counts)), weights.unbind(), strict=True)
-    return torch.cat([linear(group, weight) for group, weight in groups])
+    return torch.cat([linear(group, weight, rotate=rotate) for group, weight in groups])
 
 
-def _whole_linear(input: Tensor, weight: Tensor) -> Tensor:
+def _whole_linear(input: Tensor, weight: Tensor, rotate: bool) -> Tensor:
     device = input.device.type
     dtype = torch.get_autocast_dtype(device) if torch.is_autocast_enabled(device) else input.dtype
+    if rotate:
+        input, weight = _rotate(input), _rotate(weight)
     rows: Tensor = _Linear.apply(input.reshape(-1, input.shape[-1]), weight, dtype)
     return rows.view(*input.shape[:-1], weight.shape[0])
 
 
-def _split_linear(input: Any, weight: Any) -> Tensor:
+def _split_linear(input: Any, weight: Any, rotate: bool) -> Tensor:
     """Under tensor parallelism, each rank rounds and multiplies its own part."""
     mesh, by_features = weight.device_mesh, Shard(input.dim() - 1)
     taken: Placement
@@ -86,7 +100,7 @@ def _split_linear(input: Any, weight: Any) -> Tensor:
     else:
         raise ValueError(f"an int8 weight is split by rows or by columns, not {weight.placements}")
     mine = input.redistribute(mesh, [taken]).to_local(grad_placements=[gradient])
-    output = _whole_linear(mine, weight.to_local())
+    output = _whole_linear(mine, weight.to_local(), rotate)
     whole = torch.empty(*input.shape[:-1], weight.shape[0], device="meta")
     return DTensor.from_local(output, mesh, [given], shape=whole.shape, stride=whole.stride())
 
@@ -117,6 +131,17 @@ class _Linear(torch.autograd.Function):
             g, scales = _round(gradient * token_scales, along=0)
             for_weight = (_multiply(g.T, x) * scales.T).to(context.dtypes[1])
         return for_rows, for_weight, None
+
+
+def _rotate(values: Tensor) -> Tensor:
+    """Multiplies each 16 features by a Hadamard matrix. On both operands, the two cancel."""
+    places = torch.arange(16, device=values.device)
+    shared = places[:, None] & places
+    odd = (shared ^ shared >> 1 ^ shared >> 2 ^ shared >> 3) & 1
+    if padding := -values.shape[-1] % 16:
+        values = functional.pad(values, (0, padding))
+    with torch.autocast(values.device.type, enabled=False):
+        return (values.float().reshape(*values.shape[:-1], -1, 16) @ (0.25 - odd / 2)).flatten(-2)
 
 
 def _round(values: Tensor, along: int) -> tuple[Tensor, Tensor]:
@@ -168,7 +193,8 @@ def _experts_forward(
 
     def project(rows: Tensor, name: str) -> Tensor:
         weights = getattr(experts, name)
-        output = grouped_linear(rows, weights.mT if experts.is_transposed else weights, counts)
+        weights = weights.mT if experts.is_transposed else weights
+        output = grouped_linear(rows, weights, counts, experts.int8_rotates)
         if experts.has_bias:
             output = output + getattr(experts, f"{name}_bias")[expert_of_row]
         return output
