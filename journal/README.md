@@ -30,6 +30,7 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [Checking products before they are rounded](products-before-rounding.md) |
 | | [An injector that does not know why an operator runs](an-injector-that-asks-no-questions.md) |
 | | [Finding the state of any optimizer](the-state-of-any-optimizer.md) |
+| | [Linear layers in int8](linear-layers-in-int8.md), and what their audit costs |
 | | [Auditing a job whose framework keeps the loop](frameworks.md) |
 | **The first PyTorch engine**, since replaced | [Witnesses play a tape](witnesses-play-a-tape.md) |
 | | [What a tape cannot show](what-a-tape-cannot-show.md), and one protocol for both kinds of job |

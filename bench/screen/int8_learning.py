@@ -39,8 +39,8 @@ def train(options, seed, arithmetic):
     training, held_out = passages(options.length)
     experts = llama.EXPERTS * (options.model == "moe")
     model = llama.model(options.width, options.layers, torch.float32, seed, experts).train()
-    if arithmetic == "int8":
-        int8.convert(model)
+    if arithmetic in ("int8", "rotated"):
+        int8.convert(model, rotate=arithmetic == "rotated")
     for layer in model.model.layers:
         layer.compile(dynamic=False)
     optimizer = torch.optim.AdamW(model.parameters(), options.rate, (0.9, 0.95), fused=True)
@@ -79,7 +79,7 @@ if __name__ == "__main__":
     parser.add_argument(
         "--arithmetic",
         default="int8",
-        choices=["int8", "float32"],
+        choices=["int8", "rotated", "float32"],
         help="float32 shows how far apart any two arithmetics end",
     )
     parser.add_argument("--width", type=int, default=256)

@@ -51,7 +51,7 @@ def record(options, **results):
 
 class Job:
     def __init__(self, options, model="dense", wrap=lambda model: model):
-        self.options = options
+        self.options, self._in_int8 = options, model == "int8"
         torch.use_deterministic_algorithms(True)
         dtype, experts = getattr(torch, options.dtype), llama.EXPERTS * (model == "moe")
         whole = llama.model(options.width, options.layers, dtype, options.seed, experts).train()
@@ -83,6 +83,8 @@ class Job:
         """Each rank stands for a host. Only checkpoint 0 is written."""
         host = f"h{dist.get_rank()}"
         keys |= {"screen": self.options.level} if self.options.level else {}
+        if self._in_int8:  # With only two hosts a job gets no peer unless it asks.
+            keys |= {"peer": "other host"}
         keys |= {"chip": Chip(host=host, name=host, serial=host), "spool": folder / host}
         keys |= {"run": "bench", "folder": folder / "run", "checkpoint_every": 10**9}
         return Audit(self.model, self.optimizer, **keys)
