@@ -41,6 +41,7 @@ class Adapter(NamedTuple):
 ADAPTERS = {
     "transformers.trainer": Adapter("trainer", "transformers", ("5.27",)),
     "lightning.pytorch.trainer.trainer": Adapter("lightning", "lightning", ("2.6",)),
+    "deepspeed.runtime.engine": Adapter("deepspeed", "deepspeed", ("0.20",)),
 }
 
 

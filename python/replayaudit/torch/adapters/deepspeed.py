@@ -1,0 +1,194 @@
+"""Audits a DeepSpeed engine under ZeRO 1, 2 or 3.
+
+The loop is the script's, and the engine sees only `forward`, `backward` and `step`. So a step
+cannot be run again, and the script must ask for its own restart, with `load_checkpoint`.
+"""
+
+import atexit
+import functools
+import importlib
+import os
+from collections.abc import Callable, Mapping
+from pathlib import Path
+from typing import Any
+
+import torch
+from torch import nn
+
+from replayaudit.torch import adapters
+from replayaudit.torch.checkpoint.formats import read_torch
+from replayaudit.torch.framework import Framework, FrameworkAudit
+from replayaudit.torch.preflight import SetupError
+
+_WRAPPED = ("forward", "step", "load_checkpoint", "save_checkpoint")
+#: The classes in DeepSpeed's checkpoints, by module.
+_SAVED = {
+    "deepspeed.runtime.fp16.loss_scaler": ("LossScaler", "DynamicLossScaler", "LossScaleConfig"),
+    "deepspeed.runtime.zero.config": ("ZeroStageEnum",),
+    "deepspeed.utils.tensor_fragment": ("fragment_address",),
+}
+
+
+def install(**options: Any) -> None:
+    base = importlib.import_module("deepspeed.runtime.engine").DeepSpeedEngine
+    make = base.__init__
+
+    @functools.wraps(make)
+    def audited(engine: Any, *args: Any, **kwargs: Any) -> None:
+        make(engine, *args, **kwargs)
+        if engine.basic_optimizer:  # or it only infers, as a reference model does
+            adapter = AuditedEngine(engine, options)
+            for name in _WRAPPED:
+                wrapper = functools.partial(getattr(adapter, name), getattr(engine, name))
+                setattr(engine, name, wrapper)
+
+    base.__init__ = audited
+
+
+class _Masters(torch.optim.Optimizer):
+    """This rank's float32 weights and their optimizer state, without ZeRO's scratch space.
+
+    An audited update ends with an optimizer's `step`. ZeRO gathers the new weights after that of
+    its inner optimizer, so the audit is given this one's, which does nothing and comes last.
+    """
+
+    def __init__(self, engine: Any) -> None:
+        zero = engine.optimizer
+        if engine.zero_optimization_partition_weights():
+            super().__init__(zero.fp32_partitioned_groups_flat, {})
+        else:
+            super().__init__(zero.single_partition_of_fp32_groups, {})
+        self.state = zero.optimizer.state
+
+    def step(self, closure: Any = None) -> None:  # type: ignore[override]
+        pass
+
+
+class AuditedEngine(Framework):
+    audit: FrameworkAudit
+
+    def __init__(self, engine: Any, options: dict[str, Any]) -> None:
+        self._engine, self._options = engine, options
+        self._started = self._in_step = False
+
+    def contents(self) -> Mapping[str, Any]:
+        engine, scheduler = self._engine, self._engine.lr_scheduler
+        whole = not engine.zero_optimization_partition_weights()
+        weights = engine.module.named_parameters() if whole else ()
+        return {
+            "global_steps": engine.global_steps,
+            "module": dict(weights),
+            "lr_scheduler": scheduler and scheduler.state_dict(),
+            "optimizer_state_dict": engine.optimizer.state_dict(),
+        }
+
+    def read(self, path: Path, rank: int) -> Mapping[str, Any]:
+        engine, folder, tag = self._engine, str(path.parent), path.name
+        classes = [
+            getattr(importlib.import_module(module), name)
+            for module, names in _SAVED.items()
+            for name in names
+        ]
+        files = (
+            engine._get_ckpt_name(folder, tag, pp_placeholder=rank),
+            engine._get_rank_zero_ckpt_name(folder, tag, 0, rank, engine.bfloat16_enabled()),
+        )
+        return {k: v for file in files for k, v in read_torch(Path(file), classes).items()}
+
+    def rescue(self) -> None:
+        """Writes none, since only the script knows its position in the data."""
+
+    def derived(self, name: str) -> bool:
+        """ZeRO 1 and 2 save their master weights without the padding."""
+        return name.startswith("optimizer.master.")
+
+    def state_dict(self) -> dict[str, Any]:
+        """The tensors beside the state that the audit must guard: DeepSpeed's own gradients, and
+        under ZeRO 3 the buffers and the weights that stay gathered."""
+        engine = self._engine
+        held = [engine.optimizer.averaged_gradients] if self._in_step else []
+        if engine.zero_optimization_partition_weights():
+            held += [engine.optimizer.grad_partitions_flat_buffer] if self._in_step else []
+            held += [each.data for each in engine.optimizer.persistent_parameters]
+            held += engine.module.buffers()
+        return {"held": held}
+
+    def forward(self, forward: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+        if torch.is_grad_enabled():
+            self._start()
+            if not self._in_step:
+                self.audit.begin_step()
+                self._in_step = True
+            self.audit.begin_gradient(args, kwargs)
+        return forward(*args, **kwargs)
+
+    def step(self, step: Callable[..., None], *args: Any, **kwargs: Any) -> None:
+        if not self._engine.is_gradient_accumulation_boundary():
+            return step(*args, **kwargs)
+        self._start()
+        self.audit.end_gradient()
+        step(*args, **kwargs)
+        self._in_step = False
+        self._masters.step()
+        self.audit.end_step()
+        if (engine := self._engine).monitor.enabled and engine.global_rank == 0:
+            figures = self.audit.metrics().items()
+            engine.monitor.write_events([(k, v, engine.global_samples) for k, v in figures])
+
+    def load_checkpoint(
+        self, load: Callable[..., Any], load_dir: Any, tag: Any = None, *args: Any, **kwargs: Any
+    ) -> Any:
+        if self._started:
+            raise SetupError("load the checkpoint once, before the first step")
+        self._join(load_dir)
+        latest = Path(load_dir) / "latest"
+        newest = latest.read_text().strip() if latest.is_file() else None
+        asked = newest if tag is None else str(tag)
+        path = self.audit.resume_point(asked and Path(load_dir) / asked, asked == newest)
+        loaded = load(str(path.parent), path.name, *args, **kwargs) if path else (None, None)
+        self._start()
+        return loaded
+
+    def save_checkpoint(
+        self, save: Callable[..., Any], save_dir: Any, tag: Any = None, *args: Any, **kwargs: Any
+    ) -> Any:
+        self._start()
+        name = f"global_step{self._engine.global_steps}" if tag is None else str(tag)
+        with self.audit.saving(Path(save_dir) / name):
+            return save(save_dir, tag, *args, **kwargs)
+
+    def _join(self, checkpoints: Any) -> None:
+        options = adapters.with_defaults(self._options, checkpoints)
+        self.audit = FrameworkAudit(self, self._engine.device, **options)
+        atexit.register(self.audit.close)
+        self.audit.refuse(self._unsupported())
+
+    def _start(self) -> None:
+        if not self._started:
+            self._started, engine = True, self._engine
+            if not hasattr(self, "audit"):
+                self._join(self._given_folder())
+            model, self._masters = engine.module, _Masters(engine)
+            if engine.zero_optimization_partition_weights():  # Whole weights come and go.
+                shards = [nn.Parameter(each.ds_tensor, False) for each in model.parameters()]
+                model = nn.ModuleDict({f"rank{engine.global_rank}": nn.ParameterList(shards)})
+            self.audit.start(model, self._masters, engine.global_steps, {"engine": self})
+
+    def _given_folder(self) -> Any:
+        folder = self._options.get("folder") or os.environ.get("REPLAYAUDIT_FOLDER")
+        if not folder:
+            raise SetupError(
+                "the audit needs a folder: call engine.load_checkpoint(FOLDER) before the first "
+                "step, even if that is empty, or set REPLAYAUDIT_FOLDER"
+            )
+        return folder
+
+    def _unsupported(self) -> str:
+        engine = self._engine
+        offloads = engine.zero_offload_optimizer() or engine.zero_offload_param()
+        parallel = engine.pipeline_parallelism or engine.has_moe_layers or engine.mpu
+        if offloads or parallel or not engine.zero_optimization():
+            return "DeepSpeed can be audited only under plain ZeRO 1 to 3, without offloading"
+        if engine.checkpoint_engine.is_decoupled() or not engine.managed_gradient_accumulation():
+            return "DeepSpeed must count the micro-batches itself, and write checkpoints at once"
+        return ""
