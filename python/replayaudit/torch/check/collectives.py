@@ -148,7 +148,9 @@ class Exchanges:
         if checker.guarded is not None:
             # Between steps, what it writes was computed by no checked call.
             for tensor in tensors:
-                if id(tensor.untyped_storage()) in checker.guarded:
+                guarded = id(tensor.untyped_storage()) in checker.guarded
+                # Without a seal, another collective may be using it, and it must be left alone.
+                if guarded and checker.memory.is_sealed(View(tensor)):
                     checker.hold(tensor)
                 memory.unseal(tensor.untyped_storage())
                 if name == "recv_":

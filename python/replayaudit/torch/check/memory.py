@@ -213,6 +213,8 @@ def borrowed(tensors: Sequence[Tensor]) -> Iterator[None]:
     """Lets the audit's own code, which only reads them, take pointers without leaving a mark."""
     seals = ((each, _seal_of(each)) for each in tensors)
     armed = [each for each, seal in seals if seal and seal.armed and _is_copy_on_write(each)]
+    for tensor in armed:  # Two threads that cleared one flag at once would crash the process.
+        _clear_flag(tensor.untyped_storage())
     yield
     with unwatched():
         for tensor in armed:
