@@ -212,8 +212,7 @@ class Trial:
         first = {(each["id"], each["chip"]): each for each in reversed(self.of("injected"))}
         for hit in first.values():
             fault = next(each for each in self.faults if each["id"] == hit["id"])
-            steps = hit["step"], hit["step"] - 1
-            witnessed = any((hit["attempt"], step) in heard for step in steps)
+            witnessed = (hit["attempt"], hit["step"]) in heard
             kind = "in a replay" if hit["during"] == "replay" else fault["output"]
             self.counts["injections"] += 1
             self.counts[
