@@ -350,6 +350,15 @@ def _route(call: Collective, sender: int, receiver: int) -> int:
     return int(1 + sender * call.size + receiver)
 
 
+def wait_for(call: Collective, result: Any) -> None:
+    """For a collective that returned `result`, and that the script may wait for again."""
+    if call.functional:
+        for tensor in tensors_in(result):
+            torch.ops._c10d_functional.wait_tensor(tensor)
+    elif work := _work_in(result):
+        work.wait()
+
+
 def moves_values(func: OpOverload) -> bool:
     return func._opname in _OPERATORS
 

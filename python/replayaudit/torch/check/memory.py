@@ -142,7 +142,7 @@ class Memory:
         storage = view.storage
         view.seal = seal = storage.replayaudit_seal
         if seal is None:
-            view.seal = seal = _ensure_seal(storage)
+            view.seal = seal = ensure_seal(storage)
         elif seal.armed:
             seal.armed = False
             seal.lent |= not _is_copy_on_write(view.tensor)
@@ -254,7 +254,7 @@ def only_bits_flipped(right: View, found: Tensor) -> bool:
 
 
 def await_message(tensor: Tensor) -> None:
-    _ensure_seal(tensor.untyped_storage()).awaited = True
+    ensure_seal(tensor.untyped_storage()).awaited = True
 
 
 def is_awaited(tensor: Tensor) -> bool:
@@ -346,7 +346,7 @@ def _seal_of(tensor: Tensor) -> Seal | None:
     return tensor.untyped_storage().replayaudit_seal  # type: ignore[attr-defined,no-any-return]
 
 
-def _ensure_seal(storage: Any) -> Seal:
+def ensure_seal(storage: Any) -> Seal:
     if not storage.replayaudit_seal:
         storage.replayaudit_seal = Seal()
         # NumPy's memory, mapped files and shared memory cannot be resized.
@@ -361,7 +361,7 @@ def _lending(give_pointer: Any) -> Any:
         if caller.startswith("replayaudit.torch.") or _inside_an_operator():
             return give_pointer(owner, *args, **kwargs)
         storage = owner.untyped_storage() if isinstance(owner, Tensor) else owner
-        seal = _ensure_seal(storage)
+        seal = ensure_seal(storage)
         if not caller.startswith(_NEVER_WRITE):
             seal.lent |= not seal.armed
         elif seal.armed:

@@ -65,6 +65,7 @@ def save(
     rest: dict[str, Any],
     path: Path,
     rescue: bool,
+    rest_is_intact: Callable[[], bool] = lambda: True,
 ) -> bool:
     """A collective. Writes a checkpoint, reads it back, and reports it to the service.
 
@@ -73,7 +74,8 @@ def save(
     be written, the checkpoint is tainted and training can go on.
     """
     plan, tensors, faithful = _plan(crew, state, held, rest)
-    manifest = _write(crew, path, plan, tensors, faithful)
+    # It is asked only now that `rest` has been pickled and fingerprinted, which is its last use.
+    manifest = _write(crew, path, plan, tensors, faithful and rest_is_intact())
     files = _read_back(crew, state.device, path, plan, manifest)
     crew.tell("checkpoint", step=crew.lineage.step, path=str(path), rescue=rescue)
     if crew.rank == 0 and (wrong := [file.name for file in files if not file.matches]):

@@ -51,6 +51,9 @@ from replayaudit.torch.replay.witness import Beneath
 from replayaudit.torch.settings import TorchSettings
 from replayaudit.torch.step import Half, Stepper
 
+#: These round nothing, so every right build gives the same bits, and a chip need not prove its own.
+EXACT_KERNELS = {f"aten.{name}.default" for name in ("cat", "clone", "embedding", "_int_mm")}
+
 log = logging.getLogger("replayaudit")
 
 
@@ -81,6 +84,8 @@ class PeerStepper(Stepper):
         super().__init__(crew, state, settings, NO_CHECKS, beneath, trail, Recorder(state.device))
         self._tape, self._mirror = self.checker.tape, Mirror(state.device, self._witness.proven)
         self._audited, self._peer = _neighbours(crew, settings.peer == "same host")
+        self._witness.proven |= EXACT_KERNELS
+        self.save = partial(saving.save, crew, state, rest_is_intact=self._rest_is_verified)
         self._update_section: Section | None = None
         #: The tape's section, and the checker's `restoring`, when the present run began.
         self._run_began = 0, False
@@ -242,13 +247,16 @@ class PeerStepper(Stepper):
 
     def _write(self, rescue: bool, accused: Sequence[Chip]) -> bool:
         """A checkpoint has copies of the buffers and the like, which no call on the tape made."""
-        found = [fingerprint(each) for each in _tensors_of(self.rest)]
-        resolve(found, self._verified_others)
-        if self.crew.tally.take(differs=not set(found) <= set(self._verified_others))["differs"]:
+        if self.crew.tally.take(differs=not self._rest_is_verified())["differs"]:
             step = self.crew.lineage.step
             log.warning("no checkpoint at step %d: a buffer or `extra` is not as verified", step)
             return False
         return super()._write(rescue, accused)
+
+    def _rest_is_verified(self) -> bool:
+        found = [fingerprint(each) for each in _tensors_of(self.rest)]
+        resolve(found, self._verified_others)
+        return set(found) <= set(self._verified_others)
 
     def _verify(self, section: Section, half: Half, is_gradient: bool = False) -> Outcome:
         """A collective. Every chip plays one section of the tape of the chip that it audits."""
@@ -401,7 +409,8 @@ class PeerStepper(Stepper):
         source.CopyFrom(work)
         source.rank = self.crew.roster.rank_of[against.chip.serial]
         exhibit = alarm or Exhibit(entry.operator, entry.work, entry.result())
-        return replace(exhibit, evidence=witness.fetch(source))
+        raced = any(seal in self._tape.mailboxes for seal in entry.seals)
+        return replace(exhibit, evidence=witness.fetch(source), lent=exhibit.lent or raced)
 
     def _verify_state_alone(self) -> None:
         """There is no step to run again, so the job stops if this fails."""

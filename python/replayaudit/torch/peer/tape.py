@@ -28,7 +28,7 @@ from replayaudit.digest import draw
 from replayaudit.torch.check import calls, compiled, memory, products
 from replayaudit.torch.check.calls import OVERWRITE, Call, Kind
 from replayaudit.torch.check.checker import Checker, Plan
-from replayaudit.torch.check.collectives import Collective, Exchanges, moves_values
+from replayaudit.torch.check.collectives import Collective, Exchanges, moves_values, wait_for
 from replayaudit.torch.check.evidence import encode
 from replayaudit.torch.check.execution import Execution
 from replayaudit.torch.check.fingerprint import (
@@ -122,6 +122,8 @@ class Tape:
         self.read_unverified = False
         #: By generator: the states that this step's draws may begin from.
         self.random_states: dict[int, set[int]] = {}
+        #: Storages that point-to-point messages fill, at moments that nobody can tell.
+        self.mailboxes = weakref.WeakSet[memory.Seal]()
         self._count = 0
         self._freed: list[int] = []
 
@@ -456,9 +458,17 @@ class _TapedExchanges(Exchanges):
     def run(self, func: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> Any:
         count = self.count
         result = super().run(func, args, kwargs)
+        if func._opname == "recv_":
+            with unwatched():
+                self._tape.mailboxes.update(
+                    memory.ensure_seal(each.untyped_storage()) for each in tensors_in(args[0])
+                )
         if self._recorder.guarded is not None and moves_values(func):
             self._tape.independent = False
             call = Collective(func, args, kwargs)
+            if call.pattern != "pair":  # so that no taped call can race with it
+                with unwatched():
+                    wait_for(call, result)
             # What it only receives may be anything that the sender has.
             sources = [self._tape.origin(each.untyped_storage()) for each in call.sent]
             for tensor in tensors_in(result) if call.fills_result else call.received:
