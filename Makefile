@@ -39,7 +39,7 @@ lint: all .venv/.torch
 	go tool staticcheck ./...
 
 test-python: all .venv/.torch
-	.venv/bin/pytest -q -n auto --maxprocesses 4
+	.venv/bin/pytest -q -n auto --maxprocesses $$(( $$(nproc) > 16 ? 8 : 4 ))
 
 .venv-frameworks/.installed: requirements-frameworks.txt | .venv/.locked
 	rm -rf .venv-frameworks
@@ -180,6 +180,7 @@ review-mistakes: all
 .PHONY: review-pytorch
 review-pytorch: torch
 	.venv/bin/python review/run.py review/llama-scenarios/*.toml
+	.venv/bin/python review/matrix.py
 	.venv/bin/python review/torch_jobs.py
 	.venv/bin/python review/product_edges.py
 	.venv/bin/python review/product_scales.py
