@@ -30,19 +30,19 @@ Of the 139 in `review/torch_jobs.py`, 128 passed unchanged, and none named a hea
 
 | what went wrong | cases | now |
 |---|---|---|
-| Healthy chip named: a write through a pointer from before the audit, from inside a custom operator, or from a thread during a call | `pointers.py` | fixed, but **open** where the write changes one bit: `PointerSetsAFlag` |
-| Healthy chip named: threads, the compiler's flags or the default type changed for a while | `switches.py` | fixed, but **open** for the type: `DefaultTypeChangedForAWhile` |
+| Healthy chip named: a write through a pointer from before the audit, from inside a custom operator, or from a thread during a call | `pointers.py` | fixed |
+| Healthy chip named: threads, the compiler's flags or the default type changed for a while | `switches.py` | fixed |
 | Healthy chip named: a collective or a thread fills one half of a buffer while a call writes the other | `SumOverlapsTheUpdate`, `ThreadFillsTheOtherHalf` | fixed |
 | Wrong `screened`: buffers, pending gradients and `extra` were saved without a check; the batch had no seal until it was read | `...Rots...` in `blind_spots.py` | fixed |
 | Wrong `screened`: integer sums and maxima had no check; calls were left to a vote that never took place | `MaximumTakenWrongly`, `SplitInEverySecondUpdate` | fixed |
 | Spoilt and still offered after `verify`: activation checkpointing overwrote the wrong result in the trail | `HiddenFlipInWorkThatIsDoneTwice` | fixed; it is now an alarm |
 | `screened` with no call checked | `BackwardOnAnotherThread`, `Unwatched` | fixed |
 | Crashes: double backward, `cpp_wrapper`, lazy modules | `odd_scripts.py`, `overlaps.py` | fixed |
-| A witness alone replays a custom operator that holds a collective, and the job hangs or dies | `CollectiveInsideACustomOperator` | **open**; it passed one run in three |
-| `verify` proves a step whose sum was wrong, if the update rounded that away. The state is right, but the first engine stopped | `lowest_bits.py`, 4 of 12 | **open** |
+| A witness alone replays a custom operator that holds a collective, and the job hangs or dies | `CollectiveInsideACustomOperator` | fixed after the review |
+| `verify` proves a step whose sum was wrong, if the update rounded that away. The state is right, but the first engine stopped | `lowest_bits.py`, 4 of 12 | fixed after the review |
 | Wrong `clean`: a value that is computed between steps and then read or passed in; the random state | `peers.py` | fixed |
 | A job with a peer and buffers of its own cannot resume | `PEER=1 BufferRotsBeforeARescue` | fixed |
-| Memory that fails by more than one bit of an element names nobody | `LineOfA...IsZeroed`, seeds 20001, 20007 and 20017 | **open**; the job stops and the chip is a suspect |
+| Memory that fails by more than one bit of an element names nobody | `LineOfA...IsZeroed`, seeds 20001, 20007 and 20017 | [fixed after the review](one-call-at-a-time.md#a-change-at-rest-the-chip-or-the-script) |
 | After a repair with the witnesses' result, the history shows a fault in the last attempt | seed 20002 | fixed: the call is skipped |
 | Only one of two dissenters was named, if a witness died | `hsdp-host-spoils-shards` | fixed |
 | Fingerprints that are wrong anew each time withhold sound checkpoints | `sampled-update-and-misprints` | open; it costs steps only |
