@@ -47,6 +47,10 @@ bits from its buckets, so step 1 can be repaired. The price is that collectives 
 - **The audit's own tallies were invisible to it.** They went through the ordered sum, and counted as the script's collectives.
 - **A gap is always the script's.** A flip from outside hit the copy from which a buffer is rewound. The run was rightly not
   `clean`, but went on as `sampled`. A gap that only a second run has now fails that run.
+- **A message in flight only makes the chips differ.** With an `irecv` still filling a tensor, the peer had the old bytes and
+  the chip the new, under one work number, and a healthy chip was named. Such calls now name nobody, and other collectives are waited for.
+- **The peer's own fingerprints of its inputs are a large part of its cost.** Sparing them (f79f218) cut hashing from 1.9 to
+  1.6 s of processor time in three steps at width 1,024, and the peer's 4.0 s not at all, on a loaded machine. It was removed.
 
 ## Left
 
