@@ -423,6 +423,8 @@ class Stepper:
             fields[f"{name} alarms"] = half.log.alarm_count
             fields[f"{name} disputes"] = bool(half.dispute)
             fields[f"{name} exchange"] = half.exchanges.imbalance().total() + int(wrong_sum)
+            fields[f"{name} unanswered"] = half.exchanges.unanswered
+            self._misuse = self._misuse or half.exchanges.misuse
             fields[f"{name} uncovered"] = bool(half.log.coverage.shortfall())
         if update:
             fields["update replicas"] = self._replicas.vote(self.held)
@@ -432,6 +434,8 @@ class Stepper:
         sums, state = self._count(fields)
         if sums["misuse"]:
             refuse(crew, self._misuse)
+        if any(sums[f"{name} unanswered"] for name in halves):
+            refuse(crew, "a message that is sent in the gradient or the update must arrive there")
         for name, half in halves.items():
             half.reasons = reasons_in({k.removeprefix(f"{name} "): v for k, v in sums.items()})
             if not sums[f"{name} disputes"]:

@@ -71,8 +71,6 @@ class Collective:
     """One call of a collective, on one rank."""
 
     def __init__(self, func: OpOverload, args: Sequence[Any], kwargs: dict[str, Any]) -> None:
-        if func._opname not in _OPERATORS:
-            raise NotImplementedError(f"replayaudit cannot follow {func}; see docs/pytorch.md")
         self.pattern, source, target = _OPERATORS[func._opname]
         names = (each.name for each in func._schema.arguments)
         self.named = named = dict(zip(names, args, strict=False)) | kwargs
@@ -130,6 +128,10 @@ class Exchanges:
         self._weights: list[tuple[str, int]] = []
         self._done: list[Collective] = []
         self._trial_sums: dict[int, list[Fingerprint]] = {}
+        #: Why the job must be refused. Other ranks may be waiting, so that is done at the tally.
+        self.misuse = ""
+        #: Messages sent, less messages received. Over all ranks it must come to 0.
+        self.unanswered = 0
 
     @property
     def count(self) -> int:
@@ -145,10 +147,12 @@ class Exchanges:
             self._land_those_using(map(View, tensors))
             return result
         self._land_those_using(map(View, tensors))
-        if checker.guarded is not None:
+        if checker.guarded is None and not moves_values(func):
+            self.misuse = f"replayaudit cannot follow {func}; see docs/pytorch.md"
+        if checker.guarded is not None or self.misuse:
             # Between steps, what it writes was computed by no checked call.
             for tensor in tensors:
-                guarded = id(tensor.untyped_storage()) in checker.guarded
+                guarded = id(tensor.untyped_storage()) in (checker.guarded or ())
                 # Without a seal, another collective may be using it, and it must be left alone.
                 if guarded and checker.memory.is_sealed(View(tensor)):
                     checker.hold(tensor)
@@ -158,6 +162,7 @@ class Exchanges:
             return func(*args, **kwargs)
 
         call = Collective(func, args, kwargs)
+        self.unanswered += (name == "send") - (name == "recv_")
         self._leaving(call)
         if call.pattern in ("reduce", "scatter") and (self._sums_twice or self.sums):
             # No bound holds for a maximum, say. Those are small, and can be done twice.

@@ -183,10 +183,7 @@ class CallInquest(Inquest):
         mine = exchanges.imbalance()
         totals = json.loads(self._crew.board.meet(json.dumps(mine).encode(), _add))
         wrong = bool(exchanges.sums and exchanges.sums.wrong_in_own_groups())
-        reason = (
-            "a collective gave a wrong result, and hides whose it is; or the script receives a "
-            "message in another half of the step than the one that sent it"
-        )
+        reason = "a collective gave a wrong result, and hides whose it is"
         self.may_be_at_fault(reason * (wrong or any(totals[group] for group in mine)))
         self.note = self.note or reason
 
