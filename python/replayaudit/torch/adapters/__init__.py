@@ -42,6 +42,7 @@ ADAPTERS = {
     "transformers.trainer": Adapter("trainer", "transformers", ("5.27",)),
     "lightning.pytorch.trainer.trainer": Adapter("lightning", "lightning", ("2.6",)),
     "deepspeed.runtime.engine": Adapter("deepspeed", "deepspeed", ("0.20",)),
+    "torchtitan.trainer": Adapter("titan", "torchtitan", ("0.4",)),
 }
 
 

@@ -1,0 +1,179 @@
+"""Audits TorchTitan's `Trainer`, with FSDP2."""
+
+import contextlib
+import copy
+import functools
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+from torchtitan.components.checkpointer import CheckpointManager
+from torchtitan.models.common.attention import FlexInnerAttention
+from torchtitan.tools import filesystem
+from torchtitan.trainer import Trainer
+from torchtitan.training_engine import TrainingEngine
+
+from replayaudit.torch import adapters
+from replayaudit.torch.checkpoint.formats import read_distributed
+from replayaudit.torch.framework import Framework, FrameworkAudit
+
+#: The parts of a checkpoint that advance as a step draws its batches, before its update.
+_POSITION = "dataloader", "train_state"
+
+
+def install(**options: Any) -> None:
+    train = Trainer.train
+
+    @functools.wraps(train)
+    def audited(trainer: Any) -> None:
+        adapter = AuditedTitan(trainer, options)
+        with adapter.wrapping():
+            train(trainer)
+            adapter.finish()
+
+    Trainer.train = audited
+
+
+class AuditedTitan(Framework):
+    """One call of `Trainer.train`. It wraps methods of the trainer's own objects, by name."""
+
+    def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
+        self._trainer, self._engine, self._config = trainer, trainer.engine, trainer.config
+        self._checkpointer: Any = getattr(self._engine, "checkpointer", None)
+        options = adapters.with_defaults(options, self._config.dump_folder)
+        if self._checkpointer and "dataloader" in self._checkpointer.exclude_from_loading:
+            options = {"check_data": False} | options  # The user has asked for other data.
+        self.audit = FrameworkAudit(self, self._engine.device, **options)
+        self._position: dict[str, Any] = {}
+        self._finished = False
+
+    @contextlib.contextmanager
+    def wrapping(self) -> Iterator[None]:
+        wrapped = [
+            (self._engine, "load_checkpoint"),
+            (self._trainer, "train_step"),
+            (self._engine, "_run_forward_backward"),
+            (self._engine, "optim_step"),
+            (self._trainer.metrics_processor, "log"),
+        ]
+        if self._checkpointer:
+            wrapped += [(self._checkpointer, "save"), (self._checkpointer, "_is_purge_exempt")]
+        with contextlib.ExitStack() as stack:
+            stack.callback(self.audit.close)
+            self.audit.refuse(self._unsupported())
+            for owner, name in wrapped if not self.audit.failure else ():
+                wrapper = functools.partial(getattr(self, name), getattr(owner, name))
+                stack.enter_context(mock.patch.object(owner, name, wrapper))
+            yield
+
+    def finish(self) -> None:
+        if not self._finished:
+            self._finished = True
+            self.audit.finish()
+
+    def contents(self) -> Mapping[str, Any]:
+        states = self._checkpointer._flattened_model_states_sd()
+        return {k: v.state_dict() if hasattr(v, "state_dict") else v for k, v in states.items()}
+
+    def read(self, path: Path, rank: int) -> Mapping[str, Any]:
+        return read_distributed(path)
+
+    def rescue(self) -> None:
+        checkpointer = self._checkpointer
+        if checkpointer and not checkpointer.load_only:
+            due = mock.patch.object(checkpointer, "interval", 1)
+            with due, mock.patch.dict(checkpointer.states, self._position):
+                checkpointer.save(self._position["train_state"]["step"])
+
+    def _unsupported(self) -> str:
+        engine, config, checkpointer = self._engine, self._config, self._checkpointer
+        context = engine.parallelism_context
+        if type(engine) is not TrainingEngine:
+            return f"TorchTitan's {type(engine).__name__} cannot be audited, only TrainingEngine"
+        if context.non_data_parallel_size > 1 or context.ep_enabled:
+            return "TorchTitan can be audited only with data parallelism (FSDP2, HSDP)"
+        if engine._forward_backward_cuda_graph_enabled or config.optim.enable_cuda_graph:
+            return "a CUDA graph hides its operators; set training.disable_cuda_graphs = True"
+        if config.training.preprocess_microbatch_groups_lazily:
+            return "a step is run again; turn off training.preprocess_microbatch_groups_lazily"
+        if config.training.enable_cpu_offload or config.optim.ema or config.sdc_replayer:
+            return "training.enable_cpu_offload, optim.ema and sdc_replayer cannot be audited"
+        modules = (each for part in engine.model_parts for each in part.modules())
+        if any(isinstance(each, FlexInnerAttention) for each in modules):
+            return "FlexAttention's masks cannot be fingerprinted; use attn_backend='varlen'"
+        if checkpointer and (
+            type(checkpointer) is not CheckpointManager
+            or checkpointer.async_mode == "async_with_pinned_mem"
+            or filesystem.is_remote(checkpointer.folder)
+        ):
+            return (
+                "only the default CheckpointManager's checkpoints can be certified, "
+                "on a file system, with async_mode 'disabled' or 'async'"
+            )
+        return ""
+
+    def _path(self, step: int) -> Path:
+        return Path(self._checkpointer._create_checkpoint_id(step))
+
+    def load_checkpoint(self, load: Callable[[], bool]) -> bool:
+        engine, checkpointer = self._engine, self._checkpointer
+        loaded = self._resume() if checkpointer else load()
+        self.audit.start(engine.model_parts, engine.optim.optimizers, engine.num_completed_steps)
+        self._note_position()
+        return loaded
+
+    def _resume(self) -> bool:
+        """TorchTitan names a checkpoint by its step, and takes -1 for the newest."""
+        checkpointer, asked = self._checkpointer, self._config.checkpointer.load_step
+        newest = checkpointer._find_load_step()
+        asked = newest if asked == -1 else asked
+        path = self.audit.resume_point(self._path(asked) if asked >= 0 else None, asked == newest)
+        step = checkpointer._parse_step(path.name) if path else -1
+        if path and (step is None or self._path(step).resolve() != path.resolve()):
+            self.audit.refuse(f"TorchTitan resumes only from {checkpointer.folder}, not {path}")
+        else:
+            self.audit.refuse("")
+        with mock.patch.object(checkpointer, "_find_load_step", lambda: -1):
+            return bool(checkpointer.load(step=step))
+
+    def _note_position(self) -> None:
+        if self._checkpointer:
+            states = self._checkpointer.states
+            self._position = {name: copy.deepcopy(states[name].state_dict()) for name in _POSITION}
+
+    def train_step(self, step: Callable[[Any], None], batches: Any) -> None:
+        self.audit.begin_step()
+        step(batches)
+
+    def _run_forward_backward(self, run: Callable[..., Any], *batches: Any) -> Any:
+        """It runs all of a step's micro-batches. TorchTitan's own replayer calls it again too."""
+        result = self.audit.micro_batch(run, *batches)
+        repaired = self.audit.end_gradient()
+        return repaired[0] if repaired else result
+
+    def optim_step(self, step: Callable[[], Any]) -> Any:
+        norm = step()
+        self.audit.end_step()
+        self._note_position()
+        return norm
+
+    def log(self, log: Callable[..., None], *args: Any, extra_metrics: Any = None) -> None:
+        log(*args, extra_metrics=(extra_metrics or {}) | self.audit.metrics())
+
+    def save(self, save: Callable[..., bool], step: int, last_step: bool = False) -> bool:
+        checkpointer = self._checkpointer
+        if not checkpointer._should_save(step, last_step):
+            return False
+        if last_step and checkpointer.last_save_model_only:
+            # No job can resume from weights alone, so they get no certificate. They are written
+            # only once the last update has been checked.
+            self.finish()
+            return save(step, last_step)
+        with self.audit.saving(self._path(step)) as pending:
+            saved = save(step, last_step)
+            pending.future = checkpointer.save_future
+        return saved
+
+    def _is_purge_exempt(self, exempt: Callable[[int], bool], step: int) -> bool:
+        return exempt(step) or self.audit.protects(self._path(step))

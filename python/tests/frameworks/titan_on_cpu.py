@@ -1,0 +1,112 @@
+"""TorchTitan's own `torchtitan.train`, with what it needs to run on a CPU, and a small recipe.
+
+Nothing here knows of the audit.
+
+    torchrun ... titan_on_cpu.py --module titan_on_cpu --config llama --output-dir OUT
+"""
+
+import json
+import os
+from dataclasses import dataclass, replace
+from types import SimpleNamespace
+
+import torch
+import torch.nn.functional as F
+
+
+class Cpu:
+    """Stands for `torch.cuda`."""
+
+    def __getattr__(self, name):
+        answers = {
+            "device_count": 1,
+            "current_device": 0,
+            "get_device_name": "cpu",
+            "get_device_properties": SimpleNamespace(total_memory=1 << 30),
+            "memory_stats": {},
+        }
+        return lambda *_: answers.get(name)
+
+
+def attention(q, k, v, starts, *_, scale, enable_gqa=False, **__):
+    """Stands for the kernel that attends within each of the documents that are packed together."""
+    document = (torch.arange(len(q))[:, None] >= starts).sum(1)
+    mask = (document[:, None] == document).tril()
+    q, k, v = (each.transpose(0, 1)[None] for each in (q, k, v))
+    out = F.scaled_dot_product_attention(q, k, v, mask, scale=scale, enable_gqa=enable_gqa)
+    return out[0].transpose(0, 1)
+
+
+def with_out_dtype(product):
+    def widened(*args, out_dtype=None, **kwargs):
+        return product(*(each.to(out_dtype) if out_dtype else each for each in args), **kwargs)
+
+    return widened
+
+
+def patch():
+    from torchtitan.tools import utils
+
+    utils.device_type, utils.device_module = "cpu", Cpu()
+    utils.get_local_device = lambda: torch.device("cpu")
+
+    from torch.distributed.fsdp import FSDPModule
+    from torchtitan.models.common.attention import attention as kernels
+
+    kernels.varlen_attn = attention
+    torch.mm, torch.addmm = with_out_dtype(torch.mm), with_out_dtype(torch.addmm)
+    divide_by = FSDPModule.set_gradient_divide_factor
+
+    def divide_and_sum(module, factor):  # gloo has no PREMUL_SUM
+        divide_by(module, factor)
+        module.set_force_sum_reduction_for_comms(True)
+
+    FSDPModule.set_gradient_divide_factor = divide_and_sum
+
+
+def llama():
+    """TorchTitan's debug Llama, cut to two layers. $RECIPE sets fields, as JSON: {"a.b": 1}."""
+    from torchtitan.components.checkpointer import CheckpointManager
+    from torchtitan.components.data.sources import IndexedJsonlSource
+    from torchtitan.components.tokenizer import BaseTokenizer
+    from torchtitan_recipes.tests.models.llama3 import llama3_debugmodel
+
+    class Bytes(BaseTokenizer):
+        @dataclass(kw_only=True, slots=True)
+        class Config(BaseTokenizer.Config):
+            pass
+
+        def __init__(self, config, **_):
+            self.eos_id = 0
+
+        def encode(self, text, **_):
+            return [*text.encode(), self.eos_id]
+
+        def decode(self, tokens):
+            return bytes(tokens).decode()
+
+        def get_vocab_size(self):
+            return 256
+
+    config = llama3_debugmodel(seq_len=32)
+    config.model.layers = config.model.layers[:2]
+    config.tokenizer, config.hf_assets_path = Bytes.Config(), "."
+    packing = config.dataloader.dataset
+    source = IndexedJsonlSource.Config(patterns=(os.environ["TEXTS"],))
+    config.dataloader.dataset = replace(packing, dataset=replace(packing.dataset, source=source))
+    config.training.steps, config.debug.seed, config.debug.deterministic = 8, 0, True
+    config.training.num_tokens_per_microbatch_per_dp_rank = 64
+    config.training.num_tokens_per_train_step = 2 * 64 * int(os.environ["WORLD_SIZE"])
+    config.metrics.enable_tensorboard = True
+    config.checkpointer = CheckpointManager.Config(interval=3, keep_latest_k=2)
+    for name, value in json.loads(os.environ.get("RECIPE", "{}")).items():
+        part, field = name.split(".")
+        setattr(getattr(config, part), field, value)
+    return config
+
+
+if __name__ == "__main__":
+    patch()
+    from torchtitan.train import main
+
+    main()
