@@ -50,6 +50,22 @@ command starts it, and it reads what is waiting in the spools before it answers.
 A daemon at the default address would have let `replayaudit status` work without a folder, but its ledger would
 vanish with the container, and the checkpoints' grades with it.
 
+## TorchTitan and Megatron-Core
+
+TorchTitan has one function that runs all of a step's micro-batches, made so that its own replayer can call it twice. The adapter
+gives that one to `micro_batch`. The method around it would also cover the attention metadata, but it counts the tokens seen, and clears the
+gradients only after the audit has looked for stale ones. Its last checkpoint has only weights by default. Certifying that would make it
+the recommended one, from which no job can resume, so it is written after `finish` and has no grade.
+
+Megatron-Core has no loop. To run a step again we would have to draw its batches ahead, but only the script knows how many it takes for a micro-batch. So the adapter notes
+each batch as it is drawn, and gives up repair. Two things in the engine were wrong for Megatron: its gradients are in `main_grad`, which the state did not list, and its
+tensor-parallel shards are plain tensors of one name, which were refused as copies that differ.
+
+We first expected any fault in a weight's gradient to taint what follows. One was named, and all later checkpoints were still `screened`. Their files
+were byte for byte the fault-free ones, so the fault had not reached training. That test now compares the weights, and demands the grade that follows from them.
+
+Without Transformer Engine or Apex, Megatron-Core 0.16 cannot resume its distributed optimizer: it asserts that Adam has stepped. The tests patch that.
+
 ## What we got wrong, and what we found
 
 - The judge tainted all that one host reported, and that rule also kept one member of a large job from posing as a job on one host.

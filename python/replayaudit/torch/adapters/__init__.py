@@ -43,6 +43,7 @@ ADAPTERS = {
     "lightning.pytorch.trainer.trainer": Adapter("lightning", "lightning", ("2.6",)),
     "deepspeed.runtime.engine": Adapter("deepspeed", "deepspeed", ("0.20",)),
     "torchtitan.trainer": Adapter("titan", "torchtitan", ("0.4",)),
+    "megatron.core": Adapter("megatron", "megatron-core", ("0.16",)),
 }
 
 

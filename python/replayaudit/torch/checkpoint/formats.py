@@ -33,6 +33,14 @@ _METADATA_CLASSES = {
         "TensorStorageMetadata",
         "_MEM_FORMAT_ENCODING",
     },
+    # Megatron adds the plan by which it wrote.
+    "torch.distributed.checkpoint.planner": {
+        "BytesIOWriteData",
+        "SavePlan",
+        "TensorWriteData",
+        "WriteItem",
+        "WriteItemType",
+    },
 }
 
 
@@ -42,14 +50,19 @@ def read_torch(path: Path, classes: Sequence[Any] = ()) -> Any:
         return torch.load(path, "cpu", weights_only=True, mmap=True)
 
 
+def read_metadata(path: Path) -> Any:
+    """The index of what `torch.distributed.checkpoint` wrote."""
+    with open(path / ".metadata", "rb") as file:
+        return _MetadataUnpickler(file).load()
+
+
 def read_distributed(path: Path, classes: Sequence[Any] = ()) -> dict[str, Any]:
     """What `torch.distributed.checkpoint` wrote, by its flat keys.
 
     A tensor is given as a function of offsets and sizes. Entries that cannot be loaded safely are
     left out.
     """
-    with open(path / ".metadata", "rb") as file:
-        metadata = _MetadataUnpickler(file).load()
+    metadata = read_metadata(path)
     places = {(i.fqn, tuple(i.offset or ())): each for i, each in metadata.storage_data.items()}
 
     def load(key: str, offsets: Sequence[int]) -> Any:

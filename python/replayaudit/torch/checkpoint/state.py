@@ -112,12 +112,15 @@ class State:
 
     def named_gradients(self) -> dict[str, Tensor]:
         """The model's. A master's gradient is made from these, as part of the update."""
-        named = {name: p.grad for name, p in self.parameters.items() if p.grad is not None}
-        return layouts.plain_parts(named)
+        # Megatron adds up a weight's gradient in `main_grad`, and leaves its `grad` empty.
+        named = {name: getattr(p, "main_grad", p.grad) for name, p in self.parameters.items()}
+        return layouts.plain_parts({name: g for name, g in named.items() if g is not None})
 
     def whole_parameters(self) -> dict[str, Tensor]:
         """The weights that are not sharded. Other ranks that have the name should have a copy."""
         own = _ignored_by_ddp(self.models)
+        # Megatron's shards are plain tensors, which it marks.
+        own |= {id(p) for p in self.parameters.values() if getattr(p, "tensor_model_parallel", 0)}
         whole = {n: p for n, p in self.parameters.items() if not isinstance(p, DTensor)}
         return layouts.plain_parts({name: p for name, p in whole.items() if id(p) not in own})
 
