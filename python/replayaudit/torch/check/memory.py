@@ -16,6 +16,7 @@ import ctypes
 import functools
 import mmap
 import sys
+import threading
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
@@ -31,6 +32,8 @@ ALIGNMENT_BYTES = 64
 
 #: From this size on, the C library maps fresh pages for each allocation. Ours are then huge ones.
 HUGE_FROM_BYTES = 32 << 20
+#: Smaller ones it may give back to the system and map again, so we keep a few for the next call.
+_KEPT_FROM_BYTES, _MOST_KEPT = 1 << 20, 4
 #: These ask for addresses only to compare them, or to read there.
 _NEVER_WRITE = (
     *("torch.distributed.fsdp.", "torch.serialization", "torch._dynamo."),
@@ -116,6 +119,27 @@ class View:
         return self.storage is other.storage and self.start < other.stop and other.start < self.stop
 
 
+class _Scratch(threading.local):
+    """Memory for copies, which is used again once no tensor lies in it."""
+
+    def __init__(self) -> None:
+        self._rooms: list[torch.UntypedStorage] = []
+
+    def take(self, size_bytes: int) -> torch.UntypedStorage:
+        for room in self._rooms:
+            if room.nbytes() == size_bytes and torch._C._storage_Use_Count(room._cdata) == 1:
+                return room
+        self._rooms = [torch.UntypedStorage(size_bytes, device="cpu"), *self._rooms][:_MOST_KEPT]
+        return self._rooms[0]
+
+    def give_up(self, room: torch.UntypedStorage) -> None:
+        """For one that is kept without a tensor."""
+        self._rooms = [each for each in self._rooms if each is not room]
+
+
+_scratch = _Scratch()
+
+
 class Memory:
     """Call `open`, then `scan`, then `close`, and all of them `unwatched`."""
 
@@ -191,6 +215,7 @@ class Memory:
         seal = view.seal
         if twin is not None and twin.untyped_storage().nbytes() == seal.size_bytes:
             seal.spare = twin.untyped_storage()
+            _scratch.give_up(seal.spare)
         elif seal.spare is None or seal.size_bytes <= BLOCK_BYTES:
             seal.spare = view.storage.clone()
         else:
@@ -308,7 +333,15 @@ def copies(views: Sequence[View], blank: Sequence[bool]) -> list[Tensor]:
     made = [view.tensor for view in views]
     for first, last, places in stretches(views):
         source = views[places[0]]
-        room = allocate(last - first, skew_of(source), source.tensor.device)
+        size_bytes, skew_bytes, device = last - first, skew_of(source), source.tensor.device
+        if (
+            device.type == "cpu"
+            and _KEPT_FROM_BYTES <= size_bytes < HUGE_FROM_BYTES
+            and not skew_bytes
+        ):
+            room = _scratch.take(size_bytes)
+        else:
+            room = allocate(size_bytes, skew_bytes, device)
         if not all(blank[place] for place in places):
             bytes_of(room, 0, last - first).copy_(bytes_of(source.storage, first, last))
         for place in places:
