@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"net"
 	"net/url"
 	"os"
 	"strings"
@@ -68,6 +69,11 @@ func startStock(t *testing.T, i int, dir string, addrs []string) stock {
 	cfg.ListenPeerUrls = []url.URL{{Scheme: "http", Host: addrs[i]}}
 	cfg.AdvertisePeerUrls, cfg.ListenClientUrls = cfg.ListenPeerUrls, nil
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcd.Logger(onlyErrors).WithOptions(zap.IncreaseLevel(zap.FatalLevel)))
+	// etcd's Close may return before its listener has closed.
+	eventually(t, "the last etcd to give up its address", func() bool {
+		l, err := net.Listen("tcp", addrs[i])
+		return err == nil && l.Close() == nil
+	})
 	e, err := embed.StartEtcd(cfg)
 	must(err)
 	s := stock{e.Server, sync.OnceFunc(e.Close)}
