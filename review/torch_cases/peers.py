@@ -77,3 +77,44 @@ class RandomStateRots(LossRotsBeforeItIsRead):
                 state[24:4000:8] ^= 64
                 torch.set_rng_state(state)
         Job.gradient(self, batch * torch.rand(16))
+
+
+class MemorySharesABufferWithTheData(MemoryRotsOnItsWayToTheNextStep):
+    """One buffer has the last step's scores, and a row that the loader refills between steps."""
+
+    def batch(self):
+        data = Job.batch(self)
+        self.memory[0].copy_(data[0, :4])
+        if self.due():
+            rot(self.memory[1], 22)
+        return data, self.memory
+
+    def gradient(self, batch):
+        super().gradient(batch)
+        self.memory = self.scores * 0.5
+
+    update = Job.update
+
+
+class EvaluationSteersAScheduledRate(LossRotsBeforeItIsRead):
+    """A scheduler is in `extra`, but it does not account for what the evaluation does."""
+
+    def build(self):
+        built = super().build()
+        self.schedule = torch.optim.lr_scheduler.ExponentialLR(self.optimizer, 0.9)
+        self.options = self.options | {"extra": {"schedule": self.schedule}}
+        return built
+
+    def update(self):
+        Job.update(self)
+        self.schedule.step()
+
+    def batch(self):
+        if self.step > 1:
+            with torch.no_grad():
+                losses = self.model(super().batch()).square().mean(1)
+            self.model.reshard()
+            if self.due():
+                rot(losses, 22)
+            self.optimizer.param_groups[0]["lr"] *= 1 - losses.mean().item()
+        return super().batch()
