@@ -28,17 +28,33 @@ NEAR_THE_LIMIT = [(1e16, 1e-16), (1e-16, 1e16)]
 
 
 class Count(TorchDispatchMode):
-    products = 0
+    """Counts the runs of a product, and may spoil one."""
+
+    def __init__(self, spoilt_run=0, place=None, value=None):
+        super().__init__()
+        self.runs, self.spoilt_run, self.place, self.value = 0, spoilt_run, place, value
 
     def __torch_dispatch__(self, func, types, args=(), kwargs=None):
-        self.products += func._opname == "mm"
-        return func(*args, **(kwargs or {}))
+        result = func(*args, **(kwargs or {}))
+        if func._opname == "mm":
+            self.runs += 1
+            if self.runs == self.spoilt_run:
+                result[self.place] = self.value
+        return result
 
 
-def is_run_again(a, b):
+def runs_of(a, b):
     with Count() as count:
         alarms(torch.mm, a, b)
-    return count.products > 1
+    return count.runs
+
+
+def is_missed(a, b, run, place, value):
+    """A run whose result the audit throws away needs no alarm."""
+    kept = []
+    with Count(run, place, value):
+        seen = alarms(lambda a, b: kept.append(torch.mm(a, b)), a, b)
+    return not seen and not torch.equal(kept[0], a @ b)
 
 
 def findings():
@@ -58,10 +74,10 @@ def findings():
         yield f"false alarm: {name}" * alarms(torch.mm, a, b)
         place = random.randrange(rows), random.randrange(columns)
         large = max(100 * float((a.double().abs() @ b.double().abs()).max()), 1e-6)
-        seen = alarms(torch.mm, a, b, place=place, value=large)
-        yield f"missed {large:.2g} in every run: {name}" * (not (seen or is_run_again(a, b)))
-        seen = alarms(torch.mm, a, b, place=place, value=large, once=True)
-        yield f"missed {large:.2g}: {name}" * (not seen)
+        seen, runs = alarms(torch.mm, a, b, place=place, value=large), runs_of(a, b)
+        yield f"missed {large:.2g} in every run: {name}" * (not (seen or runs > 1))
+        for run in range(1, runs + 1):
+            yield f"missed {large:.2g} in run {run}: {name}" * is_missed(a, b, run, place, large)
 
 
 if __name__ == "__main__":

@@ -4,12 +4,18 @@ Each seed draws a job with a peer, and one rank. At a random moment of its proce
 says where one of its live storages lies, and stops. This process then flips or zeroes bytes there
 through /proc/PID/mem. The job is restarted until it finishes. Meanwhile the nodes of a service of
 three are killed and paused, and readers record each node's answers. The record is checked last.
+
+AGAIN=0.9 is the chance of another strike soon after each, and so during the hearing too.
+SCRIPTS="trainer.py,deepspeed_zero.py 2" plays those of examples/ under the launcher instead. They
+write over their checkpoints, so their weights and moments at the end are compared.
 """
 
 import contextlib
 import functools
 import gc
 import hashlib
+import io
+import itertools
 import json
 import os
 import random
@@ -31,14 +37,21 @@ from torch import nn
 from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
 from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
-from torch.utils._pytree import tree_leaves
+from torch.optim.optimizer import register_optimizer_step_post_hook
+from torch.utils._pytree import tree_flatten_with_path, tree_leaves
 from torch_jobs import BINARY, FORK
 
+from replayaudit import launch
 from replayaudit.torch import Audit, int8
 
 OUT = Path(f"out/review/strikes-{sys.argv[1]}").absolute()
 RANKS, STEPS, STARTS, PATIENCE_S = 4, 6, 4, 200
-JOBS = [(shards, integers) for shards in (False, True) for integers in (False, True)]
+#: Whether it has shards, int8 layers, and an average of its scores in `extra`.
+JOBS = list(itertools.product((False, True), repeat=3))
+GRADE, AGAIN = "clean", float(os.environ.get("AGAIN", 0))
+if os.environ.get("SCRIPTS"):
+    JOBS = [tuple(each.split()) for each in os.environ["SCRIPTS"].split(",")]
+    RANKS, GRADE = 3, "screened"
 DAMAGE = {
     "lowest bit": lambda old, draws: bytes([old[0] ^ 1]) + old[1:],
     "any bit": lambda old, draws: (
@@ -54,13 +67,22 @@ def note(**line):
         record.write(json.dumps({"t": time.time()} | line) + "\n")
 
 
-def storages(model, optimizer):
-    """All that are alive, by what they hold."""
+def state_in(optimizer):
+    weights = [each for group in optimizer.param_groups for each in group["params"]]
+    return weights, tree_leaves([optimizer.state.get(each, []) for each in weights])
+
+
+def storages(state):
+    """All that are alive, by what they hold, but for tokens, which are taken as given."""
     alive, kinds = gc.get_objects(), {}
     found = [each for each in alive if type(each) is torch.UntypedStorage]
     found += [each.untyped_storage() for each in alive if type(each) is torch.Tensor]
-    held = {"weight": list(model.parameters()), "moment": tree_leaves([*optimizer.state.values()])}
+    held = dict(zip(("weight", "moment"), state, strict=True))
     held["gradient"] = [each.grad for each in held["weight"] if each.grad is not None]
+    held["buffer"] = [
+        b for each in alive if nn.Module in type(each).__mro__ for b in each.buffers(False)
+    ]
+    held["buffer"] = [each for each in held["buffer"] if each.is_floating_point()]
     for each in found:
         if each.replayaudit_seal and each.replayaudit_seal.spare is not None:
             kinds[each.replayaudit_seal.spare] = "spare"
@@ -69,15 +91,20 @@ def storages(model, optimizer):
     for kind, tensors in held.items():
         kinds |= {getattr(each, "_local_tensor", each).untyped_storage(): kind for each in tensors}
     by_kind = defaultdict(list)
+    tokens = {
+        e.untyped_storage() for e in alive if type(e) is torch.Tensor and e.dtype == torch.long
+    }
     for each in dict.fromkeys([*found, *kinds]):
-        if each.device.type == "cpu" and each.nbytes() >= 4:
-            by_kind[kinds.get(each, "activation" if each.replayaudit_seal else "other")].append(each)
+        if each.device.type == "cpu" and each.nbytes() >= 4 and each not in tokens:
+            by_kind[kinds.get(each, "activation" if each.replayaudit_seal else "other")].append(
+                each
+            )
     return by_kind
 
 
-def expose(model, optimizer, draws, pipe, frame):
+def expose(state, draws, pipe, frame):
     with torch._C._DisableTorchDispatch(), torch._C.DisableTorchFunction():
-        by_kind = storages(model, optimizer)
+        by_kind = storages(state)
         kind = draws.choice(sorted(by_kind) + ["activation"] * ("activation" in by_kind))
         storage = draws.choice(by_kind[kind])
         address = torch.empty(0, dtype=torch.uint8).set_(storage).const_data_ptr()
@@ -86,30 +113,64 @@ def expose(model, optimizer, draws, pipe, frame):
     pipe.recv()
 
 
+def watch(strike):
+    """Sets the timer after so many updates. Returns a list that gets the state at each."""
+    seen, times = [], [time.process_time()]
+
+    def wait(steps):
+        step_s = times[strike[0]] - times[strike[0] - 1]
+        signal.setitimer(signal.ITIMER_PROF, 1e-4 + strike[1].random() * steps * step_s)
+
+    def struck(_, frame):
+        expose(seen[-1], *strike[1:], frame)
+        if strike[1].random() < AGAIN:
+            wait(0.3)
+
+    def updated(optimizer, *_):
+        seen.append(state_in(optimizer))
+        times.append(time.process_time())
+        if strike and len(seen) == strike[0]:
+            signal.signal(signal.SIGPROF, struck)
+            wait(1.5)
+
+    register_optimizer_step_post_hook(updated)
+    return seen
+
+
+def launch_script(job, options, strike):
+    seen, script = watch(strike), str(Path(__file__).parents[1] / "examples" / job[0])
+    launch.main([script, str(options["folder"].with_name("output")), *job[1:]], **options)
+    held = [each.detach().numpy().tobytes() for each in tree_leaves(seen[-1])]
+    assert any(held)
+    return "finished " + hashlib.sha256(b"".join(held)).hexdigest()[:12]
+
+
 def train(job, options, strike):
-    shards, integers = job
+    watch(strike)
+    shards, integers, averages = job
     torch.manual_seed(0)
-    layers = nn.Linear(64, 64), nn.LayerNorm(64), nn.GELU(), nn.Dropout(0.1), nn.Linear(64, 64)
+    layers = nn.Linear(64, 64), nn.BatchNorm1d(64), nn.GELU(), nn.Dropout(0.1), nn.Linear(64, 64)
     model = nn.Sequential(*layers)
     if integers:
         int8.convert(model)
     model = fully_shard(model) if shards else DistributedDataParallel(model)
     optimizer = torch.optim.AdamW(model.parameters(), 0.01)
     torch.manual_seed(dist.get_rank())
-    audit = Audit(model, optimizer, peer="other host", checkpoint_every=2, **options)
+    average = nn.Module()
+    average.register_buffer("scores", torch.zeros(64))
+    extra = {"average": average} if averages else {}
+    audit = Audit(model, optimizer, peer="other host", extra=extra, **options)
 
     @audit.gradient
     def gradient(seed):  # A batch is taken as given, so it is drawn under the audit.
-        model(torch.randn(64, 64) + seed).square().mean().backward()
+        scores = model(torch.randn(64, 64) + seed)
+        (scores - average.scores if averages else scores).square().mean().backward()
+        return scores.detach()
 
-    began = time.process_time()
     for done in audit.steps(STEPS):
-        if strike and done == strike[0]:
-            signal.signal(signal.SIGPROF, lambda _, at: expose(model, optimizer, *strike[1:], at))
-            spent = time.process_time() - began
-            signal.setitimer(signal.ITIMER_PROF, 1e-4 + strike[1].random() * 1.5 * spent)
-        began = time.process_time()
-        gradient(done)
+        scores = gradient(done)
+        if averages:
+            average.scores.lerp_(scores.mean(0), 0.5)
         nn.utils.clip_grad_norm_(model.parameters(), 1.0)
         optimizer.step()
         optimizer.zero_grad()
@@ -119,11 +180,16 @@ def rank_main(root, start, rank, host, *rest):
     os.environ |= {"REPLAYAUDIT_HOST": host, "REPLAYAUDIT_SPOOL": str(root / "spools")}
     os.dup2(os.open(root / f"{start}-{rank}.log", os.O_WRONLY | os.O_CREAT), 2)
     gc.freeze()
+    random.seed(rank)
     torch.set_num_threads(1)
+    place = {"RANK": rank, "LOCAL_RANK": rank, "WORLD_SIZE": RANKS, "LOCAL_WORLD_SIZE": RANKS}
+    place |= {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": os.getppid() % 65536, "OMP_NUM_THREADS": 1}
+    os.environ |= {name: str(value) for name, value in place.items()} | {"TORCHELASTIC_RUN_ID": "0"}
+    os.dup2(2, 1)
     store = dist.FileStore(str(root / f"{start}.store"), RANKS)
     dist.init_process_group("gloo", store=store, rank=rank, world_size=RANKS)
     try:
-        ending = train(*rest) or "finished"
+        ending = (train if GRADE == "clean" else launch_script)(*rest) or "finished"
     except Exception as error:
         traceback.print_exc()
         ending = f"{type(error).__name__}: {error}"
@@ -147,9 +213,11 @@ def play(name, job, seed=None):
     root, draws = OUT / name, random.Random(seed)
     root.mkdir()
     options = {"run": name, "folder": root / "run", "on_error": draws.choice(["stop", "repair"])}
+    if GRADE == "clean":  # A rescue checkpoint may be of any step.
+        options["checkpoint_every"] = 1 if seed is None else draws.choice([1, 2])
     victim, (near, far) = draws.randrange(RANKS), FORK.Pipe()
     hosts = [f"{name}-h{rank}" for rank in range(RANKS)]
-    strikes = {} if seed is None else {victim: (draws.randrange(1, 5), draws, far)}
+    strikes = {} if seed is None else {victim: (draws.randrange(2, 5), draws, far)}
     for start in range(STARTS):
         ranks = [
             FORK.Process(
@@ -162,7 +230,7 @@ def play(name, job, seed=None):
         ends = [root / f"{start}-{rank}.end" for rank in range(RANKS)]
         deadline = time.time() + PATIENCE_S
         while time.time() < deadline and all(each.is_alive() for each in ranks):
-            if near.poll(0.1):
+            if near.poll(0.05):
                 struck = damage(ranks[victim].pid, near, draws)
                 note(kind="strike", run=name, host=hosts[victim], **struck)
             said = [end.read_text() if end.exists() else "" for end in ends]
@@ -173,7 +241,7 @@ def play(name, job, seed=None):
         for each in ranks:
             each.kill()
         note(kind="end", run=name, job=job, on_error=options["on_error"], said=said)
-        if set(said) == {"finished"}:
+        if all(each.startswith("finished") for each in said):
             break
         hosts[victim] = f"{name}-spare"
     spools = root / "spools"
@@ -191,7 +259,10 @@ def quietly(*arguments):
 
 def ask(node, call, run, final=False):
     url, body = f"http://{node}/replayaudit.api.Audit/{call}", json.dumps({"run": run}).encode()
-    request, sent = urllib.request.Request(url, body, {"Content-Type": "application/json"}), time.time()
+    request, sent = (
+        urllib.request.Request(url, body, {"Content-Type": "application/json"}),
+        time.time(),
+    )
     with contextlib.suppress(Exception), urllib.request.urlopen(request, timeout=3) as response:
         answer = json.load(response)
         note(kind=call, run=run, node=node, sent=sent, final=final, body=answer)
@@ -209,8 +280,12 @@ def read(node):
 @functools.cache
 def state_of(path):
     dcp_to_torch_save(path, OUT / "state.pt")
-    leaves = torch.utils._pytree.tree_flatten_with_path(torch.load(OUT / "state.pt", weights_only=False))
-    tensors = sorted((str(key), each) for key, each in leaves[0] if torch.is_tensor(each))
+    state = torch.load(OUT / "state.pt", weights_only=False)
+    for rank in range(RANKS):  # its buffers and random state
+        rest = io.BytesIO(state[f"rank.{rank}"].numpy().tobytes())
+        state[f"rank.{rank}"] = torch.load(rest, weights_only=False)
+    leaves = tree_flatten_with_path(state)[0]
+    tensors = sorted((str(key), each) for key, each in leaves if torch.is_tensor(each))
     assert len(tensors) >= 18 or str(path).endswith("-0"), "weights and both moments"
     return hashlib.sha256(b"".join(each.numpy().tobytes() for _, each in tensors)).hexdigest()
 
@@ -234,21 +309,28 @@ def broken_promises(record):
         clean = {}
         for line in sorted(lines["Checkpoints"] + lines["NewestClean"], key=lambda each: each["t"]):
             for each in line["body"].get("checkpoints", [line["body"]]):
-                if each.get("grade") == "clean":
+                if each.get("grade") == GRADE:
                     clean.setdefault(each["path"], line["t"])
-                elif clean.get(each.get("path"), 1e99) < line["sent"] and not line["body"].get("stale"):
+                elif (
+                    GRADE == "clean"
+                    and clean.get(each.get("path"), 1e99) < line["sent"]
+                    and not line["body"].get("stale")
+                ):
                     yield f"{run}: `clean` was withdrawn from {each['path']}"
-        sound = OUT / f"sound-{JOBS.index(tuple(ends[0]['job']))}" / "run"
-        for path in clean:
+        sound = f"sound-{JOBS.index(tuple(ends[0]['job']))}"
+        if ends[-1]["said"] != by_run[sound]["end"][-1]["said"]:
+            yield f"{run}: it did not end as the fault-free run did: {ends[-1]['said']}"
+        for path in clean if GRADE == "clean" else ():
             step = path.rsplit("-", 1)[1]
-            if state_of(path) != state_of(sound / f"attempt-1-step-{step}"):
+            if state_of(path) != state_of(OUT / sound / f"run/attempt-1-step-{step}"):
                 yield f"{run}: {path} is clean, and differs from the fault-free run's"
-        if not any(path.endswith(f"-{STEPS}") for path in clean):
-            yield f"{run}: it never reached a clean end: {ends[-1]['said']}"
+        last = f"-{STEPS}" if GRADE == "clean" else "12"
+        if not any(path.removesuffix(".ckpt").endswith(last) for path in clean):
+            yield f"{run}: its last checkpoint is not {GRADE}"
         if len(ends) > 1 and not guilty:
             yield f"{run}: it stopped without a fault: {ends[0]['said']}"
-        outcomes["clean checkpoints"] += len(clean)
-        for strike in lines["strike"]:
+        outcomes[f"{GRADE} checkpoints"] += len(clean)
+        for strike in lines["strike"][:1]:
             outcome = "named" if named else "stopped, unnamed" if len(ends) > 1 else "harmless"
             outcomes[f"{strike['what']}: {outcome}"] += 1
             if len(ends) > 1 and not named:

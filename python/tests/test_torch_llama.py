@@ -334,13 +334,12 @@ def test_a_wrong_print_that_repeats_counts_as_a_wrong_value(tmp_path, service, p
         record = job.train(wrong | {"on_recompute": "identical"})
     except AssertionError as error:
         # In step 1 it cannot be told from another kernel either, and the job must not begin.
-        assert "SetupError: h1w0: its result for" in str(error)
+        assert parallel == "tp" and "SetupError: h1w0: its result for" in str(error)
         service.catch_up(tmp_path / "spools")
         assert (job.named, list(job.grades)) == ([], ["attempt-1-step-0"])
         return
     assert [chip for chip, _ in job.named] == ["h1w0"]
-    if on_named == "continue" or record.codes != {STOPPED}:
-        assert final(record) == job.unaudited()
+    assert final(record) == job.unaudited()
 
 
 @pytest.mark.parametrize("on_named", ["continue", "replace_and_resume"])

@@ -83,3 +83,8 @@ class VerifierIsFaulty(DataChangedInTensor):
     def fault(self, step, during):
         if self.host == "v1" and step in (0, 5) and during != "update":
             return Flip("mm", 8, repeats=True)
+
+
+class VerifierErrsOnlyInTheFirstRunOfACall(VerifierIsFaulty):
+    def fault(self, step, during):
+        return super().fault(step, during) and Flip("mm", 8)

@@ -1,8 +1,10 @@
 """With a peer on another host, an error that reaches the weights must not end up `clean`."""
 
+import copy
 from typing import ClassVar
 
 import torch
+from torch import nn
 from torch.distributed.fsdp import fully_shard
 
 from .job import Job, innocents, rot
@@ -118,3 +120,75 @@ class EvaluationSteersAScheduledRate(LossRotsBeforeItIsRead):
                 rot(losses, 22)
             self.optimizer.param_groups[0]["lr"] *= 1 - losses.mean().item()
         return super().batch()
+
+
+class MemoryGoesByWayOfNumPy(MemoryRotsOnItsWayToTheNextStep):
+    """The recurrent state is kept as an array, which shares the memory of the last scores."""
+
+    def update(self):
+        Job.update(self)
+        self.memory = torch.from_numpy(self.scores.numpy())
+
+    def batch(self):
+        if self.due():
+            rot(self.memory, 22)
+        return super().batch()
+
+
+class MemoryIsDeepCopied(MemoryRotsOnItsWayToTheNextStep):
+    def update(self):
+        Job.update(self)
+        self.memory = copy.deepcopy(self.scores)
+        if self.due():
+            rot(self.memory, 22)
+
+
+class MemoryIsPutInTheLoadersBuffer(MemoryRotsOnItsWayToTheNextStep):
+    """Between steps, the last scores and then a row of data are copied into one buffer."""
+
+    update = Job.update
+
+    def batch(self):
+        data = Job.batch(self)
+        if self.step > 1:
+            self.memory = torch.zeros(8, 4)
+            self.memory[1:] = self.scores[1:]
+            self.memory[0] = data[0, :4]
+        if self.due():
+            rot(self.memory[1], 22)
+        return data, self.memory
+
+
+class EvaluationSetsAWeightInTheLoss(EvaluationSteersAScheduledRate):
+    """As a tensor, which is passed with the data."""
+
+    def batch(self):
+        with torch.no_grad():
+            losses = self.model(Job.batch(self)).square().mean(1)
+        self.model.reshard()
+        if self.due():
+            rot(losses, 22)
+        return Job.batch(self) * losses.mean() if self.step > 1 else Job.batch(self)
+
+
+class BufferRotsBeforeAnUpdateThatIsRepaired(LossRotsBeforeItIsRead):
+    """A rank's running variance changes while its peer plays the last gradient."""
+
+    options: ClassVar = {"peer": "other host", "on_error": "repair"}
+    wrap, gradient, update = Job.wrap, Job.gradient, Job.update
+
+    def layers(self):
+        return nn.Sequential(nn.Linear(16, 16), nn.BatchNorm1d(16), nn.Linear(16, 4))
+
+    def fault(self, step, during):
+        if not self.sound and (self.host, step, during) == ("h0", 6, "replay"):
+            self.sound = True
+            rot(self.model.module[1].running_var, 23)
+
+    def check(self, run):
+        plain, self.sound = run.unaudited(), False
+        if run.train() != plain and "clean" in [
+            grade for name, grade in run.grades().items() if name.endswith("-6")
+        ]:
+            yield "a corruption is clean"
+        yield from innocents(run, "h0")
