@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -77,8 +78,17 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 			return err
 		}
 		q.out, q.err = cmd.OutOrStdout(), cmd.ErrOrStderr()
+		noService := !cmd.Flags().Changed("service") && os.Getenv("REPLAYAUDIT_SERVICE") == ""
+		if takesRun && len(args) > 0 {
+			// A framework's run has the name of its output folder, and the audit's folder lies in that.
+			inside := filepath.Join(args[0], "replayaudit")
+			_, missing := os.Stat(filepath.Join(inside, "run.json"))
+			if missing == nil && (strings.Contains(args[0], "/") || noService && embedded.Exists(inside)) {
+				args[0] = inside + "/"
+			}
+		}
 		if takesRun && len(args) > 0 && strings.Contains(args[0], "/") {
-			if !cmd.Flags().Changed("service") && os.Getenv("REPLAYAUDIT_SERVICE") == "" && embedded.Exists(args[0]) {
+			if noService && embedded.Exists(args[0]) {
 				slog.SetLogLoggerLevel(slog.LevelError)
 				address, stop, err := embedded.Reach(cmd.Context(), args[0], slog.Default())
 				if err != nil {

@@ -73,7 +73,8 @@ class FrameworkAudit(StepAudit):
         #: The newest checkpoint that the job has no doubt of.
         self._good: Path | None = None
         self._written: tuple[Path, int] | None = None
-        super().__init__(device, folder=folder, **{"peer": None} | options)
+        options.setdefault("peer", None)
+        super().__init__(device, folder=folder, **options)
         # No peer vouches for the small things in a framework's checkpoint, such as a scheduler.
         if not self.failure:
             peer = "`clean` needs the audit's own checkpoints, and so replayaudit.torch.Audit"

@@ -168,7 +168,10 @@ class AuditedTrainer(Framework):
             self._started = True
             self.audit.start(trainer.model_wrapped, trainer.optimizer, trainer.state.global_step)
             self.audit.begin_step()
-        run_epoch(*args, **kwargs)
+        if trainer.state.global_step < trainer.state.max_steps:
+            run_epoch(*args, **kwargs)
+        else:  # `Trainer` itself would go one step past its end, when resumed from there.
+            trainer.control.should_training_stop = True
 
     def training_step(self, step: Callable[..., Any], model: Any, *args: Any, **kwargs: Any) -> Any:
         trainer, audit, accelerator = self._trainer, self.audit, self._trainer.accelerator

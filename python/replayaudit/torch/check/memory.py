@@ -171,6 +171,8 @@ class Memory:
             seal.armed = False
             seal.lent |= not _is_copy_on_write(view.tensor)
             _clear_flag(storage)  # Some kernels would fail on doing that from their threads.
+        else:
+            seal.lent |= not storage.resizable()  # NumPy has been given it since.
         size_bytes = storage.nbytes()
         if seal.period == self._period and seal.size_bytes == size_bytes:
             return True
@@ -256,6 +258,8 @@ def unseal(storage: Any) -> None:
     """For a storage that is about to be written or replaced, and not by a checked call."""
     if seal := storage.replayaudit_seal:
         if seal.armed:
+            with unwatched():
+                seal.lent |= not _is_copy_on_write(bytes_of(storage, 0, 0))
             _clear_flag(storage)
         seal.period, seal.armed, seal.spare = -1, False, None
 

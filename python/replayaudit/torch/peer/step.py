@@ -93,6 +93,9 @@ class PeerStepper(Stepper):
         self._runs = 0
         self._outcomes: dict[str, Outcome] = {}
         self._optimizer_settings: list[list[str]] | None = None
+        for each in state.holders():
+            if isinstance(each, LRScheduler) and not isinstance(each, ReduceLROnPlateau):
+                self._trust(each)
         self._verified_others: list[Fingerprint] = []
         #: The best grade that the job can still earn.
         self._best = Grade.clean
@@ -141,24 +144,30 @@ class PeerStepper(Stepper):
 
     def _watch_for_feedback(self) -> None:
         """No peer redoes an evaluation, so its results must not steer the optimizer."""
-        state, tape, earlier = self._state, self._tape, self._optimizer_settings
-        groups = [group for each in state.optimizers for group in each.param_groups]
-        now = [
-            [repr(v) for v in group.values() if isinstance(v, float | tuple)] for group in groups
-        ]
-        schedulers = (
-            [each for each in state.holders() if isinstance(each, LRScheduler)]
-            if tape.read_unverified
-            else []
-        )
-        scheduled = schedulers and not any(isinstance(s, ReduceLROnPlateau) for s in schedulers)
-        if tape.read_unverified and earlier not in (None, now) and not scheduled:
-            tape.note_gap(
+        earlier, self._optimizer_settings = self._optimizer_settings, self._settings_now()
+        if self._tape.read_unverified and earlier not in (None, self._optimizer_settings):
+            self._tape.note_gap(
                 "the script read the result of an evaluation or of a collective between steps, and "
                 "then changed the optimizer's settings. If those follow a fixed schedule, make it "
                 "an LRScheduler, and put that in `extra`"
             )
-        self._optimizer_settings = now
+
+    def _settings_now(self) -> list[list[str]]:
+        groups = [group for each in self._state.optimizers for group in each.param_groups]
+        return [[repr(v) for v in each.values() if isinstance(v, float | tuple)] for each in groups]
+
+    def _trust(self, schedule: LRScheduler) -> None:
+        """What its `step` changes is no feedback. Its class is patched, as it saves its `vars`."""
+        step = type(schedule).step
+
+        def trusted(scheduler: LRScheduler, *args: Any, **kwargs: Any) -> None:
+            if scheduler is not schedule:
+                return step(scheduler, *args, **kwargs)
+            self._watch_for_feedback()
+            step(scheduler, *args, **kwargs)
+            self._optimizer_settings = self._settings_now()
+
+        type(schedule).step = trusted  # type: ignore[assignment,method-assign]
 
     def _begin_gradient(self) -> None:
         self._runs = 0
@@ -190,6 +199,8 @@ class PeerStepper(Stepper):
         """What an earlier step computed is no input, even if it is passed as one."""
         tape = self._tape
         data = [each for each in batch if tape.origin(each.untyped_storage()) is Origin.DATA]
+        if any(tape.is_computed_in_disguise(each.untyped_storage()) for each in data):
+            tape.note_gap("a step's result came back through NumPy; pass on the tensor itself")
         tape.give(data, whole=False)
         tape.give_random_state(calls.default_generator(self._state.device))
 
