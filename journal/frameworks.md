@@ -66,6 +66,17 @@ were byte for byte the fault-free ones, so the fault had not reached training. T
 
 Without Transformer Engine or Apex, Megatron-Core 0.16 cannot resume its distributed optimizer: it asserts that Adam has stepped. The tests patch that.
 
+## Lightning and DeepSpeed
+
+Lightning runs a micro-batch in a closure, which is just what `micro_batch` wants. Muting `self.log` in a replay would have kept a wrong loss after a repair. So the totals of
+all metrics are put back instead, and the replay logs in place of the first run. Lightning saves no random state, so a restart shuffled anew, which the check of the data's position would refuse. We add that state to its checkpoint.
+
+Given DeepSpeed's optimizer as it is, the audit went wrong twice. Its scratch tensors counted as state, which no checkpoint holds. Worse, the update would have ended with the inner Adam's step, before the new
+weights are rounded and gathered, and that gather would have gone unchecked. The adapter therefore gives the audit an optimizer of its own, with only the master weights and their moments.
+
+ZeRO 3 then crashed in gloo's threads. It gathers weights as it saves, several at once from one buffer, and two threads cleared that buffer's [copy-on-write flag](one-call-at-a-time.md#a-change-at-rest-the-chip-or-the-script) together.
+Now the saving thread clears it first.
+
 ## What we got wrong, and what we found
 
 - The judge tainted all that one host reported, and that rule also kept one member of a large job from posing as a job on one host.
