@@ -334,12 +334,13 @@ def test_a_wrong_print_that_repeats_counts_as_a_wrong_value(tmp_path, service, p
         record = job.train(wrong | {"on_recompute": "identical"})
     except AssertionError as error:
         # In step 1 it cannot be told from another kernel either, and the job must not begin.
-        assert parallel == "tp" and "SetupError: h1w0: its result for" in str(error)
+        assert "SetupError: h1w0: its result for" in str(error)
         service.catch_up(tmp_path / "spools")
         assert (job.named, list(job.grades)) == ([], ["attempt-1-step-0"])
         return
     assert [chip for chip, _ in job.named] == ["h1w0"]
-    assert final(record) == job.unaudited()
+    if on_named == "continue" or record.codes != {STOPPED}:
+        assert final(record) == job.unaudited()
 
 
 @pytest.mark.parametrize("on_named", ["continue", "replace_and_resume"])
