@@ -41,12 +41,12 @@ class Framework(abc.ABC):
         offsets and sizes. checkpoint/formats.py reads the usual formats without trusting a pickle.
         """
 
-    @abc.abstractmethod
-    def rescue(self) -> None:
+    def rescue(self) -> None:  # noqa: B027
         """Writes a checkpoint of the last finished step, within `FrameworkAudit.saving`.
 
         All ranks call it in the middle of the next step, with the random state and the buffers as
         they were at `begin_step`. The data's position must be saved as it was then, too.
+        A framework that cannot do that leaves this out.
         """
 
     def derived(self, name: str) -> bool:
@@ -74,6 +74,8 @@ class FrameworkAudit(StepAudit):
         self._good: Path | None = None
         self._written: tuple[Path, int] | None = None
         options.setdefault("peer", None)
+        if type(framework).rescue is Framework.rescue:
+            options["rescue"] = False
         super().__init__(device, folder=folder, **options)
         # No peer vouches for the small things in a framework's checkpoint, such as a scheduler.
         if not self.failure:

@@ -115,6 +115,7 @@ class Stepper:
         self._update: Half | None = None
         self._batch: list[Fingerprint] = []
         self._buffers: list[Fingerprint] = []
+        self._buffer_seals: set[memory.Seal] = set()
         self._grade = Grade.pending
         self._voted: set[str] = set()
         self._misuse = ""
@@ -359,6 +360,8 @@ class Stepper:
     def _begin_update(self, step: int) -> None:
         checker, state = self.checker, self._state
         self._buffers = [fingerprint(each) for each in state.buffers().values()]
+        plain = filter(is_plain, map(local, state.buffers().values()))
+        self._buffer_seals = {memory.ensure_seal(each.untyped_storage()) for each in plain}
         gradients = [local(each) for each in state.gradients()]
         kept = self._own_tensors(gradients)
         checker.memory.begin_period([*kept, *self._other_tensors()])
@@ -528,6 +531,10 @@ class Stepper:
         buffers = [fingerprint(each) for each in self.rest["buffers"].values()]
         resolve(buffers)
         others = state.extra_tensors() or state.stateful_modules() or buffers != self._buffers
+        # No replica can mend a buffer, and an alarm that was not kept may have been about one.
+        alarms = update.log.alarms
+        others = others or any(self._buffer_seals.intersection(each.broken) for each in alarms)
+        others = others or (self._buffers and update.log.alarm_count > len(alarms))
         unsafe = update.exchanges.count or others or not replicas.can_vote
         unsafe = unsafe or not self.current.repeatable
         numbers = combine(resolved(prints_of([state.settings(), state.counters()])))

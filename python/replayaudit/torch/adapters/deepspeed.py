@@ -95,9 +95,6 @@ class AuditedEngine(Framework):
         )
         return {k: v for file in files for k, v in read_torch(Path(file), classes).items()}
 
-    def rescue(self) -> None:
-        """Writes none, since only the script knows its position in the data."""
-
     def derived(self, name: str) -> bool:
         """ZeRO 1 and 2 save their master weights without the padding."""
         return name.startswith("optimizer.master.")

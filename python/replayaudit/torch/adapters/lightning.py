@@ -98,9 +98,6 @@ class AuditedFit(Framework):
         states = found.pop(RANDOM_STATES)
         return found | {"random_state": states[rank % len(states)]}
 
-    def rescue(self) -> None:
-        """Writes none, since Lightning cannot resume an ordinary data loader within an epoch."""
-
     def _unsupported(self) -> str:
         trainer, strategy = self._trainer, self._trainer.strategy
         if type(strategy).__name__ not in _STRATEGIES:

@@ -90,9 +90,6 @@ class AuditedLoop(Framework):
                 found[_chunk(key, place.offsets)] = functools.partial(chunk, found[key], place)
         return found | {"common": formats.read_torch(path / "common.pt")}
 
-    def rescue(self) -> None:
-        """Writes none, since only the script knows what else a checkpoint needs."""
-
     def derived(self, name: str) -> bool:
         """Gated layers are saved in halves, and Adam's counts of steps as one number. The
         optimizer's `shard_float16_groups` are views of the model's weights."""

@@ -56,6 +56,8 @@ class AuditedTrainer(Framework):
         options = adapters.with_defaults(options, self._args.output_dir)
         if self._args.ignore_data_skip:  # The user has asked for other data after a restart.
             options = {"check_data": False} | options
+        if self._args.save_strategy == "no":
+            options = options | {"rescue": False}
         self.audit = FrameworkAudit(self, self._args.device, **options)
         self._started = self._in_step = self._replayed = False
         self._loss_before: Any = None
@@ -109,8 +111,7 @@ class AuditedTrainer(Framework):
         return found
 
     def rescue(self) -> None:
-        if self._args.save_strategy != "no":
-            self._trainer._save_checkpoint(self._trainer.model_wrapped, None)
+        self._trainer._save_checkpoint(self._trainer.model_wrapped, None)
 
     def derived(self, name: str) -> bool:
         """`save_pretrained` may split, join or transpose weights, and `contents` does the same."""

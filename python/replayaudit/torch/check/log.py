@@ -81,6 +81,8 @@ class Exhibit:
     checksum_failed: bool = False
     #: If a seal was broken: the bytes that were found, by the input's place. They may be missing.
     damaged: dict[int, Tensor] | None = None
+    #: The seals that were found broken.
+    broken: Sequence[Any] = ()
     #: The seals of the arguments that it writes in place.
     written: Sequence[Any] = ()
     #: The input that changed was in memory that the script can write to.
@@ -129,7 +131,7 @@ class Log:
             alarm.lent = any(seal.lent for seal in broken) or not entry.operator.own
             alarm.lasting = any(seal.taken_in for seal in broken)
             alarm.reason = "an input changed while it was in memory"
-            alarm.damaged = {}
+            alarm.damaged, alarm.broken = {}, broken
         elif any(entry.failed):
             alarm.reason = "its checksum failed"
             alarm.checksum_failed = True

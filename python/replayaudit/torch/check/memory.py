@@ -17,6 +17,7 @@ import functools
 import mmap
 import sys
 import threading
+import weakref
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
@@ -46,6 +47,10 @@ _inside_an_operator = functools.partial(
     torch._C._dispatch_tls_is_dispatch_key_excluded, torch._C.DispatchKey.PythonTLSSnapshot
 )
 _madvise = ctypes.CDLL(None).madvise
+
+
+#: Storages whose addresses the script has, so that another storage may lie in their memory.
+on_loan = weakref.WeakSet[torch.UntypedStorage]()
 
 
 class Seal:
@@ -401,6 +406,7 @@ def _lending(give_pointer: Any) -> Any:
         seal = ensure_seal(storage)
         if not caller.startswith(_NEVER_WRITE):
             seal.lent |= not seal.armed
+            on_loan.add(storage)
         elif seal.armed:
             with unwatched():
                 whole = bytes_of(storage, 0, storage.nbytes())

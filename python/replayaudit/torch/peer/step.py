@@ -9,6 +9,7 @@ import logging
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
+from numbers import Integral, Real
 from typing import Any
 
 import torch
@@ -92,10 +93,11 @@ class PeerStepper(Stepper):
         #: How often this step's gradient has been begun.
         self._runs = 0
         self._outcomes: dict[str, Outcome] = {}
-        self._optimizer_settings: list[list[str]] | None = None
-        for each in state.holders():
-            if isinstance(each, LRScheduler) and not isinstance(each, ReduceLROnPlateau):
-                self._trust(each)
+        self._optimizer_settings: list[list[object]] | None = None
+        schedulers = (each for each in state.holders() if isinstance(each, LRScheduler))
+        self._schedules = [each for each in schedulers if not isinstance(each, ReduceLROnPlateau)]
+        for schedule in self._schedules:
+            self._trust(schedule)
         self._verified_others: list[Fingerprint] = []
         #: The best grade that the job can still earn.
         self._best = Grade.clean
@@ -152,9 +154,10 @@ class PeerStepper(Stepper):
                 "an LRScheduler, and put that in `extra`"
             )
 
-    def _settings_now(self) -> list[list[str]]:
+    def _settings_now(self) -> list[list[object]]:
         groups = [group for each in self._state.optimizers for group in each.param_groups]
-        return [[repr(v) for v in each.values() if isinstance(v, float | tuple)] for each in groups]
+        groups += map(vars, self._schedules)
+        return [[_setting(v) for key, v in each.items() if key != "params"] for each in groups]
 
     def _trust(self, schedule: LRScheduler) -> None:
         """What its `step` changes is no feedback. Its class is patched, as it saves its `vars`."""
@@ -200,7 +203,9 @@ class PeerStepper(Stepper):
         tape = self._tape
         data = [each for each in batch if tape.origin(each.untyped_storage()) is Origin.DATA]
         if any(tape.is_computed_in_disguise(each.untyped_storage()) for each in data):
-            tape.note_gap("a step's result came back through NumPy; pass on the tensor itself")
+            tape.note_gap(
+                "a step's result came back through NumPy or DLPack; pass on the tensor itself"
+            )
         tape.give(data, whole=False)
         tape.give_random_state(calls.default_generator(self._state.device))
 
@@ -354,13 +359,13 @@ class PeerStepper(Stepper):
         """Each chip takes from its peer whatever it has wrong, and the peers verify all of it."""
         crew, tape = self.crew, self._tape
         if not self._outcomes["update"].redone or "exchange" in update.reasons:
-            return super()._repair_update(update, finding, dissenters)
+            return False
         tensors = self._own_tensors([])
         storages = {k.number: s for t in tensors if (k := tape.find(s := t.untyped_storage()))}
         wrong = json.loads(crew.board.fetch(self._peer, "wrong"))
         unfit = not (self.current.repeatable and storages.keys() >= set(wrong))
         if crew.tally.take(unfit=unfit)["unfit"]:
-            return super()._repair_update(update, finding, dissenters)
+            return False
         for number in wrong:
             memory.unseal(storages[number])
             with unwatched():
@@ -446,6 +451,15 @@ class PeerStepper(Stepper):
             if crew.rank == 0:
                 log.warning("%s. From here on, checkpoints are only `sampled`", first)
         self._best = Grade.sampled
+
+
+def _setting(value: object) -> object:
+    """It changes when the value does. Integers are left out, since those count steps."""
+    if isinstance(value, Tensor):
+        return id(value), value._version
+    if isinstance(value, list | tuple):
+        return list(map(_setting, value))
+    return repr(value) if isinstance(value, Real) and not isinstance(value, Integral) else None
 
 
 def _tensors_of(rest: dict[str, Any]) -> list[Tensor]:

@@ -124,8 +124,6 @@ class Tape:
         self.random_states: dict[int, set[int]] = {}
         #: Storages that point-to-point messages fill, at moments that nobody can tell.
         self.mailboxes = weakref.WeakSet[memory.Seal]()
-        #: Storages that may come back in a tensor that looks like new data.
-        self.shared_with_numpy = weakref.WeakSet[torch.UntypedStorage]()
         self._count = 0
         self._freed: list[int] = []
 
@@ -157,7 +155,7 @@ class Tape:
             return False
         return any(
             0 <= storage.data_ptr() - each.data_ptr() < each.nbytes()
-            for each in list(self.shared_with_numpy)
+            for each in list(memory.on_loan)
             if each is not storage and self.origin(each) is not Origin.DATA
         )
 
@@ -555,7 +553,7 @@ def _watch_host_reads() -> None:
         if _is_watched(tensor) and (recorder := _recorder()):
             recorder.read_by_host(tensor)
             recorder.read_by_numpy += [tensor] * recorder.follows_values
-            recorder.tape.shared_with_numpy.add(tensor.untyped_storage())
+            memory.on_loan.add(tensor.untyped_storage())
         return numpy(tensor, **options)
 
     def watched_resize(storage: torch.UntypedStorage, size_bytes: int) -> Any:
