@@ -534,7 +534,7 @@ class Stepper:
         # No replica can mend a buffer, and an alarm that was not kept may have been about one.
         alarms = update.log.alarms
         others = others or any(self._buffer_seals.intersection(each.broken) for each in alarms)
-        others = others or (self._buffers and update.log.alarm_count > len(alarms))
+        others = others or (bool(self._buffers) and update.log.alarm_count > len(alarms))
         unsafe = update.exchanges.count or others or not replicas.can_vote
         unsafe = unsafe or not self.current.repeatable
         numbers = combine(resolved(prints_of([state.settings(), state.counters()])))
