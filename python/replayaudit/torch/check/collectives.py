@@ -107,6 +107,8 @@ class Collective:
         self.got: list[Fingerprint] = []
         self.views: list[View] = []
         self.work: Any = None
+        #: A message's work. Only the script may wait for it, as a second wait would never end.
+        self.message: Any = None
 
     def pieces(self, tensors: list[Tensor], sizes: str) -> list[Tensor]:
         with unwatched():
@@ -184,6 +186,8 @@ class Exchanges:
         self._done.append(call)
         if call.pattern != "pair" and not call.functional:
             call.work = _work_in(result)
+        elif not call.functional:
+            call.message = _work_in(result)
         if not call.received:
             self._land(call)
         elif call.named.get("async_op") is False:  # The script is about to wait for it anyway.
@@ -295,6 +299,10 @@ class Exchanges:
                         call.work = None
                         self._wait_and_land(call)
                     else:
+                        work = call.work or call.message
+                        if work and view.tensor.is_cpu and not work.is_completed():
+                            for each in call.views:  # The script has not waited, so more may come.
+                                each.seal.lent = True
                         self._land(call)
 
     def _wait_and_land(self, call: Collective) -> None:
