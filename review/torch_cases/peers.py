@@ -192,3 +192,28 @@ class BufferRotsBeforeAnUpdateThatIsRepaired(LossRotsBeforeItIsRead):
         ]:
             yield "a corruption is clean"
         yield from innocents(run, "h0")
+
+
+class MemoryGoesByWayOfDLPack(MemoryGoesByWayOfNumPy):
+    def update(self):
+        Job.update(self)
+        self.memory = torch.from_dlpack(self.scores)
+
+
+class EvaluationSteersARateInATensor(EvaluationSteersAScheduledRate):
+    """A rate is kept in a tensor so that a compiled optimizer is not compiled again."""
+
+    update = Job.update
+
+    def build(self):
+        built = Job.build(self)
+        self.optimizer.param_groups[0]["lr"] = torch.tensor(0.01)
+        return built
+
+
+class EvaluationSteersTheScheduler(EvaluationSteersAScheduledRate):
+    def batch(self):
+        group = self.optimizer.param_groups[0]
+        rate, data = group["lr"], super().batch()
+        self.schedule.gamma, group["lr"] = group["lr"] / rate, rate
+        return data
