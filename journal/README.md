@@ -48,6 +48,7 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [What starved cores showed](starved-cores.md) |
 | | [An independent review](independent-review.md), and [one of the PyTorch path](independent-review-of-pytorch.md) |
 | | [An independent review of the shadow engine](independent-review-of-the-shadow.md) |
+| | [An independent review of `clean` with a peer](independent-review-of-clean.md) |
 | | [The device path](the-device-path.md), and a rehearsal of the 70B job |
 | | [Ready for a fleet](ready-for-a-fleet.md), and four bugs in the judge |
 | | [An independent review of the fixes for faults from outside](independent-review-of-outside-faults.md) |
