@@ -25,8 +25,9 @@ killed and paused meanwhile, and readers record each node's answers. The models 
 | **Wrong `clean`:** an evaluation steered the rate, beside a scheduler, through one, or in a tensor | `EvaluationSteers...` | fixed |
 | **Wrong `clean`:** a step's result came back as data, through NumPy or DLPack | `MemoryGoesByWayOf...` | fixed |
 | **Healthy chip named:** a NumPy view that was taken after `torch.save`, and before the audit | `ArrayTakenAfter...` | fixed |
-| **Healthy chip named:** the script reads a buffer before its `irecv` has arrived. An old case, which failed 9 times in 9 | `ReadBeforeItHasArrived` | H14 |
-| Under DeepSpeed, an alarm before the first checkpoint blocked the restart | seeds 219 and 224 | H8 |
+| **Healthy chip named:** the script reads a buffer before its `irecv` has arrived. An old case, which failed 9 times in 9 | `ReadBeforeItHasArrived` | fixed in 2e80505 |
+| Under DeepSpeed, an alarm before the first checkpoint blocked the restart | seed 219 | fixed |
+| If a framework's first checkpoint is struck as it is written, it is tainted, and the restart stops until it is told to start again | seed 221 | open |
 | A finished `Trainer` job, started again, took one more step. The commands did not find a run by its output folder | by hand | fixed; not checked again |
 | After an update is repaired under DDP with BatchNorm, the run is only `sampled` | seed 434 | open |
 | A damaged count of Adam's steps can crash Python before the tally, and nobody is named | 2 of 80 jobs with repeated strikes | open |
@@ -36,7 +37,17 @@ A newcomer's `Trainer` script, with two bytes of a weight overwritten by `dd`, h
 
 ## The last pass
 
-LASTPASS
+At f92b1ef, after the fixes but for the last. A seed fixes the draws but not the timing, so a strike may not repeat.
+
+| command | result |
+|---|---|
+| `review/strikes.py 401-480` | 80 strikes: 47 named, 33 harmless. 494 `clean` checkpoints, all right. 27 node faults, 17,981 answers |
+| `AGAIN=0.9 review/strikes.py 301-340` | 211 strikes in 40 jobs: 36 named, 4 harmless. 269 `clean` checkpoints, all right |
+| `SCRIPTS="trainer.py,lightning_fit.py,deepspeed_zero.py 2,deepspeed_zero.py 3" review/strikes.py 213-224` | 12 strikes: 6 named, 5 harmless, 1 with only a suspect. It **fails** for seed 221, above |
+| `review/torch_jobs.py` | 210 of 211; the other was `ReadBeforeItHasArrived` |
+| `review/llamas.py 20001 20007 20017` | 3 of 3 |
+
+No strike got a healthy chip named, and no verdict was lost. Compiled jobs, TorchTitan and Megatron-Core were not struck.
 
 ## The tests that others changed
 
