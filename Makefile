@@ -128,6 +128,11 @@ python-time: torch
 pytorch-overhead: torch
 	.venv/bin/python bench/screen/overhead.py $(ARGS)
 
+# For less: make framework-overhead ARGS='lightning --rounds 1'
+.PHONY: framework-overhead
+framework-overhead: torch .venv-frameworks/.installed
+	PYTHONPATH=$(CURDIR)/.venv-frameworks .venv/bin/python bench/frameworks.py $(ARGS)
+
 # What an int8 job that earns clean costs, and whether it learns; see docs/int8.md.
 # The first needs about 100 GB, and the second half an hour on 6 cores. Each takes ARGS=--help.
 .PHONY: int8-overhead int8-learning

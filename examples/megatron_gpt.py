@@ -23,13 +23,13 @@ from megatron.core.pipeline_parallel import get_forward_backward_func
 from megatron.core.transformer import TransformerConfig
 from megatron.core.transformer.module import Float16Module
 
-STEPS, LENGTH, WORDS = 8, 32, 128
+STEPS, SAVE_EVERY, SEQUENCES, LENGTH, WORDS = 8, 2, 4, 32, 128
 
 
 def batches(iteration):
     seed = 1000 * iteration + parallel_state.get_data_parallel_rank()
-    tokens = torch.randint(WORDS, (2, 4, LENGTH + 1), generator=torch.Generator().manual_seed(seed))
-    return iter(tokens)
+    generator = torch.Generator().manual_seed(seed)
+    return iter(torch.randint(WORDS, (2, SEQUENCES, LENGTH + 1), generator=generator))
 
 
 def forward_step(batches, model):
@@ -84,7 +84,7 @@ def main(output, tensor_ranks=1):
             model=[model],
             num_microbatches=2,
             seq_length=LENGTH,
-            micro_batch_size=4,
+            micro_batch_size=SEQUENCES,
         )
         _, norm, _ = optimizer.step()
         iteration += 1
@@ -96,7 +96,7 @@ def main(output, tensor_ranks=1):
                 print(
                     json.dumps({"iteration": iteration, "losses": losses, "norm": norm}), file=log
                 )
-        if iteration % 2 == 0:
+        if iteration % SAVE_EVERY == 0:
             folder.mkdir(parents=True, exist_ok=True)
             dist_checkpointing.save(checkpoint(iteration), folder)
             if dist.get_rank() == 0:

@@ -89,13 +89,28 @@ Now the saving thread clears it first.
 
 ## Cost
 
-`python bench/trainer.py`: one float32 Llama layer of width 2,048, 2,048 tokens a rank, DDP on 3 ranks, in processor time.
-The machine had four times as much work as cores, so these are rough.
+`make framework-overhead` runs each framework without the launcher and then with it, at the default settings. The model is one Llama-like layer
+of width 1,024 with a vocabulary of 2,048. Each of 3 ranks takes 2,048 tokens a step, in two micro-batches. A figure is the mean processor time
+of steps 3 to 6 over all ranks. **The machine was busy,** with a load of 63 to 192 on 32 cores, so these are rough. These are all the rounds, at 9d930af.
 
-| round | unaudited | audited | more | `audit_time_share` |
+| seconds a step, unaudited and audited | dtype | round 1 | round 2 | round 3 |
 |---|---|---|---|---|
-| 1 | 7.11 s | 9.21 s | 30% | 22% |
-| 2 | 6.53 s | 9.52 s | 46% | 23% |
+| `Trainer`, DDP | float32 | 2.04, 3.79: **86%** | 2.19, 4.08: **86%** | 2.13, 3.48: **63%** |
+| Lightning, DDP | float32 | 2.22, 4.62: **108%** | 2.22, 4.49: **102%** | 2.16, 4.13: **91%** |
+| TorchTitan, FSDP2 | bfloat16 | 4.42, 6.89: **56%** | 4.25, 6.43: **51%** | 4.23, 6.68: **58%** |
+| DeepSpeed, ZeRO 2 | bfloat16 | 3.49, 4.77: **37%** | 3.81, 5.42: **42%** | 3.58, 5.21: **45%** |
+| Megatron-Core, DDP | bfloat16 | 4.16, 5.65: **36%** | 3.45, 5.34: **55%** | 3.80, 5.40: **42%** |
 
-The logged share is of the audited time, so 30 and 46% more would be shares of 23 and 31%. We have not separated the
-adapter's part from the checks'.
+- **The bfloat16 rows do not show cheaper adapters.** Their unaudited steps are nearly twice as slow on this CPU. The audit adds
+  1.3 to 2.5 s a step in every row, and that is a smaller share of a slower step.
+- Lightning cost more than `Trainer` in every round, on the same model. We do not know why, and have not separated an adapter's part from the checks'.
+- Processor time leaves out waiting for other ranks, and the service's own process. No checkpoint is written, so reading one back is not counted.
+- The models differ a little. TorchTitan recomputes activations, and attends under a mask over a whole micro-batch.
+  Megatron-Core's layer has LayerNorm and learned positions.
+
+At width 2,048 (`ARGS='trainer --width 2048'`), one round of `Trainer` took 7.09 s and 10.81 s: **52%** more. An earlier build and benchmark, with
+one micro-batch, a vocabulary of 1,024 and rank 0's median step, gave 7.11 s and 9.21 s (30%), and 6.53 s and 9.52 s (46%). Its `audit_time_share` was 22 and 23%,
+where those overheads would be shares of 23 and 31%. The other frameworks have not been measured at that width.
+
+DeepSpeed's first run never began to train and was stopped. It compiles an extension in a cache that other checkouts were rebuilding, and probably
+waited for them. The three rounds had a `TORCH_EXTENSIONS_DIR` of their own.
