@@ -44,7 +44,7 @@ At f92b1ef, after the fixes but for the last. A seed fixes the draws but not the
 | `review/strikes.py 401-480` | 80 strikes: 47 named, 33 harmless. 494 `clean` checkpoints, all right. 27 node faults, 17,981 answers |
 | `AGAIN=0.9 review/strikes.py 301-340` | 211 strikes in 40 jobs: 36 named, 4 harmless. 269 `clean` checkpoints, all right |
 | `SCRIPTS="trainer.py,lightning_fit.py,deepspeed_zero.py 2,deepspeed_zero.py 3" review/strikes.py 213-224` | 12 strikes: 6 named, 5 harmless, 1 with only a suspect. It **fails** for seed 221, above |
-| `review/torch_jobs.py` | 210 of 211; the other was `ReadBeforeItHasArrived` |
+| `review/torch_jobs.py` | 210 of 211; the other was `ReadBeforeItHasArrived`. All 211 pass at 2e80505 |
 | `review/llamas.py 20001 20007 20017` | 3 of 3 |
 
 No strike got a healthy chip named, and no verdict was lost. Compiled jobs, TorchTitan and Megatron-Core were not struck.

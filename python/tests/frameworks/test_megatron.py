@@ -11,9 +11,15 @@ from replayaudit.torch.checkpoint import formats
 STOPPED = {"StoppedError: replays went against h1/cpu1"}
 
 
+def fill_padding():
+    """Megatron saves padding that it never wrote. This gives it the same bytes in every job."""
+    torch.use_deterministic_algorithms(True)
+
+
 class Megatron(Job):
     def __init__(self, root, service, ranks=3, tensor_ranks=1):
-        super().__init__(root, service, Path(__file__).with_name("megatron_on_cpu.py"), ranks=ranks)
+        script = Path(__file__).with_name("megatron_on_cpu.py")
+        super().__init__(root, service, script, fill_padding, ranks)
         self.output, self.tensor_ranks = root / "out", tensor_ranks
         self.env["REPLAYAUDIT_FOLDER"] = str(root / "audit")
 
@@ -21,11 +27,11 @@ class Megatron(Job):
         return {each.error for each in self.train(self.output, self.tensor_ranks, **how)}
 
     def outcome(self):
-        """The last checkpoint's weights, and each distinct line of the log."""
+        """The last checkpoint's weights and optimizer state, and each distinct line of the log."""
         path, weights = self.output / "iter_8", {}
         found = formats.read_distributed(path)
         for key, entry in formats.read_metadata(path).state_dict_metadata.items():
-            if hasattr(entry, "size") and not key.startswith("optimizer"):
+            if hasattr(entry, "size"):
                 values = found[key]([0] * len(entry.size), list(entry.size))
                 weights[key] = values.view(torch.uint8).numpy().tobytes()
         lines = set((self.output / "log.jsonl").read_text().splitlines())
@@ -75,6 +81,8 @@ def test_a_script_that_asks_for_a_tainted_checkpoint_gets_the_last_good_one(
     assert job.named == [("h1/cpu1", 5)]
     assert job.outcome() != unaudited
     assert (job.grades["iter_4"], job.grades["iter_8"]) == ("screened", "tainted")
+    offer = job.service.command("resume", job.run, "--accept", "screened").stdout
+    assert offer == f"{job.output / 'iter_4'}\n"
 
     (job.output / "log.jsonl").unlink()
     assert job.errors(REPLAYAUDIT_HOST="new{rank}") == {""}
