@@ -76,4 +76,4 @@ There they add little: the real evidence is the spare copy that matches the seal
 
 The package was 6,169 lines, and was to shrink. It did not: it had 7,187 lines when this engine replaced the old one. The checks themselves got smaller, as no operator
 has a formula. But the same change took in compiled kernels, any optimizer's state, checkpoints that no rank gathers, and products of three more types.
-[The peer](what-a-tape-cannot-show.md), GPU kernels and the frameworks have since brought it to about 11,000.
+[The peer](what-a-tape-cannot-show.md), GPU kernels and the frameworks have since brought it to about 12,900.
