@@ -10,15 +10,15 @@ import statistics
 import time
 from collections import Counter, defaultdict
 
-import standin  # noqa: F401  It sets the BLAS's threads, so it comes before NumPy.
+import replayaudit.standin  # noqa: F401  It sets the BLAS's threads, so it comes before NumPy.
 
 # isort: split
 import numpy as np
 
 from replayaudit.exact import Kernels
-from standin.chip import Chip
-from standin.config import Config
-from standin.model import Model
+from replayaudit.standin.chip import Chip
+from replayaudit.standin.config import Config
+from replayaudit.standin.model import Model
 
 spent_s = Counter()
 read_bytes = Counter()

@@ -23,10 +23,10 @@ from pathlib import Path
 
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
-from standin.config import ANOMALIES, FEATURES
-from standin.damage import OPS, PICKS
-from standin.local import Record, free_address, train
-from standin.plan import OUTPUTS
+from replayaudit.standin.config import ANOMALIES, FEATURES
+from replayaudit.standin.damage import OPS, PICKS
+from replayaudit.standin.local import Record, free_address, train
+from replayaudit.standin.plan import OUTPUTS
 
 HOSTS, CHIPS, STEPS = 4, 2, 6
 HARMLESS = ("evidence", "tally", "checkpoint", "checker")

@@ -28,14 +28,14 @@ from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
 
-from replayaudit.board import FAN_OUT
 from replayaudit.evidence_pb2 import Chip, Lineage
+from replayaudit.group.side_channel import FAN_OUT
+from replayaudit.standin import gloo
+from replayaudit.standin.local import free_address
 from replayaudit.torch import Audit
 from replayaudit.torch.check.fingerprint import fingerprint, local
 from replayaudit.torch.checkpoint import copies, metadata, saving, shards
 from replayaudit.torch.checkpoint.state import State
-from standin import gloo
-from standin.local import free_address
 
 LLAMA_RANKS, TREE_DEPTH = 4096, 4
 
@@ -68,24 +68,24 @@ def one_rank(ranks: int, coordinator: Any, root: Path, rank: int) -> dict[str, l
     torch.set_num_threads(1)
     gloo.connect(coordinator, rank, ranks)
     tiny = DistributedDataParallel(nn.Linear(1, 1))
-    crew = Audit(tiny, torch.optim.SGD(tiny.parameters()), run="r", folder=root / "run")._crew
+    world = Audit(tiny, torch.optim.SGD(tiny.parameters()), run="r", folder=root / "run")._world
     with torch.device("meta"):
         model = nn.Sequential(*(nn.Linear(1024, 16 * ranks, bias=False) for _ in range(100)))
     state = stepped(fully_shard(model).to_empty(device="cpu"))
     held, rest = [fingerprint(each) for each in state.tensors().values()], state.rest()
 
-    fetched, fetch = [], crew.board.fetch
+    fetched, fetch = [], world.side_channel.fetch
 
     def counted(*args: Any) -> bytes:
         fetched.append(len(value := fetch(*args)))
         return value
 
     costs = {}
-    with patch.object(crew.board, "fetch", counted):
+    with patch.object(world.side_channel, "fetch", counted):
         for name, work in {
-            "warm-up": partial(saving.save, crew, state, held, rest, root / "first", False),
-            "checkpoint": partial(saving.save, crew, state, held, rest, root / "second", False),
-            "restart": partial(saving.load, crew, state, root / "second"),
+            "warm-up": partial(saving.save, world, state, held, rest, root / "first", False),
+            "checkpoint": partial(saving.save, world, state, held, rest, root / "second", False),
+            "restart": partial(saving.load, world, state, root / "second"),
         }.items():
             fetched.clear()
             costs[name] = [*cost(work), sum(fetched) / 1e6]
@@ -120,7 +120,7 @@ def llama_shards() -> State:
     return stepped(model.to_empty(device="cpu"))
 
 
-def lone_crew() -> Any:
+def lone_world() -> Any:
     """Rank 0 reads its own file back, and does the merging of every level of the tree itself."""
 
     def meet(item: bytes, merge: Callable[[list[bytes]], bytes] = b"".join) -> bytes:
@@ -133,7 +133,7 @@ def lone_crew() -> Any:
         chip=Chip(),
         lineage=Lineage(),
         group=SimpleNamespace(size=LLAMA_RANKS),
-        board=SimpleNamespace(rank=0, meet=meet),
+        side_channel=SimpleNamespace(rank=0, meet=meet),
         tally=SimpleNamespace(take=dict),
         roster=SimpleNamespace(audited_by=lambda *_: 0, chips=[Chip()]),
     )
@@ -141,7 +141,7 @@ def lone_crew() -> Any:
 
 def llama(all_ranks: bool) -> None:
     torch.set_num_threads(1)
-    state, crew = llama_shards(), lone_crew()
+    state, world = llama_shards(), lone_world()
     tensors, rest = state.tensors(), state.rest()
     print(f"{len(tensors)} tensors, {sum(local(t).nbytes for t in tensors.values()) / 1e6:.0f} MB")
     for method in state.tensors, state.replicated, state.rest, state.chance:
@@ -151,11 +151,11 @@ def llama(all_ranks: bool) -> None:
     with tempfile.TemporaryDirectory() as root:
         path = Path(root)
         phases: dict[str, Callable[[], Any]] = {
-            "plan": lambda: saving._plan(crew, state, held, rest),
-            "write": lambda: saving._write(crew, path, *made[0]),
-            "read back": lambda: saving._read_back(crew, state.device, path, made[0][0], made[1]),
-            "restart: check": lambda: saving._find_damage(crew, path),
-            "restart: load": lambda: saving._load(crew, state, path),
+            "plan": lambda: saving._plan(world, state, held, rest),
+            "write": lambda: saving._write(world, path, *made[0]),
+            "read back": lambda: saving._read_back(world, state.device, path, made[0][0], made[1]),
+            "restart: check": lambda: saving._find_damage(world, path),
+            "restart: load": lambda: saving._load(world, state, path),
         }
         for name, work in phases.items():
             spent = cost(lambda work=work: made.append(work()))  # type: ignore[misc]

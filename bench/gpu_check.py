@@ -25,11 +25,11 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from replayaudit import Chip
+from replayaudit.standin import gloo, llama
 from replayaudit.torch import Audit, StoppedError
 from replayaudit.torch.check import compiled, products
 from replayaudit.torch.check.fingerprint import fingerprint, local
 from replayaudit.torch.check.levels import LEVELS
-from standin import gloo, llama
 
 sys.path.append(str(Path(__file__).parents[1] / "python" / "tests"))
 import ranks
@@ -57,7 +57,7 @@ def kernels(*_: Any) -> dict[str, Any]:
     """Each kernel against the CPU's answer; then, on a 70B model's shapes, what each costs."""
     from triton.testing import do_bench
 
-    from standin import kernel_trials
+    from replayaudit.standin import kernel_trials
 
     set_up()
     for trial in kernel_trials.ALL:
@@ -139,13 +139,13 @@ def train(rank: int, root: Path, parallel: str, mode: str, how: str) -> tuple[An
     def gradient(tokens: torch.Tensor) -> None:
         wrapped(tokens).logits.float().logsumexp(-1).mean().backward()
 
-    def beneath(step: int, during: str) -> Any:
+    def inner_mode(step: int, during: str) -> Any:
         due = (rank, step, during) == (1, FAULTY_STEP, "train") and faults
         return Fault(faults.pop()) if due else contextlib.nullcontext()
 
     faults, waits, steps = [how] * (how in ("product", "kernel")), [], range(STEPS)
     if how != "plain":
-        audit = audit_of(wrapped, optimizer, root / how, f"h{rank}", beneath=beneath)
+        audit = audit_of(wrapped, optimizer, root / how, f"h{rank}", inner_mode=inner_mode)
         steps, gradient = audit.steps(STEPS), audit.gradient(gradient)
     try:
         for step in steps:
@@ -193,7 +193,7 @@ def overhead(_rank: int, coordinator: Any, root: Path) -> dict[str, Any]:
 
         if level:
             audit = audit_of(model, optimizer, root / level, "h", screen=level)
-            audit._stepper.steward.checkpoint_is_due = lambda _step: False
+            audit._stepper.manager.checkpoint_is_due = lambda _step: False
             steps, gradient = audit.steps(9), audit.gradient(gradient)
         for _ in steps:
             torch.get_device_module(DEVICE).synchronize()

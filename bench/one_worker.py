@@ -18,11 +18,12 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from replayaudit import Audit, Chip, Settings, StoppedError
-from replayaudit.board import Board
-from standin.config import Config
-from standin.injector import Injector
-from standin.model import Model
+from replayaudit import Chip, Settings, StoppedError
+from replayaudit.exact import Audit
+from replayaudit.group.side_channel import SideChannel
+from replayaudit.standin.config import Config
+from replayaudit.standin.injector import Injector
+from replayaudit.standin.model import Model
 
 CHIPS_A_HOST = 8
 KEY = bytes(16)
@@ -77,7 +78,7 @@ def measure(size: int, folder: Path) -> None:
         counts.clear()
         counts.subtract(now())
 
-    Board.fetch = silence
+    SideChannel.fetch = silence
     (folder / "key").write_bytes(KEY)
     fault = {"chips": [chip_of(0).name], "output": "activation", "steps": [3]}
     (folder / "faults").write_text(json.dumps({"seed": 1, "corruptions": [fault]}))

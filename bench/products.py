@@ -12,13 +12,13 @@ from collections import Counter
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 
+from replayaudit.standin import llama, llama_float8
 from replayaudit.torch.check.products import arithmetic, multiply
-from standin import llama, llama_float8
 
 aten = torch.ops.aten
 
 
-class Beneath(TorchDispatchMode):
+class InnerMode(TorchDispatchMode):
     """Times the products beneath the check, and can flip a bit of the first."""
 
     def __init__(self, draw=None):
@@ -56,7 +56,7 @@ class Checked(TorchDispatchMode):
             self.tolerances.append(product.tolerance)
             counts["other bits"] += not torch.equal(bits(func(*args)), bits(product.result))
         for _ in range(self.flips):
-            with Beneath(self.draw):
+            with InnerMode(self.draw):
                 faulty = multiply(func, args, kwargs, wide=False)
             if faulty and not torch.equal(bits(faulty.result), bits(product.result)):
                 counts.update(changed=1, caught=faulty.check()[0])
@@ -131,9 +131,9 @@ def cost(options):
 
 def timed(a, b, out):
     """Seconds for the job's own product, for the one that is checked, and for the check."""
-    with Beneath() as own:
+    with InnerMode() as own:
         aten.mm.out(a, b, out=out)
-    with Beneath() as kernel:
+    with InnerMode() as kernel:
         start = time.perf_counter()
         product = multiply(aten.mm.out, (a, b), {"out": out}, wide=False)
         wrong, _ = product.check()

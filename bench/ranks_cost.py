@@ -19,10 +19,10 @@ from gpu_check import Fault
 from torch import nn
 from torch.nn.parallel import DistributedDataParallel
 
-from replayaudit.channel import Channel
+from replayaudit.group.connection import Connection
+from replayaudit.standin import gloo
+from replayaudit.standin.local import free_address
 from replayaudit.torch import Audit, StoppedError
-from standin import gloo
-from standin.local import free_address
 
 STEPS = 12
 
@@ -33,13 +33,13 @@ def one_rank(ranks: int, coordinator: Any, root: Path, rank: int) -> dict[str, l
     torch.set_num_threads(1)
     gloo.connect(coordinator, rank, ranks)
     model = DistributedDataParallel(nn.Sequential(*(nn.Linear(128, 128) for _ in range(8))))
-    optimizer, send, sent = torch.optim.AdamW(model.parameters()), Channel.send, [0]
+    optimizer, send, sent = torch.optim.AdamW(model.parameters()), Connection.send, [0]
 
-    def counted(channel: Channel, message: Any) -> None:
+    def counted(channel: Connection, message: Any) -> None:
         sent[0] += len(message)
         send(channel, message)
 
-    def beneath(step: int, during: str) -> Any:
+    def inner_mode(step: int, during: str) -> Any:
         due = (rank, step, during) == (1, STEPS, "train") and faults
         return Fault(faults.pop()) if due else contextlib.nullcontext()
 
@@ -57,9 +57,11 @@ def one_rank(ranks: int, coordinator: Any, root: Path, rank: int) -> dict[str, l
         marks.append([1e3 * time.thread_time(), 1e3 * time.process_time(), sent[0] / 1e3])
         return torch.tensor(marks).diff(dim=0).tolist()
 
-    Channel.send, faults = counted, ["product"]  # type: ignore[assignment,method-assign]
+    Connection.send, faults = counted, ["product"]  # type: ignore[assignment,method-assign]
     plain = costs(range(STEPS), gradient)
-    audit = Audit(model, optimizer, run="r", folder=root / "run", beneath=beneath, rescue=False)
+    audit = Audit(
+        model, optimizer, run="r", folder=root / "run", inner_mode=inner_mode, rescue=False
+    )
     *sound, dispute = costs(audit.steps(STEPS), audit.gradient(gradient))
     assert getattr(audit.failure, "convicted", None) == ["h1/cpu1"], audit.failure
     usual = [[statistics.median(c) for c in zip(*s[2:], strict=True)] for s in (plain, sound)]

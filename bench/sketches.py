@@ -4,7 +4,7 @@ import hashlib
 import timeit
 import zlib
 
-import standin  # noqa: F401  It sets the BLAS's threads, so it comes before NumPy.
+import replayaudit.standin  # noqa: F401  It sets the BLAS's threads, so it comes before NumPy.
 
 # isort: split
 import numpy as np

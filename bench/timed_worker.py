@@ -8,9 +8,9 @@ import runpy
 import sys
 import time
 
-from standin.chip import Chip
-from standin.exchange import Butterfly
-from standin.model import Model
+from replayaudit.standin.chip import Chip
+from replayaudit.standin.exchange import Butterfly
+from replayaudit.standin.model import Model
 
 PLANTED_S = float(sys.argv.pop(1))
 spans = {"exchange": [], "tally": []}
@@ -61,6 +61,6 @@ for each in "gradient", "replay_part", "update", "checksum":
     account(Model, each)
 Model.commit = commit
 try:
-    runpy.run_module("standin", run_name="__main__")
+    runpy.run_module("replayaudit.standin", run_name="__main__")
 finally:
     print(json.dumps({"kind": "spans", "phases_s": phases_s, **spans}))

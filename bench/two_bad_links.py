@@ -17,8 +17,8 @@ os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 from campaign import pin_to_one_core
 
-from replayaudit import checkpoint
-from standin.local import train
+from replayaudit.record import checkpoint
+from replayaudit.standin.local import train
 
 
 def outcome(links_to_name: int, seed: int) -> list[str]:

@@ -19,10 +19,10 @@ import threading
 
 import numpy as np
 
-from standin.chip import Chip
-from standin.links import Links
-from standin.model import Model
-from standin.worker import Seat
+from replayaudit.standin.chip import Chip
+from replayaudit.standin.links import Links
+from replayaudit.standin.model import Model
+from replayaudit.standin.worker import Seat
 
 broken = json.loads(os.environ["BROKEN"])
 random_, this = random.Random(broken.get("seed", 0)), threading.local()  # a chip is a thread
@@ -105,4 +105,4 @@ if broken["kind"] == "nic":
         return result
 
 
-runpy.run_module("standin", run_name="__main__")
+runpy.run_module("replayaudit.standin", run_name="__main__")

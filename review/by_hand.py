@@ -12,10 +12,10 @@ import threading
 import time
 from pathlib import Path
 
-from replayaudit import checkpoint
-from standin.config import Config
-from standin.links import loopback_address
-from standin.model import Model
+from replayaudit.record import checkpoint
+from replayaudit.standin.config import Config
+from replayaudit.standin.links import loopback_address
+from replayaudit.standin.model import Model
 
 BINARY = Path(sys.executable).with_name("replayaudit")
 HOSTS = [f"h{i}" for i in range(10)]
@@ -60,7 +60,9 @@ class Job:
         self.log = path.with_suffix(".log")
         for slot, host in enumerate(on[: self.keys["hosts"]]):
             start = (
-                [Path(__file__).with_name("bad_host.py")] if host in broken else ["-m", "standin"]
+                [Path(__file__).with_name("bad_host.py")]
+                if host in broken
+                else ["-m", "replayaudit.standin"]
             )
             command = [sys.executable, *start, path, "--pack", "--host", host, "--slot", slot]
             command += ["--coordinator", f"{address}:7400", "--spool", site.spools / host]

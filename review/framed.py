@@ -14,18 +14,18 @@ import fuzz
 import restarts
 
 from replayaudit import PeerLostError
-from replayaudit.court import Court
 from replayaudit.evidence_pb2 import Work
-from standin.local import train
-from standin.worker import Host
+from replayaudit.replay.witnesses import WitnessPool
+from replayaudit.standin.local import train
+from replayaudit.standin.worker import Host
 
 FAULTS = [("h0w0", "reduction_sum"), ("h0w0", "reduced_grad"), ("h1w0", "reduced_grad")]
 
 
-def die_before_closing_a_copy(court, case, close=Court.close):
+def die_before_closing_a_copy(witness_pool, case, close=WitnessPool.close):
     if case.work.kind == Work.copy:
         raise PeerLostError("the job dies")
-    close(court, case)
+    close(witness_pool, case)
 
 
 def spare(name, spool, **rest):
@@ -40,9 +40,9 @@ def findings(seed, folder, outbox, service):
     job = {"id": name, "hosts": hosts, "steps": 8, "checkpoint_every": 4}
     job |= {"folder": str(folder / "run"), "on_worker_loss": "resume_recommended"}
     faults = [{"chips": [c], "output": o, "steps": [5], "elements": 32} for c, o in wrong]
-    with mock.patch.object(Court, "close", die_before_closing_a_copy):
+    with mock.patch.object(WitnessPool, "close", die_before_closing_a_copy):
         train(job, spools, faults, seed)
-    with mock.patch("standin.local.Host", spare):
+    with mock.patch("replayaudit.standin.local.Host", spare):
         train(job, spools, faults, seed, settle=True)
     restarts.ship(folder, outbox)
     said = subprocess.run([fuzz.BINARY, "verdicts", name, "--json", *service], capture_output=True)

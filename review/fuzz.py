@@ -22,10 +22,11 @@ import check
 import combine
 import draw
 
-from replayaudit import Audit, PeerLostError
-from replayaudit.board import Board
-from standin.exchange import Butterfly
-from standin.local import free_address, train
+from replayaudit import PeerLostError
+from replayaudit.exact import Audit
+from replayaudit.group.side_channel import SideChannel
+from replayaudit.standin.exchange import Butterfly
+from replayaudit.standin.local import free_address, train
 
 BINARY = Path(sys.executable).with_name("replayaudit")
 STEPS = 8
@@ -81,7 +82,7 @@ def breaking(waiting, faulty):
 
     with (
         mock.patch.object(Audit, "finish", finish),
-        mock.patch.object(Board, "fetch", fragile(Board.fetch)),
+        mock.patch.object(SideChannel, "fetch", fragile(SideChannel.fetch)),
         mock.patch.object(Butterfly, "_swap", fragile(Butterfly._swap)),
     ):
         yield watch

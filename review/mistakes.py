@@ -17,7 +17,7 @@ from by_hand import HOSTS, Job, Site, eventually
 
 from replayaudit import RunFolder
 from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
-from replayaudit.spool import Spool
+from replayaudit.record.spool import Spool
 
 OUT = Path("out/mistakes").absolute()
 CASES = {}

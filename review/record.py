@@ -94,7 +94,7 @@ def train(run, on_named, injected):
     kinds = link, {"kind": "product", "steps": steps[2:3]}
     broken, hosts = dict(zip(random.sample(range(HOSTS), 2), kinds, strict=True)), []
     for h in range(HOSTS):
-        command = [sys.executable, "-m", "standin", home / "job.json", "--pack"]
+        command = [sys.executable, "-m", "replayaudit.standin", home / "job.json", "--pack"]
         command += ["--host", f"h{h}", "--slot", str(h), "--coordinator", coordinator]
         command += ["--spool", folder / f"spool-{on_named}-h{h}", "--service", service]
         more = {"REPLAYAUDIT_CREDENTIAL": f"{secrets}/host-h{h}"} if secrets else {}

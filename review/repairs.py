@@ -13,7 +13,7 @@ from pathlib import Path
 
 from fuzz import BINARY
 
-from standin.local import free_address, train
+from replayaudit.standin.local import free_address, train
 
 CHIP, BEFORE, STEPS = "h1w0", [20, 30, 55], 330
 

@@ -18,8 +18,8 @@ import combine
 import draw
 import fuzz
 
-from standin.local import train
-from standin.worker import Host
+from replayaudit.standin.local import train
+from replayaudit.standin.worker import Host
 
 STEPS = fuzz.STEPS
 
@@ -80,7 +80,10 @@ def findings(seed, folder, outbox, service):
             watch(line | {"kind": "injected"} if resume and line["kind"] == "attempt" else line)
 
         keys = job | how | {"id": name, "folder": str(folder / "run")}
-        with fuzz.breaking(cuts, set()) as watch, mock.patch("standin.local.Host", moved):
+        with (
+            fuzz.breaking(cuts, set()) as watch,
+            mock.patch("replayaudit.standin.local.Host", moved),
+        ):
             record = train(keys, folder / "spools", faults, seed, resume, watched, settle)
         history.extend(line | {"t": line["time"]} for line in record.lines)
         ship(folder, outbox)

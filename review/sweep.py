@@ -16,10 +16,10 @@ import draw
 
 from replayaudit.evidence_pb2 import Claim
 from replayaudit.exact import INSTRUCTION_SETS
-from standin.buffers import catalogue
-from standin.config import Config
-from standin.injector import Injector
-from standin.model import Model
+from replayaudit.standin.buffers import catalogue
+from replayaudit.standin.config import Config
+from replayaudit.standin.injector import Injector
+from replayaudit.standin.model import Model
 
 STEPS = 40
 #: Width and rows: around a vector's lanes, a block of eight rows, a tile, and the streaming size.

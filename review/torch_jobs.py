@@ -40,7 +40,9 @@ def train(job, options):
     if options is None:
         steps, gradient = range(job.steps), job.gradient
     else:
-        options = {"checkpoint_every": 3, "beneath": job.beneath} | job.options | PEER | options
+        options = (
+            {"checkpoint_every": 3, "inner_mode": job.inner_mode} | job.options | PEER | options
+        )
         audit = Audit(model, optimizer, **options)
         steps, gradient = audit.steps(job.steps), audit.gradient(job.gradient)
     for done in steps:
@@ -92,7 +94,7 @@ class Run:
         if not (PEER or self.job.options.get("peer")):
             return self._start("h", None)
         with self.anew():  # A peer orders the sums, so only another such run has the same bits.
-            return self._start("h", {"beneath": lambda *_: contextlib.nullcontext()})
+            return self._start("h", {"inner_mode": lambda *_: contextlib.nullcontext()})
 
     def train(self, hosts="h", resume=None):
         return self._start(hosts, {"resume": resume and self.root / "run" / resume})

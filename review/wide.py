@@ -11,7 +11,7 @@ from pathlib import Path
 import sweep
 
 from replayaudit.exact import INSTRUCTION_SETS
-from standin.config import Config
+from replayaudit.standin.config import Config
 
 #: Width and rows: around one run of vectors, and streamed with and without a remainder.
 sweep.SHAPES = [(2040, 8), (2048, 16), (2056, 9), (2064, 24), (2071, 8), (528, 8), (24, 2100)]

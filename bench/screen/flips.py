@@ -20,10 +20,10 @@ import torch.distributed as dist
 import xxhash
 from job import MODELS, Job, alone, arguments, record
 
+from replayaudit.standin.torch_injector import TorchInjector
+from replayaudit.standin.torch_memory import bits, tensors_in
+from replayaudit.standin.torch_work import PRODUCTS
 from replayaudit.torch import SetupError, StoppedError
-from standin.torch_injector import TorchInjector
-from standin.torch_memory import bits, tensors_in
-from standin.torch_work import PRODUCTS
 
 PLAIN_STEPS, WARM_STEPS, TRIALS_PER_STEP, PATIENCE_S = 20, 3, 100, 300
 #: By the operator that wrote the value. Whatever is struck during the update is "update".
@@ -146,7 +146,7 @@ def audit(trials, count):
         if kind == "alarm":
             trials.alarm()
 
-    made = trials.job.audit(trials.folder, observer=observer, beneath=trials.injector.working)
+    made = trials.job.audit(trials.folder, observer=observer, inner_mode=trials.injector.working)
     return made.steps(count), made.gradient(trials.gradient), nullcontext
 
 

@@ -18,8 +18,8 @@ from pathlib import Path
 import torch
 from job import record
 
+from replayaudit.standin import llama
 from replayaudit.torch import int8
-from standin import llama
 
 LIMIT = 0.01
 PAGE_BYTES, PAGES_TO_ONE_HELD_OUT = 4096, 40

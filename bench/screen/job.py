@@ -14,8 +14,8 @@ import torch
 import torch.distributed as dist
 
 from replayaudit.evidence_pb2 import Chip
+from replayaudit.standin import llama, llama_float8
 from replayaudit.torch import Audit, int8
-from standin import llama, llama_float8
 
 MODELS, MODES = ["dense", "moe", "float8"], ["eager", "compiled"]
 

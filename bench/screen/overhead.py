@@ -11,7 +11,7 @@ from statistics import mean
 import turns
 from job import arguments, record
 
-from replayaudit.sampling import MAX_WINDOW_STEPS
+from replayaudit.replay.sampling import MAX_WINDOW_STEPS
 
 
 def peak_of(steps):

@@ -22,7 +22,7 @@ from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
 
-from replayaudit.sampling import Sample, Sampling
+from replayaudit.replay.sampling import Sample, Sampling
 
 RANKS = 2
 
@@ -95,7 +95,7 @@ def train(options, parallel, mode, sampled_steps, folder, audited, rank, pipe):
     if audited:
         # A sample comes once in a window, at a secret step. Here it comes when it is asked for.
         Sampling.at = lambda _, step: Sample([0], step) if step in sampled_steps else None
-        audit = job.audit(folder, beneath=lambda _, during: nullcontext(labels.add(during)))
+        audit = job.audit(folder, inner_mode=lambda _, during: nullcontext(labels.add(during)))
         steps, gradient = audit.steps(10**9), audit.gradient(gradient)
     parameters = sum(weight.numel() for weight in job.model.parameters())
     done = next(steps)

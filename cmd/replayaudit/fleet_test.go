@@ -66,7 +66,7 @@ func TestTheDoctorFindsAWrongSetUp(t *testing.T) {
 	expect(t, doctor+"h0"+c.service+" --credential "+filepath.Join(strangers, "host-h0"), exitFinding, "failure", "another cluster")
 
 	// A job stops at once, and says why.
-	job := exec.Command(inRepository(t, ".venv/bin/python"), "-m", "standin", inRepository(t, "examples/supervised/job.json"),
+	job := exec.Command(inRepository(t, ".venv/bin/python"), "-m", "replayaudit.standin", inRepository(t, "examples/supervised/job.json"),
 		"--host", "h0", "--slot", "0", "--pack", "--spool", spool, "--coordinator", freeAddresses(t, 1)[0], c.service[1:])
 	job.Dir, job.Env = folder, append(os.Environ(), "REPLAYAUDIT_CREDENTIAL="+filepath.Join(c.secrets, "reader-bo"))
 	if output, err := job.CombinedOutput(); err == nil || !strings.Contains(string(output), "h0 cannot send evidence: ") {

@@ -19,7 +19,7 @@ import (
 const (
 	// MaxWatchedBytes is the largest checkpoint that one process hashes. Of a larger one it hashes only
 	// the manifest, and leaves the rest to the ranks that load it, who do that in parallel.
-	// python/replayaudit/checkpoint.py has the same limit.
+	// python/replayaudit/record/checkpoint.py has the same limit.
 	MaxWatchedBytes = 1 << 30
 	// Damaged is the file that ranks leave in a checkpoint in which they found rot.
 	Damaged = "damaged.txt"

@@ -80,7 +80,7 @@ func (standin) prepare(j *job) error {
 // drill's is down, and that agent would outlive the drill.
 func (s standin) command(j *job, w *worker, slot int, resume string) process.Command {
 	args := []string{
-		s.python, "-m", "standin", j.path("job.json"), "--host", w.host.name, "--slot", strconv.Itoa(slot),
+		s.python, "-m", "replayaudit.standin", j.path("job.json"), "--host", w.host.name, "--slot", strconv.Itoa(slot),
 		"--coordinator", j.coordinator, "--spool", w.host.spool,
 	}
 	if j.Pack {

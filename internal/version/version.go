@@ -12,7 +12,7 @@ import (
 // Release is set when the package is built.
 var Release = "unknown"
 
-// The worker library has the same numbers in python/replayaudit/formats.py.
+// The worker library has the same numbers in python/replayaudit/record/formats.py.
 const (
 	// Ledger covers a node's disk and backups.
 	Ledger = 1

@@ -20,7 +20,7 @@ from typing import Any, NoReturn
 
 import numpy as np
 
-import standin.worker  # noqa: F401 - imported once, so that a forked worker starts at once
+import replayaudit.standin.worker  # noqa: F401 - imported once, so that a forked worker starts at once
 
 BINARY = Path(sys.executable).with_name("replayaudit")
 MAX_HOSTS = 5
@@ -125,7 +125,7 @@ def _be_worker(arguments: list[str], output: int, log: Path) -> NoReturn:
         os.dup2(output, 1)
         os.dup2(os.open(log, os.O_WRONLY | os.O_CREAT | os.O_APPEND), 2)
         sys.argv = ["standin", *arguments]
-        runpy.run_module("standin", run_name="__main__")
+        runpy.run_module("replayaudit.standin", run_name="__main__")
     except SystemExit as exit_:
         code = int(exit_.code or 0)
     except BaseException:

@@ -1,8 +1,6 @@
 """Audits a live training run. See docs/protocol.md, and docs/integration.md to adopt it."""
 
 from replayaudit.evidence_pb2 import Chip, Claim, Lineage
-from replayaudit.exact.audit import Audit
-from replayaudit.folder import RunFolder
 from replayaudit.job import (
     Gradient,
     Group,
@@ -15,11 +13,11 @@ from replayaudit.job import (
     Transfer,
     Update,
 )
+from replayaudit.manager import StoppedError
+from replayaudit.record.folder import RunFolder
 from replayaudit.settings import Settings
-from replayaudit.steward import StoppedError
 
 __all__ = [
-    "Audit",
     "Chip",
     "Claim",
     "Gradient",

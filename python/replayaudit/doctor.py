@@ -6,8 +6,8 @@ import subprocess
 from importlib import metadata
 
 from replayaudit.evidence_pb2 import Chip
+from replayaudit.record.spool import find_command
 from replayaudit.settings import Settings
-from replayaudit.spool import find_command
 
 #: A start waits no longer than this for a service that is away.
 NODES_TIMEOUT = "1s"

@@ -5,7 +5,7 @@ import logging
 import subprocess
 from pathlib import Path
 
-from replayaudit.spool import find_command
+from replayaudit.record.spool import find_command
 
 _EXIT_S = 10
 

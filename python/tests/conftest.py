@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from standin.local import free_address
+from replayaudit.standin.local import free_address
 
 BINARY = str(Path(sys.executable).with_name("replayaudit"))
 

@@ -14,8 +14,8 @@ import torch.distributed as dist
 from ranks import on_ranks
 
 from replayaudit import launch
+from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.torch import SetupError, StoppedError
-from standin.torch_injector import TorchInjector
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
 
@@ -80,7 +80,7 @@ def _rank(rank, coordinator, ranks, argv, env, plan, prepare):
     try:
         if plan:
             injector = TorchInjector(plan, f"h{rank}", emit=lambda **f: struck.append(f))
-            launch.main(argv, beneath=injector.working)
+            launch.main(argv, inner_mode=injector.working)
         else:
             sys.argv, sys.path[0] = argv, os.path.dirname(argv[0])
             runpy.run_path(argv[0], run_name="__main__")

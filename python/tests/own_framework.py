@@ -65,7 +65,7 @@ while loop.step < steps:
     position = loop.step - first * (mishap == "wrong-data")
     draws = torch.Generator().manual_seed(100 * position + dist.get_rank())
     if mishap == "broken-audit" and loop.step == 3 and dist.get_rank() == 1:
-        audit._crew.tally.take = None
+        audit._world.tally.take = None
     for batch in torch.randn(2, 4, 16, generator=draws):
         if mishap == "no-function":
             audit.begin_gradient(batch)

@@ -5,13 +5,13 @@ import time
 import traceback
 from multiprocessing.connection import wait
 
-from standin.local import free_address
+from replayaudit.standin.local import free_address
 
 PATIENCE_S = 180
 
 # Forking from a process that has imported PyTorch saves seconds for each rank.
 _CONTEXT = multiprocessing.get_context("forkserver")
-_CONTEXT.set_forkserver_preload(["standin.llama_worker"])
+_CONTEXT.set_forkserver_preload(["replayaudit.standin.llama_worker"])
 
 
 def on_ranks(count, function, *args):

@@ -20,7 +20,7 @@ from dataclasses import dataclass, replace
 from typing import NamedTuple
 from unittest import mock
 
-import standin  # noqa: F401  It sets the BLAS's threads, so it comes before NumPy.
+import replayaudit.standin  # noqa: F401  It sets the BLAS's threads, so it comes before NumPy.
 
 # isort: split
 import numpy as np
@@ -29,9 +29,9 @@ from numpy.lib.array_utils import byte_bounds
 from replayaudit import exact
 from replayaudit.evidence_pb2 import Claim
 from replayaudit.job import Array
-from standin.chip import Chip
-from standin.config import Config
-from standin.model import Model
+from replayaudit.standin.chip import Chip
+from replayaudit.standin.config import Config
+from replayaudit.standin.model import Model
 
 #: Not one flip away from most values: -0.0, denormals, infinities, and quiet and signalling NaNs.
 PATTERNS = (0x80000000, 1, 0x807FFFFF, 0x7F800000, 0xFF800000, 0x7FC00000, 0xFFC00000, 0x7F800001)
@@ -211,7 +211,7 @@ def arrays_under(thing: object, seen: set[int]) -> Iterator[Array]:
     elif isinstance(thing, list | tuple | dict):
         for item in thing.values() if isinstance(thing, dict) else thing:
             yield from arrays_under(item, seen)
-    elif type(thing).__module__.startswith("standin."):
+    elif type(thing).__module__.startswith("replayaudit.standin."):
         for name in getattr(thing, "__slots__", None) or vars(thing):
             yield from arrays_under(getattr(thing, name), seen)
 

@@ -6,15 +6,17 @@ from pathlib import Path
 
 import pytest
 
-from replayaudit import PeerLostError, checkpoint, court
+from replayaudit import PeerLostError
 from replayaudit.evidence_pb2 import Claim, Evidence, Grade
 from replayaudit.exact import saving
-from replayaudit.ruling import rule
-from standin.chip import Chip
-from standin.exchange import Butterfly
-from standin.local import train
-from standin.model import Model
-from standin.worker import FINISHED, PEER_LOST, STOPPED
+from replayaudit.record import checkpoint
+from replayaudit.replay import witnesses
+from replayaudit.replay.ruling import rule
+from replayaudit.standin.chip import Chip
+from replayaudit.standin.exchange import Butterfly
+from replayaudit.standin.local import train
+from replayaudit.standin.model import Model
+from replayaudit.standin.worker import FINISHED, PEER_LOST, STOPPED
 
 TRAINING = [
     "input",
@@ -132,8 +134,8 @@ def test_continuing_taints_what_follows_and_blames_nobody_else(tmp_path, output)
 def test_every_alarm_of_a_storm_is_heard_by_witnesses_outside_its_rack(
     tmp_path, monkeypatch, meeting_bytes, share
 ):
-    monkeypatch.setattr(court, "MAX_MEETING_BYTES", meeting_bytes)
-    monkeypatch.setattr(court, "CANDIDATES", 4)
+    monkeypatch.setattr(witnesses, "MAX_MEETING_BYTES", meeting_bytes)
+    monkeypatch.setattr(witnesses, "CANDIDATES", 4)
     rack = {f"h{host}w0" for host in range(4, 16)}
     faults = fault("weight_grad", sorted(rack), steps=[2])
     job = {"hosts": 32, "workers_per_host": 1, "steps": 2, "replay_share": share}
@@ -149,7 +151,7 @@ def test_a_case_does_not_rest_on_witnesses_that_are_about_to_be_named(
     tmp_path, monkeypatch, meeting_bytes, audit
 ):
     """Every healthy chip is in a dispute too, as the auditor of a faulty one."""
-    monkeypatch.setattr(court, "MAX_MEETING_BYTES", meeting_bytes)
+    monkeypatch.setattr(witnesses, "MAX_MEETING_BYTES", meeting_bytes)
     storm = {f"h{host}w0" for host in range(16) if host % 4 != 3}
     faults = fault("weight_grad", sorted(storm), steps=[2])
     job = {"hosts": 16, "workers_per_host": 1, "steps": 2, "replay_share": 1, **audit}
@@ -159,20 +161,20 @@ def test_a_case_does_not_rest_on_witnesses_that_are_about_to_be_named(
 
 
 def test_a_chip_heard_in_a_later_sitting_is_neither_witness_nor_rescuer(tmp_path, monkeypatch):
-    monkeypatch.setattr(court, "MAX_MEETING_BYTES", 400)
+    monkeypatch.setattr(witnesses, "MAX_MEETING_BYTES", 400)
     storm = {f"h{host}w0" for host in range(0, 16, 2)}
     writers, save = set(), saving.save
 
-    def watch(crew, ranks, rescue):
-        writers.update(crew.roster.chips[rank].name for rank in ranks if rescue)
-        return save(crew, ranks, rescue)
+    def watch(world, ranks, rescue):
+        writers.update(world.roster.chips[rank].name for rank in ranks if rescue)
+        return save(world, ranks, rescue)
 
     monkeypatch.setattr(saving, "save", watch)
     job = {"hosts": 16, "workers_per_host": 1, "steps": 3}
     run = Run(tmp_path, fault("weight_grad", sorted(storm), steps=[3]), on_named="repair", **job)
-    witnesses = {c.chip.name for h in run.hearings for c in h.claims if c.replay}
+    replayers = {c.chip.name for h in run.hearings for c in h.claims if c.replay}
     assert run.convicted == storm
-    assert writers and storm.isdisjoint(witnesses | writers)
+    assert writers and storm.isdisjoint(replayers | writers)
     assert run.record.codes == {FINISHED}
 
 

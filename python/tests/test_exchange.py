@@ -7,11 +7,11 @@ import numpy as np
 import pytest
 
 from replayaudit import PeerLostError
-from replayaudit.board import Board
-from replayaudit.tally import Tally
-from standin import links
-from standin.exchange import Butterfly
-from standin.local import free_address
+from replayaudit.group.side_channel import SideChannel
+from replayaudit.group.tally import Tally
+from replayaudit.standin import links
+from replayaudit.standin.exchange import Butterfly
+from replayaudit.standin.local import free_address
 
 
 def on_all(size, work):
@@ -59,10 +59,10 @@ def test_a_rank_in_another_phase_fails_everyone():
 @pytest.mark.parametrize("damaged", [{0}, {1}, {1, 9}, set(range(12))])
 def test_any_damage_to_a_tally_is_put_right(damaged):
     def work(group):
-        board = Board("127.0.0.1", b"s" * 16, 30)
-        ports = group.gather(str(board.address[1]).encode())
-        board.introduce(group.rank, [("127.0.0.1", int(port)) for port in ports])
-        tally, honest = Tally(group, board, b"key"), group.tally
+        side_channel = SideChannel("127.0.0.1", b"s" * 16, 30)
+        ports = group.gather(str(side_channel.address[1]).encode())
+        side_channel.introduce(group.rank, [("127.0.0.1", int(port)) for port in ports])
+        tally, honest = Tally(group, side_channel, b"key"), group.tally
         for word in range(6):
             for bit in (0, 30, 31, 61, 63):
 
@@ -77,7 +77,7 @@ def test_any_damage_to_a_tally_is_put_right(damaged):
                     "debt": 2**61 - 13,
                 }
         group.gather(b"")
-        board.close()
+        side_channel.close()
 
     on_all(12, work)
 

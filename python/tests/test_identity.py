@@ -5,9 +5,10 @@ import shutil
 
 import pytest
 
-from replayaudit import RunFolder, checkpoint
-from standin.local import train
-from standin.worker import FINISHED
+from replayaudit import RunFolder
+from replayaudit.record import checkpoint
+from replayaudit.standin.local import train
+from replayaudit.standin.worker import FINISHED
 
 FLIP = {"id": "f", "chips": ["h2w0"], "output": "activation", "op": "flip", "bits": [0]}
 FLIP |= {"elements": 1, "pick": "random", "steps": [2], "during": ["train"]}

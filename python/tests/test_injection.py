@@ -10,12 +10,12 @@ from sweep import SHAPES, arrays_under, faintest_changes, misses, sweep
 
 from replayaudit import exact
 from replayaudit.evidence_pb2 import Claim
-from standin.buffers import catalogue
-from standin.chip import Chip as HealthyChip
-from standin.config import FEATURES, Config
-from standin.damage import OPS, PICKS
-from standin.injector import Injector
-from standin.model import Model
+from replayaudit.standin.buffers import catalogue
+from replayaudit.standin.chip import Chip as HealthyChip
+from replayaudit.standin.config import FEATURES, Config
+from replayaudit.standin.damage import OPS, PICKS
+from replayaudit.standin.injector import Injector
+from replayaudit.standin.model import Model
 
 KEY = bytes(range(16))
 CONFIG = Config(width=19, rows=7, layers=2, micro_batches=2, features=("momentum", "dropout"))

@@ -3,9 +3,10 @@ from dataclasses import replace
 import pytest
 from test_exchange import on_all
 
-from replayaudit import Audit, Chip, RunFolder, Settings
-from standin.config import Config
-from standin.model import Model
+from replayaudit import Chip, RunFolder, Settings
+from replayaudit.exact import Audit
+from replayaudit.standin.config import Config
+from replayaudit.standin.model import Model
 
 
 def join(folder, size, odd_one):

@@ -19,7 +19,7 @@ from replayaudit.exact import (
 )
 from replayaudit.exact.kernels import MALFORMED
 from replayaudit.job import PRIME
-from standin.chip import Chip, Descent, allocate
+from replayaudit.standin.chip import Chip, Descent, allocate
 
 SHAPES = [(1, 1), (1, 8), (3, 15), (4, 16), (7, 33), (8, 64), (9, 100), (21, 257), (17, 8191)]
 SHAPES += [(19, 48), (16, 8176)]  # whole vectors, which take the fused pass

@@ -12,12 +12,12 @@ from test_audit import Run, fault
 from test_exchange import on_all
 
 from replayaudit import Relays
-from replayaudit.board import Board
-from replayaudit.channel import Channel
 from replayaudit.evidence_pb2 import Work
 from replayaudit.exact import links
-from standin.exchange import Butterfly
-from standin.worker import FINISHED, STOPPED
+from replayaudit.group.connection import Connection
+from replayaudit.group.side_channel import SideChannel
+from replayaudit.standin.exchange import Butterfly
+from replayaudit.standin.worker import FINISHED, STOPPED
 
 NAMES = itertools.count()
 
@@ -232,16 +232,16 @@ def test_a_copy_that_changes_after_arriving_is_named_though_its_source_is_wrong_
 def test_values_that_go_bad_after_the_side_channel_has_verified_them_do_no_harm(
     tmp_path, service, fault_free, monkeypatch, output, key
 ):
-    fetch, struck = Board.fetch, []
+    fetch, struck = SideChannel.fetch, []
 
-    def faulty(board, rank, name, *span):
-        raw = fetch(board, rank, name, *span)
+    def faulty(side_channel, rank, name, *span):
+        raw = fetch(side_channel, rank, name, *span)
         if name.startswith(key) and not name.endswith(("shape", "all")) and not struck:
-            struck.append(board.rank)
+            struck.append(side_channel.rank)
             return bytes([raw[0] ^ 1]) + raw[1:]
         return raw
 
-    monkeypatch.setattr(Board, "fetch", faulty)
+    monkeypatch.setattr(SideChannel, "fetch", faulty)
     run, named = judged(tmp_path, service, fault(output, steps=[6, 9]), on_named="repair")
     assert struck
     assert {chip for chip, _ in named} == {"h2w1"}
@@ -254,19 +254,24 @@ def test_a_chip_that_damages_what_the_side_channel_brings_changes_no_outcome(
     tmp_path, service, fault_free, monkeypatch
 ):
     """It is rank 0, through which every claim of every hearing passes."""
-    ask, read, asking, reads = Board._ask, Channel._read, threading.local(), itertools.count(1)
+    ask, read, asking, reads = (
+        SideChannel._ask,
+        Connection._read,
+        threading.local(),
+        itertools.count(1),
+    )
 
-    def marked(board, rank, request):
-        asking.rank = board.rank
-        return ask(board, rank, request)
+    def marked(side_channel, rank, request):
+        asking.rank = side_channel.rank
+        return ask(side_channel, rank, request)
 
     def faulty(channel, size_bytes):
         raw = read(channel, size_bytes)
         hit = getattr(asking, "rank", None) == 0 and size_bytes > 100 and next(reads) % 2
         return raw[:-5] + bytes([raw[-5] ^ 1]) + raw[-4:] if hit else raw
 
-    monkeypatch.setattr(Board, "_ask", marked)
-    monkeypatch.setattr(Channel, "_read", faulty)
+    monkeypatch.setattr(SideChannel, "_ask", marked)
+    monkeypatch.setattr(Connection, "_read", faulty)
     run, named = judged(tmp_path, service, fault("weight_grad"), on_named="repair")
     assert next(reads) > 2
     assert named == [("h2w1", 6)]

@@ -12,9 +12,9 @@ import pytest
 from replayaudit import exact
 from replayaudit.evidence_pb2 import Claim
 from replayaudit.job import PRIME
-from standin.chip import Chip
-from standin.config import ANOMALIES, FEATURES, Config
-from standin.model import Model
+from replayaudit.standin.chip import Chip
+from replayaudit.standin.config import ANOMALIES, FEATURES, Config
+from replayaudit.standin.model import Model
 
 KEY = bytes(range(16))
 ODD = Config(

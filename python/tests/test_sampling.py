@@ -1,8 +1,8 @@
 import pytest
 
 from replayaudit import Chip
-from replayaudit.roster import Roster, greeting
-from replayaudit.sampling import Sampling
+from replayaudit.group.roster import Roster, greeting
+from replayaudit.replay.sampling import Sampling
 
 
 @pytest.mark.parametrize("hosts", ["ab", "aabbcc", "abcabc", "aaabbc", "aaaabbbbccccdddd"])

@@ -9,11 +9,11 @@ import pytest
 from test_audit import Run, fault
 
 from replayaudit.evidence_pb2 import Chip, Claim
-from replayaudit.roster import Roster, greeting
-from standin import checks, data
-from standin.config import Config
-from standin.model import Model
-from standin.worker import FINISHED, STOPPED
+from replayaudit.group.roster import Roster, greeting
+from replayaudit.standin import checks, data
+from replayaudit.standin.config import Config
+from replayaudit.standin.model import Model
+from replayaudit.standin.worker import FINISHED, STOPPED
 
 CONFIG = Config(width=16, layers=2, rows=8, micro_batches=2, features=["momentum", "dropout"])
 

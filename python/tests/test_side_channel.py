@@ -7,16 +7,17 @@ import threading
 import numpy as np
 import pytest
 
-from replayaudit import PeerLostError, board
-from replayaudit.board import Board
+from replayaudit import PeerLostError
+from replayaudit.group import side_channel
+from replayaudit.group.side_channel import SideChannel
 
 SECRET, VALUE = b"the run's secret", b"a claim"
 
 
 @pytest.fixture
-def boards():
+def side_channels():
     """Two workers, of which rank 1 has posted a value."""
-    both = [Board("127.0.0.1", SECRET, 10) for _ in range(2)]
+    both = [SideChannel("127.0.0.1", SECRET, 10) for _ in range(2)]
     for rank, each in enumerate(both):
         each.introduce(rank, [other.address for other in both])
     both[1].post("key", VALUE)
@@ -27,7 +28,7 @@ def boards():
 
 def wiretap(monkeypatch, change=lambda data: data):
     """Records what is sent on every connection that a board dials, and may change the replies."""
-    sent, dial = bytearray(), board.dial
+    sent, dial = bytearray(), side_channel.dial
 
     def relay(source, sink, see):
         with contextlib.suppress(OSError):
@@ -43,7 +44,7 @@ def wiretap(monkeypatch, change=lambda data: data):
             threading.Thread(target=relay, args=ends, daemon=True).start()
         return callers
 
-    monkeypatch.setattr(board, "dial", tapped)
+    monkeypatch.setattr(side_channel, "dial", tapped)
     return sent
 
 
@@ -53,12 +54,12 @@ def connected_pair():
         return listener.accept()[0], callers
 
 
-def test_a_recording_holds_no_secret_and_cannot_be_replayed(boards, monkeypatch):
+def test_a_recording_holds_no_secret_and_cannot_be_replayed(side_channels, monkeypatch):
     sent = wiretap(monkeypatch)
-    assert boards[0].fetch(1, "key") == VALUE
+    assert side_channels[0].fetch(1, "key") == VALUE
     assert SECRET not in sent
     answer = b""
-    with socket.create_connection(boards[1].address, 10) as thief:
+    with socket.create_connection(side_channels[1].address, 10) as thief:
         thief.sendall(sent)
         with contextlib.suppress(ConnectionError):
             while data := thief.recv(4096):
@@ -66,51 +67,53 @@ def test_a_recording_holds_no_secret_and_cannot_be_replayed(boards, monkeypatch)
     assert VALUE not in answer
 
 
-def test_a_forged_reply_is_never_believed(boards, monkeypatch):
+def test_a_forged_reply_is_never_believed(side_channels, monkeypatch):
     wiretap(monkeypatch, lambda data: data.replace(VALUE, b"a fraud"))
     with pytest.raises(PeerLostError, match="damaged"):
-        boards[0].fetch(1, "key")
+        side_channels[0].fetch(1, "key")
 
 
-def test_a_reply_that_is_damaged_once_is_fetched_again(boards, monkeypatch):
+def test_a_reply_that_is_damaged_once_is_fetched_again(side_channels, monkeypatch):
     damage = [b"a cla1m"]
     wiretap(
         monkeypatch,
         lambda data: data.replace(VALUE, damage.pop()) if damage and VALUE in data else data,
     )
-    assert boards[0].fetch(1, "key") == VALUE
+    assert side_channels[0].fetch(1, "key") == VALUE
     assert not damage
 
 
-def test_one_worker_cannot_be_made_to_answer_for_another(boards, monkeypatch):
-    boards[0].post("key", b"another claim")
-    dial = board.dial
-    monkeypatch.setattr(board, "dial", lambda _, timeout_s: dial(boards[0].address, timeout_s))
+def test_one_worker_cannot_be_made_to_answer_for_another(side_channels, monkeypatch):
+    side_channels[0].post("key", b"another claim")
+    dial = side_channel.dial
+    monkeypatch.setattr(
+        side_channel, "dial", lambda _, timeout_s: dial(side_channels[0].address, timeout_s)
+    )
     with pytest.raises(PeerLostError):
-        boards[0].fetch(1, "key")
+        side_channels[0].fetch(1, "key")
 
 
-def test_a_stranger_gets_nothing(boards):
-    stranger = Board("127.0.0.1", b"a wrong guess...", 10)
-    stranger.introduce(0, [stranger.address, boards[1].address])
+def test_a_stranger_gets_nothing(side_channels):
+    stranger = SideChannel("127.0.0.1", b"a wrong guess...", 10)
+    stranger.introduce(0, [stranger.address, side_channels[1].address])
     with pytest.raises(PeerLostError):
         stranger.fetch(1, "key")
     stranger.close()
 
 
 @pytest.mark.parametrize("signed", [True, False])
-def test_bulk_arrives_whole_over_several_streams(boards, signed):
-    posted = np.arange(3 * board.MIN_STREAM_BYTES + 1, dtype=np.int32)
-    boards[1].post("bulk", posted)
+def test_bulk_arrives_whole_over_several_streams(side_channels, signed):
+    posted = np.arange(3 * side_channel.MIN_STREAM_BYTES + 1, dtype=np.int32)
+    side_channels[1].post("bulk", posted)
     for streams in 1, 5:
-        boards[0].fetch_into(1, "bulk", found := np.zeros_like(posted), streams, signed)
+        side_channels[0].fetch_into(1, "bulk", found := np.zeros_like(posted), streams, signed)
         assert np.array_equal(found, posted)
     with pytest.raises(PeerLostError, match="another size"):
-        boards[0].fetch_into(1, "key", found, 5, signed)
-    assert boards[0].fetch(1, "key") == VALUE
+        side_channels[0].fetch_into(1, "key", found, 5, signed)
+    assert side_channels[0].fetch(1, "key") == VALUE
 
 
-def test_bulk_whose_header_is_damaged_is_fetched_again(boards, monkeypatch):
+def test_bulk_whose_header_is_damaged_is_fetched_again(side_channels, monkeypatch):
     length, damaged = len(VALUE).to_bytes(8, "little"), []
 
     def once(data):
@@ -119,12 +122,12 @@ def test_bulk_whose_header_is_damaged_is_fetched_again(boards, monkeypatch):
         return data
 
     wiretap(monkeypatch, once)
-    boards[0].fetch_into(1, "key", found := np.zeros(len(VALUE), np.uint8), signed=False)
+    side_channels[0].fetch_into(1, "key", found := np.zeros(len(VALUE), np.uint8), signed=False)
     assert damaged
     assert found.tobytes() == VALUE
 
 
-def test_forged_bulk_is_never_believed(boards, monkeypatch):
+def test_forged_bulk_is_never_believed(side_channels, monkeypatch):
     wiretap(monkeypatch, lambda data: data.replace(VALUE, b"a trick"))
     with pytest.raises(PeerLostError):
-        boards[0].fetch_into(1, "key", np.zeros(len(VALUE), np.uint8))
+        side_channels[0].fetch_into(1, "key", np.zeros(len(VALUE), np.uint8))

@@ -7,7 +7,7 @@ import threading
 import numpy as np
 import pytest
 
-from replayaudit import Chip, Claim, Lineage, RunFolder, checkpoint, spool
+from replayaudit import Chip, Claim, Lineage, RunFolder
 from replayaudit.evidence_pb2 import (
     Checkpoint,
     Evidence,
@@ -18,6 +18,7 @@ from replayaudit.evidence_pb2 import (
     Report,
     Work,
 )
+from replayaudit.record import checkpoint, spool
 
 
 def records(folder):

@@ -8,8 +8,8 @@ from conftest import BINARY
 from ranks import on_ranks
 from test_torch_llama import Job, fault
 
+from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.torch.replay import bundle
-from standin.torch_injector import TorchInjector
 
 
 def reproduce_on(_rank, _coordinator, chip, plan, path):

@@ -9,11 +9,11 @@ from torch.nn import functional
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils.checkpoint import checkpoint
 
+from replayaudit.standin import llama
 from replayaudit.torch.check import memory
 from replayaudit.torch.check.calls import Kind, operator_of
 from replayaudit.torch.check.checker import Checker, Plan
 from replayaudit.torch.check.levels import level_of
-from standin import llama
 
 DTYPES = [torch.bfloat16, torch.float32]
 

@@ -12,11 +12,11 @@ from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit import Chip
+from replayaudit.standin import gloo, llama
+from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.torch import Audit, StoppedError
 from replayaudit.torch.check.fingerprint import fingerprint, local
 from replayaudit.torch.settings import this_chip
-from standin import gloo, llama
-from standin.torch_injector import TorchInjector
 
 pytestmark = pytest.mark.skipif(not torch.cuda.device_count(), reason="there is no GPU")
 FAULT = '{"corruptions": [{"chips": ["h1"], "output": "activation", "bits": [28], "steps": [5]}]}'
@@ -55,7 +55,7 @@ def job(rank, coordinator, root, parallel, how):
             folder=root / ("faulty" if how == "faulty" else "run"),
             spool=root / name,
             chip=Chip(host=name, name=name, serial=name),
-            beneath=injector.working,
+            inner_mode=injector.working,
             screen="full",
             checkpoint_every=6,
             verify=str(root / "run" / "attempt-1-step-6") if how == "verify" else "",

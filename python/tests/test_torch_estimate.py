@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from replayaudit.spool import find_command
+from replayaudit.record.spool import find_command
 
 pytest.importorskip("triton")
 

@@ -11,9 +11,9 @@ from pathlib import Path
 import pytest
 from ranks import on_ranks
 
-from standin import local
-from standin.config import Config
-from standin.worker import Host, Worker
+from replayaudit.standin import local
+from replayaudit.standin.config import Config
+from replayaudit.standin.worker import Host, Worker
 
 ROOT = Path(__file__).parents[2]
 TORCHRUN = [sys.executable, "-m", "torch.distributed.run", "--nproc-per-node=3", "--standalone"]
@@ -117,6 +117,8 @@ def test_the_stand_in_reaches_the_same_state_on_gloo(tmp_path):
     job = {"hosts": 3, "steps": 30, "features": ["momentum", "dropout"]}
     expected = local.train({**job, "folder": str(tmp_path / "sockets")}, tmp_path / "spools")
     (tmp_path / "job.json").write_text(json.dumps({**job, "exchange": "torch"}))
-    lines = map(json.loads, torchrun(tmp_path, "-m", "standin", "job.json").splitlines())
+    lines = map(
+        json.loads, torchrun(tmp_path, "-m", "replayaudit.standin", "job.json").splitlines()
+    )
     finished = next(line for line in lines if line["kind"] == "finished")
     assert finished["sha256"] == expected.of("finished")[0]["sha256"]

@@ -10,12 +10,12 @@ from torch import nn
 from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
 
-from replayaudit.court import cases_of
 from replayaudit.evidence_pb2 import Evidence
-from replayaudit.ruling import rule
+from replayaudit.replay.ruling import rule
+from replayaudit.replay.witnesses import cases_of
+from replayaudit.standin import gloo
+from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.torch import Audit
-from standin import gloo
-from standin.torch_injector import TorchInjector
 
 RANKS = 4
 
@@ -59,8 +59,8 @@ def job(rank, coordinator, root, where):
         model(batch).square().mean().backward()
 
     try:
-        beneath = TorchInjector(root / "faults.json", f"h{rank}").working
-        options = {"run": "r", "folder": root / "run", "beneath": beneath}
+        inner_mode = TorchInjector(root / "faults.json", f"h{rank}").working
+        options = {"run": "r", "folder": root / "run", "inner_mode": inner_mode}
         options |= {"replay_share": 1, "checkpoint_every": 1} if where == "stage" else {}
         audit = Audit(model, optimizer, **options)
         audited = audit.gradient(forward_backward)

@@ -12,8 +12,8 @@ from torch.distributed.tensor import DTensor
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from replayaudit import Chip
+from replayaudit.standin import gloo
 from replayaudit.torch import Audit, StoppedError
-from standin import gloo
 
 
 class BadCopy(TorchDispatchMode):
@@ -48,7 +48,7 @@ def job(rank, coordinator, root, copy):
         folder=root / "run",
         spool=root / name,
         chip=Chip(host=name, name=name, serial=name),
-        beneath=lambda *when: (
+        inner_mode=lambda *when: (
             fault if (rank, *when) == (1, 3, "train") else contextlib.nullcontext()
         ),
     )

@@ -10,11 +10,11 @@ from ranks import on_ranks
 from torch.distributed import _functional_collectives as functional
 from torch.multiprocessing.reductions import StorageWeakRef
 
+from replayaudit.standin import gloo, llama
+from replayaudit.standin.damage import OPS
+from replayaudit.standin.torch_buffers import FaultyMessages
+from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.torch.check.products import multiply
-from standin import gloo, llama
-from standin.damage import OPS
-from standin.torch_buffers import FaultyMessages
-from standin.torch_injector import TorchInjector
 
 
 @pytest.fixture

@@ -11,9 +11,9 @@ from torch import nn
 from torch.utils._python_dispatch import TorchDispatchMode
 from transformers import GptOssConfig, GptOssForCausalLM
 
+from replayaudit.standin import llama
 from replayaudit.torch import int8
 from replayaudit.torch.check import products
-from standin import llama
 
 aten = torch.ops.aten
 

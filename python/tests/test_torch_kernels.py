@@ -47,10 +47,10 @@ def interpreted():
     import triton.language as tl
     from triton.runtime import interpreter
 
+    from replayaudit.standin import kernel_trials
     from replayaudit.torch.check import compiled
     from replayaudit.torch.check.checker import Checker, Plan
     from replayaudit.torch.check.levels import LEVELS
-    from standin import kernel_trials
 
     # The interpreter would multiply bfloat16's bits as integers.
     builder, dot = interpreter.InterpreterBuilder, interpreter.InterpreterBuilder.create_dot

@@ -11,11 +11,11 @@ from ranks import on_ranks
 
 from replayaudit import PeerLostError
 from replayaudit.evidence_pb2 import Evidence
-from replayaudit.sampling import Sampling
-from standin.config import Config
-from standin.llama_worker import LlamaWorker
-from standin.local import Record
-from standin.worker import FINISHED, PEER_LOST, STOPPED, Host
+from replayaudit.replay.sampling import Sampling
+from replayaudit.standin.config import Config
+from replayaudit.standin.llama_worker import LlamaWorker
+from replayaudit.standin.local import Record
+from replayaudit.standin.worker import FINISHED, PEER_LOST, STOPPED, Host
 
 PARALLEL = ["ddp", "fsdp", "hsdp", "tp", "pp"]
 LARGE = {"output": "activation", "bits": [30]}

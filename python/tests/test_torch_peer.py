@@ -14,9 +14,9 @@ from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.evidence_pb2 import Grade
+from replayaudit.standin import gloo
+from replayaudit.standin.worker import STOPPED
 from replayaudit.torch import Audit, OrderedSums, SetupError, StoppedError
-from standin import gloo
-from standin.worker import STOPPED
 
 LOWEST = {"bits": [0], "on_recompute": "identical"}
 

@@ -12,8 +12,8 @@ from torch.distributed import distributed_c10d
 from torch.distributed.checkpoint.metadata import BytesStorageMetadata
 from torch.nn.parallel import DistributedDataParallel
 
+from replayaudit.standin import gloo
 from replayaudit.torch import Audit
-from standin import gloo
 
 
 class Trap:

@@ -106,11 +106,11 @@ GROUPED = ["grouped rows", "grouped columns", "grouped inner"]
 def test_a_product_keeps_its_bits_and_a_fault_is_caught(name, dtype, path):
     func, args, kwargs = call(name, dtype, right="columns")
     own = func(*args, **kwargs).clone()
-    with Faulty() as beneath:
+    with Faulty() as inner_mode:
         product = multiply(func, args, kwargs, wide=False)
         wrong, _ = product.check()
     assert not wrong
-    assert set(beneath.seen) == {aten.mm if "grouped" in name else func.overloadpacket}
+    assert set(inner_mode.seen) == {aten.mm if "grouped" in name else func.overloadpacket}
     assert torch.equal(bits(product.result), bits(own))
     assert product.result is kwargs.get("out", product.result)
     for wide in False, True:
@@ -201,9 +201,9 @@ def test_panels_and_threads_change_neither_result_nor_evidence(monkeypatch):
     whole = multiply(aten.addmm.default, args, {}, wide=True)
     monkeypatch.setattr(native, "MOST_KEPT", 1 << 20)
     torch.set_num_threads(3)
-    with Faulty() as beneath:
+    with Faulty() as inner_mode:
         cut = multiply(aten.addmm.default, args, {}, wide=True)
-    assert beneath.seen == [aten.addmm] * 3
+    assert inner_mode.seen == [aten.addmm] * 3
     assert torch.equal(cut.result, whole.result) and cut.check() == whole.check()
     assert not cut.check()[0]
 

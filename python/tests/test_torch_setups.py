@@ -15,13 +15,13 @@ from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
 from torch.utils._python_dispatch import TorchDispatchMode
 
-from replayaudit import checkpoint
 from replayaudit.evidence_pb2 import Evidence, Grade
+from replayaudit.record import checkpoint
+from replayaudit.standin import gloo
+from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.torch import Audit, StoppedError
 from replayaudit.torch.check import fingerprint
 from replayaudit.torch.check.fingerprint import local
-from standin import gloo
-from standin.torch_injector import TorchInjector
 
 #: A defective chip always gets this number wrong, in the same way.
 UNLUCKY = 1.25
@@ -91,7 +91,7 @@ def job(rank, coordinator, root, flaw, resume=None):
             options["screen"] = None
         if "defect" in flaw and rank == 1:
             onset = 3 if flaw == "later defect" else 1
-            options["beneath"] = lambda step, _: (
+            options["inner_mode"] = lambda step, _: (
                 Defect() if step >= onset else contextlib.nullcontext()
             )
         audit = Audit(model, optimizer, run="r", folder=root / "run", **options)
@@ -203,8 +203,8 @@ def accumulate(rank, coordinator, root):
     gloo.connect(coordinator, rank, 3)
     model = nn.ModuleDict({f"stage{rank}": nn.Linear(8, 8)})
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
-    beneath = TorchInjector(root / "faults.json", f"h{rank}").working
-    audit = Audit(model, optimizer, run="r", folder=root / "run", beneath=beneath)
+    inner_mode = TorchInjector(root / "faults.json", f"h{rank}").working
+    audit = Audit(model, optimizer, run="r", folder=root / "run", inner_mode=inner_mode)
     audited = audit.gradient(lambda batch: model[f"stage{rank}"](batch).square().sum().backward())
     with pytest.raises(StoppedError) as stop:
         for _ in audit.steps(4):

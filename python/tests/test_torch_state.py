@@ -17,13 +17,13 @@ from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
 from torch.distributed.tensor import DTensor
 from torch.nn.parallel import DistributedDataParallel
 
-from replayaudit import checkpoint
 from replayaudit.evidence_pb2 import Evidence
+from replayaudit.record import checkpoint
+from replayaudit.standin import gloo
 from replayaudit.torch import Audit
 from replayaudit.torch.check.fingerprint import fingerprint, local
 from replayaudit.torch.checkpoint import saving, shards
 from replayaudit.torch.checkpoint.state import State
-from standin import gloo
 
 #: For each job, how many ranks are replicas, and how many of its tensors they hold alike.
 JOBS = {
@@ -60,19 +60,19 @@ def connect(rank, coordinator, root, ranks=RANKS, **variables):
     gloo.connect(coordinator, rank, ranks)
 
 
-def any_crew(root):
+def any_world(root):
     model = DistributedDataParallel(nn.Linear(1, 1))
     optimizer = torch.optim.SGD(model.parameters())
-    return Audit(model, optimizer, run="r", folder=root / "run", resume=None)._crew
+    return Audit(model, optimizer, run="r", folder=root / "run", resume=None)._world
 
 
 def prints(tensors):
     return {name: fingerprint(tensor) for name, tensor in tensors.items()}
 
 
-def save(crew, state, path):
+def save(world, state, path):
     held = list(prints(state.tensors()).values())
-    return saving.save(crew, state, held, state.rest(), path, rescue=False)
+    return saving.save(world, state, held, state.rest(), path, rescue=False)
 
 
 def backward(model):
@@ -88,7 +88,7 @@ def train(model, optimizer, steps):
 
 def restart_each(rank, coordinator, root, jobs):
     connect(rank, coordinator, root)
-    crew = any_crew(root)
+    world = any_world(root)
     for name, expected in jobs.items():
         torch.compiler.set_stance("default" if name == "compiled" else "force_eager")
         ends = []
@@ -102,11 +102,11 @@ def restart_each(rank, coordinator, root, jobs):
             torch.manual_seed(seed + 10 * rank)
             if seed == 0:
                 train(model, optimizer, 3)
-                assert save(crew, state, root / name), name
+                assert save(world, state, root / name), name
                 check_what_is_given(name, state, expected)
                 check_plain_load(name, state, root / name)
             else:
-                problem = saving.load(crew, state, root / name)[1]
+                problem = saving.load(world, state, root / name)[1]
                 assert not problem, problem
             ends.append(list(prints(state.tensors() | state.buffers()).items()))
             train(model, optimizer, 3)
@@ -197,19 +197,19 @@ def reported(root, path):
 def write_wrongly(rank, coordinator, root):
     connect(rank, coordinator, root)
     checkpoint.MAX_WATCHED_BYTES = 0
-    crew, (model, optimizer) = any_crew(root), state_jobs.uneven_fsdp(rank)
+    world, (model, optimizer) = any_world(root), state_jobs.uneven_fsdp(rank)
     state = State([model], [optimizer], {})
     faults = {
         "values": (torch, "save", lambda real, x, to: real(x + 1 if torch.is_tensor(x) else x, to)),
         "nothing": (shards, "write", lambda real, path, *more: real(path / "no" / "such", *more)),
         "entries": (saving.metadata, "write", lambda real, *args: real(*args[:3], args[3][:-1])),
     }
-    results = {"right": save(crew, state, root / "right")}
+    results = {"right": save(world, state, root / "right")}
     for name, (module, function, wrong) in faults.items():
         real = getattr(module, function)
         if rank == 2:
             setattr(module, function, lambda *args, wrong=wrong, real=real: wrong(real, *args))
-        results[name] = save(crew, state, root / name)
+        results[name] = save(world, state, root / name)
         setattr(module, function, real)
     return results
 
@@ -225,11 +225,11 @@ def test_the_report_of_a_large_checkpoint_lists_only_the_manifest_and_what_is_wr
 
 def load_damaged(rank, coordinator, root):
     connect(rank, coordinator, root)
-    crew, (model, optimizer) = any_crew(root), state_jobs.hsdp(rank)
+    world, (model, optimizer) = any_world(root), state_jobs.hsdp(rank)
     state = State([model], [optimizer], {})
-    save(crew, state, root / "older")
+    save(world, state, root / "older")
     train(model, optimizer, 1)
-    save(crew, state, root / "sound")
+    save(world, state, root / "sound")
     assert len(reported(root, root / "sound")) == RANKS + 2 if rank == 0 else True
     shard = "__1_0.distcp"
     damages = [
@@ -248,7 +248,7 @@ def load_damaged(rank, coordinator, root):
         if rank == 0:
             damage(shutil.copytree(root / "sound", path))
         dist.barrier()
-        assert "cannot resume from" in saving.load(crew, state, path)[1], number
+        assert "cannot resume from" in saving.load(world, state, path)[1], number
         dist.barrier()
         assert (path / checkpoint.DAMAGED).exists() and prints(state.tensors()) == before
 
@@ -256,7 +256,7 @@ def load_damaged(rank, coordinator, root):
         real = shards.check
         shards.check = lambda path: real(root / "damaged-0" / shard if path.name == shard else path)
     with pytest.raises(ValueError, match="other hosts read it well"):
-        saving.load(crew, state, root / "sound")
+        saving.load(world, state, root / "sound")
     assert not (root / "sound" / checkpoint.DAMAGED).exists()
 
 

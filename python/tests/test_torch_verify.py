@@ -10,9 +10,9 @@ from torch import nn
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from replayaudit.evidence_pb2 import Evidence
-from replayaudit.sampling import Sampling
+from replayaudit.replay.sampling import Sampling
+from replayaudit.standin import gloo
 from replayaudit.torch import Audit, StoppedError
-from standin import gloo
 
 
 @torch.library.custom_op("tests::third", mutates_args=())
@@ -85,7 +85,7 @@ def job(rank, coordinator, root, flaw, verify=0):
         folder=root / "run",
         checkpoint_every=2,
         verify=str(root / "run" / f"attempt-1-step-{verify}") if verify else "",
-        beneath=lambda *now: flip if now == when else contextlib.nullcontext(),
+        inner_mode=lambda *now: flip if now == when else contextlib.nullcontext(),
     )
     audited = audit.gradient(forward_backward)
     try:

@@ -4,9 +4,9 @@ import pytest
 from ranks import on_ranks
 from torch.distributed.tensor import DTensor
 
-from standin import gloo
-from standin.config import Config
-from standin.llama_job import LlamaJob
+from replayaudit.standin import gloo
+from replayaudit.standin.config import Config
+from replayaudit.standin.llama_job import LlamaJob
 
 RANKS = 4
 

@@ -94,7 +94,7 @@ class Job:
     def fault(self, step, during):
         return None
 
-    def beneath(self, step, during):
+    def inner_mode(self, step, during):
         return self.fault(step, during) or contextlib.nullcontext()
 
     def check(self, run):

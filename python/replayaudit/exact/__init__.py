@@ -1,5 +1,6 @@
 """The audit for exact jobs, and the building blocks of their self-check. See docs/self-check.md."""
 
+from replayaudit.exact.audit import Audit
 from replayaudit.exact.check import (
     ALL,
     Check,
@@ -33,6 +34,7 @@ __all__ = [
     "C_TILE",
     "INSTRUCTION_SETS",
     "MAX_OPERAND_SIDE",
+    "Audit",
     "Check",
     "Kernels",
     "Key",

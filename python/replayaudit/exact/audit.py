@@ -3,20 +3,21 @@
 import contextlib
 from pathlib import Path
 
-from replayaudit import checkpoint, joining, reporting
-from replayaudit.board import Board
-from replayaudit.crew import Observer
 from replayaudit.doctor import check_set_up
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Lineage
 from replayaudit.exact import reopening
-from replayaudit.exact.crew import ExactCrew, data_has_changed, share_state
 from replayaudit.exact.stepping import Stepper
-from replayaudit.folder import RunFolder
+from replayaudit.exact.world import ExactWorld, data_has_changed, share_state
+from replayaudit.group import rendezvous
+from replayaudit.group.side_channel import SideChannel
+from replayaudit.group.world import Observer
 from replayaudit.job import Group, Job, PeerLostError
-from replayaudit.sampling import Sampling
+from replayaudit.manager import StoppedError
+from replayaudit.record import checkpoint, reporting
+from replayaudit.record.folder import RunFolder
+from replayaudit.record.spool import Spool
+from replayaudit.replay.sampling import Sampling
 from replayaudit.settings import Settings
-from replayaudit.spool import Spool
-from replayaudit.steward import StoppedError
 
 _NEW, _LOADED, _TRAINED = range(3)
 
@@ -55,24 +56,24 @@ class Audit:
             self._start = Lineage(state=job.adopt().hex(), grade=Grade.clean)
         if not self._start.state:
             raise ValueError(f"{resume} was written without the audit, so nothing vouches for it")
-        self._board: Board | None = None
+        self._side_channel: SideChannel | None = None
         self._stepper: Stepper | None = None
 
     @property
     def lineage(self) -> Lineage:
         """The committed state: its attempt and step, and the best grade that it can get."""
-        return self._stepper.crew.lineage if self._stepper else self._start
+        return self._stepper.world.lineage if self._stepper else self._start
 
     def join(self, group: Group) -> None:
         """Agrees with the group on the state to go on from, and begins a new attempt."""
-        crew, on_disk = self._form(group)
-        new_data = on_disk and data_has_changed(crew)
-        unheard = reopening.hear_open_cases(crew, self._settings, self._sampling, trains_next=True)
-        self._stepper = Stepper(crew, self._settings, self._sampling, unheard, on_disk)
-        joining.begin_attempt(crew)
-        reporting.start_heartbeat(crew)
+        world, on_disk = self._form(group)
+        new_data = on_disk and data_has_changed(world)
+        unheard = reopening.hear_open_cases(world, self._settings, self._sampling, trains_next=True)
+        self._stepper = Stepper(world, self._settings, self._sampling, unheard, on_disk)
+        rendezvous.begin_attempt(world)
+        reporting.start_heartbeat(world)
         if new_data:  # or the next restart would go back to the branch that was given up
-            self._stepper.steward.save()
+            self._stepper.manager.save()
         self._checkpoint_if_due()  # the start, or one that the loss of a peer cut short
 
     def settle(self, group: Group) -> list[Claim]:
@@ -80,9 +81,11 @@ class Audit:
 
         Call it in place of `join`, on any machines, with as many workers as the job had.
         """
-        crew, _ = self._form(group)
-        unheard = reopening.hear_open_cases(crew, self._settings, self._sampling, trains_next=False)
-        crew.part()
+        world, _ = self._form(group)
+        unheard = reopening.hear_open_cases(
+            world, self._settings, self._sampling, trains_next=False
+        )
+        world.part()
         self.leave()
         return unheard
 
@@ -99,46 +102,48 @@ class Audit:
                 self.finish()
             raise
         self._checkpoint_if_due()
-        stepper.steward.end_window()
+        stepper.manager.end_window()
 
     def finish(self) -> None:
         """Reports the last step, and waits until no peer needs this worker any more."""
-        crew = self._joined().crew
-        reporting.report_end(crew)
-        crew.part()
+        world = self._joined().world
+        reporting.report_end(world)
+        world.part()
         self.leave()
 
     def leave(self) -> None:
         """Hangs up, so that peers who wait for this worker learn that the group is broken."""
-        if self._board:
-            self._board.close()
-            self._board = None
+        if self._side_channel:
+            self._side_channel.close()
+            self._side_channel = None
 
-    def _form(self, group: Group) -> tuple[ExactCrew, bool]:
+    def _form(self, group: Group) -> tuple[ExactWorld, bool]:
         """Also says whether the state has just come from a checkpoint."""
         self.leave()
         self._spool.ensure_agent()
         job, chip, settings, held = self._job, self._chip, self._settings, self.lineage
-        self._board = board = Board(settings.listen_host, self._secret, settings.deadline_s)
+        self._side_channel = side_channel = SideChannel(
+            settings.listen_host, self._secret, settings.deadline_s
+        )
         job.discard()
         intact = job.adopt().hex() == held.state
-        holds = joining.holding(self._origin, held) if intact else None
-        parts = group, board, self._spool, chip, settings, self._observer
-        formed, holders = joining.form_crew(*parts, held, holds, job.assignment(1, 0))
-        crew = ExactCrew.of(formed, job, settings.links_to_name)
-        share_state(crew, holders)
-        crew.named.update(crew.lineage.convicted)
-        crew.note_replay_share(self._sampling.share)
-        crew.data_order = job.data_order
-        self._start, self._stepper, self._origin = crew.lineage, None, _TRAINED
-        return crew, max(holders)[0] == _LOADED
+        holds = rendezvous.holding(self._origin, held) if intact else None
+        parts = group, side_channel, self._spool, chip, settings, self._observer
+        formed, holders = rendezvous.form_world(*parts, held, holds, job.assignment(1, 0))
+        world = ExactWorld.of(formed, job, settings.links_to_name)
+        share_state(world, holders)
+        world.named.update(world.lineage.convicted)
+        world.note_replay_share(self._sampling.share)
+        world.data_order = job.data_order
+        self._start, self._stepper, self._origin = world.lineage, None, _TRAINED
+        return world, max(holders)[0] == _LOADED
 
     def _joined(self) -> Stepper:
-        if not (self._stepper and self._board):
+        if not (self._stepper and self._side_channel):
             raise PeerLostError("this worker is in no group; call join first")
         return self._stepper
 
     def _checkpoint_if_due(self) -> None:
-        steward = self._joined().steward
-        if steward.checkpoint_is_due(self.lineage.step):
-            steward.save()
+        manager = self._joined().manager
+        if manager.checkpoint_is_due(self.lineage.step):
+            manager.save()

@@ -4,13 +4,13 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
-from replayaudit.court import announce_replay
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
-from replayaudit.exact.crew import ExactCrew
 from replayaudit.exact.messages import Messages
-from replayaudit.exact.replaying import ExactCourt, hop_outcome
-from replayaudit.inquest import (
+from replayaudit.exact.replaying import ExactWitnessPool, hop_outcome
+from replayaudit.exact.world import ExactWorld
+from replayaudit.job import PRIME, Array, Gradient, Hop, Outcome, TracedGroup
+from replayaudit.replay.inquest import (
     MAX_DISSENTERS,
     Inquest,
     hosts_behind,
@@ -18,27 +18,27 @@ from replayaudit.inquest import (
     majority_of,
     raise_alarm,
 )
-from replayaudit.job import PRIME, Array, Gradient, Hop, Outcome, TracedGroup
-from replayaudit.ruling import Ruling, rule
+from replayaudit.replay.ruling import Ruling, rule
+from replayaudit.replay.witnesses import announce_replay
 
 
-def own_alarm(crew: ExactCrew, gradient: Gradient) -> Claim:
+def own_alarm(world: ExactWorld, gradient: Gradient) -> Claim:
     """The claim for a gradient whose checks failed. One bad micro-batch is quicker to replay."""
     failed = [i for i, part in enumerate(gradient.parts) if part.checks == Claim.failed]
     adds_up = sum(part.checksum for part in gradient.parts) % PRIME == gradient.whole.checksum
     if len(failed) == 1 and adds_up:  # or clearing that part would clear a wrong sum of parts too
-        return crew.claim(crew.gradient_work(crew.rank, failed[0]), gradient.parts[failed[0]])
-    return crew.claim(crew.gradient_work(crew.rank), gradient.whole)
+        return world.claim(world.gradient_work(world.rank, failed[0]), gradient.parts[failed[0]])
+    return world.claim(world.gradient_work(world.rank), gradient.whole)
 
 
 class ExactInquest(Inquest):
-    _crew: ExactCrew
-    _court: ExactCourt
+    _world: ExactWorld
+    _witness_pool: ExactWitnessPool
 
     def __init__(
-        self, crew: ExactCrew, reason: str, on_accused: Callable[[list[Chip]], None]
+        self, world: ExactWorld, reason: str, on_accused: Callable[[list[Chip]], None]
     ) -> None:
-        super().__init__(crew, ExactCourt(crew), reason, on_accused)
+        super().__init__(world, ExactWitnessPool(world), reason, on_accused)
         #: A rank that holds the majority's total, or next state.
         self.reference = 0
         self._wrong_gradients: set[int] = set()  # by rank
@@ -54,9 +54,9 @@ class ExactInquest(Inquest):
         sum_is_right: bool,
     ) -> None:
         """Examines every gradient, sampled replay, hop, copy and link. Several may be wrong."""
-        crew, group = self._crew, self._crew.group
+        world, group = self._world, self._world.group
         transfers = group.transfers() if isinstance(group, TracedGroup) else []
-        messages = Messages(crew, [] if sum_is_right else transfers)
+        messages = Messages(world, [] if sum_is_right else transfers)
         in_total = [each for each in messages.changed if np.may_share_memory(each.values, total)]
         own = [
             *self._own_gradient(gradient),
@@ -65,7 +65,7 @@ class ExactInquest(Inquest):
         ]
         mine = [*own, *self._sample(gradient, sampled, sum_is_right)]
         mine += [claim for claim in reopened if self._can_reopen(claim)]
-        for claims in self._court.sittings(mine):
+        for claims in self._witness_pool.batches(mine):
             self._hear(self._worth_hearing(claims))
         self._copies(total, claimed_checksum, reopened, changed=bool(in_total))
         if not sum_is_right:
@@ -78,7 +78,7 @@ class ExactInquest(Inquest):
         self._own_hops()
 
     def into_update(self, mine: Claim, reopened: Sequence[Claim]) -> None:
-        self._vote_again(mine, self._crew.roster.spread, reopened)
+        self._vote_again(mine, self._world.roster.spread, reopened)
         self._vote(mine, self._panel(mine)[0])
 
     def blame_exchange(self) -> None:
@@ -90,122 +90,128 @@ class ExactInquest(Inquest):
 
         None, on every worker, if the witnesses of some wrong gradient do not agree.
         """
-        crew, rulings = self._crew, self._whole_rulings
+        world, rulings = self._world, self._whole_rulings
         unheard = sorted(self._wrong_gradients - rulings.keys())
-        cases = [Hearing(work=crew.gradient_work(rank)) for rank in unheard]
-        rulings.update(zip(unheard, self._court.hear(cases, on_record=False), strict=True))
+        cases = [Hearing(work=world.gradient_work(rank)) for rank in unheard]
+        rulings.update(zip(unheard, self._witness_pool.hear(cases, on_record=False), strict=True))
         if not all(rulings[rank].right for rank in self._wrong_gradients):
             return None
-        if crew.rank not in self._wrong_gradients:
+        if world.rank not in self._wrong_gradients:
             return own.values, own.whole.checksum
-        witness = next(claim for claim in rulings[crew.rank].right if claim.replay)
-        holder = crew.roster.rank_of[witness.chip.serial]
-        raw = crew.board.fetch(holder, f"gradient/{crew.step}/{crew.rank}")
+        witness = next(claim for claim in rulings[world.rank].right if claim.replay)
+        holder = world.roster.rank_of[witness.chip.serial]
+        raw = world.side_channel.fetch(holder, f"gradient/{world.step}/{world.rank}")
         return np.frombuffer(raw, own.values.dtype), int(witness.result, 16)
 
     def _hear(self, cases: Sequence[Hearing]) -> None:
-        for case, ruling in zip(cases, self._court.hear(cases), strict=True):
+        for case, ruling in zip(cases, self._witness_pool.hear(cases), strict=True):
             self._record(case, ruling)
             work, kinds = case.work, (Work.micro_batch, Work.gradient)
-            now = work.attempt == self._crew.lineage.attempt
+            now = work.attempt == self._world.lineage.attempt
             if now and ruling.spoils_training and work.kind in kinds:
                 self._wrong_gradients.add(work.rank)
                 if work.kind == Work.gradient:
                     self._whole_rulings[work.rank] = ruling
 
     def _own_gradient(self, gradient: Gradient) -> list[Claim]:
-        crew, whole = self._crew, gradient.whole
-        claims = [own_alarm(crew, gradient)] if whole.checks == Claim.failed else []
-        as_sent = crew.job.checksum(gradient.values)
+        world, whole = self._world, gradient.whole
+        claims = [own_alarm(world, gradient)] if whole.checks == Claim.failed else []
+        as_sent = world.job.checksum(gradient.values)
         if as_sent != whole.checksum and not any(c.work.kind == Work.gradient for c in claims):
             # The gradient changed after it was claimed, so claim what was really sent.
             sent = Outcome(digest(whole.fingerprint, as_sent), as_sent, Claim.failed)
-            claims.append(crew.claim(crew.gradient_work(crew.rank), sent))
-            raise_alarm(crew, claims[-1])
+            claims.append(world.claim(world.gradient_work(world.rank), sent))
+            raise_alarm(world, claims[-1])
         return claims
 
     def _sample(
         self, gradient: Gradient, sampled: Sequence[Claim], sum_is_right: bool
     ) -> list[Claim]:
-        crew, disputed = self._crew, []
+        world, disputed = self._world, []
         for replay in sampled:
             part = replay.work.part
-            own = crew.claim(crew.gradient_work(crew.rank, part), gradient.parts[part])
+            own = world.claim(world.gradient_work(world.rank, part), gradient.parts[part])
             if gradient.whole.checks == Claim.failed:  # the check that failed may span the parts
                 own.checks = Claim.failed
             own.result_unconfirmed = not sum_is_right
-            crew.board.post(f"claim/{crew.step}/{part}", own.SerializeToString())
+            world.side_channel.post(f"claim/{world.step}/{part}", own.SerializeToString())
         for replay in sampled:
-            raw = crew.board.fetch(replay.work.rank, f"claim/{crew.step}/{replay.work.part}")
+            raw = world.side_channel.fetch(
+                replay.work.rank, f"claim/{world.step}/{replay.work.part}"
+            )
             original = Claim.FromString(raw)
             if original.fingerprint != replay.fingerprint:
                 disputed += [original, replay]
-                if not is_old_news(crew, [original.chip]):
-                    crew.folder.keep_open(original)
-                    announce_replay(crew, replay.work, [original.chip])
-                    raise_alarm(crew, replay)
+                if not is_old_news(world, [original.chip]):
+                    world.folder.keep_open(original)
+                    announce_replay(world, replay.work, [original.chip])
+                    raise_alarm(world, replay)
         return disputed
 
     def _own_hops(self) -> list[Claim]:
         """A hop answers only for what it received, so a chip that was fed a bad value is safe."""
-        crew, claims = self._crew, []
+        world, claims = self._world, []
         for part, hop in enumerate(self._hops()):
-            outcome = hop_outcome(crew, hop.received, hop.sent)
+            outcome = hop_outcome(world, hop.received, hop.sent)
             if outcome.checks == Claim.failed:
-                inputs = self._court.offer_hop(part, hop.received)
-                claims.append(crew.claim(crew.work(Work.hop, inputs, crew.rank, part), outcome))
-                raise_alarm(crew, claims[-1])
+                inputs = self._witness_pool.offer_hop(part, hop.received)
+                claims.append(world.claim(world.work(Work.hop, inputs, world.rank, part), outcome))
+                raise_alarm(world, claims[-1])
         return claims
 
     def _own_relaying(self, messages: Messages, total: Array) -> list[Claim]:
         """A message that changed while this worker relayed it is a wrong hop with one input."""
-        crew, claims = self._crew, []
+        world, claims = self._world, []
         relayed = (each for each in messages.changed if not np.may_share_memory(each.values, total))
         for part, arrival in enumerate(relayed, len(self._hops())):
             received = [np.frombuffer(messages.resent(arrival), total.dtype)]
-            work = crew.work(Work.hop, self._court.offer_hop(part, received), crew.rank, part)
-            claims.append(crew.claim(work, hop_outcome(crew, received, arrival.values)))
+            work = world.work(
+                Work.hop, self._witness_pool.offer_hop(part, received), world.rank, part
+            )
+            claims.append(world.claim(work, hop_outcome(world, received, arrival.values)))
         return [claim for claim in claims if claim.checks == Claim.failed]
 
     def _hops(self) -> Sequence[Hop]:
-        group = self._crew.group
+        group = self._world.group
         return group.hops() if isinstance(group, TracedGroup) else []
 
     def _record_link(self, case: Hearing) -> None:
         """Closes the case of a damaged message, and adds it to the finding."""
-        crew, finding, link = self._crew, self.finding, case.links[0]
+        world, finding, link = self._world, self.finding, case.links[0]
         finding.spoiled = True
         finding.damaged_link = (
             f"a message from {link.sender.name} reached {link.receiver.name} damaged"
         )
-        if crew.roster.host_count < 3:
+        if world.roster.host_count < 3:
             finding.unresolved = case.note = "too few hosts to be witnesses"
-        if any(is_old_news(crew, [end]) for end in (link.sender, link.receiver)):
+        if any(is_old_news(world, [end]) for end in (link.sender, link.receiver)):
             return
-        if chip := crew.links.blamed(crew, case):
+        if chip := world.links.blamed(world, case):
             arrived = Claim(work=case.work, chip=chip, fingerprint=link.arrived)
-            ruling = rule([arrived, *case.claims], crew.named)
+            ruling = rule([arrived, *case.claims], world.named)
             if arrived in ruling.convicted and ruling.right[0].fingerprint == link.sent:
                 finding.convicted[chip.serial] = chip
-        self._court.close(case)
+        self._witness_pool.close(case)
 
     def _can_reopen(self, claim: Claim) -> bool:
         """The rank whose work it was brings it up, if it has just had the same inputs again."""
-        crew, work = self._crew, claim.work
-        if work.rank != crew.rank or work.kind != Work.hop:
-            return work.rank == crew.rank and work.inputs == crew.gradient_work(work.rank).inputs
+        world, work = self._world, claim.work
+        if work.rank != world.rank or work.kind != Work.hop:
+            return work.rank == world.rank and work.inputs == world.gradient_work(work.rank).inputs
         again = self._hops()[work.part : work.part + 1]
-        return any(self._court.offer_hop(work.part, h.received).hex() == work.inputs for h in again)
+        return any(
+            self._witness_pool.offer_hop(work.part, h.received).hex() == work.inputs for h in again
+        )
 
     def _copies(
         self, total: Array, claimed_checksum: int, reopened: Sequence[Claim], changed: bool
     ) -> None:
         """A chip answers for its copy of the total only if part of it `changed` after arriving."""
-        crew = self._crew
-        work = crew.work(Work.copy, digest(crew.lineage.state, claimed_checksum))
-        checksum = crew.job.checksum(total)
-        mine = crew.claim(work, Outcome(digest(total), checksum, Claim.unchecked))
-        self._vote_again(mine, crew.roster.spread, reopened)
+        world = self._world
+        work = world.work(Work.copy, digest(world.lineage.state, claimed_checksum))
+        checksum = world.job.checksum(total)
+        mine = world.claim(work, Outcome(digest(total), checksum, Claim.unchecked))
+        self._vote_again(mine, world.roster.spread, reopened)
         panel, majority = self._panel(mine)
         # A chip that passes its copy on can mislead most of the panel, but not the checksum.
         if right := [c for c in panel if int(c.result, 16) == claimed_checksum % PRIME]:
@@ -215,17 +221,17 @@ class ExactInquest(Inquest):
         outvoted = dissents and len(set(hosts_behind(majority, panel))) > 1
         if outvoted and checksum != claimed_checksum % PRIME and changed:
             mine.checks = Claim.failed
-            raise_alarm(crew, mine)
-        dissenters = self._court.collect([mine] if dissents else [])
+            raise_alarm(world, mine)
+        dissenters = self._witness_pool.collect([mine] if dissents else [])
         if accused := [claim for claim in dissenters if claim.checks == Claim.failed]:
             witnesses = [claim for claim in panel if claim.fingerprint == majority.fingerprint]
             self._hear_replicas([*accused[:MAX_DISSENTERS], *witnesses])
 
     def _panel(self, mine: Claim) -> tuple[list[Claim], Claim]:
         """The panel's claims, and the majority's among them."""
-        crew = self._crew
-        sits = crew.rank in self._panel_of(crew.roster.spread)
-        panel = self._court.collect([mine] if sits else [])
+        world = self._world
+        sits = world.rank in self._panel_of(world.roster.spread)
+        panel = self._witness_pool.collect([mine] if sits else [])
         majority = majority_of(panel)
-        self.reference = crew.roster.rank_of[majority.chip.serial]
+        self.reference = world.roster.rank_of[majority.chip.serial]
         return panel, majority

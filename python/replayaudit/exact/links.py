@@ -9,9 +9,9 @@ of the faulty end falls on the link to its relay, and names it. See docs/protoco
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
 
-from replayaudit.crew import Crew
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Chip, Hearing, Link, Point
+from replayaudit.group.world import World
 from replayaudit.job import Relays, TracedGroup
 
 #: A relay slows every exchange. A fault that stays away for this long is rarer than we promise
@@ -86,37 +86,37 @@ class AccusedLinks:
         self._named_count = self._choose_at_step = 0
 
     @classmethod
-    def load(cls, crew: Crew, links_to_name: int) -> "AccusedLinks":
-        saved = Hearing(links=crew.folder.accused_links() if crew.rank == 0 else [])
-        links = Hearing.FromString(crew.board.meet(saved.SerializeToString())).links
-        return cls(links, min(links_to_name, max(2, crew.roster.host_count - 1)))
+    def load(cls, world: World, links_to_name: int) -> "AccusedLinks":
+        saved = Hearing(links=world.folder.accused_links() if world.rank == 0 else [])
+        links = Hearing.FromString(world.side_channel.meet(saved.SerializeToString())).links
+        return cls(links, min(links_to_name, max(2, world.roster.host_count - 1)))
 
-    def arrange_relays(self, crew: Crew) -> None:
+    def arrange_relays(self, world: World) -> None:
         """Call it before each exchange. It does nothing unless something has changed."""
-        if crew.step < self._choose_at_step and len(crew.named) == self._named_count:
+        if world.step < self._choose_at_step and len(world.named) == self._named_count:
             return
-        self._keep(crew, [x for x in self._links if crew.step <= x.at.step + REMEMBERED_STEPS])
-        oldest = min((link.at.step for link in self._links), default=crew.step)
-        self._named_count, self._choose_at_step = len(crew.named), oldest + REMEMBERED_STEPS + 1
-        self._relays = self._choose_relays(crew)
-        self._chosen = Point(attempt=crew.lineage.attempt, step=crew.lineage.step)
-        if isinstance(crew.group, TracedGroup):
-            crew.group.reroute(self._relays)
+        self._keep(world, [x for x in self._links if world.step <= x.at.step + REMEMBERED_STEPS])
+        oldest = min((link.at.step for link in self._links), default=world.step)
+        self._named_count, self._choose_at_step = len(world.named), oldest + REMEMBERED_STEPS + 1
+        self._relays = self._choose_relays(world)
+        self._chosen = Point(attempt=world.lineage.attempt, step=world.lineage.step)
+        if isinstance(world.group, TracedGroup):
+            world.group.reroute(self._relays)
 
-    def link(self, crew: Crew, sender: int, sent: bytes, arrived: bytes) -> Link:
+    def link(self, world: World, sender: int, sent: bytes, arrived: bytes) -> Link:
         """The record of a message that has just reached this worker damaged."""
         relays = self._relays
         return Link(
-            at=Point(attempt=crew.lineage.attempt, step=crew.step),
-            sender=crew.roster.chips[sender],
-            receiver=crew.chip,
+            at=Point(attempt=world.lineage.attempt, step=world.step),
+            sender=world.roster.chips[sender],
+            receiver=world.chip,
             sent=sent.hex(),
             arrived=arrived.hex(),
-            receiver_chosen=self._chosen if relays.outgoing.get(sender) == crew.rank else None,
-            sender_chosen=self._chosen if relays.incoming.get(crew.rank) == sender else None,
+            receiver_chosen=self._chosen if relays.outgoing.get(sender) == world.rank else None,
+            sender_chosen=self._chosen if relays.incoming.get(world.rank) == sender else None,
         )
 
-    def accuse(self, crew: Crew, links: Sequence[Link]) -> None:
+    def accuse(self, world: World, links: Sequence[Link]) -> None:
         """Keeps each link's newest record, and of a named chip's older links only a few."""
         newest: dict[tuple[str, str], Link] = {}
         counts: Counter[str] = Counter()
@@ -124,10 +124,10 @@ class AccusedLinks:
             newest.setdefault((link.sender.serial, link.receiver.serial), link)
         for link in reversed(self._links):
             pair = link.sender.serial, link.receiver.serial
-            counts.update(serial for serial in pair if serial in crew.named)
+            counts.update(serial for serial in pair if serial in world.named)
             if all(counts[serial] <= 2 for serial in pair):
                 newest.setdefault(pair, link)
-        self._keep(crew, list(reversed(newest.values()))[-MAX_LINKS:])
+        self._keep(world, list(reversed(newest.values()))[-MAX_LINKS:])
         self._choose_at_step = 0
 
     def around(self, link: Link) -> list[Link]:
@@ -143,13 +143,13 @@ class AccusedLinks:
         others = [each for each in near if each != link]
         return [link, *others] if len(others) < MAX_HEARD_LINKS else [link]
 
-    def blamed(self, crew: Crew, case: Hearing) -> Chip | None:
+    def blamed(self, world: World, case: Hearing) -> Chip | None:
         """The end of a case's link that witnesses should be called against, if either."""
-        return singled_out(case.links, crew.named, self._links_to_name)
+        return singled_out(case.links, world.named, self._links_to_name)
 
-    def _keep(self, crew: Crew, links: list[Link]) -> None:
-        if crew.rank == 0 and links != self._links:
-            crew.folder.keep_accused_links(links)
+    def _keep(self, world: World, links: list[Link]) -> None:
+        if world.rank == 0 and links != self._links:
+            world.folder.keep_accused_links(links)
         self._links = links
 
     def _suspects(self, named: Collection[str]) -> list[tuple[str, int]]:
@@ -168,22 +168,22 @@ class AccusedLinks:
             suspects += [end for end in ends if end[0] in named] or likelier
         return list(dict.fromkeys(suspects))
 
-    def _choose_relays(self, crew: Crew) -> Relays:
+    def _choose_relays(self, world: World) -> Relays:
         """Prefers chips that nothing speaks against, as a faulty relay could frame its suspect."""
-        roster, chosen = crew.roster, (dict[int, int](), dict[int, int]())
+        roster, chosen = world.roster, (dict[int, int](), dict[int, int]())
         if not self._links or roster.host_count < 3:  # it takes three hosts to name a chip
             return Relays(*chosen)
         far, load = _far_hosts(self._links), Counter[int]()
         accused_hosts = {end.host for x in self._links for end in (x.sender, x.receiver)}
         stride = max(1, roster.host_count // CANDIDATES)
-        for serial, role in self._suspects(crew.named):
+        for serial, role in self._suspects(world.named):
             if (suspect := roster.rank_of.get(serial)) is None:
                 continue
-            start = draw(serial, role, crew.lineage.digest)
+            start = draw(serial, role, world.lineage.digest)
             places = range(start, start + min(CANDIDATES, len(roster.spread)) * stride, stride)
             objections = {
                 rank: (
-                    chip.serial in crew.named,
+                    chip.serial in world.named,
                     chip.host in far[serial, role],
                     len(far[chip.serial, 1 - role]),
                     chip.host in accused_hosts,

@@ -7,11 +7,17 @@ from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from replayaudit.court import CANDIDATES, MAX_MEETING_BYTES, WITNESSES, announce_replay, merge_up_to
 from replayaudit.digest import digest, draw
 from replayaudit.evidence_pb2 import Claim, Hearing, Link, Work
-from replayaudit.exact.crew import ExactCrew
+from replayaudit.exact.world import ExactWorld
 from replayaudit.job import Array, PeerLostError, Transfer
+from replayaudit.replay.witnesses import (
+    CANDIDATES,
+    MAX_MEETING_BYTES,
+    WITNESSES,
+    announce_replay,
+    merge_up_to,
+)
 
 #: Accused links that get a case of their own in one step, beside those that may name a chip.
 MAX_CASES = 64
@@ -31,13 +37,13 @@ class Arrival:
 class Messages:
     """Fingerprints them at once. Check their buffers afterwards, so that no change is missed."""
 
-    def __init__(self, crew: ExactCrew, transfers: Sequence[Transfer]) -> None:
-        self._crew = crew
+    def __init__(self, world: ExactWorld, transfers: Sequence[Transfer]) -> None:
+        self._world = world
         self._sent: dict[int, list[bytes]] = defaultdict(list)
         self._received: dict[int, list[Arrival]] = defaultdict(list)
         for transfer in transfers:
             for peer, values in transfer.sent.items():
-                crew.board.post(self._key(peer, len(self._sent[peer])), values)
+                world.side_channel.post(self._key(peer, len(self._sent[peer])), values)
                 self._sent[peer].append(digest(values))
             for peer, values in transfer.received.items():
                 now, earlier = digest(values), self._received[peer]
@@ -51,7 +57,9 @@ class Messages:
 
     def resent(self, arrival: Arrival) -> bytes:
         """The sender's copy of a message."""
-        return self._crew.board.fetch(arrival.sender, self._key(self._crew.rank, arrival.number))
+        return self._world.side_channel.fetch(
+            arrival.sender, self._key(self._world.rank, arrival.number)
+        )
 
     def accuse_links(self, own_fault: bool) -> list[Hearing]:
         """Returns a case for each link that damaged a message. Every worker gets the same.
@@ -59,58 +67,62 @@ class Messages:
         A worker that has found a fault in its own buffers says so with `own_fault`. Its word on
         what it sent and received is then worth nothing, and is held against no peer.
         """
-        crew = self._crew
+        world = self._world
         mine = Hearing(links=self._damaged(own_fault)).SerializeToString()
-        found = Hearing.FromString(crew.board.meet(mine, merge_up_to(MAX_MEETING_BYTES)))
+        found = Hearing.FromString(world.side_channel.meet(mine, merge_up_to(MAX_MEETING_BYTES)))
         if not found.links:
             return []
-        crew.links.accuse(crew, found.links)
+        world.links.accuse(world, found.links)
         on_relays = [self._case(link) for link in found.links if _is_on_relay(link)]
         others = [link for link in found.links if not _is_on_relay(link)]
         # If some went unheard, a relay's other links may be among them, so none may name a chip.
-        if telling := [c for c in on_relays if not found.note and crew.links.blamed(crew, c)]:
+        if telling := [c for c in on_relays if not found.note and world.links.blamed(world, c)]:
             self._replay(telling)
         return on_relays + [self._case(link) for link in others[:MAX_CASES]]
 
     def _damaged(self, own_fault: bool) -> list[Link]:
-        crew, links = self._crew, []
+        world, links = self._world, []
         for peer, fingerprints in self._sent.items():
-            crew.board.post(self._key(peer, "all"), b"" if own_fault else b"".join(fingerprints))
+            world.side_channel.post(
+                self._key(peer, "all"), b"" if own_fault else b"".join(fingerprints)
+            )
         for peer, arrivals in {} if own_fault else self._received.items():
-            sent = self._fingerprints(peer, crew.rank)
+            sent = self._fingerprints(peer, world.rank)
             pairs = zip(sent, (each.fingerprint for each in arrivals), strict=False)
             if wrong := next((pair for pair in pairs if pair[0] != pair[1]), None):
-                links.append(crew.links.link(crew, peer, *wrong))
+                links.append(world.links.link(world, peer, *wrong))
         return links
 
     def _case(self, link: Link) -> Hearing:
-        crew, ends = self._crew, [link.sender, link.receiver]
-        sender, receiver = (crew.roster.rank_of[end.serial] for end in ends)
-        work = crew.work(Work.message, bytes.fromhex(link.sent), sender, receiver)
-        return Hearing(work=work, links=crew.links.around(link), suspects=ends)
+        world, ends = self._world, [link.sender, link.receiver]
+        sender, receiver = (world.roster.rank_of[end.serial] for end in ends)
+        work = world.work(Work.message, bytes.fromhex(link.sent), sender, receiver)
+        return Hearing(work=work, links=world.links.around(link), suspects=ends)
 
     def _replay(self, cases: Sequence[Hearing]) -> None:
         """Witnesses have the sender send the message again, and claim what reached them."""
-        crew, mine = self._crew, []
+        world, mine = self._world, []
         for case in cases:
-            if crew.rank in self._witnesses(case.links[0]):
+            if world.rank in self._witnesses(case.links[0]):
                 work, ends = case.work, case.suspects
-                crew.tell("replay_started", of=ends[0].name)
+                world.tell("replay_started", of=ends[0].name)
                 sent = self._fingerprints(work.rank, work.part)
                 if (wanted := bytes.fromhex(work.inputs)) not in sent:
                     raise PeerLostError(f"rank {work.rank} sent no such message as is in dispute")
-                again = crew.board.fetch(work.rank, self._key(work.part, sent.index(wanted)))
+                again = world.side_channel.fetch(
+                    work.rank, self._key(work.part, sent.index(wanted))
+                )
                 found = digest(again).hex()
-                mine.append(Claim(work=work, chip=crew.chip, replay=True, fingerprint=found))
-                announce_replay(crew, work, ends)
+                mine.append(Claim(work=work, chip=world.chip, replay=True, fingerprint=found))
+                announce_replay(world, work, ends)
         item = Hearing(claims=mine).SerializeToString()
-        claims = Hearing.FromString(crew.board.meet(item)).claims
+        claims = Hearing.FromString(world.side_channel.meet(item)).claims
         for case in cases:
             case.claims.extend(claim for claim in claims if claim.work == case.work)
 
     def _witnesses(self, link: Link) -> list[int]:
         """One from each of a few hosts. The link's own hosts serve only if others are few."""
-        roster, named = self._crew.roster, self._crew.named
+        roster, named = self._world.roster, self._world.named
         start, ends = draw(link.sent), (link.sender, link.receiver)
 
         def objections(rank: int) -> tuple[bool, ...]:
@@ -125,11 +137,11 @@ class Messages:
         return list(by_host.values())[:WITNESSES]
 
     def _fingerprints(self, sender: int, receiver: int) -> list[bytes]:
-        raw = self._crew.board.fetch(sender, self._key(receiver, "all"))
+        raw = self._world.side_channel.fetch(sender, self._key(receiver, "all"))
         return [raw[at : at + _DIGEST_BYTES] for at in range(0, len(raw), _DIGEST_BYTES)]
 
     def _key(self, receiver: int, number: int | str) -> str:
-        return f"message/{self._crew.step}/{receiver}/{number}"
+        return f"message/{self._world.step}/{receiver}/{number}"
 
 
 def _is_on_relay(link: Link) -> bool:

@@ -10,12 +10,13 @@ from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from pathlib import Path
 
-from replayaudit import checkpoint, joining
 from replayaudit.evidence_pb2 import Claim
-from replayaudit.exact.crew import ExactCrew
 from replayaudit.exact.stepping import Stepper
+from replayaudit.exact.world import ExactWorld
+from replayaudit.group import rendezvous
 from replayaudit.job import Job
-from replayaudit.sampling import Sampling
+from replayaudit.record import checkpoint
+from replayaudit.replay.sampling import Sampling
 from replayaudit.settings import Settings
 
 #: Training waits for these, each time that a group forms.
@@ -23,26 +24,29 @@ MAX_STEPS = 4
 
 
 def hear_open_cases(
-    crew: ExactCrew, settings: Settings, sampling: Sampling, trains_next: bool
+    world: ExactWorld, settings: Settings, sampling: Sampling, trains_next: bool
 ) -> list[Claim]:
     """Returns the claims that are still open. The job is left as it was, even if a peer is lost."""
-    claims = joining.open_claims(crew)
+    claims = rendezvous.open_claims(world)
     if not claims:
         return claims
-    found = json.dumps(_starts(crew, claims, trains_next)).encode() if crew.rank == 0 else b""
+    found = json.dumps(_starts(world, claims, trains_next)).encode() if world.rank == 0 else b""
     settings = replace(settings, on_error="continue", rescue=False)
-    for path, data_order in json.loads(crew.board.meet(found)):
-        with _borrowed(crew.job, data_order):
-            _redo_step(replace(crew, data_order=data_order), settings, sampling, Path(path), claims)
-        claims = joining.open_claims(crew)
-        crew.board.turn_page()  # the job's next step may have the same number, and so the same keys
+    for path, data_order in json.loads(world.side_channel.meet(found)):
+        with _borrowed(world.job, data_order):
+            _redo_step(
+                replace(world, data_order=data_order), settings, sampling, Path(path), claims
+            )
+        claims = rendezvous.open_claims(world)
+        # the job's next step may have the same number, and so the same keys
+        world.side_channel.turn_page()
     return claims
 
 
-def _starts(crew: ExactCrew, claims: Sequence[Claim], trains_next: bool) -> list[tuple[str, str]]:
+def _starts(world: ExactWorld, claims: Sequence[Claim], trains_next: bool) -> list[tuple[str, str]]:
     """For the newest disputed steps: a checkpoint of the step before, and the order of the data."""
-    folder, starts = crew.folder, []
-    on_its_way = (crew.lineage.state, crew.data_order) if trains_next else None
+    folder, starts = world.folder, []
+    on_its_way = (world.lineage.state, world.data_order) if trains_next else None
     saved = folder.checkpoints()
     for attempt, step in sorted({(c.work.attempt, c.work.step) for c in claims}, reverse=True):
         if before := [point for point in saved if point[0] <= attempt and point[1] == step - 1]:
@@ -55,16 +59,16 @@ def _starts(crew: ExactCrew, claims: Sequence[Claim], trains_next: bool) -> list
 
 
 def _redo_step(
-    crew: ExactCrew, settings: Settings, sampling: Sampling, path: Path, claims: list[Claim]
+    world: ExactWorld, settings: Settings, sampling: Sampling, path: Path, claims: list[Claim]
 ) -> None:
     unusable = b""
     try:
-        crew.lineage = checkpoint.load(path, crew.job)
+        world.lineage = checkpoint.load(path, world.job)
     except ValueError:
         unusable = b"!"
-    if not crew.board.meet(unusable):
-        joining.begin_attempt(crew)
-        Stepper(crew, settings, sampling, claims, saved=True).step()
+    if not world.side_channel.meet(unusable):
+        rendezvous.begin_attempt(world)
+        Stepper(world, settings, sampling, claims, saved=True).step()
 
 
 @contextlib.contextmanager

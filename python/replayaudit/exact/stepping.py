@@ -6,18 +6,19 @@ from time import perf_counter
 
 import numpy as np
 
-from replayaudit import checkpoint, joining
 from replayaudit.digest import digest, draw
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Work
 from replayaudit.exact import saving
-from replayaudit.exact.crew import ExactCrew
 from replayaudit.exact.disputes import ExactInquest, own_alarm
 from replayaudit.exact.stopwatch import audit_time
-from replayaudit.inquest import raise_alarm, reasons_in
+from replayaudit.exact.world import ExactWorld
+from replayaudit.group import rendezvous
 from replayaudit.job import Array, Gradient, Outcome, PeerLostError, Update
-from replayaudit.sampling import Sampling
+from replayaudit.manager import Manager, StoppedError
+from replayaudit.record import checkpoint
+from replayaudit.replay.inquest import raise_alarm, reasons_in
+from replayaudit.replay.sampling import Sampling
 from replayaudit.settings import Settings
-from replayaudit.steward import Steward, StoppedError
 
 #: If no writer has more than this to write, the rescue comes before the replays and not after.
 QUICK_RESCUE_BYTES = 32 << 20
@@ -41,31 +42,31 @@ class Draft:
 class Stepper:
     def __init__(
         self,
-        crew: ExactCrew,
+        world: ExactWorld,
         settings: Settings,
         sampling: Sampling,
         unheard: list[Claim],
         saved: bool,
     ) -> None:
-        self.crew, self._settings, self._sampling = crew, settings, sampling
-        self.steward = Steward(crew, settings, self._write, unheard, saved)
+        self.world, self._settings, self._sampling = world, settings, sampling
+        self.manager = Manager(world, settings, self._write, unheard, saved)
         self._began_s, self._spent_before_s = perf_counter(), audit_time.spent_s
 
     def step(self) -> None:
         """A sound step waits for its peers once, at the tally, when all its work is done."""
-        crew, job, step = self.crew, self.crew.job, self.crew.step
-        crew.board.turn_page()
-        crew.links.arrange_relays(crew)
-        gradient = job.gradient(step, crew.rank)
+        world, job, step = self.world, self.world.job, self.world.step
+        world.side_channel.turn_page()
+        world.links.arrange_relays(world)
+        gradient = job.gradient(step, world.rank)
         whole, failed = gradient.whole, gradient.whole.checks == Claim.failed
-        crew.spool.note(f"{crew.lineage.attempt} {step} {crew.rank} {whole.fingerprint.hex()}\n")
-        if failed and not self.steward.quiet:
-            raise_alarm(crew, own_alarm(crew, gradient))
+        world.spool.note(f"{world.lineage.attempt} {step} {world.rank} {whole.fingerprint.hex()}\n")
+        if failed and not self.manager.quiet:
+            raise_alarm(world, own_alarm(world, gradient))
         with audit_time.running():
             sampled, mismatch = self._replay_sample(gradient)
         try:
             draft = self._draft(
-                crew.group.exchange(step, gradient.values),
+                world.group.exchange(step, gradient.values),
                 gradient.values,
                 whole.checksum,
                 alarms=failed,
@@ -74,22 +75,22 @@ class Stepper:
                 tolerant=whole.checks == Claim.within_tolerance,
             )
         except PeerLostError:
-            if not self.steward.quiet:
-                ExactInquest(crew, "", self._rescue_first).preserve(gradient)
+            if not self.manager.quiet:
+                ExactInquest(world, "", self._rescue_first).preserve(gradient)
             raise
         grade = Grade.screened if draft.sums["tolerant"] else Grade.clean
         if draft.sums["unchecked"] and self._sampling.share < 1:
             grade = Grade.sampled
-        reopened = self.steward.reopen()
+        reopened = self.manager.reopen()
         reasons = reasons_in(
             {**draft.sums, "exchange": not draft.sum_is_right, "reopened": reopened}
         )
         if not reasons:
             if sampled:
-                self.steward.replays_agreed()
+                self.manager.replays_agreed()
             self._commit(draft, grade)
             spent_s = audit_time.spent_s - self._spent_before_s
-            crew.spool.audit_share = spent_s / (perf_counter() - self._began_s)
+            world.spool.audit_share = spent_s / (perf_counter() - self._began_s)
             return
 
         state, inquest = self._set_aside(), self._open_inquest(reasons[0])
@@ -99,8 +100,8 @@ class Stepper:
             )
             # Unless the hearings found the error, it was in a checksum, or is nobody's.
             if not inquest.finding.spoiled:
-                again = crew.tally.take(copy=draw(job.checksum(draft.total)))["copy"]
-                if not crew.tally.unanimous(again, draw(draft.claimed)):
+                again = world.tally.take(copy=draw(job.checksum(draft.total)))["copy"]
+                if not world.tally.unanimous(again, draw(draft.claimed)):
                     inquest.blame_exchange()
         total_is_wrong = not inquest or inquest.finding.spoiled
         # Otherwise a chip that was fed a bad total would be blamed for its update.
@@ -113,40 +114,40 @@ class Stepper:
 
     def _replay_sample(self, gradient: Gradient) -> tuple[list[Claim], int]:
         """Returns this worker's replays, and a number that sums to 0 if everyone's match."""
-        crew, sample = self.crew, self._sampling.at(self.crew.step)
+        world, sample = self.world, self._sampling.at(self.world.step)
         if sample is None:
             return [], 0
-        audited, replays, mismatch = crew.roster.audited_by(crew.rank, sample.pairing), [], 0
+        audited, replays, mismatch = world.roster.audited_by(world.rank, sample.pairing), [], 0
         for part in sample.parts:
-            outcome = crew.job.replay_part(crew.step, audited, part)
-            replays.append(crew.claim(crew.gradient_work(audited, part), outcome, replay=True))
+            outcome = world.job.replay_part(world.step, audited, part)
+            replays.append(world.claim(world.gradient_work(audited, part), outcome, replay=True))
             own = gradient.parts[part]
-            mismatch += draw(crew.rank, part, own.fingerprint, own.checksum)
+            mismatch += draw(world.rank, part, own.fingerprint, own.checksum)
             mismatch -= draw(audited, part, outcome.fingerprint, outcome.checksum)
         return replays, mismatch
 
     def _draft(self, total: Array, sent: Array, claimed: int, **more: int) -> Draft:
         """Updates first, beside the old state, so that one tally covers the whole step."""
-        crew = self.crew
-        update = crew.job.update(crew.step, total)
+        world = self.world
+        update = world.job.update(world.step, total)
         vote, failed = draw(update.outcome.fingerprint), update.outcome.checks == Claim.failed
-        if failed and not self.steward.quiet:
+        if failed and not self.manager.quiet:
             # The checksum names the case's inputs. If it is wrong too, no replica can ever answer.
-            if crew.job.checksum(total) != update.total_checksum:
-                update = replace(update, total_checksum=crew.job.checksum(total))
-            state = digest(*crew.job.proposed().values())
-            raise_alarm(crew, self._update_claim(state, update.total_checksum, update))
-        sums = self.steward.count(
-            crew.job.assignment(crew.step, 0),
+            if world.job.checksum(total) != update.total_checksum:
+                update = replace(update, total_checksum=world.job.checksum(total))
+            state = digest(*world.job.proposed().values())
+            raise_alarm(world, self._update_claim(state, update.total_checksum, update))
+        sums = self.manager.count(
+            world.job.assignment(world.step, 0),
             claimed=claimed,
             copy=draw(update.total_checksum),
             state=vote,
             bad_updates=failed,
             # The total shows any one gradient that changed, but two such errors can cancel.
-            changed=crew.job.checksum(sent) != claimed,
+            changed=world.job.checksum(sent) != claimed,
             **more,
         )
-        unanimous = crew.tally.unanimous
+        unanimous = world.tally.unanimous
         return Draft(
             total,
             update,
@@ -159,16 +160,16 @@ class Stepper:
         """Ends a step whose total is right."""
         if draft.updates_agree:
             state = draft.update.outcome.fingerprint
-            self.crew.job.commit()
-            self.crew.advance(state.hex(), grade, draft.claimed, state)
+            self.world.job.commit()
+            self.world.advance(state.hex(), grade, draft.claimed, state)
         else:
             aside, inquest = self._set_aside(), self._open_inquest("replicas")
             self._install(aside, draft, grade, self._agree(inquest, aside, draft, draft.claimed))
 
     def _set_aside(self) -> Mapping[str, Array]:
         """Takes the next state out of the job, as replays and a rescue need the old one."""
-        state = {name: array.copy() for name, array in self.crew.job.proposed().items()}
-        self.crew.job.discard()
+        state = {name: array.copy() for name, array in self.world.job.proposed().items()}
+        self.world.job.discard()
         return state
 
     def _agree(
@@ -183,37 +184,37 @@ class Stepper:
 
         `given` is the checksum of the total that `state` was made from.
         """
-        crew, mine, reference = self.crew, digest(*state.values()), 0
+        world, mine, reference = self.world, digest(*state.values()), 0
         if inquest:
             inquest.into_update(self._update_claim(mine, given, draft.update), reopened)
             reference = inquest.reference
-        crew.offer(f"next/{crew.step}", state)
-        voted = crew.board.meet(mine * (crew.rank == reference))
+        world.offer(f"next/{world.step}", state)
+        voted = world.side_channel.meet(mine * (world.rank == reference))
         if mine != voted:
-            crew.take(reference, f"next/{crew.step}", state)
+            world.take(reference, f"next/{world.step}", state)
         if digest(*state.values()) != voted:
             raise PeerLostError("the next state changed after the vote on it")
-        crew.board.meet(b"")
+        world.side_channel.meet(b"")
         if inquest:
-            self.steward.respond(inquest.finding, repairable=not inquest.finding.unresolved)
+            self.manager.respond(inquest.finding, repairable=not inquest.finding.unresolved)
         return not inquest or inquest.finding.spoiled
 
     def _install(
         self, state: Mapping[str, Array], draft: Draft, grade: Grade, spoiled: bool
     ) -> None:
-        crew = self.crew
+        world = self.world
         if spoiled and self._settings.on_error == "repair":
-            joining.begin_attempt(crew)
+            rendezvous.begin_attempt(world)
         elif spoiled:
             grade = Grade.tainted
-        for name, array in crew.job.state().items():
+        for name, array in world.job.state().items():
             array[...] = state[name]
-        adopted = crew.job.adopt()  # the next tally compares it, as part of the lineage
-        crew.advance(adopted.hex(), grade, draft.claimed, adopted)
+        adopted = world.job.adopt()  # the next tally compares it, as part of the lineage
+        world.advance(adopted.hex(), grade, draft.claimed, adopted)
 
     def _repair(self, inquest: ExactInquest, own: Gradient, total: Array) -> Draft:
         """Sums the right gradients over the side channel, so that no suspect hop is used again."""
-        crew, right = self.crew, inquest.right_gradient(own)
+        world, right = self.world, inquest.right_gradient(own)
         if right is None:
             raise StoppedError(inquest.finding)
         values, claimed = right
@@ -221,11 +222,11 @@ class Stepper:
         def add(items: list[bytes]) -> bytes:
             return np.sum([np.frombuffer(i, total.dtype) for i in items], 0, total.dtype).tobytes()
 
-        total[...] = np.frombuffer(crew.board.meet(values.tobytes(), add), total.dtype)
-        joining.begin_attempt(crew)
+        total[...] = np.frombuffer(world.side_channel.meet(values.tobytes(), add), total.dtype)
+        rendezvous.begin_attempt(world)
         draft = self._draft(total, values, claimed)
         if not draft.sum_is_right:
-            crew.job.discard()
+            world.job.discard()
             raise StoppedError(inquest.finding)
         return draft
 
@@ -234,25 +235,25 @@ class Stepper:
 
         An update that read a damaged state does dissent, even if its result came out right.
         """
-        work = self.crew.work(Work.update, digest(self.crew.lineage.state, checksum))
+        work = self.world.work(Work.update, digest(self.world.lineage.state, checksum))
         fingerprint = digest(state, update.damage) if update.damage else state
-        return self.crew.claim(work, Outcome(fingerprint, 0, update.outcome.checks))
+        return self.world.claim(work, Outcome(fingerprint, 0, update.outcome.checks))
 
     def _open_inquest(self, reason: str) -> ExactInquest | None:
-        return None if self.steward.quiet else ExactInquest(self.crew, reason, self._rescue_first)
+        return None if self.manager.quiet else ExactInquest(self.world, reason, self._rescue_first)
 
     def _rescue_first(self, accused: list[Chip]) -> None:
         """With its state on disk a case can be heard later, wherever the job goes after a crash."""
-        crew = self.crew
-        size_bytes = sum(array.nbytes for array in crew.job.state().values())
-        if size_bytes <= QUICK_RESCUE_BYTES * min(crew.group.size, checkpoint.MAX_SHARDS):
-            self.steward.rescue(accused)
+        world = self.world
+        size_bytes = sum(array.nbytes for array in world.job.state().values())
+        if size_bytes <= QUICK_RESCUE_BYTES * min(world.group.size, checkpoint.MAX_SHARDS):
+            self.manager.rescue(accused)
 
     def _write(self, rescue: bool, accused: Sequence[Chip]) -> bool:
-        crew, writers = self.crew, self.crew.roster.spread
+        world, writers = self.world, self.world.roster.spread
         if rescue:
-            trusted = crew.chip.serial not in crew.named and crew.chip not in accused
-            fit = trusted and crew.job.fingerprint().hex() == crew.lineage.state
-            unfit = set(crew.board.meet(b"" if fit else f"{crew.rank} ".encode()).split())
+            trusted = world.chip.serial not in world.named and world.chip not in accused
+            fit = trusted and world.job.fingerprint().hex() == world.lineage.state
+            unfit = set(world.side_channel.meet(b"" if fit else f"{world.rank} ".encode()).split())
             writers = [rank for rank in writers if str(rank).encode() not in unfit]
-        return bool(saving.save(crew, writers, rescue))
+        return bool(saving.save(world, writers, rescue))

@@ -1,6 +1,6 @@
 """The audit for PyTorch jobs. See docs/pytorch.md, and docs/frameworks.md for frameworks."""
 
-from replayaudit.steward import StoppedError
+from replayaudit.manager import StoppedError
 from replayaudit.torch.audit import Audit, StepAudit
 from replayaudit.torch.check.ordered import OrderedSums
 from replayaudit.torch.checkpoint.state import Variables

@@ -20,19 +20,20 @@ import torch
 from torch import nn
 from torch.optim import Optimizer
 
-from replayaudit import joining, reporting
-from replayaudit.board import Board
-from replayaudit.crew import Crew, Observer
 from replayaudit.digest import digest
 from replayaudit.doctor import check_set_up
 from replayaudit.embedded import EmbeddedService
 from replayaudit.evidence_pb2 import Chip, Grade, Lineage
-from replayaudit.files import write_file
-from replayaudit.folder import RunFolder
-from replayaudit.inquest import Finding
+from replayaudit.group import rendezvous
+from replayaudit.group.side_channel import SideChannel
+from replayaudit.group.world import Observer, World
 from replayaudit.job import PeerLostError
-from replayaudit.spool import Spool
-from replayaudit.steward import StoppedError
+from replayaudit.manager import StoppedError
+from replayaudit.record import reporting
+from replayaudit.record.files import write_file
+from replayaudit.record.folder import RunFolder
+from replayaudit.record.spool import Spool
+from replayaudit.replay.inquest import Finding
 from replayaudit.torch import preflight
 from replayaudit.torch.check import compiled
 from replayaudit.torch.check.fingerprint import local
@@ -42,10 +43,10 @@ from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.group import GlooGroup
 from replayaudit.torch.int8 import Int8Linear
 from replayaudit.torch.peer.step import PeerStepper
-from replayaudit.torch.replay import trail
-from replayaudit.torch.replay.trail import Trail
+from replayaudit.torch.replay import step_log
+from replayaudit.torch.replay.step_log import StepLog
 from replayaudit.torch.replay.verify import Proof, Verifier
-from replayaudit.torch.replay.witness import Beneath
+from replayaudit.torch.replay.witness import InnerMode
 from replayaudit.torch.settings import TorchSettings, is_report_only, this_chip
 from replayaudit.torch.step import Stepper
 
@@ -87,10 +88,10 @@ class StepAudit:
         folder: Path | str,
         chip: Chip | None = None,
         observer: Observer = lambda _kind, _fields: None,
-        beneath: Beneath = lambda _step, _during: contextlib.nullcontext(),
+        inner_mode: InnerMode = lambda _step, _during: contextlib.nullcontext(),
         **options: Any,
     ) -> None:
-        self.report_only, self._beneath = is_report_only(options), beneath
+        self.report_only, self._inner_mode = is_report_only(options), inner_mode
         #: What ended the audit early. In report-only mode training goes on without it.
         self.failure: Exception | None = None
         self._proof: Proof | None = None
@@ -105,7 +106,7 @@ class StepAudit:
             chip = chip or this_chip(device)
             self._settings = TorchSettings.of(group, chip, folder, options)
             self._level = level_of(self._settings.screen)
-            self._crew = _form_crew(group, chip, self._settings, observer)
+            self._world = _form_world(group, chip, self._settings, observer)
             self._joined = True
             if group.rank == 0 and self._settings.embedded:
                 self._service = EmbeddedService(self._settings.folder)
@@ -115,7 +116,7 @@ class StepAudit:
     @property
     def lineage(self) -> Lineage:
         """The last state that a tally vouched for. It may be one step behind the job."""
-        return self._crew.lineage
+        return self._world.lineage
 
     @property
     def report(self) -> Coverage | None:
@@ -165,9 +166,9 @@ class StepAudit:
         if self._phase == "begun" and not self.failure:
             with self._auditing(), self._stepper.checker.paused():
                 if self._steps_run == 0 and self.lineage.step:
-                    buckets.restore(self._crew, self._state)
+                    buckets.restore(self._world, self._state)
                 elif self._steps_run == 2:
-                    buckets.record(self._crew, self._state)
+                    buckets.record(self._world, self._state)
         self._begin_micro_batch(None, (batch, {}))
 
     def end_gradient(self) -> list[Any]:
@@ -185,9 +186,9 @@ class StepAudit:
             try:
                 stepper.end_gradient()
             finally:  # Also after a stop, whose rescue checkpoint this batch follows.
-                self._position.record(stepper.current, stepper.trail.previous)
+                self._position.record(stepper.current, stepper.step_log.previous)
             if not self._proof:
-                stepper.steward.end_window()
+                stepper.manager.end_window()
         return [] if self.failure else stepper.current.results
 
     def end_step(self) -> None:
@@ -196,7 +197,7 @@ class StepAudit:
             with self._auditing():
                 self._stepper.end_update()
                 self._phase = "between steps"
-                self._crew.spool.audit_share = self._share_since(self._started_at)
+                self._world.spool.audit_share = self._share_since(self._started_at)
 
     def finish(self) -> None:
         """A collective. Checks the last update, and tells the service that the job has ended."""
@@ -219,7 +220,7 @@ class StepAudit:
         if self.failure or not self.report:
             return {"audit_coverage": 0.0}
         share, self._logged_at = self._share_since(self._logged_at), self._clocks()
-        feedback = self._crew.spool.feedback()
+        feedback = self._world.spool.feedback()
         return {
             "audit_time_share": share,
             "audit_coverage": self.report.arithmetic,
@@ -235,36 +236,36 @@ class StepAudit:
 
     def _inspect(self, model: Models, optimizer: Any, extra: Mapping[str, Any] | None) -> None:
         """A collective. Finds the job's state, and refuses a job that cannot be audited."""
-        crew, models = self._crew, _as_list(model)
+        world, models = self._world, _as_list(model)
         optimizers = list(optimizer) if isinstance(optimizer, Sequence) else [optimizer]
         self._state = state = State(models, optimizers, extra or {})
-        self._settings = _with_default_peer(self._settings, crew, models)
+        self._settings = _with_default_peer(self._settings, world, models)
         if self._settings.peer:
-            crew.lineage.grade, self._level = Grade.clean, NO_CHECKS
-        preflight.refuse(crew, preflight.unsupported(state))
-        preflight.refuse(crew, preflight.clash(crew, state))
+            world.lineage.grade, self._level = Grade.clean, NO_CHECKS
+        preflight.refuse(world, preflight.unsupported(state))
+        preflight.refuse(world, preflight.clash(world, state))
         # What an operator leaves unwritten is fingerprinted too, so it must be the same everywhere.
         torch.utils.deterministic.fill_uninitialized_memory = True  # type: ignore[attr-defined]
         compiled.install()
         setup = preflight.environment(state.device) | {"the level": repr(self._level)}
-        first = json.loads(crew.board.meet(json.dumps(setup).encode() * (crew.rank == 0)))
-        preflight.refuse(crew, preflight.difference(setup, first, crew.roster.chips[0].name))
+        first = json.loads(world.side_channel.meet(json.dumps(setup).encode() * (world.rank == 0)))
+        preflight.refuse(world, preflight.difference(setup, first, world.roster.chips[0].name))
         self._setup = setup | _program(models)
 
     def _start(self, checkpoint: str) -> None:
         """A collective, once the state and lineage are those of `checkpoint`, or are new."""
-        crew, chip = self._crew, self._crew.chip
-        crew.named.update(crew.lineage.convicted)
-        if chip.serial in crew.named:
+        world, chip = self._world, self._world.chip
+        world.named.update(world.lineage.convicted)
+        if chip.serial in world.named:
             log.warning("%s has been named; replace its host", chip.name)
-        parts = crew, self._state, self._settings, self._level, self._beneath
-        since = Trail(checkpoint, crew.lineage.state, chip, self._setup)
+        parts = world, self._state, self._settings, self._level, self._inner_mode
+        since = StepLog(checkpoint, world.lineage.state, chip, self._setup)
         self._stepper: Stepper
         if self._proof:
             self._stepper = Verifier(*parts, since, self._proof)
         else:
             self._stepper = (PeerStepper if self._settings.peer else Stepper)(*parts, since)
-        self._position = restart.DataPosition(crew, self._settings, checkpoint)
+        self._position = restart.DataPosition(world, self._settings, checkpoint)
         with self._stepper.checker:
             self._stepper.tally_state()
         for each in self._state.optimizers:
@@ -284,8 +285,8 @@ class StepAudit:
         """Puts the checker on PyTorch's stack of modes, where it stays between steps too."""
         if not self._watching:
             if not self._proof:
-                joining.begin_attempt(self._crew)
-                reporting.start_heartbeat(self._crew)
+                rendezvous.begin_attempt(self._world)
+                reporting.start_heartbeat(self._world)
             self._stepper.checker.__enter__()  # type: ignore[no-untyped-call]
             self._watching = True
 
@@ -334,15 +335,15 @@ class StepAudit:
         self.failure = error if isinstance(error, Exception) else RuntimeError(repr(error))
         self._unwatch()
         if isinstance(error, StoppedError):
-            chips = {c.serial: c for c in self._crew.roster.chips if c.name in error.convicted}
+            chips = {c.serial: c for c in self._world.roster.chips if c.name in error.convicted}
             if chips and not self._proof:
-                newest = self._stepper.trail.previous
-                error.add_note(trail.advice(self._crew, self._settings.run, newest, chips))
+                newest = self._stepper.step_log.previous
+                error.add_note(step_log.advice(self._world, self._settings.run, newest, chips))
             with contextlib.suppress(PeerLostError):
                 self._part()
         elif isinstance(error, PeerLostError) or self.report_only:
             if self._joined:  # so that peers who wait for this rank fail at once
-                self._crew.board.close()
+                self._world.side_channel.close()
             if self.report_only and hasattr(self, "_group"):
                 self._group.close()
         if self.report_only:
@@ -354,10 +355,10 @@ class StepAudit:
     def _part(self) -> None:
         self._finished = True
         if not self._proof:
-            reporting.report_end(self._crew)
-        if self.report and self._crew.rank == 0 and not self._settings.peer:
+            reporting.report_end(self._world)
+        if self.report and self._world.rank == 0 and not self._settings.peer:
             log.warning("replayaudit: in the last step, the screen %s", self.report.describe())
-        self._crew.part()
+        self._world.part()
         with contextlib.suppress(PeerLostError):
             self._group.settle()
 
@@ -369,8 +370,8 @@ class StepAudit:
 
     def _end_unless_crashed(self) -> None:
         """The service takes silence for trouble, unless the job has said that it ended."""
-        if not (hasattr(sys, "last_value") or self._crew.board.closed):
-            reporting.report_own_end(self._crew, chips_counted=0)
+        if not (hasattr(sys, "last_value") or self._world.side_channel.closed):
+            reporting.report_own_end(self._world, chips_counted=0)
 
     def _stepping(self, *_: Any) -> None:
         self._depth += 1
@@ -450,34 +451,34 @@ class Audit(StepAudit):
         return audited
 
     def _load(self) -> Path | None:
-        crew, settings = self._crew, self._settings
+        world, settings = self._world, self._settings
         if not settings.verify:
-            return saving.resume(crew, self._state, self._resume_point)
-        self._proof = proof = Proof(crew, Path(settings.verify).absolute(), self._setup)
-        crew.lineage, problem = saving.load(crew, self._state, proof.start)
-        if problem and proof.start.name.endswith(trail.VERIFIED):
+            return saving.resume(world, self._state, self._resume_point)
+        self._proof = proof = Proof(world, Path(settings.verify).absolute(), self._setup)
+        world.lineage, problem = saving.load(world, self._state, proof.start)
+        if problem and proof.start.name.endswith(step_log.VERIFIED):
             problem += ". If it is damaged, remove it, and the proof will begin earlier"
-        preflight.refuse(crew, problem)
-        preflight.refuse(crew, proof.gap(crew.lineage.state))
+        preflight.refuse(world, problem)
+        preflight.refuse(world, proof.gap(world.lineage.state))
         return proof.start
 
     def _resume_point(self) -> Path | None:
-        crew, settings = self._crew, self._settings
+        world, settings = self._world, self._settings
         if settings.resume != "recommended":
             return Path(settings.resume).absolute() if settings.resume else None
         if settings.report_only:
-            return restart.newest(crew)
-        return restart.recommended(crew, settings)
+            return restart.newest(world)
+        return restart.recommended(world, settings)
 
     def _checkpoint_if_due(self, step: int) -> None:
         if self._proof or not self._may_go_on("a checkpoint", "between steps"):
             return
         with self._auditing():
             self._watch()
-            if self._stepper.steward.checkpoint_is_due(step):
+            if self._stepper.manager.checkpoint_is_due(step):
                 self._stepper.rest = self._state.rest()
                 self._stepper.tally_state()
-                self._stepper.steward.save()
+                self._stepper.manager.save()
 
     def _conclude(self) -> None:
         if self._proof:
@@ -485,49 +486,51 @@ class Audit(StepAudit):
 
     def _certify(self, proof: Proof) -> None:
         """Writes the state that both runs reached, beside the original and under its lineage."""
-        crew, rest = self._crew, self._state.rest()
-        alike = saving.rest_print(rest) == proof.trails[-1].rest
+        world, rest = self._world, self._state.rest()
+        alike = saving.rest_fingerprint(rest) == proof.step_logs[-1].rest
         if (
-            crew.tally.take(differs=not alike)["differs"]
-            or crew.lineage.state != proof.lineage.state
+            world.tally.take(differs=not alike)["differs"]
+            or world.lineage.state != proof.lineage.state
         ):
             reason = (
                 "all steps match, but not the random state, learning rates or `extra` after them"
             )
             raise StoppedError(Finding(unresolved=reason))
-        crew.lineage.CopyFrom(proof.lineage)
-        crew.lineage.grade = Grade.clean
-        crew.lineage.ClearField("screening")
-        path = proof.target.with_name(proof.target.name + trail.VERIFIED)
-        if not saving.save(crew, self._state, self._stepper.held, rest, path, rescue=False):
+        world.lineage.CopyFrom(proof.lineage)
+        world.lineage.grade = Grade.clean
+        world.lineage.ClearField("screening")
+        path = proof.target.with_name(proof.target.name + step_log.VERIFIED)
+        if not saving.save(world, self._state, self._stepper.held, rest, path, rescue=False):
             reason = f"{path} was written wrongly; verify a later checkpoint, on other machines"
             raise StoppedError(Finding(unresolved=reason))
-        if crew.rank == 0:
-            write_file(path / trail.PROVED, b"")
+        if world.rank == 0:
+            write_file(path / step_log.PROVED, b"")
 
 
 def _as_list(model: Models) -> list[nn.Module]:
     return [model] if isinstance(model, nn.Module) else list(model)
 
 
-def _form_crew(group: GlooGroup, chip: Chip, settings: TorchSettings, observer: Observer) -> Crew:
+def _form_world(group: GlooGroup, chip: Chip, settings: TorchSettings, observer: Observer) -> World:
     check_set_up(settings, chip)
     spool = Spool.of(settings, chip)
     spool.ensure_agent()
-    board = Board(settings.listen_host, RunFolder(settings.folder).secret(), settings.deadline_s)
+    side_channel = SideChannel(
+        settings.listen_host, RunFolder(settings.folder).secret(), settings.deadline_s
+    )
     lineage = Lineage(grade=Grade.screened if settings.screen else Grade.sampled)
-    return joining.form_crew(group, board, spool, chip, settings, observer, lineage)[0]
+    return rendezvous.form_world(group, side_channel, spool, chip, settings, observer, lineage)[0]
 
 
 def _with_default_peer(
-    settings: TorchSettings, crew: Crew, models: Sequence[nn.Module]
+    settings: TorchSettings, world: World, models: Sequence[nn.Module]
 ) -> TorchSettings:
     """A collective. A peer is cheap only where it can check the products without redoing them."""
     if settings.peer != "default":
         return settings
     mine = any(isinstance(each, Int8Linear) for model in models for each in model.modules())
-    exact = bool(crew.board.meet(b"y" * mine, max))
-    peer = "other host" if exact and settings.screen and crew.roster.host_count > 2 else None
+    exact = bool(world.side_channel.meet(b"y" * mine, max))
+    peer = "other host" if exact and settings.screen and world.roster.host_count > 2 else None
     return replace(settings, peer=peer, ordered_sums=settings.ordered_sums or exact)
 
 

@@ -10,17 +10,18 @@ from typing import Any
 
 import torch
 
-from replayaudit import checkpoint, joining
 from replayaudit.evidence_pb2 import Grade, Lineage
-from replayaudit.files import write_file
+from replayaudit.group import rendezvous
 from replayaudit.job import PeerLostError
+from replayaudit.record import checkpoint
+from replayaudit.record.files import write_file
 from replayaudit.torch.audit import Models, StepAudit
 from replayaudit.torch.check import memory
 from replayaudit.torch.check.fingerprint import Fingerprint, local, unwatched
 from replayaudit.torch.checkpoint import foreign, restart
 from replayaudit.torch.checkpoint.foreign import Pending
 from replayaudit.torch.preflight import refuse
-from replayaudit.torch.replay import trail
+from replayaudit.torch.replay import step_log
 
 log = logging.getLogger("replayaudit")
 
@@ -87,7 +88,7 @@ class FrameworkAudit(StepAudit):
         SetupError, or in report-only mode say so and go on unaudited."""
         if not self.failure:
             with self._auditing():
-                refuse(self._crew, reason)
+                refuse(self._world, reason)
 
     def resume_point(self, asked: Path | str | None = None, newest: bool = True) -> Path | None:
         """A collective. The checkpoint that the framework is to load, with its files checked.
@@ -100,11 +101,13 @@ class FrameworkAudit(StepAudit):
         if not self._may_go_on("resume_point", "not started"):
             return asked
         with self._auditing():
-            crew, path = self._crew, self._choose(asked, newest)
-            while path and self._has_manifest(path) and (damage := foreign.find_damage(crew, path)):
+            world, path = self._world, self._choose(asked, newest)
+            while (
+                path and self._has_manifest(path) and (damage := foreign.find_damage(world, path))
+            ):
                 older = self._choose(asked, newest)
-                refuse(crew, damage if older in (path, None) else "")
-                if crew.rank == 0:
+                refuse(world, damage if older in (path, None) else "")
+                if world.rank == 0:
                     log.warning("%s. Falling back to %s", damage, older)
                 path = older
             self._resumed = path
@@ -118,14 +121,14 @@ class FrameworkAudit(StepAudit):
         if not self._may_go_on("start", "not started"):
             return
         with self._auditing():
-            crew, path, name = self._crew, self._resumed, ""
+            world, path, name = self._world, self._resumed, ""
             if self._settings.verify:
-                refuse(crew, "`replayaudit verify` cannot load a framework's checkpoints")
+                refuse(world, "`replayaudit verify` cannot load a framework's checkpoints")
             self._inspect(model, optimizer, extra)
-            self._setup[trail.FRAMEWORK] = type(self._framework).__name__
+            self._setup[step_log.FRAMEWORK] = type(self._framework).__name__
             if path and self._has_manifest(path):
-                crew.lineage = self._lineage_of(path, step)
-                name = crew.folder.checkpoint_path(crew.lineage.attempt, step).name
+                world.lineage = self._lineage_of(path, step)
+                name = world.folder.checkpoint_path(world.lineage.attempt, step).name
                 self._good = path
             elif path or step:
                 self._adopt(path, step)
@@ -149,12 +152,12 @@ class FrameworkAudit(StepAudit):
         if audited:
             with self._auditing():
                 self._prepare(pending)
-        if not self._joined or self._crew.rank == 0:
+        if not self._joined or self._world.rank == 0:
             for name in checkpoint.MANIFEST, checkpoint.DAMAGED:
                 with contextlib.suppress(OSError):  # It was about the files that are replaced now.
                     (foreign.notes_of(path) / name).unlink()
         if self.failure or not audited:
-            if self._watching and self._crew.rank == 0:
+            if self._watching and self._world.rank == 0:
                 log.warning("replayaudit: %s is written within a step, so it gets no grade", path)
             yield pending
             return
@@ -173,7 +176,7 @@ class FrameworkAudit(StepAudit):
         path = Path(path).absolute()
         if not self._joined or not self._settings.honour_pin:
             return False
-        feedback = self._crew.spool.feedback()
+        feedback = self._world.spool.feedback()
         if path in (self._good, *(p.path for p in self._pending), *map(Path, feedback.pinned)):
             return True
         if self._watching and self._phase in ("gradient", "update") and not self._rescuing:
@@ -208,34 +211,34 @@ class FrameworkAudit(StepAudit):
             return Path(settings.resume).absolute() if settings.resume else None
         if settings.report_only or (asked and not newest):
             return asked
-        path = restart.recommended(self._crew, settings)
+        path = restart.recommended(self._world, settings)
         if not path and asked and self._has_manifest(asked):
-            refuse(self._crew, f"{asked} is tainted, and none is older. {restart.HOW}")
+            refuse(self._world, f"{asked} is tainted, and none is older. {restart.HOW}")
         return path or asked
 
     def _has_manifest(self, path: Path) -> bool:
         """A collective, so that all ranks act alike. One of another run does not count."""
         mine = b""
-        if self._crew.rank == 0 and (foreign.notes_of(path) / checkpoint.MANIFEST).exists():
+        if self._world.rank == 0 and (foreign.notes_of(path) / checkpoint.MANIFEST).exists():
             mine = b"y"
             with contextlib.suppress(ValueError):  # If it is damaged, all ranks will say so.
                 run = checkpoint.read_manifest(foreign.notes_of(path)).get("run")
-                mine *= run == foreign.run_of(self._crew)
-        return bool(self._crew.board.meet(mine))
+                mine *= run == foreign.run_of(self._world)
+        return bool(self._world.side_channel.meet(mine))
 
     def _lineage_of(self, path: Path, step: int) -> Lineage:
-        crew, notes = self._crew, foreign.notes_of(path)
+        world, notes = self._world, foreign.notes_of(path)
         lineage = checkpoint.read_lineage(notes)
         said = f"{path} is of step {lineage.step}, but the framework goes on after step {step}"
-        refuse(crew, said * (lineage.step != step))
-        if checkpoint.read_manifest(notes)["ranks"] != crew.group.size:
+        refuse(world, said * (lineage.step != step))
+        if checkpoint.read_manifest(notes)["ranks"] != world.group.size:
             # A state's fingerprint depends on how it is sharded. So hold the tensors that were
             # loaded to the files, whose digests have been checked, and take it anew.
-            expected = foreign.expect(self._framework.contents(), crew.rank)
+            expected = foreign.expect(self._framework.contents(), world.rank)
             loaded = [each for each in expected if each.dtype and "rng" not in each.key.lower()]
             read, device = self._framework.read, self._state.device
-            problem = foreign.mismatch(path, crew.rank, loaded, read, device)
-            refuse(crew, problem and f"{path} was not loaded rightly: {problem}")
+            problem = foreign.mismatch(path, world.rank, loaded, read, device)
+            refuse(world, problem and f"{path} was not loaded rightly: {problem}")
             # That leaves out what the framework does not save as it is, so it is no proof.
             lineage.state, lineage.grade = "", min(lineage.grade, Grade.screened)
         return lineage
@@ -245,37 +248,37 @@ class FrameworkAudit(StepAudit):
 
         Later, a checkpoint without a manifest may be one that the audit would not have certified.
         """
-        crew, origin, known = self._crew, self._crew.folder.path / "origin", False
-        if crew.rank == 0:
-            if not crew.folder.has_begun():
+        world, origin, known = self._world, self._world.folder.path / "origin", False
+        if world.rank == 0:
+            if not world.folder.has_begun():
                 write_file(origin, f"{step} {path}".encode())
             known = origin.exists() and origin.read_text() == f"{step} {path}"
-        known = bool(crew.board.meet(b"y" * known))
+        known = bool(world.side_channel.meet(b"y" * known))
         unknown = f"{path} was not audited as part of this run, which has begun. {restart.HOW}"
-        refuse(crew, "" if known or self.report_only else unknown)
-        crew.lineage.step = step
+        refuse(world, "" if known or self.report_only else unknown)
+        world.lineage.step = step
         # `clean` would say that every step before it had passed its audit.
-        crew.lineage.grade = min(crew.lineage.grade, Grade.screened if known else Grade.tainted)
-        if crew.rank == 0:
+        world.lineage.grade = min(world.lineage.grade, Grade.screened if known else Grade.tainted)
+        if world.rank == 0:
             what = "it is taken as given" if known else "all later checkpoints are tainted"
             log.warning("replayaudit: %s was not audited, so %s", path, what)
 
     def _prepare(self, pending: Pending) -> None:
-        crew, stepper = self._crew, self._stepper
+        world, stepper = self._world, self._stepper
         self._watch()
         # The framework may be about to replace files that are still to be read back.
         self._certify(wait=any(each.path == pending.path for each in self._pending))
         if not self._rescuing:
             stepper.rest = self._state.rest()
             stepper.tally_state()
-            if self._written == (pending.path, crew.lineage.step):
-                joining.begin_attempt(crew)  # or the service would hold it to the earlier files
-            if not stepper.steward.save():
+            if self._written == (pending.path, world.lineage.step):
+                rendezvous.begin_attempt(world)  # or the service would hold it to the earlier files
+            if not stepper.manager.save():
                 pending.problem = "the state is not as it was verified"
-        self._written = pending.path, crew.lineage.step
-        pending.lineage = copy.deepcopy(crew.lineage)
+        self._written = pending.path, world.lineage.step
+        pending.lineage = copy.deepcopy(world.lineage)
         with self._untouched():
-            pending.expected = foreign.expect(self._framework.contents(), crew.rank)
+            pending.expected = foreign.expect(self._framework.contents(), world.rank)
             voted, derived = (stepper.held, stepper.rest["buffers"]), self._framework.derived
             unsaved = foreign.unsaved(self._state, *voted, pending.expected, derived)
         pending.problem = pending.problem or unsaved
@@ -299,18 +302,18 @@ class FrameworkAudit(StepAudit):
 
     def _certify(self, wait: bool) -> None:
         """A collective. Reads back the pending checkpoints that are complete, oldest first."""
-        crew = self._crew
+        world = self._world
         while self._pending:
             pending, future = self._pending[0], self._pending[0].future
-            if crew.board.meet(b"y" * bool(future and not wait and not future.done()), max):
+            if world.side_channel.meet(b"y" * bool(future and not wait and not future.done()), max):
                 return
             with self._untouched():
                 try:
                     future and future.result()
                 except Exception as error:
                     pending.problem = f"writing it failed: {error!r}"
-                crew.board.meet(b"")
-                good = foreign.certify(crew, pending, self._framework.read, self._state.device)
+                world.side_channel.meet(b"")
+                good = foreign.certify(world, pending, self._framework.read, self._state.device)
             del self._pending[0]
             if good and pending.lineage.grade != Grade.tainted:
                 self._good = pending.path

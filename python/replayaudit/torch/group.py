@@ -11,9 +11,9 @@ import torch
 import torch.distributed as dist
 from torch.utils._python_dispatch import _disable_current_modes
 
-from replayaudit.board import FAN_OUT
+from replayaudit.group.side_channel import FAN_OUT
+from replayaudit.group.tally import MAX_FIELDS
 from replayaudit.job import Array, PeerLostError
-from replayaudit.tally import MAX_FIELDS
 
 _LENGTH_BYTES = 8
 

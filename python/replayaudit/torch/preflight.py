@@ -16,8 +16,8 @@ from torch.distributed.fsdp import FSDPModule, FullyShardedDataParallel
 from torch.nn import functional
 from torch.nn.parallel import DistributedDataParallel
 
-from replayaudit.crew import Crew
 from replayaudit.digest import digest
+from replayaudit.group.world import World
 from replayaudit.torch.check.calls import kernel_switches
 from replayaudit.torch.check.fingerprint import combine, fingerprint
 from replayaudit.torch.checkpoint.state import State, resolved
@@ -55,10 +55,10 @@ class SetupError(ValueError):
     """The job cannot be audited as it is. The message says what to change."""
 
 
-def refuse(crew: Crew, reason: str) -> None:
+def refuse(world: World, reason: str) -> None:
     """A collective. If any rank gives a reason, all of them raise it."""
-    mine = f"{crew.chip.name}: {reason}".encode() if reason else b""
-    if first := crew.board.meet(mine, lambda reasons: next(filter(None, reasons), b"")):
+    mine = f"{world.chip.name}: {reason}".encode() if reason else b""
+    if first := world.side_channel.meet(mine, lambda reasons: next(filter(None, reasons), b"")):
         raise SetupError(first.decode())
 
 
@@ -112,7 +112,7 @@ def holds_back_gradients(state: State) -> bool:
     return False
 
 
-def clash(crew: Crew, state: State) -> str:
+def clash(world: World, state: State) -> str:
     """A collective. A distributed checkpoint keeps only one whole tensor of each name."""
     whole = state.whole_parameters()
     prints = resolved([fingerprint(parameter) for parameter in whole.values()])
@@ -121,7 +121,7 @@ def clash(crew: Crew, state: State) -> str:
     def distinct(items: list[bytes]) -> bytes:
         return b"".join(sorted({line for item in items for line in item.splitlines(True)}))
 
-    lines = crew.board.meet(mine.encode(), distinct).decode().splitlines()
+    lines = world.side_channel.meet(mine.encode(), distinct).decode().splitlines()
     for name, count in Counter(line.rpartition(" ")[0] for line in lines).most_common(1):
         if count > 1:
             return (

@@ -16,13 +16,13 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from replayaudit import joining
-from replayaudit.crew import Crew
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Screening, Work
-from replayaudit.inquest import Finding, reasons_in
-from replayaudit.sampling import MAX_WINDOW_STEPS, Sampling
-from replayaudit.steward import Steward, StoppedError
+from replayaudit.group import rendezvous
+from replayaudit.group.world import World
+from replayaudit.manager import Manager, StoppedError
+from replayaudit.replay.inquest import Finding, reasons_in
+from replayaudit.replay.sampling import MAX_WINDOW_STEPS, Sampling
 from replayaudit.torch import preflight
 from replayaudit.torch.check import memory
 from replayaudit.torch.check.calls import is_plain
@@ -41,14 +41,14 @@ from replayaudit.torch.check.fingerprint import (
 from replayaudit.torch.check.levels import Coverage, Level
 from replayaudit.torch.check.log import Log
 from replayaudit.torch.checkpoint import saving
-from replayaudit.torch.checkpoint.state import State, prints_of, resolved
+from replayaudit.torch.checkpoint.state import State, fingerprints_of, resolved
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay.batch import Batch
 from replayaudit.torch.replay.disputes import LENT, CallInquest
 from replayaudit.torch.replay.replicas import Replicas
 from replayaudit.torch.replay.rerun import Gradient
-from replayaudit.torch.replay.trail import Entry, Trail, advice
-from replayaudit.torch.replay.witness import Beneath, Witness
+from replayaudit.torch.replay.step_log import Entry, StepLog, advice
+from replayaudit.torch.replay.witness import InnerMode, Witness
 from replayaudit.torch.settings import TorchSettings
 
 #: Unless `replay_share` asks for more, a sample is this share of one step's calls.
@@ -80,27 +80,27 @@ class Stepper:
 
     def __init__(
         self,
-        crew: Crew,
+        world: World,
         state: State,
         settings: TorchSettings,
         level: Level,
-        beneath: Beneath,
-        trail: Trail,
+        inner_mode: InnerMode,
+        step_log: StepLog,
         checker: Checker | None = None,
     ) -> None:
-        self.crew, self.trail, self._state, self._settings = crew, trail, state, settings
+        self.world, self.step_log, self._state, self._settings = world, step_log, state, settings
         self.checker = checker or Checker(level, state.device)
         self.checker.ordered_sums = settings.ordered_sums or bool(settings.peer)
         #: Whether the bits of DDP's sums depend on its buckets, which change after its first step.
         self._buckets_matter = preflight.uses_ddp(state) and not self.checker.ordered_sums
-        self._witness, self._beneath = Witness(crew, self.checker, beneath), beneath
-        self._replicas = Replicas(crew, state)
-        unheard = [] if settings.verify else joining.open_claims(crew)
+        self._witness, self._inner_mode = Witness(world, self.checker, inner_mode), inner_mode
+        self._replicas = Replicas(world, state)
+        unheard = [] if settings.verify else rendezvous.open_claims(world)
         votes = [claim for claim in unheard if claim.work.kind == Work.update]
         self._unheard = [claim for claim in unheard if claim.work.kind != Work.update]
-        self.steward = Steward(crew, settings, self._write, votes, bool(trail.previous))
-        self.steward.spared = "attempt-*-step-0"  # a proof starts there, or from an earlier proof
-        self._key, self._first_step = crew.folder.key(), crew.step
+        self.manager = Manager(world, settings, self._write, votes, bool(step_log.previous))
+        self.manager.spared = "attempt-*-step-0"  # a proof starts there, or from an earlier proof
+        self._key, self._first_step = world.folder.key(), world.step
         self._sampling = Sampling(self._key, 1, settings.replay_share, settings.checkpoint_every)
         self._sample_share = 1.0 if settings.replay_share else SAMPLED_SHARE
         #: The fingerprints of the state's tensors, as of the last tally.
@@ -121,17 +121,17 @@ class Stepper:
         self._misuse = ""
         self._has_updated = False
         #: The first step cannot always be run again, and after an alarm more are likely.
-        self._careful_until_step = crew.step
+        self._careful_until_step = world.step
         self._context: contextlib.ExitStack | None = None
         self._to_step: set[int] = set()
         #: The newest step's micro-batches.
         self.current = Gradient(state, 0)
         self._first_run: Half | None = None
-        #: While a run is under way: what `beneath` gave, and the storages that were guarded.
+        #: While a run is under way: what `inner_mode` gave, and the storages that were guarded.
         self._running: tuple[contextlib.ExitStack, Any] | None = None
         #: Writes a checkpoint's files and reports them, given `held`, `rest`, its path in the run's
         #: folder, and whether it is a rescue. A framework replaces it, to write its own kind.
-        self.save: Callable[..., object] = partial(saving.save, crew, state)
+        self.save: Callable[..., object] = partial(saving.save, world, state)
         # PyTorch's own optimizers do the same on every replica, and send nothing.
         for each in state.optimizers:
             if type(each).__module__.startswith("torch.optim."):
@@ -154,25 +154,25 @@ class Stepper:
         self.checker.guarded = self._running[1]
 
     def _begin_gradient(self) -> None:
-        crew = self.crew
+        world = self.world
         if self._unheard:
-            inquest = CallInquest(self._witness, "reopened", crew.step)
+            inquest = CallInquest(self._witness, "reopened", world.step)
             inquest.into_kept(self._unheard)
             self._unheard = []
             self._respond(inquest.close(), repairable=True)
-        crew.board.turn_page()
-        Care.taken = crew.step <= self._careful_until_step
+        world.side_channel.turn_page()
+        Care.taken = world.step <= self._careful_until_step
         self._hold_state()
-        self.current = Gradient(self._state, crew.step + bool(self._update))
+        self.current = Gradient(self._state, world.step + bool(self._update))
 
     def end_gradient(self) -> None:
         """Takes the tally, which commits the step before, and begins the update."""
         assert self._first_run
-        gradient, attempt = self.current, self.crew.lineage.attempt
+        gradient, attempt = self.current, self.world.lineage.attempt
         half, self._first_run = self._first_run, None
         self.checker.guarded = None
         self._end_run(gradient, half)
-        if attempt != self.crew.lineage.attempt:  # Its tally repaired the weights that it used.
+        if attempt != self.world.lineage.attempt:  # Its tally repaired the weights that it used.
             half = self._run(gradient, self._plan(gradient.step))
         half, spoiled = self._sound_gradient(gradient, half)
         restarted = gradient.step == self._first_step > 1
@@ -221,11 +221,11 @@ class Stepper:
 
     def _sound_gradient(self, gradient: Gradient, half: Half) -> tuple[Half, bool]:
         """Under `repair`, runs the gradient again until it is sound. Also says if it is spoiled."""
-        crew = self.crew
+        world = self.world
         repairs: dict[int, Replay] = {}
         lasting: set[int] = set()
         for runs in range(MAX_REPAIR_RUNS):
-            if not half.reasons or self.steward.quiet:
+            if not half.reasons or self.manager.quiet:
                 return half, bool(half.reasons)
             lasting |= {alarm.work for alarm in half.log.alarms if alarm.lasting}
             inquest, finding = self._examine_gradient(gradient, half, lasting)
@@ -235,12 +235,14 @@ class Stepper:
             if not finding.spoiled or self._settings.on_error != "repair":
                 return half, finding.spoiled
             repairs |= inquest.repairs()
-            joining.begin_attempt(crew)  # The cases on record are about the runs before this one.
+            rendezvous.begin_attempt(
+                world
+            )  # The cases on record are about the runs before this one.
             if runs + 1 < MAX_REPAIR_RUNS:
                 half, same_step = self._run_again(gradient, lasting, repairs=repairs)
                 if not same_step:
                     break
-        self.steward.rescue(last_chance=True)
+        self.manager.rescue(last_chance=True)
         raise StoppedError(finding)
 
     def _examine_gradient(
@@ -255,12 +257,12 @@ class Stepper:
             for alarm in alarms:
                 alarm.evidence = alarm.evidence or (None if alarm.lent else found.get(alarm.work))
         finding = self._hear(inquest, half, lambda: None)
-        policy, tainted = self._settings.on_error, self.crew.lineage.grade == Grade.tainted
+        policy, tainted = self._settings.on_error, self.world.lineage.grade == Grade.tainted
         matters = policy == "continue" or (policy == "stop" and not finding.convicted)
         if not finding.spoiled or tainted or not (matters and gradient.repeatable):
             return inquest, finding
         if self._confirm(gradient, lasting)[1] if confirmed is None else confirmed:
-            joining.begin_attempt(self.crew)  # The case on record is about the first run.
+            rendezvous.begin_attempt(self.world)  # The case on record is about the first run.
             finding = Finding(convicted=finding.convicted)
         return inquest, finding
 
@@ -274,7 +276,7 @@ class Stepper:
             again, same_step = self._run_again(gradient, {*lasting, *wanted}, lasting)
             now = [fingerprint(each) for each in gradient.outputs()]
         resolve(left, now)
-        differs = self.crew.tally.take(differs=left != now)["differs"]
+        differs = self.world.tally.take(differs=left != now)["differs"]
         return again.log, same_step and not (differs or again.reasons)
 
     def _run_again(
@@ -292,7 +294,7 @@ class Stepper:
         plan = replace(self._plan(gradient.step), wanted=wanted, repairs=repairs or {})
         half = self._run(gradient, plan)
         came_again = (wanted if lasting is None else lasting) <= half.log.results.keys()
-        return half, not self.crew.tally.take(differs=not (intact and came_again))["differs"]
+        return half, not self.world.tally.take(differs=not (intact and came_again))["differs"]
 
     def _hear(self, inquest: CallInquest, half: Half, vote: Callable[[], None]) -> Finding:
         alarms = half.log.alarms
@@ -401,7 +403,7 @@ class Stepper:
 
     def _tally(self, gradient: Half | None, added_to: Sequence[Tensor] = ()) -> None:
         """Waits for the device, takes the tally, and commits the last update if there is one."""
-        crew, update = self.crew, self._update
+        world, update = self.world, self._update
         halves = {name: h for name, h in (("update", update), ("gradient", gradient)) if h}
         with self.checker.paused():
             sums_ = [h.exchanges.sums for h in halves.values()]
@@ -421,7 +423,7 @@ class Stepper:
                 pairing = draw(self._key, "pairing", half.step)
                 half.dispute = self._witness.cross_check(half.log.samples, half.step, pairing)
             for alarm in half.log.alarms[:1]:
-                where = f"{crew.chip.name}, step {half.step}, {alarm.operator.name}"
+                where = f"{world.chip.name}, step {half.step}, {alarm.operator.name}"
                 log.warning("%s: %s", where, alarm.reason)
             fields[f"{name} alarms"] = half.log.alarm_count
             fields[f"{name} disputes"] = bool(half.dispute)
@@ -436,38 +438,38 @@ class Stepper:
             fields["update strays"] = self._strays(update.step)
         sums, state = self._count(fields)
         if sums["misuse"]:
-            refuse(crew, self._misuse)
+            refuse(world, self._misuse)
         if any(sums[f"{name} unanswered"] for name in halves):
-            refuse(crew, "a message that is sent in the gradient or the update must arrive there")
+            refuse(world, "a message that is sent in the gradient or the update must arrive there")
         for name, half in halves.items():
             half.reasons = reasons_in({k.removeprefix(f"{name} "): v for k, v in sums.items()})
             if not sums[f"{name} disputes"]:
                 self._witness.proven.update(each.operator.name for each in half.log.samples)
             if half.reasons:
-                Care.taken, self._careful_until_step = True, crew.step + MAX_WINDOW_STEPS
+                Care.taken, self._careful_until_step = True, world.step + MAX_WINDOW_STEPS
             if half.sampled and not half.reasons:
-                self.steward.replays_agreed()
+                self.manager.replays_agreed()
         if update:
             self._note_coverage(update, bool(sums["update uncovered"]))
             self._commit(update, state)
-        elif crew.lineage.state not in ("", state):
-            refuse(crew, "the weights or the optimizer's state are not those that were voted")
+        elif world.lineage.state not in ("", state):
+            refuse(world, "the weights or the optimizer's state are not those that were voted")
         else:
-            crew.lineage.state = state
+            world.lineage.state = state
         if gradient:
             self._grade = Grade.screened if self._settings.screen else Grade.sampled
             self._note_coverage(gradient, bool(sums["gradient uncovered"]))
 
     def _count(self, fields: dict[str, int]) -> tuple[dict[str, int], str]:
         """Also returns the fingerprint of the whole job's state."""
-        state = draw(self.crew.rank, combine(self.held))
-        sums = self.steward.count(b"", state=state, misuse=bool(self._misuse), **fields)
+        state = draw(self.world.rank, combine(self.held))
+        sums = self.manager.count(b"", state=state, misuse=bool(self._misuse), **fields)
         return sums, f"{sums['state']:016x}"
 
     def _commit(self, update: Half, state: str) -> None:
-        crew, gradient = self.crew, self._gradient
+        world, gradient = self.world, self._gradient
         assert gradient
-        if open_votes := self.steward.reopen():
+        if open_votes := self.manager.reopen():
             inquest = CallInquest(self._witness, "reopened", update.step)
             inquest.into_open_votes(open_votes, [gradient.log, update.log], self._replicas.peers)
             self._respond(inquest.close(), repairable=True)
@@ -477,23 +479,23 @@ class Stepper:
             self._voted |= agreed if self.checker.level.vote else set()
         else:
             self._voted = set()
-        if update.reasons and (self.steward.quiet or self._examine_update(gradient, update)):
+        if update.reasons and (self.manager.quiet or self._examine_update(gradient, update)):
             self._grade = Grade.tainted
         if update.reasons:
             state = self._count({})[1]  # which a repair changes
-        self._has_updated |= state != crew.lineage.state
-        crew.advance(state, self._grade, state)
+        self._has_updated |= state != world.lineage.state
+        world.advance(state, self._grade, state)
         halves = [
             (each.log.sound_results(), each.exchanges.record()) for each in (gradient, update)
         ]
         batch, reached = combine(self._batch), self._reached()
-        self.trail.entries.append(Entry.of(crew.lineage.attempt, batch, reached, halves))
-        crew.spool.note(f"{crew.lineage.attempt} {update.step} {crew.rank} {reached:016x}\n")
+        self.step_log.entries.append(Entry.of(world.lineage.attempt, batch, reached, halves))
+        world.spool.note(f"{world.lineage.attempt} {update.step} {world.rank} {reached:016x}\n")
         self._gradient = self._update = None
 
     def _examine_update(self, gradient: Half, update: Half) -> bool:
         """Returns whether the job goes on from a wrong state."""
-        crew, replicas = self.crew, self._replicas
+        world, replicas = self.world, self._replicas
         inquest = CallInquest(self._witness, update.reasons[0], update.step)
         dissenters: set[int] = set()
         never_agreed = self._first_step == 1 and not self._has_updated
@@ -511,7 +513,7 @@ class Stepper:
                 raise preflight.SetupError(inquest.note or advice)
             chips = inquest.may_be_at_fault("its state differs from its replicas'" * differs)
             inquest.may_be_at_fault("its update differs from its replicas'" * nobody)
-            dissenters.update(crew.roster.rank_of[chip.serial] for chip in chips)
+            dissenters.update(world.roster.rank_of[chip.serial] for chip in chips)
 
         finding = self._hear(inquest, update, vote)
         if finding.spoiled and self._repair_update(update, finding, dissenters):
@@ -523,8 +525,8 @@ class Stepper:
 
     def _repair_update(self, update: Half, finding: Finding, dissenters: set[int]) -> bool:
         """Makes all replicas' states the majority's, as a new attempt, if that one is right."""
-        crew, state, replicas = self.crew, self._state, self._replicas
-        proved = {crew.roster.rank_of.get(serial) for serial in finding.convicted}
+        world, state, replicas = self.world, self._state, self._replicas
+        proved = {world.roster.rank_of.get(serial) for serial in finding.convicted}
         if dissenters and (self._settings.on_error != "repair" or not dissenters <= proved):
             return False
         # The error may have spread: to the majority by a collective, or to an average of weights.
@@ -537,17 +539,17 @@ class Stepper:
         others = others or (bool(self._buffers) and update.log.alarm_count > len(alarms))
         unsafe = update.exchanges.count or others or not replicas.can_vote
         unsafe = unsafe or not self.current.repeatable
-        numbers = combine(resolved(prints_of([state.settings(), state.counters()])))
-        if any(crew.tally.take(unsafe=bool(unsafe), numbers=replicas.vote_on(numbers)).values()):
+        numbers = combine(resolved(fingerprints_of([state.settings(), state.counters()])))
+        if any(world.tally.take(unsafe=bool(unsafe), numbers=replicas.vote_on(numbers)).values()):
             return False
         replicas.restore(dissenters)
         self.checker.begin(Plan())
         self._hold_state()
         resolve(self.held)
-        if crew.tally.take(replicas=replicas.vote(self.held))["replicas"]:
+        if world.tally.take(replicas=replicas.vote(self.held))["replicas"]:
             return False
         update.log.results.clear()  # A proof must not find the error again.
-        joining.begin_attempt(crew)
+        rendezvous.begin_attempt(world)
         return True
 
     def _restore_state(self) -> bool:
@@ -562,25 +564,25 @@ class Stepper:
         return False
 
     def _write(self, rescue: bool, accused: Sequence[Chip]) -> bool:
-        crew, trail = self.crew, self.trail
+        world, step_log = self.world, self.step_log
         if self._update:  # It worked in place, so the committed state is gone.
             return False
-        if rescue and crew.tally.take(damaged=not self._restore_state())["damaged"]:
+        if rescue and world.tally.take(damaged=not self._restore_state())["damaged"]:
             return False
-        path = crew.folder.checkpoint_path(crew.lineage.attempt, crew.lineage.step)
+        path = world.folder.checkpoint_path(world.lineage.attempt, world.lineage.step)
         self._enter_coverage()
         with self.checker.paused(), memory.borrowed(self._own_tensors([])):
-            trail.write(crew, path.name, saving.rest_print(self.rest))
+            step_log.write(world, path.name, saving.rest_fingerprint(self.rest))
             self.save(self.held, self.rest, path, rescue)
-        self.trail = replace(trail, previous=path.name, began=crew.lineage.state, entries=[])
+        self.step_log = replace(step_log, previous=path.name, began=world.lineage.state, entries=[])
         return True
 
     def _respond(self, finding: Finding, repairable: bool) -> None:
-        crew = self.crew
-        self.steward.respond(finding, repairable)
-        if finding.convicted and crew.rank == 0:  # a job that stops says so in its error
+        world = self.world
+        self.manager.respond(finding, repairable)
+        if finding.convicted and world.rank == 0:  # a job that stops says so in its error
             names = ", ".join(chip.name for chip in finding.convicted.values())
-            touched = advice(crew, self._settings.run, self.trail.previous, finding.convicted)
+            touched = advice(world, self._settings.run, self.step_log.previous, finding.convicted)
             log.warning("replays went against %s. %s", names, touched)
 
     def _strays(self, step: int) -> bool:
@@ -593,15 +595,17 @@ class Stepper:
     def _note_coverage(self, half: Half, short: bool) -> None:
         if short and self._grade == Grade.screened:
             self._grade = Grade.sampled
-            if self.crew.lineage.grade == Grade.screened and (why := half.log.coverage.shortfall()):
-                name = self.crew.chip.name
+            if self.world.lineage.grade == Grade.screened and (
+                why := half.log.coverage.shortfall()
+            ):
+                name = self.world.chip.name
                 log.warning(
                     "%s: %s. From step %d on, checkpoints are only `sampled`", name, why, half.step
                 )
 
     def _enter_coverage(self) -> None:
         """A collective. A lineage is as weak as its least checked chip and stretch of steps."""
-        steps, lineage, self._coverages = self._coverages, self.crew.lineage, []
+        steps, lineage, self._coverages = self._coverages, self.world.lineage, []
         if steps and self._settings.screen:
             mine = Screening(
                 coverage=statistics.fmean(each.values for each in steps),
@@ -610,15 +614,17 @@ class Stepper:
                 tolerance=statistics.median_low(each.tolerance for each in steps),
             )
             known = [mine, lineage.screening] if lineage.HasField("screening") else [mine]
-            worst = self.crew.board.meet(_worst(each.SerializeToString() for each in known), _worst)
+            worst = self.world.side_channel.meet(
+                _worst(each.SerializeToString() for each in known), _worst
+            )
             lineage.screening.CopyFrom(Screening.FromString(worst))
 
     def _limit_samples(self, half: Half) -> None:
         """Lowers the share of calls in a sample until they fit in `max_sample_bytes`."""
         fits = self._settings.max_sample_bytes / max(1, half.log.input_bytes)
         mine = f"{min(fits, 1 if self._settings.replay_share else SAMPLED_SHARE):.9f}".encode()
-        self._sample_share = float(self.crew.board.meet(mine, min))
-        self.crew.note_replay_share(self._sampling.share * self._sample_share)
+        self._sample_share = float(self.world.side_channel.meet(mine, min))
+        self.world.note_replay_share(self._sampling.share * self._sample_share)
 
     def _own_tensors(self, others: Iterable[Tensor]) -> list[Tensor]:
         return [local(each) for each in (*self._state.tensors().values(), *others)]
@@ -638,7 +644,7 @@ class Stepper:
     def _enter(self, step: int, during: str) -> contextlib.ExitStack:
         context = contextlib.ExitStack()
         with self.checker.lifted():
-            context.enter_context(self._beneath(step, during))
+            context.enter_context(self._inner_mode(step, during))
         return context
 
 

@@ -18,7 +18,7 @@ from typing import Any
 
 import torch.distributed as dist
 
-from replayaudit import checkpoint
+from replayaudit.record import checkpoint
 from replayaudit.torch import adapters
 from replayaudit.torch.checkpoint import formats
 from replayaudit.torch.framework import Framework, FrameworkAudit

@@ -10,31 +10,31 @@ import json
 
 import torch
 
-from replayaudit.crew import Crew
-from replayaudit.files import write_file
+from replayaudit.group.world import World
+from replayaudit.record.files import write_file
 from replayaudit.torch.checkpoint.state import State, ddp_wrappers
 
 _NAME = "ddp-buckets.json"
 
 
-def record(crew: Crew, state: State) -> None:
+def record(world: World, state: State) -> None:
     """Call it once DDP has settled on its buckets, which it does as its second step begins."""
     orders = []
     for ddp in ddp_wrappers(state.models):
         places = {id(weight): place for place, weight in enumerate(ddp.parameters())}
         buckets = ddp.reducer._get_zeros_like_grad_buckets() if ddp._has_rebuilt_buckets else []
         orders.append([places[id(weight)] for each in buckets for weight in each.parameters()])
-    if crew.rank == 0 and any(orders):
+    if world.rank == 0 and any(orders):
         with contextlib.suppress(OSError):
-            write_file(crew.folder.path / _NAME, json.dumps(orders).encode())
+            write_file(world.folder.path / _NAME, json.dumps(orders).encode())
 
 
-def restore(crew: Crew, state: State) -> None:
+def restore(world: World, state: State) -> None:
     """A collective. Call it before the first step after a restart."""
     text = b""
     with contextlib.suppress(OSError):
-        text = (crew.folder.path / _NAME).read_bytes() if crew.rank == 0 else b""
-    orders = json.loads(crew.board.meet(text) or b"[]")
+        text = (world.folder.path / _NAME).read_bytes() if world.rank == 0 else b""
+    orders = json.loads(world.side_channel.meet(text) or b"[]")
     for ddp, order in zip(ddp_wrappers(state.models), orders, strict=False):
         weights = list(ddp.parameters())
         trained = {place for place, weight in enumerate(weights) if weight.requires_grad}

@@ -14,8 +14,8 @@ import numpy as np
 from torch import Tensor
 from torch.distributed.tensor import DTensor
 
-from replayaudit.board import Board
 from replayaudit.digest import draw
+from replayaudit.group.side_channel import SideChannel
 from replayaudit.job import PRIME, Array
 
 _MAX_RANKS = 1 << 24
@@ -56,7 +56,10 @@ def chunks_of(tensors: dict[str, Tensor], rank: int) -> dict[str, Chunk]:
 
 
 def agree(
-    board: Board, chunks: dict[str, Chunk], dtypes: dict[str, str], prints: dict[str, int]
+    side_channel: SideChannel,
+    chunks: dict[str, Chunk],
+    dtypes: dict[str, str],
+    prints: dict[str, int],
 ) -> Plan:
     """A collective. Any copy will do for a tensor that is not in `prints`.
 
@@ -64,7 +67,7 @@ def agree(
     chunks, and give each copy a random weight. The plain mean of the values equals their weighted
     mean only if they are all the same, but for a chance of 2^-61. That takes four sums.
     """
-    rank, table = board.rank, []
+    rank, table = side_channel.rank, []
     weight_of = functools.cache(functools.partial(draw, "copy"))
     for name, chunk in chunks.items():
         first, weight = int(rank == chunk.copy), weight_of(chunk.copy)
@@ -79,7 +82,7 @@ def agree(
         sums = value, value * weight % PRIME, first, first * weight
         table.append((*sums, lot * _MAX_RANKS + chunk.copy))
     kinds = {name: (dtypes[name], chunk.whole) for name, chunk in chunks.items()}
-    header, totals = _decode(board.meet(_encode(kinds, np.array(table, np.int64)), _merge))
+    header, totals = _decode(side_channel.meet(_encode(kinds, np.array(table, np.int64)), _merge))
 
     shared, writers = {}, dict.fromkeys(chunks, rank)
     for (name, (dtype, shape)), row in zip(

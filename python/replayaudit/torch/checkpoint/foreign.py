@@ -19,11 +19,11 @@ import torch
 import xxhash
 from torch import Tensor
 
-from replayaudit import checkpoint, reporting
-from replayaudit.crew import Crew
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Checkpoint, File, Lineage
-from replayaudit.files import sync_folder, write_file
+from replayaudit.group.world import World
+from replayaudit.record import checkpoint, reporting
+from replayaudit.record.files import sync_folder, write_file
 from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local, unwatched
 from replayaudit.torch.checkpoint import copies, layouts
 from replayaudit.torch.checkpoint.state import State, resolved
@@ -70,15 +70,15 @@ def notes_of(path: Path) -> Path:
     return path.with_name(path.name + ".audit") if path.is_file() else path
 
 
-def run_of(crew: Crew) -> str:
+def run_of(world: World) -> str:
     """Tells this run's manifests from another's, whose history the service would not check."""
-    return crew.folder.key().hex()
+    return world.folder.key().hex()
 
 
 def expect(contents: Mapping[str, Any], rank: int) -> list[Expected]:
     leaves = dict(_leaves("", contents))
     tensors = {key: leaf for key, leaf in leaves.items() if isinstance(leaf, Tensor)}
-    expected = [Expected(k, _value_print(v)) for k, v in leaves.items() if k not in tensors]
+    expected = [Expected(k, _value_fingerprint(v)) for k, v in leaves.items() if k not in tensors]
     prints = resolved([fingerprint(each) for each in tensors.values()])
     for (key, chunk), each in zip(copies.chunks_of(tensors, rank).items(), prints, strict=True):
         if (part := local(tensors[key])).numel():
@@ -112,40 +112,42 @@ def unsaved(
     return ""
 
 
-def certify(crew: Crew, pending: Pending, read: Reader, device: torch.device) -> bool:
+def certify(world: World, pending: Pending, read: Reader, device: torch.device) -> bool:
     """A collective. Reads a checkpoint back and reports it. Returns whether it holds the state."""
-    crew, path = replace(crew, lineage=pending.lineage), pending.path
-    key = f"expected/{crew.lineage.attempt}/{crew.lineage.step}"
-    crew.board.post(key, json.dumps(pending.expected).encode())
-    names = json.loads(crew.board.meet(json.dumps(_names(path)).encode() * (crew.rank == 0)))
-    other = crew.roster.audited_by(crew.rank, 0)
-    theirs = [Expected(*each) for each in json.loads(crew.board.fetch(other, key))]
-    problem = pending.problem or mismatch(path, crew.rank, pending.expected, read, device)
+    world, path = replace(world, lineage=pending.lineage), pending.path
+    key = f"expected/{world.lineage.attempt}/{world.lineage.step}"
+    world.side_channel.post(key, json.dumps(pending.expected).encode())
+    names = json.loads(
+        world.side_channel.meet(json.dumps(_names(path)).encode() * (world.rank == 0))
+    )
+    other = world.roster.audited_by(world.rank, 0)
+    theirs = [Expected(*each) for each in json.loads(world.side_channel.fetch(other, key))]
+    problem = pending.problem or mismatch(path, world.rank, pending.expected, read, device)
     problem = problem or mismatch(path, other, theirs, read, device)
-    problem = crew.board.meet(problem.encode(), max).decode()
-    files = _hash_twice(crew, path, names)
+    problem = world.side_channel.meet(problem.encode(), max).decode()
+    files = _hash_twice(world, path, names)
     problem = problem or next((f"two hosts differ on {f.name}" for f in files if not f.matches), "")
 
     listing = {file.name: [file.size_bytes, file.digest] for file in files}
-    facts = {"files": listing, "ranks": crew.group.size, "problem": problem, "run": run_of(crew)}
-    text = checkpoint.manifest_text(crew.lineage, **facts)
-    if crew.rank == 0:
+    facts = {"files": listing, "ranks": world.group.size, "problem": problem, "run": run_of(world)}
+    text = checkpoint.manifest_text(world.lineage, **facts)
+    if world.rank == 0:
         with contextlib.suppress(OSError):  # which reading it back will show
             notes_of(path).mkdir(exist_ok=True)
             write_file(notes_of(path) / checkpoint.MANIFEST, text)
             sync_folder(path.parent)
-    crew.board.meet(b"")
-    [manifest] = _hash_twice(crew, path, [checkpoint.MANIFEST])
+    world.side_channel.meet(b"")
+    [manifest] = _hash_twice(world, path, [checkpoint.MANIFEST])
     manifest.matches &= not problem and manifest.digest == xxhash.xxh3_128_hexdigest(text)
 
     # The service watches the files of a small checkpoint. Ranks check all others at a restart.
     small = sum(file.size_bytes for file in files) <= checkpoint.MAX_WATCHED_BYTES
     watched = [file for file in files if small and "/" not in file.name][: checkpoint.MAX_SHARDS]
-    crew.tell("checkpoint", step=crew.lineage.step, path=str(path), rescue=pending.rescue)
-    if crew.rank == 0 and not manifest.matches:
+    world.tell("checkpoint", step=world.lineage.step, path=str(path), rescue=pending.rescue)
+    if world.rank == 0 and not manifest.matches:
         log.warning("%s will be tainted: %s", path, problem or "its manifest was not written")
     saved = Checkpoint(path=str(path), files=[*watched, manifest], rescue=pending.rescue)
-    reporting.vouch(crew, saved)
+    reporting.vouch(world, saved)
     return manifest.matches
 
 
@@ -165,25 +167,25 @@ def mismatch(
     return ""
 
 
-def find_damage(crew: Crew, path: Path) -> str:
+def find_damage(world: World, path: Path) -> str:
     """A collective. Hashes all files before any is loaded. What two hosts find is marked."""
     manifest, problem = {}, ""
     try:
         manifest = checkpoint.read_manifest(notes_of(path))
     except ValueError as error:
         problem = str(error)
-    refuse(crew, problem)
+    refuse(world, problem)
     damage = manifest["problem"]
-    for file in _hash_twice(crew, path, list(manifest["files"])):
+    for file in _hash_twice(world, path, list(manifest["files"])):
         if [file.size_bytes, file.digest] != manifest["files"][file.name] or not file.matches:
             agreed = file.matches or file.digest == _MISSING
             refuse(
-                crew, "" if agreed else f"hosts read {path / file.name} differently; start again"
+                world, "" if agreed else f"hosts read {path / file.name} differently; start again"
             )
             damage = f"{file.writer_host} and {file.reader_host} found that {file.name} has changed"
-    if damage and crew.rank == 0:
+    if damage and world.rank == 0:
         checkpoint.mark_damaged(notes_of(path), damage)
-    crew.board.meet(b"")
+    world.side_channel.meet(b"")
     return damage and str(checkpoint.unusable(path, damage))
 
 
@@ -202,7 +204,7 @@ def _leaves(key: str, value: Any) -> Iterator[tuple[str, Any]]:
         yield key, value
 
 
-def _value_print(value: Any) -> int:
+def _value_fingerprint(value: Any) -> int:
     """Of an object that is no plain value, only that it is there."""
     if isinstance(value, np.ndarray | np.generic):
         return draw(value.tobytes())
@@ -213,7 +215,7 @@ def _value_print(value: Any) -> int:
 
 def _print_as(expected: Expected, found: Any, device: torch.device) -> int | None:
     if not expected.dtype:
-        return _value_print(found)
+        return _value_fingerprint(found)
     if callable(found):
         found = found(expected.offsets, expected.sizes)
     elif list(found.shape) != expected.sizes:  # The file has all of a sharded tensor.
@@ -231,15 +233,15 @@ def _names(path: Path) -> list[str]:
     return sorted(set(names) - {checkpoint.MANIFEST, checkpoint.DAMAGED})
 
 
-def _hash_twice(crew: Crew, path: Path, names: list[str]) -> list[File]:
+def _hash_twice(world: World, path: Path, names: list[str]) -> list[File]:
     """A collective. Each file `matches` if two hosts could read it, and found the same."""
-    size, mine = crew.group.size, []
-    for first in crew.rank, crew.roster.audited_by(crew.rank, 0):
+    size, mine = world.group.size, []
+    for first in world.rank, world.roster.audited_by(world.rank, 0):
         for name in names[first::size]:
             whole = name == path.name and path.is_file()
-            mine.append(_hash(path if whole else notes_of(path) / name, name, crew.chip.host))
+            mine.append(_hash(path if whole else notes_of(path) / name, name, world.chip.host))
     seen: dict[str, list[File]] = {name: [] for name in names}
-    everyones = crew.board.meet(Checkpoint(files=mine).SerializeToString())
+    everyones = world.side_channel.meet(Checkpoint(files=mine).SerializeToString())
     for file in Checkpoint.FromString(everyones).files:
         seen[file.name].append(file)
     for one, other in seen.values():

@@ -25,7 +25,7 @@ from torch.distributed.checkpoint.metadata import (
     TensorStorageMetadata,
 )
 
-from replayaudit.checkpoint import DamageError
+from replayaudit.record.checkpoint import DamageError
 from replayaudit.torch.checkpoint.shards import Record, file_name
 
 NAME = ".metadata"

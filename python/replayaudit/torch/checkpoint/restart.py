@@ -7,17 +7,17 @@ import re
 import subprocess
 from pathlib import Path
 
-from replayaudit import checkpoint
-from replayaudit.crew import Crew
 from replayaudit.evidence_pb2 import Grade
-from replayaudit.files import write_file
-from replayaudit.spool import find_command
+from replayaudit.group.world import World
+from replayaudit.record import checkpoint
+from replayaudit.record.files import write_file
+from replayaudit.record.spool import find_command
 from replayaudit.torch.check.fingerprint import combine
 from replayaudit.torch.check.levels import level_of
 from replayaudit.torch.checkpoint.state import resolved
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay.rerun import Gradient
-from replayaudit.torch.replay.trail import Trail
+from replayaudit.torch.replay.step_log import StepLog
 from replayaudit.torch.settings import TorchSettings
 
 HOW = "Give resume=PATH or set REPLAYAUDIT_RESUME=PATH. An empty path starts again"
@@ -26,46 +26,46 @@ _GRADES = "clean", "screened", "sampled"
 log = logging.getLogger("replayaudit")
 
 
-def recommended(crew: Crew, settings: TorchSettings) -> Path | None:
+def recommended(world: World, settings: TorchSettings) -> Path | None:
     """A collective. The checkpoint that the service recommends, or None if there is no work yet.
 
     Raises SetupError if there is work to lose, and the service offers none of it.
     """
     path = problem = ""
-    if crew.rank == 0 and (last := _last_untainted(crew)):
+    if world.rank == 0 and (last := _last_untainted(world)):
         path, problem = _ask(settings, _acceptable(settings, last))
-    refuse(crew, problem)
-    path = crew.board.meet(path.encode()).decode()
+    refuse(world, problem)
+    path = world.side_channel.meet(path.encode()).decode()
     return Path(path) if path else None
 
 
-def newest(crew: Crew) -> Path | None:
+def newest(world: World) -> Path | None:
     """A collective. The last of the audit's own checkpoints that is whole, whatever its grade."""
-    folder, path = crew.folder, ""
-    for point in folder.checkpoints() if crew.rank == 0 else ():
+    folder, path = world.folder, ""
+    for point in folder.checkpoints() if world.rank == 0 else ():
         each = folder.checkpoint_path(*point)
         if (each / checkpoint.MANIFEST).exists() and not (each / checkpoint.DAMAGED).exists():
             path = str(each)
-    path = crew.board.meet(path.encode()).decode()
+    path = world.side_channel.meet(path.encode()).decode()
     return Path(path) if path else None
 
 
-def _last_untainted(crew: Crew) -> Trail | None:
+def _last_untainted(world: World) -> StepLog | None:
     """Rank 0's trail to the newest checkpoint that the job itself had no doubt of, after step 0."""
-    folder = crew.folder.path
+    folder = world.folder.path
     names = {each.name for each in (*folder.glob("attempt-*"), *folder.glob("trails/attempt-*"))}
     found = filter(None, (re.fullmatch(r"attempt-(\d+)-step-([1-9]\d*)", name) for name in names))
     for name in sorted(found, key=lambda name: (int(name[1]), int(name[2])), reverse=True):
         try:
-            trail = Trail.read(folder, name[0], 0)
+            step_log = StepLog.read(folder, name[0], 0)
         except ValueError:  # Its grade is unknown, so the service must be asked.
-            return Trail("", "", crew.chip, {})
-        if trail.lineage.grade != Grade.tainted:
-            return trail
+            return StepLog("", "", world.chip, {})
+        if step_log.lineage.grade != Grade.tainted:
+            return step_log
     return None
 
 
-def _acceptable(settings: TorchSettings, last: Trail) -> tuple[str, ...]:
+def _acceptable(settings: TorchSettings, last: StepLog) -> tuple[str, ...]:
     """The grades to ask for, in order. What a job can earn shows in what it has earned."""
     if settings.accept != "best":
         return (settings.accept,)
@@ -101,31 +101,31 @@ class DataPosition:
     If that run ended before it drew another batch, only a return to its first batch can be seen.
     """
 
-    def __init__(self, crew: Crew, settings: TorchSettings, resumed: str) -> None:
-        self._crew, self._settings, self._resumed = crew, settings, resumed
-        self._first_step = crew.step
+    def __init__(self, world: World, settings: TorchSettings, resumed: str) -> None:
+        self._world, self._settings, self._resumed = world, settings, resumed
+        self._first_step = world.step
 
     def check(self, gradient: Gradient) -> None:
         """A collective in the first step after a restart. Raises SetupError if the data differs."""
-        crew, settings = self._crew, self._settings
+        world, settings = self._world, self._settings
         if not (gradient.step == self._first_step > 1 and settings.check_data) or settings.verify:
             return
         batch, expected = combine(resolved(gradient.prints)), self._read(self._resumed)
         differs = expected not in (None, batch)
         began_again = expected is None and batch == self._read("start") and len(gradient.prints) > 1
-        mine = json.dumps([[crew.chip.host] * differs, differs, began_again]).encode()
-        hosts, ranks, again = json.loads(crew.board.meet(mine, _add))
+        mine = json.dumps([[world.chip.host] * differs, differs, began_again]).encode()
+        hosts, ranks, again = json.loads(world.side_channel.meet(mine, _add))
         # One faulty host may have recorded wrong fingerprints. That must not block every restart.
-        wrong = len(hosts) > 1 or ranks == crew.group.size
+        wrong = len(hosts) > 1 or ranks == world.group.size
         problem = (
             f"the job resumed after step {gradient.step - 1}, but at the wrong position in its "
             "data: its batch is not the one that came next before. Save and restore the data "
             "loader with the checkpoint. If the change is meant, set REPLAYAUDIT_CHECK_DATA=0"
         )
-        refuse(crew, problem if wrong and not settings.report_only else "")
-        if crew.rank == 0 and ranks:
+        refuse(world, problem if wrong and not settings.report_only else "")
+        if world.rank == 0 and ranks:
             log.warning("replayaudit: on %d ranks, %s", ranks, problem)
-        elif crew.rank == 0 and again:
+        elif world.rank == 0 and again:
             log.warning(
                 "replayaudit: step %d has the same batch as step 1. Unless the data repeats here, "
                 "the job has resumed at the wrong position in its data",
@@ -139,7 +139,7 @@ class DataPosition:
         for name in names if not self._settings.verify else ():
             with contextlib.suppress(OSError):
                 self._path(name).parent.mkdir(parents=True, exist_ok=True)
-                batch = b"%d %d" % (self._crew.group.size, combine(resolved(gradient.prints)))
+                batch = b"%d %d" % (self._world.group.size, combine(resolved(gradient.prints)))
                 write_file(self._path(name), batch, sync=False)
 
     def _read(self, name: str) -> int | None:
@@ -148,10 +148,10 @@ class DataPosition:
             ranks, batch = map(int, self._path(name).read_bytes().split())
         except (OSError, ValueError):
             return None
-        return batch if ranks == self._crew.group.size else None
+        return batch if ranks == self._world.group.size else None
 
     def _path(self, name: str) -> Path:
-        return self._crew.folder.path / "batches" / name / str(self._crew.rank)
+        return self._world.folder.path / "batches" / name / str(self._world.rank)
 
 
 def _add(items: list[bytes]) -> bytes:

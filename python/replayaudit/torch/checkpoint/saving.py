@@ -21,16 +21,16 @@ import torch
 import xxhash
 from torch import Tensor
 
-from replayaudit import checkpoint, reporting
-from replayaudit.crew import Crew
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Checkpoint, File, Lineage
-from replayaudit.files import sync_folder, write_file
+from replayaudit.group.world import World
+from replayaudit.record import checkpoint, reporting
+from replayaudit.record.files import sync_folder, write_file
 from replayaudit.torch.check.fingerprint import Fingerprint, combine, fingerprint, local, unwatched
 from replayaudit.torch.checkpoint import copies, metadata, shards
 from replayaudit.torch.checkpoint.metadata import Slots
 from replayaudit.torch.checkpoint.shards import Record
-from replayaudit.torch.checkpoint.state import State, prints_of, resolved
+from replayaudit.torch.checkpoint.state import State, fingerprints_of, resolved
 from replayaudit.torch.preflight import refuse
 
 #: A report names at most this many files that do not match.
@@ -53,13 +53,13 @@ NUMPY_GLOBALS += [type(np.dtype(code)) for code in "?bBhHiIlLefd"]
 log = logging.getLogger("replayaudit")
 
 
-def rest_print(rest: dict[str, Any]) -> int:
+def rest_fingerprint(rest: dict[str, Any]) -> int:
     """The fingerprint of a `State.rest()`."""
-    return combine(resolved(prints_of(rest)))
+    return combine(resolved(fingerprints_of(rest)))
 
 
 def save(
-    crew: Crew,
+    world: World,
     state: State,
     held: list[Fingerprint],
     rest: dict[str, Any],
@@ -73,43 +73,43 @@ def save(
     `state.rest()` as of then. Returns whether the files hold that state. If they do not, or cannot
     be written, the checkpoint is tainted and training can go on.
     """
-    plan, tensors, faithful = _plan(crew, state, held, rest)
+    plan, tensors, faithful = _plan(world, state, held, rest)
     # It is asked only now that `rest` has been pickled and fingerprinted, which is its last use.
-    manifest = _write(crew, path, plan, tensors, faithful and rest_is_intact())
-    files = _read_back(crew, state.device, path, plan, manifest)
-    crew.tell("checkpoint", step=crew.lineage.step, path=str(path), rescue=rescue)
-    if crew.rank == 0 and (wrong := [file.name for file in files if not file.matches]):
+    manifest = _write(world, path, plan, tensors, faithful and rest_is_intact())
+    files = _read_back(world, state.device, path, plan, manifest)
+    world.tell("checkpoint", step=world.lineage.step, path=str(path), rescue=rescue)
+    if world.rank == 0 and (wrong := [file.name for file in files if not file.matches]):
         log.warning("%s will be tainted: %s does not hold the job's state", path, wrong[0])
-    reporting.vouch(crew, Checkpoint(path=str(path), files=files, rescue=rescue))
+    reporting.vouch(world, Checkpoint(path=str(path), files=files, rescue=rescue))
     return all(file.matches for file in files)
 
 
-def resume(crew: Crew, state: State, choose: Callable[[], Path | None]) -> Path | None:
+def resume(world: World, state: State, choose: Callable[[], Path | None]) -> Path | None:
     """A collective. Loads the checkpoint that `choose` gives all ranks, and returns its path.
 
     If that one has rotted it is marked, which makes `replayaudit resume` pass it over, and `choose`
     is asked again. Raises SetupError if it gives the same path again, or the job does not fit it.
     """
     path = choose()
-    while path and (damage := _find_damage(crew, path)):
+    while path and (damage := _find_damage(world, path)):
         older = choose()
-        refuse(crew, damage if older in (path, None) else "")
-        if crew.rank == 0:
+        refuse(world, damage if older in (path, None) else "")
+        if world.rank == 0:
             log.warning("%s. Falling back to %s", damage, older)
         path = older
     if path:
-        crew.lineage, problem = _load(crew, state, path)
-        refuse(crew, problem)
+        world.lineage, problem = _load(world, state, path)
+        refuse(world, problem)
     return path
 
 
-def load(crew: Crew, state: State, path: Path) -> tuple[Lineage, str]:
+def load(world: World, state: State, path: Path) -> tuple[Lineage, str]:
     """A collective. Loads this rank's part. Returns the lineage, and what went wrong, if anything.
 
     The caller should compare the state's fingerprint with the lineage's afterwards.
     """
-    damage = _find_damage(crew, path)
-    return (crew.lineage, damage) if damage else _load(crew, state, path)
+    damage = _find_damage(world, path)
+    return (world.lineage, damage) if damage else _load(world, state, path)
 
 
 def saved_rest(path: Path, rank: int, device: torch.device) -> dict[str, Any]:
@@ -121,7 +121,7 @@ def saved_rest(path: Path, rank: int, device: torch.device) -> dict[str, Any]:
 
 
 def _plan(
-    crew: Crew, state: State, held: list[Fingerprint], rest: dict[str, Any]
+    world: World, state: State, held: list[Fingerprint], rest: dict[str, Any]
 ) -> tuple[copies.Plan, list[tuple[Record, Tensor]], bool]:
     """Also returns what this rank is to write, and whether its `rest` survived pickling."""
     tensors = state.tensors()
@@ -134,20 +134,20 @@ def _plan(
         if name in rest["buffers"] and rest["buffers"][name].shape == local(buffer).shape
         if buffer.layout == torch.strided
     }
-    chunks = copies.chunks_of(tensors | {f"model.{n}": b for n, b in buffers.items()}, crew.rank)
+    chunks = copies.chunks_of(tensors | {f"model.{n}": b for n, b in buffers.items()}, world.rank)
     tensors |= {f"model.{name}": rest["buffers"][name] for name in buffers}
     dtypes = {name: str(tensor.dtype) for name, tensor in tensors.items()}
-    plan = copies.agree(crew.board, chunks, dtypes, prints)
+    plan = copies.agree(world.side_channel, chunks, dtypes, prints)
 
     sources = {
         name: (plan.writers[name], name in plan.shared, *chunks[name][:2]) for name in prints
     }
-    blob, faithful = _pack(crew, state, rest, sources)
-    mine = [(_own_record(f"rank.{crew.rank}", blob), blob)]
+    blob, faithful = _pack(world, state, rest, sources)
+    mine = [(_own_record(f"rank.{world.rank}", blob), blob)]
     for name, tensor in tensors.items():
-        if plan.writers[name] == crew.rank and (part := local(tensor)).numel():
+        if plan.writers[name] == world.rank and (part := local(tensor)).numel():
             voted = prints[name] if name in prints else _steady_fingerprint(part)
-            record = _own_record(f"rank.{crew.rank}.{name}", part, voted)
+            record = _own_record(f"rank.{world.rank}.{name}", part, voted)
             if name in plan.shared:
                 record = record._replace(key=name, offsets=chunks[name].offsets)
             mine.append((record, part))
@@ -165,20 +165,20 @@ def _steady_fingerprint(tensor: Tensor) -> int:
 
 
 def _pack(
-    crew: Crew, state: State, rest: dict[str, Any], sources: dict[str, Any]
+    world: World, state: State, rest: dict[str, Any], sources: dict[str, Any]
 ) -> tuple[Tensor, bool]:
     """A collective. Pickles this rank's small things, and refuses what could not be loaded back."""
     blob, problem, faithful = io.BytesIO(), "", False
     try:
         torch.save([rest, json.dumps(sources), state.layout()], blob)
         again = _unpack(blob.getvalue(), state.device)[0]
-        faithful = any(rest_print(again) == rest_print(rest) for _ in range(_TRIES))
+        faithful = any(rest_fingerprint(again) == rest_fingerprint(rest) for _ in range(_TRIES))
     except (*_UNREADABLE, pickle.PicklingError, TypeError, AttributeError) as error:
         problem = (
             "a restart could not load the optimizer's settings or `extra`; keep to tensors, arrays "
             f"and plain values, or call torch.serialization.add_safe_globals. {error}"
         )
-    refuse(crew, problem)
+    refuse(world, problem)
     return torch.frombuffer(bytearray(blob.getvalue()), dtype=torch.uint8), faithful
 
 
@@ -190,10 +190,14 @@ def _unpack(blob: bytes, device: torch.device) -> Any:
 
 
 def _write(
-    crew: Crew, path: Path, plan: copies.Plan, tensors: list[tuple[Record, Tensor]], faithful: bool
+    world: World,
+    path: Path,
+    plan: copies.Plan,
+    tensors: list[tuple[Record, Tensor]],
+    faithful: bool,
 ) -> bytes:
     """A collective. Returns the manifest. A failure is left for the readers to find."""
-    rank, entries, digest, size_bytes = crew.rank, b"", "", 0
+    rank, entries, digest, size_bytes = world.rank, b"", "", 0
     with _warn_if_unwritable(path):
         path.mkdir(parents=True, exist_ok=True)
         describe = partial(metadata.entries, rank, plan.shared)
@@ -201,20 +205,20 @@ def _write(
 
     slot_bytes = metadata.slot_bytes(entries)
     first_bytes, other_bytes = (0, slot_bytes) if rank else (slot_bytes, 0)
-    sums = crew.tally.take(
+    sums = world.tally.take(
         digests=draw(rank, digest) * faithful, size=size_bytes, first=first_bytes
     )
-    other_bytes = int(crew.board.meet(b"%020d" % other_bytes, max))
-    slots = Slots(crew.group.size, sums["first"], other_bytes)
+    other_bytes = int(world.side_channel.meet(b"%020d" % other_bytes, max))
+    slots = Slots(world.group.size, sums["first"], other_bytes)
     facts = {"digests": sums["digests"], "size_bytes": sums["size"] + slots.start(slots.ranks)}
-    manifest = checkpoint.manifest_text(crew.lineage, ranks=slots.ranks, slots=slots[1:], **facts)
+    manifest = checkpoint.manifest_text(world.lineage, ranks=slots.ranks, slots=slots[1:], **facts)
     with _warn_if_unwritable(path):
         metadata.write(path, slots, rank, entries)
         if rank == 0:
             (path / checkpoint.DAMAGED).unlink(missing_ok=True)
             write_file(path / checkpoint.MANIFEST, manifest)
             sync_folder(path.parent)
-    crew.board.meet(b"")
+    world.side_channel.meet(b"")
     return manifest
 
 
@@ -227,14 +231,14 @@ def _warn_if_unwritable(path: Path) -> Iterator[None]:
 
 
 def _read_back(
-    crew: Crew, device: torch.device, path: Path, plan: copies.Plan, manifest: bytes
+    world: World, device: torch.device, path: Path, plan: copies.Plan, manifest: bytes
 ) -> list[File]:
     """A collective. Each rank reads what a rank on another host wrote. Returns the report's files.
 
     Those are all files of a small checkpoint, so that the service can watch them for rot. For a
     large one they are the manifest, which stands for the others, and a few that are wrong.
     """
-    facts, writer = json.loads(manifest), crew.roster.audited_by(crew.rank, 0)
+    facts, writer = json.loads(manifest), world.roster.audited_by(world.rank, 0)
     shard, wrong = File(name=shards.file_name(writer)), []
     with contextlib.suppress(*_UNREADABLE), open(path / shard.name, "rb") as file:
         shard.digest, shard.size_bytes = shards.check(path / shard.name)
@@ -245,7 +249,7 @@ def _read_back(
         if found == metadata.entries(writer, plan.shared, index.records):
             wrong = []
 
-    complete = crew.tally.take(digests=draw(writer, shard.digest))["digests"] == facts["digests"]
+    complete = world.tally.take(digests=draw(writer, shard.digest))["digests"] == facts["digests"]
     small = facts["ranks"] <= checkpoint.MAX_SHARDS
     small &= facts["size_bytes"] + len(manifest) <= checkpoint.MAX_WATCHED_BYTES
     files = [shard, *wrong] if small or not shard.matches else wrong
@@ -254,8 +258,8 @@ def _read_back(
         files.append(_hashed(path / checkpoint.MANIFEST))
         files[-1].matches = complete and files[-1].digest == xxhash.xxh3_128_hexdigest(manifest)
     for each in files:
-        each.writer_host, each.reader_host = crew.roster.chips[writer].host, crew.chip.host
-    listed = crew.board.meet(Checkpoint(files=files).SerializeToString(), _merge_files)
+        each.writer_host, each.reader_host = world.roster.chips[writer].host, world.chip.host
+    listed = world.side_channel.meet(Checkpoint(files=files).SerializeToString(), _merge_files)
     return list(Checkpoint.FromString(listed).files)
 
 
@@ -293,7 +297,7 @@ def _slots(manifest: dict[str, Any]) -> Slots:
     return Slots(manifest["ranks"], *manifest["slots"])
 
 
-def _find_damage(crew: Crew, path: Path) -> str:
+def _find_damage(world: World, path: Path) -> str:
     """A collective. Hashes all of a checkpoint, one file on each rank, before any of it is loaded.
 
     Damage that a second host sees too is marked in the folder, and returned on every rank. What
@@ -302,25 +306,25 @@ def _find_damage(crew: Crew, path: Path) -> str:
     manifest, problem = {}, ""
     try:
         manifest = checkpoint.read_manifest(path)
-        if manifest.get("ranks") != crew.group.size:
+        if manifest.get("ranks") != world.group.size:
             raise checkpoint.unusable(path, f"it is of a job of {manifest.get('ranks')} ranks")
         if "slots" not in manifest:
             raise checkpoint.unusable(path, "an older replayaudit wrote it")
     except ValueError as error:
         problem = str(error)
-    refuse(crew, problem)
+    refuse(world, problem)
 
-    first = _check_files(crew, path, manifest, crew.rank)
+    first = _check_files(world, path, manifest, world.rank)
     if not first:
         return ""
-    second = _check_files(crew, path, manifest, crew.roster.audited_by(crew.rank, 0))
-    refuse(crew, "" if second else f"{first} in {path}, but other hosts read it well; start again")
-    if crew.rank == 0:
+    second = _check_files(world, path, manifest, world.roster.audited_by(world.rank, 0))
+    refuse(world, "" if second else f"{first} in {path}, but other hosts read it well; start again")
+    if world.rank == 0:
         checkpoint.mark_damaged(path, second)
     return str(checkpoint.unusable(path, second))
 
 
-def _check_files(crew: Crew, path: Path, manifest: dict[str, Any], writer: int) -> str:
+def _check_files(world: World, path: Path, manifest: dict[str, Any], writer: int) -> str:
     """A collective. Checks what `writer` wrote. Returns the first damage that any rank found."""
     digest = damage = trouble = ""
     try:
@@ -328,28 +332,28 @@ def _check_files(crew: Crew, path: Path, manifest: dict[str, Any], writer: int) 
         with open(path / shards.file_name(writer), "rb") as file:
             metadata.check(path, _slots(manifest), writer, *shards.read_index(file).entries)
     except FileNotFoundError as error:
-        damage = f"{crew.chip.name} found that {Path(error.filename).name} is missing"
+        damage = f"{world.chip.name} found that {Path(error.filename).name} is missing"
     except checkpoint.DamageError as error:
-        damage = f"{crew.chip.name} found that {error}"
+        damage = f"{world.chip.name} found that {error}"
     except _UNREADABLE as error:
         trouble = f"cannot read {path}: {error}"
-    refuse(crew, trouble)
-    total = crew.tally.take(digests=draw(writer, digest))["digests"]
-    damage = crew.board.meet(damage.encode(), max).decode()
+    refuse(world, trouble)
+    total = world.tally.take(digests=draw(writer, digest))["digests"]
+    damage = world.side_channel.meet(damage.encode(), max).decode()
     return damage or ("" if total == manifest["digests"] else "a file is of another state")
 
 
-def _load(crew: Crew, state: State, path: Path) -> tuple[Lineage, str]:
+def _load(world: World, state: State, path: Path) -> tuple[Lineage, str]:
     try:
-        with open(path / shards.file_name(crew.rank), "rb") as file:
+        with open(path / shards.file_name(world.rank), "rb") as file:
             blob = shards.read(file, shards.read_index(file).records[0])
         rest, sources, layout = _unpack(blob.numpy().tobytes(), state.device)
         state.set_layout(layout)
-        _load_tensors(path, crew.rank, state.tensors(), json.loads(sources))
+        _load_tensors(path, world.rank, state.tensors(), json.loads(sources))
         state.set_rest(rest)
         return checkpoint.read_lineage(path), ""
     except _UNREADABLE as error:
-        return crew.lineage, str(checkpoint.unusable(path, error))
+        return world.lineage, str(checkpoint.unusable(path, error))
 
 
 def _load_tensors(path: Path, rank: int, tensors: dict[str, Tensor], sources: Any) -> None:

@@ -15,7 +15,7 @@ import torch
 import xxhash
 from torch import Tensor
 
-from replayaudit.checkpoint import DamageError
+from replayaudit.record.checkpoint import DamageError
 from replayaudit.torch.check.fingerprint import local, unwatched
 
 _LENGTH_BYTES, _HASH_BYTES, _READ_BYTES = 8, 16, 1 << 20

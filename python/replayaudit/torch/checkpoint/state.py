@@ -270,17 +270,19 @@ class Variables:
         self._namespace.update(values)
 
 
-def prints_of(value: Any) -> list[Fingerprint]:
+def fingerprints_of(value: Any) -> list[Fingerprint]:
     """Fingerprints of the tensors and plain values in nested lists and mappings."""
     if isinstance(value, Tensor):
         return [fingerprint(part) for part in layouts.plain_parts({"a tensor": value}).values()]
     if isinstance(value, np.ndarray | np.generic):
         return [draw(value.tobytes())]
     if isinstance(value, Mapping):
-        return [each for key in sorted(value, key=str) for each in prints_of(value[key])]
+        return [each for key in sorted(value, key=str) for each in fingerprints_of(value[key])]
     if isinstance(value, list | tuple):
         plain = all(isinstance(leaf, int | float | str) for leaf in value)
-        return [draw(repr(list(value)))] if plain else [p for v in value for p in prints_of(v)]
+        return (
+            [draw(repr(list(value)))] if plain else [p for v in value for p in fingerprints_of(v)]
+        )
     return [draw(repr(value))] if isinstance(value, int | float | str | bytes) else []
 
 

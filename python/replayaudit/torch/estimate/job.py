@@ -20,7 +20,7 @@ from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
 from torch.testing._internal.distributed.fake_pg import FakeStore
 from transformers import AttentionInterface, LlamaConfig, LlamaForCausalLM
 
-from replayaudit.steward import Steward
+from replayaudit.manager import Manager
 from replayaudit.torch import Audit
 from replayaudit.torch.check.checker import Plan
 from replayaudit.torch.check.collectives import Exchanges
@@ -111,7 +111,7 @@ def _stand_in_for_other_ranks() -> None:
     alone.tally = lambda _phase, words: words
     patch("replayaudit.torch.audit.GlooGroup", lambda *_: alone).start()
     patch.object(Exchanges, "imbalance", lambda self: imbalance(self) & Counter()).start()
-    patch.object(Steward, "checkpoint_is_due", lambda *_: False).start()
+    patch.object(Manager, "checkpoint_is_due", lambda *_: False).start()
     patch.object(Stepper, "_plan", lambda *_: Plan()).start()
 
 

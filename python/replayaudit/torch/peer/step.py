@@ -17,12 +17,12 @@ from torch import Tensor
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 from torch.utils._pytree import tree_leaves
 
-from replayaudit import joining
-from replayaudit.crew import Crew
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Work
-from replayaudit.inquest import Finding
-from replayaudit.steward import StoppedError
+from replayaudit.group import rendezvous
+from replayaudit.group.world import World
+from replayaudit.manager import StoppedError
+from replayaudit.replay.inquest import Finding
 from replayaudit.torch import preflight
 from replayaudit.torch.check import calls, memory
 from replayaudit.torch.check.checker import Plan
@@ -47,8 +47,8 @@ from replayaudit.torch.peer.mirror import Mirror
 from replayaudit.torch.peer.tape import Origin, Recorder, Section
 from replayaudit.torch.replay.disputes import LENT, CallInquest
 from replayaudit.torch.replay.rerun import Gradient
-from replayaudit.torch.replay.trail import Trail
-from replayaudit.torch.replay.witness import Beneath
+from replayaudit.torch.replay.step_log import StepLog
+from replayaudit.torch.replay.witness import InnerMode
 from replayaudit.torch.settings import TorchSettings
 from replayaudit.torch.step import Half, Stepper
 
@@ -75,18 +75,20 @@ class PeerStepper(Stepper):
 
     def __init__(
         self,
-        crew: Crew,
+        world: World,
         state: State,
         settings: TorchSettings,
         level: Level,
-        beneath: Beneath,
-        trail: Trail,
+        inner_mode: InnerMode,
+        step_log: StepLog,
     ) -> None:
-        super().__init__(crew, state, settings, NO_CHECKS, beneath, trail, Recorder(state.device))
+        super().__init__(
+            world, state, settings, NO_CHECKS, inner_mode, step_log, Recorder(state.device)
+        )
         self._tape, self._mirror = self.checker.tape, Mirror(state.device, self._witness.proven)
-        self._audited, self._peer = _neighbours(crew, settings.peer == "same host")
+        self._audited, self._peer = _neighbours(world, settings.peer == "same host")
         self._witness.proven |= EXACT_KERNELS
-        self.save = partial(saving.save, crew, state, rest_is_intact=self._rest_is_verified)
+        self.save = partial(saving.save, world, state, rest_is_intact=self._rest_is_verified)
         self._update_section: Section | None = None
         #: The tape's section, and the checker's `restoring`, when the present run began.
         self._run_began = 0, False
@@ -103,19 +105,19 @@ class PeerStepper(Stepper):
         self._best = Grade.clean
         # A resumed job's state is held to its certificate by the first tally. Its buffers are in no
         # certificate, so they count as outsiders, and its peer reads them from the checkpoint.
-        if trail.previous:
+        if step_log.previous:
             saved = saving.saved_rest(
-                crew.folder.path / trail.previous, self._audited, state.device
+                world.folder.path / step_log.previous, self._audited, state.device
             )
             for each in resolved([fingerprint(each) for each in _tensors_of(saved)]):
-                self._mirror.note_vouched(int(each), crew.step)
-        start = [] if trail.previous else self._other_tensors()
+                self._mirror.note_vouched(int(each), world.step)
+        start = [] if step_log.previous else self._other_tensors()
         self._tape.give_state(self._own_tensors(start))
 
     def tally_state(self) -> None:
         """Also notes what the grade rests on, for the certificates."""
         super().tally_state()
-        lineage = self.crew.lineage
+        lineage = self.world.lineage
         lineage.peer_shadow.same_host |= self._settings.peer == "same host"
         if lineage.step == 0:
             lineage.peer_shadow.given_state = lineage.state
@@ -263,8 +265,8 @@ class PeerStepper(Stepper):
 
     def _write(self, rescue: bool, accused: Sequence[Chip]) -> bool:
         """A checkpoint has copies of the buffers and the like, which no call on the tape made."""
-        if self.crew.tally.take(differs=not self._rest_is_verified())["differs"]:
-            step = self.crew.lineage.step
+        if self.world.tally.take(differs=not self._rest_is_verified())["differs"]:
+            step = self.world.lineage.step
             log.warning("no checkpoint at step %d: a buffer or `extra` is not as verified", step)
             return False
         return super()._write(rescue, accused)
@@ -276,15 +278,15 @@ class PeerStepper(Stepper):
 
     def _verify(self, section: Section, half: Half, is_gradient: bool = False) -> Outcome:
         """A collective. Every chip plays one section of the tape of the chip that it audits."""
-        crew, mirror, key = self.crew, self._mirror, f"tape/{section.number}"
+        world, mirror, key = self.world, self._mirror, f"tape/{section.number}"
         with self.checker.paused():
-            crew.board.post(key, section.encoded())
+            world.side_channel.post(key, section.encoded())
         for index, blob in enumerate(section.blobs):
-            crew.board.post(f"{key}/{index}", partial(host_array, blob))
+            world.side_channel.post(f"{key}/{index}", partial(host_array, blob))
 
         def fetch(index: int, into: Tensor, signed: bool) -> None:
             there, streams = into.cpu(), torch.get_num_threads()
-            crew.board.fetch_into(
+            world.side_channel.fetch_into(
                 self._audited, f"{key}/{index}", host_array(there), streams, signed
             )
             if not into.is_cpu:
@@ -292,7 +294,7 @@ class PeerStepper(Stepper):
 
         fingerprints = list(map(int, section.blob_fingerprints))
         mirror.load(
-            crew.board.fetch(self._audited, key),
+            world.side_channel.fetch(self._audited, key),
             fetch,
             dict(zip(fingerprints, section.blobs, strict=True)),
             [fingerprints[index] for index in section.own_outsiders],
@@ -306,16 +308,16 @@ class PeerStepper(Stepper):
         claimed = draw(hash(tuple(entry.result() for entry in section.entries)))
         step, inquest = half.step, None
         while True:
-            with self.checker.lifted(), self._beneath(step, "replay"):
+            with self.checker.lifted(), self._inner_mode(step, "replay"):
                 mirror.play()
             if mirror.gap and is_gradient and self._runs > 1 and self._best == Grade.clean:
                 # The first run had no such gap, so what was put back for this one is damaged.
                 mirror.give_up("a tensor was not as it had been when the step was run again")
                 mirror.gap = ""
-            sums = crew.tally.take(
+            sums = world.tally.take(
                 differences=bool(mirror.difference),
                 gaps=bool(section.gap or mirror.gap),
-                claimed=draw(self._key, key, crew.rank, claimed),
+                claimed=draw(self._key, key, world.rank, claimed),
                 redone=draw(self._key, key, self._audited, mirror.token),
             )
             passed = sums["claimed"] == sums["redone"]
@@ -325,9 +327,9 @@ class PeerStepper(Stepper):
                 break
             self._hear_differences(inquest, section, half, may_take_over)
         for index in range(len(section.blobs)):  # Every peer has come to that tally.
-            crew.board.post(f"{key}/{index}", b"")
+            world.side_channel.post(f"{key}/{index}", b"")
         if inquest and not passed:
-            chips = crew.roster.chips
+            chips = world.roster.chips
             inquest.may_be_at_fault(mirror.lost, chips[self._audited])
             inquest.may_be_at_fault(mirror.lost)
             inquest.note = inquest.note or "its peers did not verify the step"
@@ -341,43 +343,43 @@ class PeerStepper(Stepper):
 
     def _confirm_redone(self, key: str, step: int) -> bool:
         """A collective. What a peer computed alone is replayed by that peer's own peer."""
-        crew, mirror, witness = self.crew, self._mirror, self._witness
+        world, mirror, witness = self.world, self._mirror, self._witness
         for each in mirror.redone or ():
             witness.offer(each, step)
         claimed = [(each.work, each.result) for each in mirror.redone or ()]
-        crew.board.post(f"{key}/redone", json.dumps(claimed).encode())
-        crew.board.post("wrong", json.dumps(list(mirror.wrong)).encode())
+        world.side_channel.post(f"{key}/redone", json.dumps(claimed).encode())
+        world.side_channel.post("wrong", json.dumps(list(mirror.wrong)).encode())
         for number, values in mirror.wrong.items():
-            crew.board.post(f"right/{number}", packed([values]))
+            world.side_channel.post(f"right/{number}", packed([values]))
         sound = not mirror.lost
-        for work, result in json.loads(crew.board.fetch(self._audited, f"{key}/redone")):
+        for work, result in json.loads(world.side_channel.fetch(self._audited, f"{key}/redone")):
             replay = witness.replay(witness.work(work, step, self._audited))
             sound = sound and bool(replay and replay.entry.result() == result)
-        return crew.tally.take(sound=sound)["sound"] == crew.group.size
+        return world.tally.take(sound=sound)["sound"] == world.group.size
 
     def _repair_update(self, update: Half, finding: Finding, dissenters: set[int]) -> bool:
         """Each chip takes from its peer whatever it has wrong, and the peers verify all of it."""
-        crew, tape = self.crew, self._tape
+        world, tape = self.world, self._tape
         if not self._outcomes["update"].redone or "exchange" in update.reasons:
             return False
         tensors = self._own_tensors([])
         storages = {k.number: s for t in tensors if (k := tape.find(s := t.untyped_storage()))}
-        wrong = json.loads(crew.board.fetch(self._peer, "wrong"))
+        wrong = json.loads(world.side_channel.fetch(self._peer, "wrong"))
         unfit = not (self.current.repeatable and storages.keys() >= set(wrong))
-        if crew.tally.take(unfit=unfit)["unfit"]:
+        if world.tally.take(unfit=unfit)["unfit"]:
             return False
         for number in wrong:
             memory.unseal(storages[number])
             with unwatched():
                 whole = bytes_of(storages[number], 0, storages[number].nbytes())
-            unpack(crew.board.fetch(self._peer, f"right/{number}"), [whole])
+            unpack(world.side_channel.fetch(self._peer, f"right/{number}"), [whole])
         self.checker.begin(Plan())
         with self.checker.lifted():
             self.held = list(map(self.checker.hold, tensors))
         self._verify_state_alone()
         resolve(self.held)
         update.log.results.clear()  # A proof must not find the error again.
-        joining.begin_attempt(crew)
+        rendezvous.begin_attempt(world)
         return True
 
     def _hear_differences(
@@ -385,7 +387,7 @@ class PeerStepper(Stepper):
     ) -> None:
         """Each peer that has stopped hands its evidence to the chip that it audits, so that the
         call is heard like a sample of that chip's."""
-        crew, witness, difference = self.crew, self._witness, self._mirror.difference
+        world, witness, difference = self.world, self._witness, self._mirror.difference
         mine, step = None, half.step
         if difference:
             witness.offer(difference.exhibit, step)
@@ -394,7 +396,7 @@ class PeerStepper(Stepper):
         exhibits = [
             self._own_side(against, section, half.log)
             for against in inquest.collect(mine)
-            if against.work.rank == crew.rank
+            if against.work.rank == world.rank
         ]
         inquest.may_be_at_fault(LENT * any(each.lent for each in exhibits))
         heard_before = len(inquest.heard)
@@ -423,17 +425,17 @@ class PeerStepper(Stepper):
             calls_log.alarm_count -= 1
         source = Work()
         source.CopyFrom(work)
-        source.rank = self.crew.roster.rank_of[against.chip.serial]
+        source.rank = self.world.roster.rank_of[against.chip.serial]
         exhibit = alarm or Exhibit(entry.operator, entry.work, entry.result())
         raced = any(seal in self._tape.mailboxes for seal in entry.seals)
         return replace(exhibit, evidence=witness.fetch(source), lent=exhibit.lent or raced)
 
     def _verify_state_alone(self) -> None:
         """There is no step to run again, so the job stops if this fails."""
-        half = Half(self.crew.step, self.checker.log, self.checker.exchanges, sampled=False)
+        half = Half(self.world.step, self.checker.log, self.checker.exchanges, sampled=False)
         outcome = self._verify(self._tape.cut(), half)
         if outcome.inquest:
-            inquest = CallInquest(self._witness, "disputes", self.crew.step)
+            inquest = CallInquest(self._witness, "disputes", self.world.step)
             inquest.take_over(half.hearings)
             finding = inquest.close()
             if not outcome.passed:
@@ -441,14 +443,14 @@ class PeerStepper(Stepper):
             self._respond(finding, repairable=False)
 
     def _lower_grade(self, own_gap: str, audited_gap: str, step: int) -> None:
-        crew, chips = self.crew, self.crew.roster.chips
-        whose, why = (crew.chip, own_gap) if own_gap else (chips[self._audited], audited_gap)
+        world, chips = self.world, self.world.roster.chips
+        whose, why = (world.chip, own_gap) if own_gap else (chips[self._audited], audited_gap)
         mine = f"{whose.name}, step {step}: {why}".encode() if why else b""
-        first = crew.board.meet(mine, lambda items: next(filter(None, items), b"")).decode()
-        if min(self._best, crew.lineage.grade) > Grade.sampled:
+        first = world.side_channel.meet(mine, lambda items: next(filter(None, items), b"")).decode()
+        if min(self._best, world.lineage.grade) > Grade.sampled:
             if step <= self._first_step and not self._has_updated:
                 raise preflight.SetupError(f"{first}. To train without `clean`, give peer=None")
-            if crew.rank == 0:
+            if world.rank == 0:
                 log.warning("%s. From here on, checkpoints are only `sampled`", first)
         self._best = Grade.sampled
 
@@ -472,15 +474,15 @@ def _floats_in(nested: object) -> list[Tensor]:
     return [each for each in tensors_in(tree_leaves(nested)) if each.is_floating_point()]
 
 
-def _neighbours(crew: Crew, same_host: bool) -> tuple[int, int]:
+def _neighbours(world: World, same_host: bool) -> tuple[int, int]:
     """A collective. The rank whose tape this one plays, and the one that plays this one's."""
-    roster = crew.roster
+    roster = world.roster
     if not same_host:
         problem = "a peer on another host needs at least two hosts" * (roster.host_count < 2)
-        preflight.refuse(crew, problem)
-        peer = next(r for r in range(crew.group.size) if roster.audited_by(r, 0) == crew.rank)
-        return roster.audited_by(crew.rank, 0), peer
-    ranks = [rank for rank, chip in enumerate(roster.chips) if chip.host == crew.chip.host]
-    preflight.refuse(crew, "a peer in the same host needs two chips there" * (len(ranks) < 2))
-    place = ranks.index(crew.rank)
+        preflight.refuse(world, problem)
+        peer = next(r for r in range(world.group.size) if roster.audited_by(r, 0) == world.rank)
+        return roster.audited_by(world.rank, 0), peer
+    ranks = [rank for rank, chip in enumerate(roster.chips) if chip.host == world.chip.host]
+    preflight.refuse(world, "a peer in the same host needs two chips there" * (len(ranks) < 2))
+    place = ranks.index(world.rank)
     return ranks[place - 1], ranks[(place + 1) % len(ranks)]

@@ -17,7 +17,7 @@ from zipfile import ZipFile
 import numpy as np
 import torch
 
-from replayaudit import formats
+from replayaudit.record import formats
 from replayaudit.torch import preflight
 from replayaudit.torch.check.checker import Checker, Replay
 from replayaudit.torch.check.evidence import Evidence

@@ -15,17 +15,17 @@ import json
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 
-from replayaudit.court import WITNESSES, announce_replay, cases_of
 from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
-from replayaudit.inquest import MAX_SUSPECTS, Finding, Inquest
-from replayaudit.ruling import Ruling, rule
+from replayaudit.replay.inquest import MAX_SUSPECTS, Finding, Inquest
+from replayaudit.replay.ruling import Ruling, rule
+from replayaudit.replay.witnesses import WITNESSES, announce_replay, cases_of
 from replayaudit.torch.check.calls import kernels_replaced
 from replayaudit.torch.check.checker import Replay
 from replayaudit.torch.check.collectives import Exchanges
 from replayaudit.torch.check.fingerprint import packed, unpack
 from replayaudit.torch.check.log import Exhibit, Log, pack_results, unpack_results
 from replayaudit.torch.check.memory import only_bits_flipped
-from replayaudit.torch.replay.witness import ABSTAINS, CallCourt, Witness
+from replayaudit.torch.replay.witness import ABSTAINS, CallWitnessPool, Witness
 
 LENT = (
     "a tensor changed between two operators, in a way that the script may have caused. Register "
@@ -42,7 +42,7 @@ class CallInquest(Inquest):
     """Every method is a collective. Cases go on record only when it closes."""
 
     def __init__(self, witness: Witness, reason: str, step: int) -> None:
-        super().__init__(witness.crew, CallCourt(witness), reason)
+        super().__init__(witness.world, CallWitnessPool(witness), reason)
         self._witness, self._step = witness, step
         self.heard: list[tuple[Hearing, Ruling]] = []
         #: This chip's own calls that are in dispute, by their work's `inputs`.
@@ -60,10 +60,10 @@ class CallInquest(Inquest):
         return self.finding.spoiled or any(ruling.spoils_training for _, ruling in self.heard)
 
     def anyone(self, mine: bool) -> bool:
-        return bool(self._crew.board.meet(b"y" * mine, lambda items: max(items)))
+        return bool(self._world.side_channel.meet(b"y" * mine, lambda items: max(items)))
 
     def collect(self, mine: Claim | None) -> list[Claim]:
-        return self._court.collect([mine] if mine else [])
+        return self._witness_pool.collect([mine] if mine else [])
 
     def take_over(self, earlier: "CallInquest | None") -> None:
         """Adds what an inquest into the same step has heard, if that one was not closed."""
@@ -88,51 +88,51 @@ class CallInquest(Inquest):
             if alarm.other_result is not None:
                 work, replay = claims[-1].work, not alarm.used_both
                 claims.append(self._witness.claim(work, alarm.other_result, replay))
-                announce_replay(self._crew, work, [self._crew.chip] * replay)
+                announce_replay(self._world, work, [self._world.chip] * replay)
         self.hear(claims)
 
     def into_samples(self, samples: Sequence[Exhibit], replay: Claim | None) -> None:
         """`replay` is this chip's, of another's sample, if the two differ."""
-        crew, claims = self._crew, []
+        world, claims = self._world, []
         if replay:
-            announce_replay(crew, replay.work, [crew.roster.chips[replay.work.rank]])
+            announce_replay(world, replay.work, [world.roster.chips[replay.work.rank]])
         for against in self.collect(replay):
-            for sample in samples if against.work.rank == crew.rank else ():
-                if self._witness.work(sample.work, self._step, crew.rank) == against.work:
+            for sample in samples if against.work.rank == world.rank else ():
+                if self._witness.work(sample.work, self._step, world.rank) == against.work:
                     claims = [self._claim(sample), against]
                     break
         self.hear(claims)
 
     def into_kept(self, claims: Sequence[Claim]) -> None:
         """Hears claims that a crash left open, on the evidence that was kept with them."""
-        crew = self._crew
-        mine = [c for c in claims if c.work.rank == crew.rank and self._witness.offer_kept(c)]
+        world = self._world
+        mine = [c for c in claims if c.work.rank == world.rank and self._witness.offer_kept(c)]
         for case, ruling in self.replayed(mine):
-            other = crew.board.fetch(case.work.rank, f"other/{case.work.inputs}").decode()
+            other = world.side_channel.fetch(case.work.rank, f"other/{case.work.inputs}").decode()
             if all(claim.fingerprint == other for claim in case.claims[1:]):
                 self.heard.append((case, ruling))
             else:
-                crew.folder.close_claim(case.claims[0])
+                world.folder.close_claim(case.claims[0])
 
     def into_logs(self, logs: Sequence[Log], peers: Sequence[int], doubted: bool) -> None:
         """Finds a call that a `doubted` chip and some of `peers` all made, with other results.
 
         Each peer's own run of that call is a replay of it, so no evidence is needed.
         """
-        crew, key = self._crew, f"log/{self._step}"
+        world, key = self._world, f"log/{self._step}"
         results = {work: result for log in logs for work, result in log.results.items()}
-        crew.board.post(key, lambda: pack_results(results))
+        world.side_channel.post(key, lambda: pack_results(results))
         panel, disputed = self._panel_of(peers), []
         if doubted:
-            others = [rank for rank in panel if crew.roster.chips[rank].host != crew.chip.host]
-            theirs = [unpack_results(crew.board.fetch(rank, key)) for rank in others]
+            others = [rank for rank in panel if world.roster.chips[rank].host != world.chip.host]
+            theirs = [unpack_results(world.side_channel.fetch(rank, key)) for rank in others]
             for work, result in results.items():
                 if sum(each.get(work, result) != result for each in theirs) >= 2:
                     disputed = [self._vote_on(work, result)]
                     break
-        accused = self._court.collect(disputed)
+        accused = self._witness_pool.collect(disputed)
         numbers = {_number(claim.work) for claim in accused} & results.keys()
-        votes = [self._vote_on(work, results[work]) for work in numbers if crew.rank in panel]
+        votes = [self._vote_on(work, results[work]) for work in numbers if world.rank in panel]
         alarms = {each.work: each for log in logs for each in log.alarms}
         operators = {work: each for log in logs for work, each in log.operators.items()}
 
@@ -146,12 +146,12 @@ class CallInquest(Inquest):
                 return LENT
             return "" if usual and known else NOT_ANSWERABLE.format(operator.name)
 
-        cases = cases_of([*accused, *self._court.collect(votes, room=WITNESSES)])
-        ruled = [(case, rule(case.claims, crew.named)) for case in cases]
+        cases = cases_of([*accused, *self._witness_pool.collect(votes, room=WITNESSES)])
+        ruled = [(case, rule(case.claims, world.named)) for case in cases]
         ruled = [each for each in ruled if self._all_answer(*each, answerable)]
-        for claim in (c for _, ruling in ruled for c in ruling.convicted if c.chip == crew.chip):
-            crew.folder.keep_open(claim)
-        crew.board.meet(b"")
+        for claim in (c for _, ruling in ruled for c in ruling.convicted if c.chip == world.chip):
+            world.folder.keep_open(claim)
+        world.side_channel.meet(b"")
         for case, _ in ruled:
             self._hear_replicas(case.claims)
 
@@ -181,7 +181,7 @@ class CallInquest(Inquest):
         A group that was fed a wrong value still sums and copies it rightly, so it is spared.
         """
         mine = exchanges.imbalance()
-        totals = json.loads(self._crew.board.meet(json.dumps(mine).encode(), _add))
+        totals = json.loads(self._world.side_channel.meet(json.dumps(mine).encode(), _add))
         wrong = bool(exchanges.sums and exchanges.sums.wrong_in_own_groups())
         reason = "a collective gave a wrong result, and hides whose it is"
         self.may_be_at_fault(reason * (wrong or any(totals[group] for group in mine)))
@@ -198,31 +198,33 @@ class CallInquest(Inquest):
             if self._all_answer(case, ruling, self._is_answerable):
                 self.heard.append((case, ruling))
             else:
-                self._crew.folder.close_claim(case.claims[0])
+                self._world.folder.close_claim(case.claims[0])
 
     def replayed(self, mine: Sequence[Claim]) -> list[tuple[Hearing, Ruling]]:
         """Has witnesses replay every rank's disputed calls. It puts nothing on record."""
-        crew, cases = self._crew, self._cases(mine)
-        self._court.hear(cases, on_record=False)
-        abstained = crew.claim(Work(), ABSTAINS).fingerprint
+        world, cases = self._world, self._cases(mine)
+        self._witness_pool.hear(cases, on_record=False)
+        abstained = world.claim(Work(), ABSTAINS).fingerprint
         cases = cases_of(c for case in cases for c in case.claims if c.fingerprint != abstained)
-        return [(case, rule(case.claims, crew.named)) for case in cases]
+        return [(case, rule(case.claims, world.named)) for case in cases]
 
     def repairs(self) -> dict[int, Replay]:
         """The witnesses' outputs for the calls that this chip was found to get wrong."""
-        crew, right = self._crew, {}
+        world, right = self._world, {}
         for case, ruling in self.heard:
-            ranks = (crew.roster.rank_of.get(claim.chip.serial) for claim in ruling.right)
+            ranks = (world.roster.rank_of.get(claim.chip.serial) for claim in ruling.right)
             source = next((r for r in ranks if r not in (None, case.work.rank)), None)
             if source is None or not ruling.spoils_training:
                 continue
             key, agreed = f"repair/{case.work.inputs}", ruling.right[0].fingerprint
-            if crew.rank == source:
+            if world.rank == source:
                 replay = self._witness.replay(case.work)
                 claim = replay and self._witness.claim(case.work, replay.entry.result())
                 right_again = replay and claim and claim.fingerprint == agreed
-                crew.board.post(key, packed(replay.outputs) if replay and right_again else b"")
-            elif crew.rank == case.work.rank and (values := crew.board.fetch(source, key)):
+                world.side_channel.post(
+                    key, packed(replay.outputs) if replay and right_again else b""
+                )
+            elif world.rank == case.work.rank and (values := world.side_channel.fetch(source, key)):
                 own = self._witness.replay(case.work, "train")  # for the outputs' shapes
                 if own and own.outputs:
                     unpack(values, own.outputs)
@@ -233,35 +235,35 @@ class CallInquest(Inquest):
         self, heard: Sequence[tuple[Hearing, Ruling]], mine: Claim | None
     ) -> bytes | None:
         """If `mine` is a replay that alone was wrong in one of these cases, the right outputs."""
-        crew, right = self._crew, None
+        world, right = self._world, None
         for case, ruling in heard:
             if not ruling.complete or ruling.spoils_training:
                 continue
-            source = crew.roster.rank_of[ruling.right[-1].chip.serial]
+            source = world.roster.rank_of[ruling.right[-1].chip.serial]
             key = f"correction/{case.work.rank}/{case.work.inputs}"
-            if crew.rank == source:
+            if world.rank == source:
                 replay = self._witness.replay(case.work)
-                crew.board.post(key, packed(replay.outputs) if replay else b"")
+                world.side_channel.post(key, packed(replay.outputs) if replay else b"")
             if mine in ruling.convicted:
-                right = crew.board.fetch(source, key)
+                right = world.side_channel.fetch(source, key)
         return right
 
     def close(self) -> Finding:
-        crew, finding = self._crew, self.finding
+        world, finding = self._world, self.finding
         # A witness's claim reaches the judge by relay, so all must have told of theirs by then.
-        crew.board.meet(b"")
+        world.side_channel.meet(b"")
         convicted = {c.chip.serial for _, ruling in self.heard for c in ruling.convicted}
-        if 2 * len(convicted) > len(crew.roster.chips):
+        if 2 * len(convicted) > len(world.roster.chips):
             for case, _ in self.heard:
-                crew.folder.close_claim(case.claims[0])
+                world.folder.close_claim(case.claims[0])
             self.heard, self.note = [], "most chips differ from replays; is the job repeatable?"
         for case, ruling in self.heard:
             self._record(case, ruling)
-        for case, ruling in self.heard if crew.chip.serial not in crew.named else ():
+        for case, ruling in self.heard if world.chip.serial not in world.named else ():
             exhibit = self._exhibits.get(case.work.inputs)
-            if exhibit and exhibit.evidence and any(c.chip == crew.chip for c in ruling.convicted):
+            if exhibit and exhibit.evidence and any(c.chip == world.chip for c in ruling.convicted):
                 self._witness.save_for_vendor(case.work, exhibit, ruling.right[0])
-        known = finding.convicted.keys() | set(crew.lineage.convicted) if finding.spoiled else ()
+        known = finding.convicted.keys() | set(world.lineage.convicted) if finding.spoiled else ()
         suspects = [chip for chip in self._suspects if chip.serial not in known]
         if suspects or (self.note and not finding.spoiled):
             distinct = {chip.serial: chip for chip in suspects or self._bystanders}
@@ -312,7 +314,7 @@ class CallInquest(Inquest):
     def _all_answer(self, case: Hearing, ruling: Ruling, excuse: Callable[[Claim], str]) -> bool:
         """Whether a case may go on record. If not, the chips that it is against become suspects."""
         against = ruling.convicted + (ruling.unproven if ruling.right else [])
-        mine = [claim for claim in against if claim.chip == self._crew.chip]
+        mine = [claim for claim in against if claim.chip == self._world.chip]
         excused = self._gather(next(filter(None, map(excuse, mine)), ""))
         if excused:
             self._suspects += [claim.chip for claim in against]
@@ -321,9 +323,11 @@ class CallInquest(Inquest):
 
     def _gather(self, reason: str, chip: Chip | None = None) -> list[Chip]:
         """The chips that give a reason. The first reason becomes the note for the operator."""
-        chip = chip or self._crew.chip
+        chip = chip or self._world.chip
         mine = Hearing(suspects=[chip], note=f"{chip.name}: {reason}") if reason else Hearing()
-        everyones = Hearing.FromString(self._crew.board.meet(mine.SerializeToString(), _first))
+        everyones = Hearing.FromString(
+            self._world.side_channel.meet(mine.SerializeToString(), _first)
+        )
         self.note = self.note or everyones.note
         return list(everyones.suspects)
 

@@ -4,10 +4,10 @@ import json
 from collections.abc import Collection, Sequence
 from functools import partial
 
-from replayaudit.crew import Crew
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Grade
-from replayaudit.inquest import PANEL
+from replayaudit.group.world import World
+from replayaudit.replay.inquest import PANEL
 from replayaudit.torch.check import memory
 from replayaudit.torch.check.fingerprint import Fingerprint, combine, local, packed, unpack
 from replayaudit.torch.checkpoint.state import State
@@ -16,25 +16,25 @@ from replayaudit.torch.checkpoint.state import State
 class Replicas:
     """Making it is a collective. Each vote sums to 0 over all ranks if the copies are alike."""
 
-    def __init__(self, crew: Crew, state: State) -> None:
-        self._crew, self._state = crew, state
+    def __init__(self, world: World, state: State) -> None:
+        self._world, self._state = world, state
         ranks = set(state.replica_ranks)
         #: The ranks that hold what this one holds, itself too, as the roster spreads them.
-        self.ranks: Sequence[int] = [rank for rank in crew.roster.spread if rank in ranks]
+        self.ranks: Sequence[int] = [rank for rank in world.roster.spread if rank in ranks]
         # Ranks that are no replicas may share some weights, as under tensor parallelism.
         unsplit = [f"model.{name}" for name in state.whole_parameters()] * (len(ranks) == 1)
-        self._shared = _shared_weights(crew, unsplit)
+        self._shared = _shared_weights(world, unsplit)
         self._ballot, self._covers_all = 0, False
 
     @property
     def peers(self) -> Sequence[int]:
         """The ranks that are likely to have made some of the same calls as this one."""
-        return self.ranks if len(self.ranks) > 1 else self._crew.roster.spread
+        return self.ranks if len(self.ranks) > 1 else self._world.roster.spread
 
     @property
     def can_vote(self) -> bool:
         """Whether all of its state, as of the last vote, has a copy on another host."""
-        chips, host = self._crew.roster.chips, self._crew.chip.host
+        chips, host = self._world.roster.chips, self._world.chip.host
         return self._covers_all and any(chips[rank].host != host for rank in self.ranks[:PANEL])
 
     def vote(self, held: list[Fingerprint]) -> int:
@@ -44,43 +44,43 @@ class Replicas:
         self._ballot = combine([by_name[name] for name in replicated])
         self._covers_all = len(replicated) == len(held)
         total = self.vote_on(self._ballot)
-        if self._crew.lineage.grade != Grade.tainted:  # or they may have drifted for good
+        if self._world.lineage.grade != Grade.tainted:  # or they may have drifted for good
             total += sum(k * draw(name, int(by_name[name])) for name, k in self._shared.items())
         return total
 
     def vote_on(self, number: int) -> int:
-        return draw(number) * _factor(self._crew.rank, self.ranks[0], len(self.ranks))
+        return draw(number) * _factor(self._world.rank, self.ranks[0], len(self.ranks))
 
     def dissents(self) -> bool:
         """A collective, after a vote that failed. Whether this rank may be why it did."""
-        crew, key = self._crew, f"ballot/{self._crew.step}"
-        crew.board.post(key, b"%d" % self._ballot)
+        world, key = self._world, f"ballot/{self._world.step}"
+        world.side_channel.post(key, b"%d" % self._ballot)
         if len(self.ranks) == 1:
             return bool(self._shared)
         hosts: dict[int, set[str]] = {}
         for rank in self.ranks[:PANEL]:
-            hosts.setdefault(int(crew.board.fetch(rank, key)), set()).add(
-                crew.roster.chips[rank].host
+            hosts.setdefault(int(world.side_channel.fetch(rank, key)), set()).add(
+                world.roster.chips[rank].host
             )
         backers = len(hosts.pop(self._ballot, ()))
         return any(len(others) >= backers for others in hosts.values())
 
     def restore(self, dissenters: Collection[int]) -> None:
         """A collective. Each of these takes the state of a replica that is none of them."""
-        crew, tensors = self._crew, [local(each) for each in self._state.tensors().values()]
+        world, tensors = self._world, [local(each) for each in self._state.tensors().values()]
         source = next(rank for rank in self.ranks if rank not in dissenters)
         for index, tensor in enumerate(tensors):
-            key = f"state/{crew.step}/{index}"
-            if crew.rank == source:
-                crew.board.post(key, partial(packed, [tensor]))
-            elif crew.rank in dissenters:
+            key = f"state/{world.step}/{index}"
+            if world.rank == source:
+                world.side_channel.post(key, partial(packed, [tensor]))
+            elif world.rank in dissenters:
                 memory.unseal(tensor.untyped_storage())
-                unpack(crew.board.fetch(source, key), [tensor])
-        crew.board.meet(b"")
+                unpack(world.side_channel.fetch(source, key), [tensor])
+        world.side_channel.meet(b"")
 
     def split_off(self, dissenters: Collection[int]) -> None:
         """If the job goes on, those that differ are nobody's replica any more."""
-        rank, others = self._crew.rank, [each for each in self.ranks if each not in dissenters]
+        rank, others = self._world.rank, [each for each in self.ranks if each not in dissenters]
         self.ranks = [rank] if rank in dissenters else others
 
 
@@ -88,7 +88,7 @@ def _factor(rank: int, first: int, count: int) -> int:
     return 1 - count if rank == first else 1
 
 
-def _shared_weights(crew: Crew, names: list[str]) -> dict[str, int]:
+def _shared_weights(world: World, names: list[str]) -> dict[str, int]:
     """A collective. The factor of each of these weights that other ranks name too."""
 
     def merge(items: list[bytes]) -> bytes:
@@ -98,6 +98,6 @@ def _shared_weights(crew: Crew, names: list[str]) -> dict[str, int]:
             holders[name] = first, earlier + count
         return json.dumps(holders).encode()
 
-    mine = json.dumps(dict.fromkeys(names, (crew.rank, 1))).encode()
-    holders = json.loads(crew.board.meet(mine, merge))
-    return {name: _factor(crew.rank, *holders[name]) for name in names if holders[name][1] > 1}
+    mine = json.dumps(dict.fromkeys(names, (world.rank, 1))).encode()
+    holders = json.loads(world.side_channel.meet(mine, merge))
+    return {name: _factor(world.rank, *holders[name]) for name in names if holders[name][1] > 1}

@@ -3,10 +3,10 @@
 import json
 from pathlib import Path
 
-from replayaudit.crew import Crew
 from replayaudit.evidence_pb2 import Grade
-from replayaudit.inquest import Finding
-from replayaudit.steward import StoppedError
+from replayaudit.group.world import World
+from replayaudit.manager import StoppedError
+from replayaudit.replay.inquest import Finding
 from replayaudit.torch import preflight
 from replayaudit.torch.check.checker import Plan
 from replayaudit.torch.check.fingerprint import combine
@@ -15,8 +15,8 @@ from replayaudit.torch.check.log import Log
 from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.replay.disputes import CallInquest
 from replayaudit.torch.replay.rerun import Gradient
-from replayaudit.torch.replay.trail import VERIFIED, Entry, Trail, has_proof, unproved
-from replayaudit.torch.replay.witness import Beneath
+from replayaudit.torch.replay.step_log import VERIFIED, Entry, StepLog, has_proof, unproved
+from replayaudit.torch.replay.witness import InnerMode
 from replayaudit.torch.settings import TorchSettings
 from replayaudit.torch.step import Half, Stepper
 
@@ -24,46 +24,50 @@ from replayaudit.torch.step import Half, Stepper
 class Proof:
     """The way from the last proved checkpoint, or from step 0, to the one that is to be proved."""
 
-    def __init__(self, crew: Crew, target: Path, setup: dict[str, str]) -> None:
-        self.target, problem, self.trails = target, "", []
+    def __init__(self, world: World, target: Path, setup: dict[str, str]) -> None:
+        self.target, problem, self.step_logs = target, "", []
         try:
-            if target.parent != crew.folder.path:
-                raise ValueError(f"{target} is not in this job's folder, {crew.folder.path}")
-            self.trails = [trail for _, trail in unproved(target.parent, target.name, crew.rank)]
-            self.trails.reverse()
-            problem = self._objection(crew, setup)
+            if target.parent != world.folder.path:
+                raise ValueError(f"{target} is not in this job's folder, {world.folder.path}")
+            self.step_logs = [
+                step_log for _, step_log in unproved(target.parent, target.name, world.rank)
+            ]
+            self.step_logs.reverse()
+            problem = self._objection(world, setup)
         except ValueError as error:
             problem = str(error)
-        preflight.refuse(crew, problem)
-        start = target.parent / self.trails[0].previous
+        preflight.refuse(world, problem)
+        start = target.parent / self.step_logs[0].previous
         self.start = start.with_name(start.name + VERIFIED) if has_proof(start) else start
-        self.lineage = self.trails[-1].lineage
-        self._steps = [(trail, entry) for trail in self.trails for entry in trail.entries]
+        self.lineage = self.step_logs[-1].lineage
+        self._steps = [
+            (step_log, entry) for step_log in self.step_logs for entry in step_log.entries
+        ]
 
-    def at(self, step: int) -> tuple[Trail, Entry]:
+    def at(self, step: int) -> tuple[StepLog, Entry]:
         return self._steps[step - self.lineage.step - 1]
 
     def gap(self, loaded: str) -> str:
         """Trails name checkpoints of this folder, but a job may have resumed from another's."""
-        ends = [loaded, *(trail.lineage.state for trail in self.trails)]
-        for trail, state in zip(self.trails, ends, strict=False):
-            if trail.began != state:
-                return f"the job went on from another {trail.previous} than this folder's"
+        ends = [loaded, *(step_log.lineage.state for step_log in self.step_logs)]
+        for step_log, state in zip(self.step_logs, ends, strict=False):
+            if step_log.began != state:
+                return f"the job went on from another {step_log.previous} than this folder's"
         return ""
 
-    def _objection(self, crew: Crew, setup: dict[str, str]) -> str:
-        if not self.trails:
+    def _objection(self, world: World, setup: dict[str, str]) -> str:
+        if not self.step_logs:
             return f"{self.target} needs no proof: it has one, or it is the start"
-        if self.trails[-1].lineage.grade == Grade.tainted:
+        if self.step_logs[-1].lineage.grade == Grade.tainted:
             return f"{self.target} is tainted; verify an earlier checkpoint"
-        if crew.rank == 0 and len(self.trails[-1].serials) != crew.group.size:
+        if world.rank == 0 and len(self.step_logs[-1].serials) != world.group.size:
             return "start as many ranks as the original job had"
-        for trail in self.trails:
-            if crew.chip.host == trail.chip.host or crew.chip.serial == trail.chip.serial:
-                return f"its host computed rank {crew.rank} before; give that rank to another host"
-            if differs := preflight.difference(setup, trail.setup, "the original run"):
+        for step_log in self.step_logs:
+            if world.chip.host == step_log.chip.host or world.chip.serial == step_log.chip.serial:
+                return f"its host computed rank {world.rank} before; give that rank to another host"
+            if differs := preflight.difference(setup, step_log.setup, "the original run"):
                 return differs
-        return "it has been named; leave it out" if crew.chip.serial in crew.named else ""
+        return "it has been named; leave it out" if world.chip.serial in world.named else ""
 
 
 class Verifier(Stepper):
@@ -76,17 +80,19 @@ class Verifier(Stepper):
 
     def __init__(
         self,
-        crew: Crew,
+        world: World,
         state: State,
         settings: TorchSettings,
         level: Level,
-        beneath: Beneath,
-        trail: Trail,
+        inner_mode: InnerMode,
+        step_log: StepLog,
         proof: Proof,
     ) -> None:
         # With every call checked, a difference from the trail is unlikely to be the verifier's own.
-        super().__init__(crew, state, settings, Level(wide=level.wide, vote=False), beneath, trail)
-        self._proof, self._trail_is_complete = proof, level.memory
+        super().__init__(
+            world, state, settings, Level(wide=level.wide, vote=False), inner_mode, step_log
+        )
+        self._proof, self._step_log_is_complete = proof, level.memory
 
     def _plan(self, step: int) -> Plan:
         return Plan(expected=self._proof.at(step)[1].results(), sums_twice=True)
@@ -107,12 +113,12 @@ class Verifier(Stepper):
     def _examine_update(self, gradient: Half, update: Half) -> bool:
         if "strays" not in update.reasons:
             return False
-        trail, entry = self._proof.at(update.step)
-        self.crew.lineage.attempt = entry.attempt
+        step_log, entry = self._proof.at(update.step)
+        self.world.lineage.attempt = entry.attempt
         inquest = CallInquest(self._witness, "strays", update.step)
-        self._hear_contradictions(inquest, trail, entry, [gradient.log, update.log])
+        self._hear_contradictions(inquest, step_log, entry, [gradient.log, update.log])
         if not (inquest.heard or inquest.note):
-            self._find_untraced_error(inquest, trail, entry, [gradient, update])
+            self._find_untraced_error(inquest, step_log, entry, [gradient, update])
         if not (inquest.heard or inquest.note):
             if not inquest.anyone(self._reached_another_state(update.step)):
                 return False
@@ -124,17 +130,17 @@ class Verifier(Stepper):
         raise StoppedError(finding)
 
     def _hear_contradictions(
-        self, inquest: CallInquest, trail: Trail, entry: Entry, logs: list[Log]
+        self, inquest: CallInquest, step_log: StepLog, entry: Entry, logs: list[Log]
     ) -> None:
-        witness, crew, original = self._witness, self.crew, entry.results()
+        witness, world, original = self._witness, self.world, entry.results()
         for log in logs:
             alike = (work for work, result in log.results.items() if original.get(work) == result)
             witness.proven.update(log.operators[work].name for work in alike)
         differing = (each for log in logs for each in log.requested if each.evidence)
         mine = []
         if first := next((e for e in differing if e.evidence and e.evidence.fact("own")), None):
-            mine.append(witness.claim(witness.offer(first, crew.step), original[first.work]))
-            mine[0].chip.CopyFrom(trail.chip)
+            mine.append(witness.claim(witness.offer(first, world.step), original[first.work]))
+            mine[0].chip.CopyFrom(step_log.chip)
         for case, ruling in inquest.replayed(mine):
             accused = case.claims[0]
             if ruling.right and accused.fingerprint != ruling.right[0].fingerprint:
@@ -144,10 +150,10 @@ class Verifier(Stepper):
                     inquest.heard.append((case, ruling))
                 else:
                     reason = "other hosts get another result for one of its calls"
-                    inquest.suspect(reason * (crew.rank == case.work.rank), accused.chip)
+                    inquest.suspect(reason * (world.rank == case.work.rank), accused.chip)
 
     def _find_untraced_error(
-        self, inquest: CallInquest, trail: Trail, entry: Entry, halves: list[Half]
+        self, inquest: CallInquest, step_log: StepLog, entry: Entry, halves: list[Half]
     ) -> None:
         """For what no call shows. It counts only if the verifiers' own step was beyond doubt."""
         own_doubts = any(set(half.reasons) - {"strays"} for half in halves)
@@ -163,16 +169,19 @@ class Verifier(Stepper):
                         gave_other.add(key)
                     elif theirs[place][1] != got:
                         got_other.add(key)
-        anyones = json.loads(self.crew.board.meet(json.dumps(sorted(gave_other)).encode(), _union))
+        anyones = json.loads(
+            self.world.side_channel.meet(json.dumps(sorted(gave_other)).encode(), _union)
+        )
         # Gloo's order of addition depends on the ranks alone. NCCL's depends on the network too, so
         # there it must have given the original's results in an earlier step.
-        if self._state.device.type == "cpu" or self.crew.step > self._first_step:
+        if self._state.device.type == "cpu" or self.world.step > self._first_step:
             reason = "a collective gave it another result, although all ranks sent the same"
-            inquest.may_be_at_fault(reason * bool(got_other - set(anyones)), trail.chip)
+            inquest.may_be_at_fault(reason * bool(got_other - set(anyones)), step_log.chip)
         # At a level that logs only products, the batch is all that shows the step to be the same.
-        if not (self._trail_is_complete or inquest.anyone(entry.batch != combine(self._batch))):
+        if not (self._step_log_is_complete or inquest.anyone(entry.batch != combine(self._batch))):
             inquest.may_be_at_fault(
-                "it reached another state" * self._reached_another_state(halves[0].step), trail.chip
+                "it reached another state" * self._reached_another_state(halves[0].step),
+                step_log.chip,
             )
 
 

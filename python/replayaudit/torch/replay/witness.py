@@ -6,11 +6,11 @@ from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
 from zipfile import BadZipFile, ZipFile
 
-from replayaudit.court import Court
-from replayaudit.crew import Crew
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Claim, Work
+from replayaudit.group.world import World
 from replayaudit.job import Outcome
+from replayaudit.replay.witnesses import WitnessPool
 from replayaudit.torch.check.checker import Checker, Replay
 from replayaudit.torch.check.evidence import Evidence
 from replayaudit.torch.check.log import Exhibit
@@ -18,7 +18,7 @@ from replayaudit.torch.replay import bundle
 
 #: Gives the context that a step's "train", "update" or "replay" work runs in, beneath the audit's
 #: own dispatch mode. "replay" is work done for another chip. A drill's injector lives there.
-Beneath = Callable[[int, str], AbstractContextManager[object]]
+InnerMode = Callable[[int, str], AbstractContextManager[object]]
 
 #: What a witness says if it cannot run a call, or was not given the inputs that the work names.
 ABSTAINS = Outcome(b"abstains", 0, Claim.failed)
@@ -35,8 +35,8 @@ def outcome_of(result: int) -> Outcome:
 
 
 class Witness:
-    def __init__(self, crew: Crew, checker: Checker, beneath: Beneath) -> None:
-        self.crew, self._checker, self._beneath = crew, checker, beneath
+    def __init__(self, world: World, checker: Checker, inner_mode: InnerMode) -> None:
+        self.world, self._checker, self._inner_mode = world, checker, inner_mode
         #: Kernels with which this chip has got another host's result.
         self.proven: set[str] = set()
         self._rounds = 0
@@ -47,23 +47,23 @@ class Witness:
 
     def work(self, number: int, step: int, rank: int) -> Work:
         """The judge's name for a call. `rank` is where its evidence is to be had."""
-        work = self.crew.work(Work.micro_batch, number.to_bytes(8, "big", signed=True), rank)
+        work = self.world.work(Work.micro_batch, number.to_bytes(8, "big", signed=True), rank)
         work.step = step
         return work
 
     def claim(self, work: Work, result: int, replay: bool = False) -> Claim:
-        return self.crew.claim(work, outcome_of(result), replay)
+        return self.world.claim(work, outcome_of(result), replay)
 
     def offer(self, exhibit: Exhibit, step: int) -> Work:
-        work = self.work(exhibit.work, step, self.crew.rank)
+        work = self.work(exhibit.work, step, self.world.rank)
         if exhibit.evidence:
             self._post(work, exhibit.evidence)
         return work
 
     def fetch(self, work: Work) -> Evidence:
-        board, key = self.crew.board, f"call/{work.inputs}"
-        count, _, header = board.fetch(work.rank, key).partition(b" ")
-        blobs = [board.fetch(work.rank, f"{key}/{number}") for number in range(int(count))]
+        side_channel, key = self.world.side_channel, f"call/{work.inputs}"
+        count, _, header = side_channel.fetch(work.rank, key).partition(b" ")
+        blobs = [side_channel.fetch(work.rank, f"{key}/{number}") for number in range(int(count))]
         return Evidence.from_parts(header, blobs)
 
     def replay(self, work: Work, during: str = "replay") -> Replay | None:
@@ -71,7 +71,7 @@ class Witness:
         that it holds, so evidence that was damaged anywhere cannot turn it against anyone."""
         evidence = self.fetch(work)
         try:
-            with self._checker.lifted(), self._beneath(work.step, during):
+            with self._checker.lifted(), self._inner_mode(work.step, during):
                 replay = self._checker.replay(evidence)
         except _CRASHES as error:
             log.warning("cannot replay a call of rank %d: %s", work.rank, error)
@@ -81,14 +81,16 @@ class Witness:
 
     def cross_check(self, samples: Sequence[Exhibit], step: int, pairing: int) -> Claim | None:
         """A collective. Replays another host's samples. Returns its first replay that differs."""
-        crew = self.crew
+        world = self.world
         self._rounds += 1
         for each in samples:
             self.offer(each, step)
         claimed = [(each.work, each.result) for each in samples if each.evidence]
-        crew.board.post(f"samples/{self._rounds}", json.dumps(claimed).encode())
-        audited = crew.roster.audited_by(crew.rank, pairing)
-        for number, result in json.loads(crew.board.fetch(audited, f"samples/{self._rounds}")):
+        world.side_channel.post(f"samples/{self._rounds}", json.dumps(claimed).encode())
+        audited = world.roster.audited_by(world.rank, pairing)
+        for number, result in json.loads(
+            world.side_channel.fetch(audited, f"samples/{self._rounds}")
+        ):
             work = self.work(number, step, audited)
             if replay := self.replay(work):
                 if replay.entry.result() != result:
@@ -102,7 +104,7 @@ class Witness:
         That job's kernels may be others. So it is kept only with another result that this chip got
         for the same call, and counts only if every witness gets that one.
         """
-        folder, evidence = self.crew.folder, exhibit.evidence
+        folder, evidence = self.world.folder, exhibit.evidence
         if not evidence or evidence.size_bytes > MAX_KEPT_BYTES or not evidence.fact("own"):
             return
         other = exhibit.other_result
@@ -123,30 +125,30 @@ class Witness:
 
     def save_for_vendor(self, work: Work, exhibit: Exhibit, right: Claim) -> None:
         """Saves a call that this chip was convicted for, for `replayaudit export`."""
-        path = self.crew.folder.convicted_call_path(work)
+        path = self.world.folder.convicted_call_path(work)
         bundle.save_call(path, exhibit, self._checker, right.result)
 
     def offer_kept(self, claim: Claim) -> bool:
         """Offers what `keep` saved. Returns whether it is whole."""
         try:
-            with ZipFile(self.crew.folder.evidence_path(claim)) as file:  # It has checksums.
+            with ZipFile(self.world.folder.evidence_path(claim)) as file:  # It has checksums.
                 blobs = [file.read(str(number)) for number in range(len(file.namelist()) - 2)]
-                self.crew.board.post(f"other/{claim.work.inputs}", file.read("other"))
+                self.world.side_channel.post(f"other/{claim.work.inputs}", file.read("other"))
                 self._post(claim.work, Evidence.from_parts(file.read("header"), blobs))
         except (OSError, EOFError, KeyError, BadZipFile):
             return False
         return True
 
     def _post(self, work: Work, evidence: Evidence) -> None:
-        board, key = self.crew.board, f"call/{work.inputs}"
+        side_channel, key = self.world.side_channel, f"call/{work.inputs}"
         for number, blob in enumerate(evidence.blobs):
-            board.post(f"{key}/{number}", blob.numpy())
-        board.post(key, b"%d %s" % (len(evidence.blobs), evidence.header))
+            side_channel.post(f"{key}/{number}", blob.numpy())
+        side_channel.post(key, b"%d %s" % (len(evidence.blobs), evidence.header))
 
 
-class CallCourt(Court):
+class CallWitnessPool(WitnessPool):
     def __init__(self, witness: Witness) -> None:
-        super().__init__(witness.crew)
+        super().__init__(witness.world)
         self._witness = witness
 
     def _redo(self, work: Work) -> Outcome:

@@ -1,0 +1,75 @@
+"""The crew of an exact job. Its workers are replicas, so any can give another the whole state."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, fields
+
+import numpy as np
+
+from replayaudit.digest import digest
+from replayaudit.evidence_pb2 import Lineage, Work
+from replayaudit.exact.links import AccusedLinks
+from replayaudit.group.rendezvous import Holding
+from replayaudit.group.world import World
+from replayaudit.job import Array, Group, Job, PeerLostError
+
+
+@dataclass(slots=True, kw_only=True)
+class ExactWorld(World):
+    group: Group
+    job: Job
+    links: AccusedLinks
+    key: bytes  #: the run's
+
+    @classmethod
+    def of(cls, world: World, job: Job, links_to_name: int) -> "ExactWorld":
+        shared = {each.name: getattr(world, each.name) for each in fields(world)}
+        links = AccusedLinks.load(world, links_to_name)
+        return cls(job=job, links=links, key=world.folder.key(), **shared)
+
+    def gradient_work(self, rank: int, part: int | None = None) -> Work:
+        """One micro-batch of `rank` in this step, or all of them."""
+        inputs = digest(self.lineage.state, self.job.assignment(self.step, rank))
+        return self.work(
+            Work.gradient if part is None else Work.micro_batch, inputs, rank, part or 0
+        )
+
+    def offer(self, name: str, arrays: Mapping[str, Array]) -> None:
+        for index, array in enumerate(arrays.values()):
+            self.side_channel.post(f"{name}/{index}", array)
+
+    def take(self, rank: int, name: str, arrays: Mapping[str, Array]) -> None:
+        """Overwrites `arrays` with those that `rank` offers."""
+        for index, array in enumerate(arrays.values()):
+            raw = self.side_channel.fetch(rank, f"{name}/{index}")
+            array[...] = np.frombuffer(raw, array.dtype).reshape(array.shape)
+
+
+def share_state(world: ExactWorld, offers: Mapping[Holding, list[int]]) -> None:
+    """Gives every worker the newest state that one of them holds.
+
+    A state is committed only after all replicas have voted for it, so one intact copy is enough.
+    """
+    if not offers:
+        raise ValueError("no worker holds an intact state; resume from a checkpoint")
+    best = max(offers, key=lambda offer: (offer[:3], len(offers[offer])))
+    holders = offers[best]
+    if best[0] == 0 and len(holders) < world.group.size:
+        raise ValueError("the workers do not start from the same state; give them the same seed")
+
+    world.offer("state", world.job.state())
+    mine = world.lineage.SerializeToString() if world.rank == holders[0] else b""
+    lineage = Lineage.FromString(world.side_channel.meet(mine))
+    if world.rank not in holders:
+        world.take(holders[world.rank % len(holders)], "state", world.job.state())
+        if world.job.adopt().hex() != lineage.state:
+            raise PeerLostError("the state that a peer gave is not the one that was voted")
+    world.lineage = lineage
+    world.side_channel.meet(b"")  # nobody changes a state that another is still reading
+
+
+def data_has_changed(world: ExactWorld) -> bool:
+    """Whether any attempt, from the one that reached this state on, had other data."""
+    changed = world.rank == 0 and world.folder.data_orders(world.lineage.attempt) - {
+        world.data_order
+    }
+    return bool(world.side_channel.meet(b"!" if changed else b""))

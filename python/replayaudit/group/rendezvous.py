@@ -1,0 +1,138 @@
+"""Forming a crew: who is here, and which state do we all go on from?"""
+
+import json
+import logging
+import zlib
+from dataclasses import replace
+from pathlib import Path
+
+from replayaudit.digest import digest
+from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Lineage, Point
+from replayaudit.group.roster import Roster, greeting
+from replayaudit.group.side_channel import SideChannel
+from replayaudit.group.tally import Tally
+from replayaudit.group.world import Observer, World
+from replayaudit.job import PeerLostError, Ranks
+from replayaudit.record.folder import RunFolder
+from replayaudit.record.spool import Spool
+from replayaudit.settings import Settings
+
+MAX_ANCESTORS = 64
+#: The CRC-32 of any bytes that end in their own CRC-32.
+_CRC_OF_INTACT = 0x2144DF1C
+
+log = logging.getLogger("replayaudit")
+
+#: What state a worker has: 2 if it trained it itself, 1 if it loaded it, 0 if it is new; its
+#: attempt; its step; and a digest of it and its lineage.
+Holding = tuple[int, int, int, str]
+
+
+def holding(origin: int, lineage: Lineage) -> Holding:
+    return origin, lineage.attempt, lineage.step, digest(lineage.digest, lineage.state).hex()[:16]
+
+
+def form_world(
+    group: Ranks,
+    side_channel: SideChannel,
+    spool: Spool,
+    chip: Chip,
+    settings: Settings,
+    observer: Observer,
+    lineage: Lineage,
+    holds: Holding | None = None,
+    data: bytes = b"",
+) -> tuple[World, dict[Holding, list[int]]]:
+    """Also returns the ranks that hold each state. `holds` is None if this worker's is damaged.
+
+    `data` names the order of the data, where the job can tell it.
+    """
+    folder = RunFolder(settings.folder)
+    spool.overflow_to(folder.overflow_spool(chip.host))
+    key, shared = folder.key(), replace(settings, spool=Path(), service="", listen_host="")
+    # Each host has heard the same from the service, or will; a few of them may speak for all.
+    named = list(spool.feedback().named) if group.rank < 64 else []
+    plan = digest(key, repr(shared), data).hex()[:16]
+    terms = json.dumps([plan, holds, named], separators=(",", ":"))
+    roster = Roster(_gather_intact(group, greeting(chip, side_channel.address, terms)))
+    holders, everyones_named = _compare_terms(roster)
+    if roster.host_count < 3 and group.rank == 0:
+        log.warning(
+            "this job is on %s, so it can detect an error, but it takes three to name the chip%s",
+            "two hosts" if roster.host_count == 2 else "one host",
+            ". Only `screened` checkpoints can be certified" * (roster.host_count == 1),
+        )
+    side_channel.introduce(group.rank, roster.side_channels)
+    world = World(
+        group=group,
+        side_channel=side_channel,
+        tally=Tally(group, side_channel, digest(key, str(roster.side_channels[0]))),
+        roster=roster,
+        spool=spool,
+        folder=folder,
+        observer=observer,
+        lineage=lineage,
+        named=everyones_named,
+    )
+    return world, holders
+
+
+def _gather_intact(group: Ranks, item: bytes) -> list[bytes]:
+    """Greetings cross the job's own links. A damaged one could give a chip another's name."""
+    items = group.gather(item + zlib.crc32(item).to_bytes(4, "little"))
+    if any(zlib.crc32(each) != _CRC_OF_INTACT for each in items):
+        raise PeerLostError("a worker's greeting was damaged on its way")
+    return [each[:-4] for each in items]
+
+
+def _compare_terms(roster: Roster) -> tuple[dict[Holding, list[int]], set[str]]:
+    """Nearly all workers say the same, so each different thing is decoded once."""
+    holders: dict[Holding, list[int]] = {}
+    named: set[str] = set()
+    plans: set[str] = set()
+    for terms, ranks in roster.ranks_by_terms().items():
+        plan, holds, serials = json.loads(terms)
+        plans.add(plan)
+        if len(plans) > 1:
+            raise ValueError(
+                f"{roster.chips[ranks[0]].name} and {roster.chips[0].name} differ in their audit "
+                "settings, data or run folder; start all workers alike, with a folder that every "
+                "host sees"
+            )
+        named.update(serials)
+        if holds:
+            holders.setdefault(tuple(holds), []).extend(ranks)
+    return holders, named
+
+
+def begin_attempt(world: World) -> None:
+    """Starts a new attempt from the committed state, because its next step may run again."""
+    lineage, number = world.lineage, b""
+    if world.rank == 0:
+        known = max(lineage.attempt, world.spool.feedback().attempt)
+        number = str(world.folder.new_attempt(world.data_order, after=known)).encode()
+    attempt = int(world.side_channel.meet(number))
+    before = lineage.attempt or None
+    if before:
+        lineage.ancestors.append(Point(attempt=before, step=lineage.step))
+        del lineage.ancestors[:-MAX_ANCESTORS]
+    lineage.attempt = attempt
+    if world.rank == 0 and world.roster.host_count == 1:
+        world.folder.note_one_host(attempt)
+    if not before and world.rank == 0 and (earlier := world.folder.unrelated_checkpoints(lineage)):
+        log.warning(
+            "this job starts at step 0, though its folder has checkpoints of earlier training, up "
+            "to %s. They are never deleted, but `replayaudit resume` will now give this job's. To "
+            "go on from one, stop the job and resume from a path that `replayaudit checkpoints` "
+            "lists",
+            world.folder.checkpoint_path(*earlier[-1]),
+        )
+    world.tell("attempt", from_attempt=before, from_step=lineage.step)
+
+
+def open_claims(world: World) -> list[Claim]:
+    """Disputed claims that a crash left unheard."""
+    mine = world.folder.open_claims() if world.rank == 0 else []
+    return list(
+        Hearing.FromString(world.side_channel.meet(Hearing(claims=mine).SerializeToString())).claims
+    )

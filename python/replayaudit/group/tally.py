@@ -1,0 +1,77 @@
+"""The tally: a few numbers summed over all workers, which tell each whether a step was sound.
+
+The sum crosses the same hardware that is under audit. So it carries a keyed linear check word, and
+a worker whose copy fails that check gets the true sums over the side channel. Every worker thus
+acts on the same numbers, whatever was damaged on the way.
+"""
+
+from functools import partial
+from operator import mul
+
+import numpy as np
+
+from replayaudit.digest import draw
+from replayaudit.group.side_channel import SideChannel
+from replayaudit.job import PRIME, Array, PeerLostError, Ranks
+
+MAX_FIELDS = 16
+_LIMB_BITS = 31  # so that 2^32 workers can add their limbs in an int64
+
+
+class Tally:
+    def __init__(self, group: Ranks, side_channel: SideChannel, key: bytes) -> None:
+        self._group, self._side_channel, self._key = group, side_channel, key
+        self._weights = [draw(key, "tally", i) for i in range(2 * MAX_FIELDS)]
+        self._taken = 0
+
+    def take(self, **fields: int) -> dict[str, int]:
+        """Sums each field over all workers, modulo PRIME."""
+        self._taken += 1
+        phase = draw(self._key, self._taken, " ".join(fields))
+        words = [limb for value in fields.values() for limb in _limbs(value)]
+        mine = np.array([*words, *_limbs(self._check_word(words, phase))], np.int64)
+        key = f"tally/{self._taken}/branch"
+        add_branch = partial(self._add_branch, key, mine.tobytes())
+        self._side_channel.post(key, add_branch)
+
+        total = self._group.tally(phase, mine)
+        sums = self._verified(total, phase)
+        if sums is None:
+            total = np.frombuffer(
+                self._ask_parent() if self._side_channel.rank else add_branch(), np.int64
+            )
+            sums = self._verified(total, phase)
+        if sums is None:
+            raise PeerLostError("the tally is damaged even when counted again")
+        self._side_channel.post(f"tally/{self._taken}/total", total.tobytes())
+        return dict(zip(fields, sums, strict=True))
+
+    def unanimous(self, total: int, mine: int) -> bool:
+        """Whether all workers gave the random-looking value `mine`. All get the same answer."""
+        return total == mine * self._group.size % PRIME
+
+    def _check_word(self, words: list[int], salt: int) -> int:
+        return int(sum(map(mul, words, self._weights), salt)) % PRIME
+
+    def _verified(self, total: Array, phase: int) -> list[int] | None:
+        words = total.tolist()
+        *sums, check = [
+            (low + (high << _LIMB_BITS)) % PRIME
+            for low, high in zip(words[::2], words[1::2], strict=True)
+        ]
+        # Each worker added the phase once, so a stale, empty or incomplete tally fails too.
+        return sums if check == self._check_word(words[:-2], phase * self._group.size) else None
+
+    def _ask_parent(self) -> bytes:
+        """It has either a sound copy or the same problem. The root adds anew."""
+        return self._side_channel.fetch(self._side_channel.parent, f"tally/{self._taken}/total")
+
+    def _add_branch(self, key: str, mine: bytes) -> bytes:
+        """Sums this worker and all below it. Their boards do that for workers that have gone on."""
+        shares = [mine, *self._side_channel.ask_children(key)]
+        return bytes(np.sum([np.frombuffer(share, np.int64) for share in shares], 0))
+
+
+def _limbs(value: int) -> tuple[int, int]:
+    high, low = divmod(value % PRIME, 1 << _LIMB_BITS)
+    return low, high

@@ -1,0 +1,173 @@
+"""A checkpoint on disk: a manifest, and shards that each hold a slice of every array."""
+
+import contextlib
+import json
+import logging
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import xxhash
+from google.protobuf import json_format
+
+from replayaudit.digest import digest, raw_bytes
+from replayaudit.evidence_pb2 import File, Lineage
+from replayaudit.job import Array, Job
+from replayaudit.record import formats
+from replayaudit.record.files import sync_folder, write_file
+
+MANIFEST = "manifest.json"
+MAX_SHARDS = 64
+#: The service and `replayaudit resume` hash a checkpoint up to this size themselves. A larger one
+#: is checked by the ranks that load it. internal/checkpoint has the same limit.
+MAX_WATCHED_BYTES = 1 << 30
+#: Ranks that find rot leave this file in the checkpoint. It is not offered while the file is there.
+DAMAGED = "damaged.txt"
+_READ_BYTES = 1 << 18
+
+log = logging.getLogger("replayaudit")
+
+
+class DamageError(ValueError):
+    """A checkpoint's files are not as they were written."""
+
+
+class NewerFormatError(ValueError):
+    """A later release wrote a checkpoint. It is not damaged, and must be left alone."""
+
+
+def contents(
+    state: Mapping[str, Array], lineage: Lineage, shard: int, shards: int, key: bytes = b""
+) -> dict[str, list[Array]]:
+    """The files that the writer of `shard` is to write, each as a list of pieces.
+
+    `key` is the run's, on which the state's fingerprint may depend.
+    """
+    files = {_shard_name(shard): _pieces(state, shard, shards)}
+    if shard == 0:
+        text = manifest_text(lineage, arrays=_layout(state), shards=shards, key=key.hex())
+        files[MANIFEST] = [np.frombuffer(text, np.uint8)]
+    return files
+
+
+def manifest_text(lineage: Lineage, **facts: Any) -> bytes:
+    """JSON with a digest of its own, so that `read_manifest` notices damage."""
+    described = json_format.MessageToDict(lineage, preserving_proto_field_name=True)
+    manifest = {"format": formats.MANIFEST, "lineage": described, **facts}
+    return json.dumps({**manifest, "digest": _seal(manifest)}, indent=1, sort_keys=True).encode()
+
+
+def write_shard(
+    path: Path, job: Job, lineage: Lineage, shard: int, shards: int, key: bytes = b""
+) -> None:
+    path.mkdir(exist_ok=True)
+    for name, pieces in contents(job.state(), lineage, shard, shards, key).items():
+        exported = pieces if name == MANIFEST else [job.export(lineage.step, p) for p in pieces]
+        write_file(path / name, *map(raw_bytes, exported))
+    sync_folder(path.parent)
+
+
+def read_back(path: Path, pieces: list[Array]) -> File:
+    """Reads a file that another host wrote, and compares it with this replica's own pieces."""
+    seen, size_bytes, matches = xxhash.xxh3_128(), 0, True
+    try:
+        with open(path, "rb") as file:
+            for piece in map(raw_bytes, pieces):
+                for start in range(0, len(piece), _READ_BYTES):
+                    expected = piece[start : start + _READ_BYTES].tobytes()
+                    chunk = file.read(len(expected))
+                    seen.update(chunk)
+                    size_bytes += len(chunk)
+                    matches &= chunk == expected
+            matches &= not file.read(1)
+    except OSError:
+        matches = False
+    return File(name=path.name, size_bytes=size_bytes, digest=seen.hexdigest(), matches=matches)
+
+
+def read_lineage(path: Path) -> Lineage:
+    return json_format.ParseDict(
+        read_manifest(path)["lineage"], Lineage(), ignore_unknown_fields=True
+    )
+
+
+def load(path: Path, job: Job, key: bytes = b"") -> Lineage:
+    """Loads a checkpoint into the job. Raises ValueError unless it is the state that was voted."""
+    manifest, state = read_manifest(path), job.state()
+    if manifest["arrays"] != _layout(state):
+        raise ValueError(f"{path} is a checkpoint of another model")
+    for shard in range(manifest["shards"]):
+        try:
+            with open(path / _shard_name(shard), "rb") as file:
+                pieces = map(raw_bytes, _pieces(state, shard, manifest["shards"]))
+                if any(file.readinto(piece) != len(piece) for piece in pieces):
+                    raise OSError("a shard is cut short")
+        except OSError as error:
+            raise unusable(path, error) from error
+    lineage, fingerprint = read_lineage(path), job.adopt().hex()
+    if lineage.state and lineage.state != fingerprint:  # an unaudited job records none
+        if key and manifest.get("key", key.hex()) != key.hex():
+            raise ValueError(
+                f"cannot resume from {path}: it was written with another folder's key. To go on "
+                "in a new folder, first copy the old folder's file `key` into it"
+            )
+        raise DamageError(*unusable(path, "its contents are not the state that was voted").args)
+    return lineage
+
+
+def report_damage(path: Path, host: str) -> None:
+    """For a worker that is in no group yet, after `load` has raised DamageError.
+
+    The worker's own chip may be at fault, so it takes two hosts to mark the checkpoint. A small one
+    is left to the service, which reads it too.
+    """
+    with contextlib.suppress(OSError):
+        if sum(each.stat().st_size for each in path.glob("shard-*")) > MAX_WATCHED_BYTES:
+            write_file(path / f"{digest(host).hex()}.doubt", host.encode())
+            hosts = sorted(each.read_text() for each in path.glob("*.doubt"))
+            if len(hosts) > 1:
+                mark_damaged(path, f"{hosts[0]} and {hosts[1]} found that it has changed")
+
+
+def mark_damaged(path: Path, reason: str) -> None:
+    try:
+        write_file(path / DAMAGED, reason.encode())
+    except OSError as error:
+        log.warning("%s has rotted, and cannot be marked; remove it by hand: %s", path, error)
+
+
+def read_manifest(path: Path, name: str = MANIFEST) -> dict[str, Any]:
+    try:
+        manifest = dict(json.loads((path / name).read_bytes()))
+    except (OSError, ValueError, TypeError) as error:
+        raise unusable(path, error) from error
+    if manifest.pop("digest", None) != _seal(manifest):
+        raise unusable(path, "its manifest is damaged")
+    if manifest.get("format", 1) > formats.MANIFEST:
+        raise NewerFormatError(
+            f"{path} has format {manifest['format']}, and this release reads only up to format "
+            f"{formats.MANIFEST}: upgrade replayaudit"
+        )
+    return manifest
+
+
+def unusable(path: Path, reason: object) -> ValueError:
+    return ValueError(f"cannot resume from {path}: {reason}; ask `replayaudit resume` for another")
+
+
+def _seal(manifest: dict[str, Any]) -> str:
+    return digest(json.dumps(manifest, sort_keys=True)).hex()
+
+
+def _layout(state: Mapping[str, Array]) -> list[list[object]]:
+    return [[name, array.dtype.str, list(array.shape)] for name, array in state.items()]
+
+
+def _pieces(state: Mapping[str, Array], shard: int, shards: int) -> list[Array]:
+    flat = (array.reshape(-1) for array in state.values())
+    return [a[a.size * shard // shards : a.size * (shard + 1) // shards] for a in flat]
+
+
+def _shard_name(shard: int) -> str:
+    return f"shard-{shard}.bin"

@@ -1,0 +1,251 @@
+"""The run's folder, on storage that every host sees. It holds what must outlive the workers."""
+
+import contextlib
+import hashlib
+import hmac
+import json
+import logging
+import os
+import re
+import shutil
+import threading
+from collections.abc import Sequence
+from pathlib import Path
+from urllib.parse import quote
+
+from google.protobuf.message import DecodeError
+
+from replayaudit.digest import digest
+from replayaudit.evidence_pb2 import (
+    Claim,
+    Feedback,
+    Grade,
+    Hearing,
+    Lineage,
+    Link,
+    Membership,
+    Work,
+)
+from replayaudit.record.checkpoint import MANIFEST, MAX_SHARDS, read_lineage, read_manifest
+from replayaudit.record.files import write_file
+
+MAX_OPEN_CLAIMS = 1024
+_ID_DIGITS = 24
+
+log = logging.getLogger("replayaudit")
+
+
+class RunFolder:
+    def __init__(self, path: Path | str) -> None:
+        self.path = Path(path).absolute()
+        self._attempts, self._open = self.path / "attempts", self.path / "open-claims"
+        self._spools = self.path / "spools"
+        for each in (self._attempts, self._open, self._spools):
+            each.mkdir(parents=True, exist_ok=True)
+
+    def key(self) -> bytes:
+        """The run's random key. Checks and samples come from it, so it is not kept secret."""
+        return self._random_file("key", 16)
+
+    def secret(self) -> bytes:
+        """Whoever can read this is a member of the run, so only the job's own user may."""
+        return self._random_file("secret", 32, mode=0o600)
+
+    def identify(self, name: str) -> tuple[str, Membership]:
+        """Returns the run's full name, NAME@ID, and the proof that this host is one of its members.
+
+        The ID comes from the name, the folder's path and its secret. So a folder that was deleted
+        and made again, or a copy of one, is another run. The folder gets a label with the full
+        name, from which commands can tell whose it is.
+        """
+        label, folder, old = self.path / "run.json", str(self.path), {}
+        with contextlib.suppress(OSError, ValueError, KeyError, TypeError):
+            old = json.loads(label.read_bytes())
+            if self.path.samefile(old["folder"]):  # the same folder by another path
+                folder = old["folder"]
+        token = hmac.digest(self.secret(), f"service\0{name}\0{folder}".encode(), "sha256")
+        run_id = hashlib.sha256(f"{name}\0{folder}\0".encode() + token).hexdigest()[:_ID_DIGITS]
+        new = {"run": f"{name}@{run_id}", "folder": folder}
+        if new != old:
+            write_file(label, json.dumps(new).encode())
+        return new["run"], Membership(folder=folder, token=token)
+
+    def new_attempt(self, data_order: str = "", after: int = 0) -> int:
+        """A number that no attempt of this run has had, however often the job has died.
+
+        `after` is an attempt that is known of otherwise, since a folder can be new or rolled back.
+        """
+        attempt = max([after, *self._taken()]) + 1
+        try:
+            write_file(self._attempts / str(attempt), data_order.encode(), replace=False)
+        except FileExistsError:
+            return self.new_attempt(data_order, after)
+        return attempt
+
+    def has_begun(self) -> bool:
+        return bool(self._taken())
+
+    def note_one_host(self, attempt: int) -> None:
+        """Records that an attempt runs on one host, which can earn no more than `screened`."""
+        (self._attempts / f"{attempt}.one-host").touch()
+
+    def always_on_one_host(self) -> bool:
+        """If a run has had more, the service no longer hears a job on one host."""
+        return all(map(self._had_one_host, self._taken()))
+
+    def note_training(self, attempt: int) -> None:
+        """Lets the service see that a run goes on, even if none of its evidence gets through."""
+        with contextlib.suppress(OSError):
+            write_file(self.path / "training", str(attempt).encode(), sync=False)
+
+    def data_order(self, attempt: int) -> str:
+        return (self._attempts / str(attempt)).read_text()
+
+    def data_orders(self, first_attempt: int) -> set[str]:
+        return {self.data_order(attempt) for attempt in self._taken() if attempt >= first_attempt}
+
+    def keep_open(self, claim: Claim) -> None:
+        """Saves a disputed claim, so that its case can be heard even if the whole job dies now."""
+        try:
+            write_file(self._claim_path(claim), claim.SerializeToString())
+        except OSError as error:
+            log.warning("this case cannot be reopened after a crash: %s", error)
+
+    def close_claim(self, claim: Claim) -> None:
+        for path in self.evidence_path(claim), self._claim_path(claim):
+            with contextlib.suppress(OSError):
+                path.unlink()
+
+    def evidence_path(self, claim: Claim) -> Path:
+        """Where a PyTorch job may keep the call that an open claim is about."""
+        return self._claim_path(claim).with_suffix(".call")
+
+    def convicted_call_path(self, work: Work) -> Path:
+        """Where a PyTorch job keeps a call that a chip was convicted for. `export` looks there."""
+        return self.path / "evidence" / f"{work.attempt}-{work.step}-{work.inputs}.call"
+
+    def open_claims(self) -> list[Claim]:
+        claims = []
+        for path in sorted(self._open.glob("*.claim"), reverse=True)[:MAX_OPEN_CLAIMS]:
+            with contextlib.suppress(OSError, DecodeError):
+                claim = Claim.FromString(path.read_bytes())
+                if self._claim_path(claim) == path:  # the name is a digest, so rot shows
+                    claims.append(claim)
+        return claims
+
+    def overflow_spool(self, host: str) -> Path:
+        """Where a host's evidence goes when its own spool is full."""
+        return self._spools / quote(host, safe="")
+
+    def keep_accused_links(self, links: Sequence[Link]) -> None:
+        """Saves them, so that a link's second fault names a chip even after a restart."""
+        body = Hearing(links=links).SerializeToString()
+        try:
+            write_file(self.path / "accused-links", digest(body) + body)
+        except OSError as error:
+            log.warning("a restart will forget which links are accused: %s", error)
+
+    def accused_links(self) -> list[Link]:
+        """None if the file is damaged, which costs one more fault before a naming."""
+        with contextlib.suppress(OSError):
+            raw = (self.path / "accused-links").read_bytes()
+            if raw[:16] == digest(raw[16:]):
+                return list(Hearing.FromString(raw[16:]).links)
+        return []
+
+    def checkpoint_path(self, attempt: int, step: int) -> Path:
+        return self.path / f"attempt-{attempt}-step-{step}"
+
+    def checkpoints(self) -> list[tuple[int, int]]:
+        """The attempt and step of each, oldest first."""
+        names = (re.fullmatch(r"attempt-(\d+)-step-(\d+)", name) for name in os.listdir(self.path))
+        return sorted((int(name[1]), int(name[2])) for name in names if name)
+
+    def prune(self, keep: int, feedback: Feedback | None, lineage: Lineage) -> None:
+        """Deletes all but the newest `keep` checkpoints, sparing any that may be a resume point.
+
+        Those are the pinned ones, and all newer ones whose certificate may be on its way. So old
+        feedback only spares more. A pinned one may be lost before the feedback says so, so the two
+        newest that are not tainted stay too. With no feedback at all the job is blind.
+
+        Even a blind job spares `unrelated_checkpoints`: its own can never stand in for them. For
+        the same reason a job on one host spares the untainted checkpoints of jobs that had more.
+        """
+        points = self.checkpoints()
+        spared = {*points[-keep:], *self.unrelated_checkpoints(lineage)}
+        if self._had_one_host(lineage.attempt):
+            of_several = (p for p in points if not self._had_one_host(p[0]))
+            spared |= {p for p in of_several if not _is_tainted(self.checkpoint_path(*p))}
+        if feedback is not None:
+            untainted = [p for p in points if not _is_tainted(self.checkpoint_path(*p))]
+            spared |= {*untainted[-2:], *(p for p in untainted if not self._outdated(p, feedback))}
+            spared |= {p for p in points if str(self.checkpoint_path(*p)) in feedback.pinned}
+        for point in points:
+            if point not in spared:
+                _delete(self.checkpoint_path(*point))
+
+    def unrelated_checkpoints(self, lineage: Lineage) -> list[tuple[int, int]]:
+        """Untainted work from another start at step 0, as a job finds that was not told to resume.
+
+        A checkpoint is related to a lineage if the two have an attempt in common.
+        """
+        attempts = _attempts_of(lineage)
+
+        def unrelated(path: Path) -> bool:
+            try:
+                other = read_lineage(path)
+            except ValueError as error:  # without a manifest it was never finished
+                return not isinstance(error.__cause__, FileNotFoundError)
+            return other.grade != Grade.tainted and attempts.isdisjoint(_attempts_of(other))
+
+        others = ((a, step) for a, step in self.checkpoints() if step > 0 and a not in attempts)
+        return [point for point in others if unrelated(self.checkpoint_path(*point))]
+
+    def _random_file(self, name: str, size_bytes: int, mode: int = 0o666) -> bytes:
+        """Random bytes that stay with the folder, made by whoever asks first."""
+        path = self.path / name
+        if not path.exists():
+            with contextlib.suppress(FileExistsError):
+                write_file(path, os.urandom(size_bytes), replace=False, mode=mode)
+        return path.read_bytes()
+
+    def _had_one_host(self, attempt: int) -> bool:
+        return (self._attempts / f"{attempt}.one-host").exists()
+
+    def _taken(self) -> list[int]:
+        return [int(name) for name in os.listdir(self._attempts) if name.isdigit()]
+
+    def _outdated(self, point: tuple[int, int], feedback: Feedback) -> bool:
+        """After a rollback, that takes a newer certified checkpoint that has also got as far."""
+        newest = feedback.certified
+        about_this_folder = any(Path(each).parent == self.path for each in feedback.pinned)
+        overtaken = point < (newest.attempt, newest.step) and point[1] <= newest.step
+        return about_this_folder and overtaken
+
+    def _claim_path(self, claim: Claim) -> Path:
+        name = digest(claim.SerializeToString(deterministic=True)).hex()
+        return self._open / f"{claim.work.attempt:08d}-{name}.claim"
+
+
+def _attempts_of(lineage: Lineage) -> set[int]:
+    return {lineage.attempt, *(ancestor.attempt for ancestor in lineage.ancestors)}
+
+
+def _delete(path: Path) -> None:
+    """A large job has a file for each rank, and training should not wait for thousands of them."""
+    remove = threading.Thread(target=shutil.rmtree, args=(path, True))
+    try:
+        large = read_manifest(path).get("ranks", 0) > MAX_SHARDS
+        (path / MANIFEST).unlink()  # first, since the service may be watching no other file
+    except (OSError, ValueError):
+        large = False
+    remove.start()
+    if not large:
+        remove.join()
+
+
+def _is_tainted(path: Path) -> bool:
+    try:
+        return read_lineage(path).grade == Grade.tainted
+    except ValueError:
+        return False

@@ -1,0 +1,86 @@
+"""Reports: each host's word on the committed state, and on the checkpoint that holds it."""
+
+import threading
+import time
+
+from replayaudit.digest import digest, draw
+from replayaudit.evidence_pb2 import Checkpoint, Report
+from replayaudit.group.world import World
+from replayaudit.job import PeerLostError
+
+HOSTS_TO_CERTIFY = 3
+#: The service calls a run silent unless it hears from three hosts within 20 s.
+HEARTBEAT_HOSTS = 8
+HEARTBEAT_S = 2.0
+
+
+def vouch(world: World, saved: Checkpoint) -> None:
+    """Closes the window with a tally of what was saved, and reports it."""
+    view = draw(world.lineage.SerializeToString(), saved.SerializeToString())
+    sums = world.tally.take(chips=1, checkpoint=view)
+    if not world.tally.unanimous(sums["checkpoint"], view):
+        raise PeerLostError("the workers disagree about what they saved")
+    mine, peers = _report_of(world, sums["chips"], saved), list[str]()
+    try:
+        if world.roster.host_count == HOSTS_TO_CERTIFY:
+            peers = _hosts_that_agree(world, mine)
+    finally:
+        if mine:
+            world.spool.report(mine, peers)
+
+
+def _hosts_that_agree(world: World, mine: Report | None) -> list[str]:
+    """With no host to spare, each relays the others' word, so that one may be cut off."""
+    word = digest(mine.SerializeToString()) if mine else b""
+    shown = f"{word.hex()}{world.chip.host}\0".encode() if mine else b""
+    others = (each for each in world.side_channel.meet(shown).decode().split("\0") if each)
+    hosts = (each.removeprefix(word.hex()) for each in others if each.startswith(word.hex()))
+    return [host for host in hosts if host != world.chip.host]
+
+
+def start_heartbeat(world: World) -> None:
+    """Has a few hosts report every few seconds, until the group breaks or the job ends.
+
+    A thread does it, so that a long step, checkpoint or evaluation does not look like silence.
+    """
+
+    def beat() -> None:
+        while True:
+            time.sleep(HEARTBEAT_S)
+            if world.side_channel.closed:
+                return
+            report(world, chips_counted=0)
+
+    if world.rank == 0:
+        world.folder.note_training(world.lineage.attempt)
+    if world.roster.reporters.get(world.rank, HEARTBEAT_HOSTS) < HEARTBEAT_HOSTS:
+        threading.Thread(target=beat, name="replayaudit heartbeat", daemon=True).start()
+
+
+def report_end(world: World) -> None:
+    """Tells the service that the job has finished or stopped on purpose, so silence will follow."""
+    report_own_end(world, world.tally.take(chips=1)["chips"])
+
+
+def report_own_end(world: World, chips_counted: int) -> None:
+    if mine := _report_of(world, chips_counted, None):
+        mine.ended = True
+        world.spool.report(mine)
+
+
+def report(world: World, chips_counted: int) -> None:
+    if mine := _report_of(world, chips_counted, None):
+        world.spool.report(mine)
+
+
+def _report_of(world: World, chips_counted: int, saved: Checkpoint | None) -> Report | None:
+    """None unless this worker reports for its host."""
+    if world.rank not in world.roster.reporters:
+        return None
+    return Report(
+        lineage=world.lineage,
+        hosts=world.roster.host_count,
+        chips=len(world.roster.chips),
+        chips_counted=chips_counted,
+        checkpoint=saved,
+    )

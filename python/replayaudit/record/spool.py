@@ -1,0 +1,260 @@
+"""The host's spool: evidence waits here, on local disk, until the agent has shipped it.
+
+Nothing in it ever stops training. A record that does not fit is counted, and goes to the host's
+second spool in the run's folder, which the same agent ships. If that is full too, it waits in
+memory, up to a bound, for room.
+"""
+
+import contextlib
+import fcntl
+import hmac
+import logging
+import os
+import shutil
+import subprocess
+import sys
+import threading
+import time
+import zlib
+from collections import deque
+from collections.abc import Sequence
+from pathlib import Path
+
+from google.protobuf import json_format
+
+from replayaudit.digest import digest
+from replayaudit.evidence_pb2 import (
+    Chip,
+    Claim,
+    Evidence,
+    Feedback,
+    Grade,
+    Hearing,
+    Membership,
+    Report,
+)
+from replayaudit.record import formats
+from replayaudit.record.files import write_file
+from replayaudit.record.folder import RunFolder
+from replayaudit.settings import Settings
+
+MAX_RECORDS = 20_000
+#: Reports stop short of the limit. A later report replaces a lost one, but not a lost claim.
+RESERVED_FOR_CASES = 4_000
+MAX_REPEATED_HEARINGS = 64
+MAX_WAITING_RECORDS = 1024
+RETRY_S = 0.25
+DRAIN_S = 30
+MAX_LOG_BYTES = 1 << 20
+
+log = logging.getLogger("replayaudit")
+
+
+def find_command() -> str:
+    """The `replayaudit` that was installed with this library, though it may not be on PATH."""
+    return shutil.which("replayaudit", path=Path(sys.executable).parent) or "replayaudit"
+
+
+class Spool:
+    def __init__(
+        self, folder: Path, run: str, chip: Chip, service: str, membership: Membership | None = None
+    ) -> None:
+        #: The share of training time that this worker spends on the audit. Records carry it along.
+        self.audit_share = 0.0
+        self._membership = membership
+        self._folder, self._run, self._chip, self._service = folder, run, chip, service
+        self._claim_log = folder / "claims" / f"{run}.{chip.name.replace('/', '_')}.log"
+        self._last_progress: Path | None = None
+        self._agents: dict[Path, subprocess.Popen[bytes]] = {}  # by the folder that each ships
+        self._agentless: set[Path] = set()
+        self._overflow: Path | None = None
+        self._overflowed = False
+        self._lock = threading.RLock()  # the heartbeat writes from a thread of its own
+        self._hearings: deque[tuple[Hearing, Path | None]] = deque(maxlen=MAX_REPEATED_HEARINGS)
+        self._waiting: deque[tuple[Evidence, int]] = deque()
+        self._retry_at_s = 0.0
+        self._dropped = 0
+        for name in ("outbox", "claims"):  # private, since records hold the proof of membership
+            with contextlib.suppress(OSError):  # every write reports it
+                (folder / name).mkdir(0o770, parents=True, exist_ok=True)
+
+    @classmethod
+    def of(cls, settings: Settings, chip: Chip) -> "Spool":
+        """A worker's spool. Its records carry the run's identity, from the run's folder."""
+        run, membership = RunFolder(settings.folder).identify(settings.run)
+        return cls(settings.spool, run, chip, settings.service, membership)
+
+    def overflow_to(self, folder: Path) -> None:
+        """Sets the second spool, and tells the agent where it is while there is room to do so."""
+        self._overflow = folder
+        self._signal_overflow(folder)
+
+    def note(self, line: str) -> None:
+        """Adds to this chip's log of recent claims, which stays on the host."""
+        if self._waiting and time.monotonic() >= self._retry_at_s:
+            self._retry()
+        with contextlib.suppress(OSError):
+            file = os.open(self._claim_log, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
+            try:
+                os.write(file, line.encode())
+                if os.lseek(file, 0, os.SEEK_CUR) > MAX_LOG_BYTES:
+                    self._claim_log.replace(self._claim_log.with_suffix(".old"))
+            finally:
+                os.close(file)
+
+    def claim(self, claim: Claim) -> None:
+        self._write(Evidence(claim=claim), MAX_RECORDS)
+
+    def hearing(self, hearing: Hearing) -> bool:
+        """Returns whether the hearing is on a disk."""
+        path = self._write(Evidence(hearing=hearing), MAX_RECORDS)
+        self._hearings.append((hearing, path))
+        return path is not None
+
+    def report(self, report: Report, relayed_for: Sequence[str] = ()) -> None:
+        progress = not report.HasField("checkpoint")
+        if not progress and report.lineage.grade != Grade.tainted:
+            self._repeat_hearings()
+        limit = MAX_RECORDS - RESERVED_FOR_CASES
+        evidence = Evidence(report=report, relayed_for=relayed_for)
+        with self._lock:
+            path = self._write(evidence, limit, keep=not progress or report.ended)
+            if path and progress:
+                if self._last_progress:
+                    with contextlib.suppress(OSError):
+                        self._last_progress.unlink()
+                # The last report of an attempt stays: those of the next do not repeat it.
+                self._last_progress = None if report.ended else path
+            self.ensure_agent()
+
+    def drain(self) -> None:
+        """Before the worker exits: gives a full disk a little time to take the waiting records."""
+        deadline_s = time.monotonic() + DRAIN_S
+        while self._waiting and time.monotonic() < deadline_s:
+            time.sleep(RETRY_S)
+            self._retry()
+
+    def feedback(self) -> Feedback:
+        """What the agent last heard from the service. It may be old, or empty."""
+        try:
+            text = (self._folder / "runs" / f"{self._run}.json").read_text()
+            return json_format.Parse(text, Feedback(), ignore_unknown_fields=True)
+        except (OSError, ValueError, json_format.ParseError):
+            return Feedback()
+
+    def ensure_agent(self) -> None:
+        """Starts an agent unless one holds the lock. If two start at once, one gives up."""
+        self._ensure_agent(self._folder)
+        # On a full disk the first agent may be unable to start, or to learn of the second spool.
+        if self._overflow and self._overflowed:
+            self._ensure_agent(self._overflow)
+
+    def _ensure_agent(self, folder: Path) -> None:
+        if not self._service or (folder in self._agents and self._agents[folder].poll() is None):
+            return
+        try:
+            # An earlier job's agent that does not get through is replaced, once, by one with this
+            # job's credential and addresses.
+            if folder in self._agents or not (folder / "agent.error").exists():
+                with open(folder / "agent.lock", "a") as lock:
+                    fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            command = [find_command(), "agent", "--spool", str(folder)]
+            command += ["--shared"] * (folder == self._overflow)
+            # Appends, or an agent that gives up would overwrite the log of the one that runs.
+            with open(folder / "agent.log", "a") as output:
+                if output.tell() > MAX_LOG_BYTES:
+                    output.truncate(0)
+                self._agents[folder] = subprocess.Popen(
+                    [*command, "--service", self._service, "--exit-when-idle", "1m"],
+                    stdin=subprocess.DEVNULL,
+                    stdout=output,
+                    stderr=output,
+                    start_new_session=True,  # so that it outlives a crashed worker
+                )
+        except BlockingIOError:
+            pass
+        except OSError as error:
+            if folder not in self._agentless:  # or every heartbeat would say it again
+                log.warning("no agent can be started for the spool %s: %s", folder, error)
+            self._agentless.add(folder)
+
+    def _repeat_hearings(self) -> None:
+        """If an alarm reached the judge and its hearing was lost, nothing later is certified."""
+        hearings, certified = list(self._hearings), self.feedback().certified
+        self._hearings.clear()
+        for hearing, path in hearings:
+            if path and os.path.exists(path):
+                self._hearings.append((hearing, path))
+            elif (hearing.work.attempt, hearing.work.step) > (certified.attempt, certified.step):
+                self.hearing(hearing)
+
+    def _write(self, evidence: Evidence, max_records: int, keep: bool = True) -> Path | None:
+        """A record to `keep` is synced, and waits in memory while it cannot be written."""
+        with self._lock:
+            try:
+                return self._store(self._folder, evidence, max_records, keep)
+            except OSError as error:
+                self._dropped += 1
+                if self._dropped.bit_count() == 1:
+                    log.warning("%d records of evidence did not fit: %s", self._dropped, error)
+            with contextlib.suppress(OSError):
+                return self._store_overflow(evidence, max_records, keep)
+            if keep and len(self._waiting) < MAX_WAITING_RECORDS:
+                self._waiting.append((evidence, max_records))
+            return None
+
+    def _store_overflow(self, evidence: Evidence, max_records: int, sync: bool) -> Path:
+        if not self._overflow:
+            raise OSError("there is no second spool")
+        (self._overflow / "outbox").mkdir(0o700, parents=True, exist_ok=True)
+        path = self._store(self._overflow, evidence, max_records, sync)
+        self._overflowed = True
+        self._signal_overflow(self._overflow)
+        self._ensure_agent(self._overflow)
+        return path
+
+    def _signal_overflow(self, overflow: Path) -> None:
+        """Touches the link by which the agent finds the second spool. That needs no room."""
+        link = self._folder / "overflow" / digest(str(overflow)).hex()
+        with contextlib.suppress(OSError):
+            link.parent.mkdir(exist_ok=True)
+            link.symlink_to(overflow)
+        with contextlib.suppress(OSError):
+            os.utime(link, follow_symlinks=False)
+
+    def _store(self, folder: Path, evidence: Evidence, max_records: int, sync: bool) -> Path:
+        evidence.MergeFrom(Evidence(run=self._run, sender=self._chip, membership=self._membership))
+        evidence.dropped, evidence.audit_share = self._dropped, self.audit_share
+        evidence.format = formats.EVIDENCE
+        body = evidence.SerializeToString()
+        record = b"RAE%d" % formats.SPOOL + zlib.crc32(body).to_bytes(4, "little") + body
+        tags = self._tags(record) if folder == self._overflow else ""
+        path = folder / "outbox" / f"{time.time_ns():020d}-{os.urandom(6).hex()}{tags}.ev"
+        if len(os.listdir(path.parent)) >= max_records:
+            raise OSError("the spool is full; is the service reachable?")
+        write_file(path, record, sync=sync)
+        return path
+
+    def _tags(self, record: bytes) -> str:
+        """Every host can write to a second spool, so a record's name there shows which host did.
+
+        It has an HMAC under each key that this worker shares with its agent. Those of a credential
+        need no room on the disk, and an agent that was started apart leaves its own in the spool.
+        """
+        keys, tags = [self._folder / "agent.key"], ""
+        if credential := os.environ.get("REPLAYAUDIT_CREDENTIAL"):
+            keys.append(Path(credential) / "key.pem")
+        for key in keys:
+            with contextlib.suppress(OSError):
+                tags += "." + hmac.digest(key.read_bytes(), record, "sha256")[:16].hex()
+        return tags
+
+    def _retry(self) -> None:
+        self._retry_at_s = time.monotonic() + RETRY_S
+        with self._lock, contextlib.suppress(OSError):
+            while self._waiting:
+                try:
+                    self._store(self._folder, *self._waiting[0], sync=True)
+                except OSError:
+                    self._store_overflow(*self._waiting[0], sync=True)
+                self._waiting.popleft()

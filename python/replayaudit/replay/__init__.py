@@ -1,0 +1,1 @@
+"""How disputed work is replayed on other hosts, and what the results add up to."""

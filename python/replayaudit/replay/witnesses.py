@@ -1,0 +1,198 @@
+"""Hearings: witnesses replay disputed work, and everyone gets the same claims to rule on."""
+
+from abc import ABC, abstractmethod
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
+
+import numpy as np
+
+from replayaudit.digest import draw
+from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
+from replayaudit.group.world import World
+from replayaudit.job import Outcome
+from replayaudit.replay.ruling import Ruling, rule
+
+#: Two would do. But the whole job is waiting anyway, so more cost no time, and a witness that dies,
+#: stalls or errs has been replaced before anyone notices.
+WITNESSES = 4
+MAX_ROUNDS = 3
+CANDIDATES = 64
+#: Hosts that spool each hearing. The judge needs two of them.
+RELAYS = 5
+#: About 5,000 alarms. Only an inquest that has so many pays for them. More take several sittings.
+MAX_MEETING_BYTES = 1 << 20
+
+
+class WitnessPool(ABC):
+    """Sits for one inquest. Every worker makes the same calls, in the same order."""
+
+    def __init__(self, world: World) -> None:
+        self._world = world
+        self._accused: set[str] = set()
+        #: Chips that failed their checks or were outvoted here. The judge may have named them by
+        #: the time that it weighs their replays, and then those count for nothing.
+        self._discredited: set[str] = set()
+        self._load: Counter[int] = Counter()
+        #: So many workers spoke that some went unheard.
+        self.overflowed = False
+        #: If there are several sittings, the ranks that stand accused in any of them.
+        self.crowd: set[int] = set()
+
+    def collect(self, mine: Iterable[Claim], room: int = 1) -> list[Claim]:
+        """Everyone's claims. Only those who have one speak, and it travels along the tree."""
+        meeting = self._meet(mine, room)
+        self.overflowed |= bool(meeting.note)
+        return list(meeting.claims)
+
+    def batches(self, mine: Sequence[Claim]) -> Iterator[list[Claim]]:
+        """Everyone's claims, a meeting's worth at a time. Those about one rank come together."""
+        waiting = [range(self._world.group.size)]
+        while waiting:
+            ranks = waiting.pop()
+            meeting = self._meet(claim for claim in mine if claim.work.rank in ranks)
+            if meeting.note and len(ranks) > 1:
+                if not self.crowd:
+                    self.crowd = self._roll_call(mine)
+                    failed = self._roll_call([c for c in mine if c.checks == Claim.failed])
+                    self._discredited |= {self._world.roster.chips[rank].serial for rank in failed}
+                waiting += ranks[len(ranks) // 2 :], ranks[: len(ranks) // 2]
+            else:
+                self.overflowed |= bool(meeting.note)
+                yield list(meeting.claims)
+
+    def hear(self, cases: Sequence[Hearing], on_record: bool = True) -> list[Ruling]:
+        """Has the cases replayed until each is decided or no witness is left."""
+        world = self._world
+        self._accused |= {claim.chip.serial for case in cases for claim in case.claims}
+        by_work = {case.work.SerializeToString(): case for case in cases}
+        rulings = self._weigh(cases)
+        for round_ in range(MAX_ROUNDS):
+            barred = world.named | self._discredited
+            undecided = [case for case in cases if not rule(case.claims, barred).complete]
+            summons = [(case, self._witnesses(case, round_)) for case in undecided]
+            if not undecided:
+                break
+            mine = [self._replay(case, on_record) for case, ranks in summons if world.rank in ranks]
+            for claim in self.collect(mine, room=2 * WITNESSES):  # for every case that got in
+                by_work[claim.work.SerializeToString()].claims.append(claim)
+            rulings = self._weigh(cases)
+        return rulings
+
+    def close(self, case: Hearing) -> None:
+        world = self._world
+        stored = world.roster.reporters.get(world.rank, RELAYS) < RELAYS and world.spool.hearing(
+            case
+        )
+        # The case stays open in the run's folder until enough copies are on disk for the judge.
+        copies = len(world.side_channel.meet(b"." * stored))
+        if world.rank == 0 and copies >= min(2, world.roster.host_count):
+            for claim in case.claims:
+                world.folder.close_claim(claim)
+
+    def _weigh(self, cases: Sequence[Hearing]) -> list[Ruling]:
+        """Rules on the cases as they stand, and notes whom that discredits."""
+        rulings = [rule(case.claims, self._world.named) for case in cases]
+        for case, ruling in zip(cases, rulings, strict=True):
+            failed = [claim for claim in case.claims if claim.checks == Claim.failed]
+            self._discredited.update(claim.chip.serial for claim in failed + ruling.convicted)
+        return rulings
+
+    def _meet(self, mine: Iterable[Claim], room: int = 1) -> Hearing:
+        merge = merge_up_to(room * MAX_MEETING_BYTES)
+        item = Hearing(claims=mine).SerializeToString()
+        return Hearing.FromString(self._world.side_channel.meet(item, merge))
+
+    def _roll_call(self, mine: Sequence[Claim]) -> set[int]:
+        """A bit for each rank, so that a chip whose own case comes later is no witness before."""
+        world, serials = self._world, {claim.chip.serial for claim in mine}
+        bits = np.zeros(world.group.size, bool)
+        bits[[world.roster.rank_of[each] for each in serials if each in world.roster.rank_of]] = (
+            True
+        )
+        everyones = np.frombuffer(
+            world.side_channel.meet(np.packbits(bits).tobytes(), _either), np.uint8
+        )
+        return set(np.flatnonzero(np.unpackbits(everyones)).tolist())
+
+    def _witnesses(self, case: Hearing, round_: int) -> list[int]:
+        world, chips, spread = self._world, self._world.roster.chips, self._world.roster.spread
+        start = draw(case.work.inputs, case.work.part, round_)
+        # From all over the job: neighbours share a rack, and may all be accused together.
+        stride = max(1, world.roster.host_count // CANDIDATES)
+        places = range(min(CANDIDATES, len(spread)))
+        drawn = (spread[(start + i * stride) % len(spread)] for i in places)
+        own_hosts = {claim.chip.host for claim in case.claims if not claim.replay}
+        barred = world.named | {claim.chip.serial for claim in case.claims if claim.replay}
+        if rule(case.claims, world.named).complete:  # it lacks only witnesses that will stand
+            barred |= self._discredited
+        # The worker's own host is called only later: its replays count against a bad auditor alone.
+        candidates = [
+            rank
+            for rank in drawn
+            if chips[rank].serial not in barred and (round_ or chips[rank].host not in own_hosts)
+        ]
+        ranks_named = (world.roster.rank_of.get(serial) for serial in world.named)
+        troubled = {chips[rank].host for rank in ranks_named if rank is not None}
+        called: Counter[str] = Counter()
+
+        def objections(rank: int) -> tuple[int, ...]:
+            chip = chips[rank]
+            accused = chip.serial in self._accused or rank in self.crowd
+            discredited = chip.serial in self._discredited
+            return called[chip.host], discredited, accused, chip.host in troubled, self._load[rank]
+
+        chosen = []
+        for _ in range(min(WITNESSES, len(candidates))):
+            chosen.append(min(candidates, key=objections))
+            candidates.remove(chosen[-1])
+            called[chips[chosen[-1]].host] += 1
+        self._load.update(chosen)
+        return chosen
+
+    def _replay(self, case: Hearing, on_record: bool) -> Claim:
+        world, work = self._world, case.work
+        disputed = [claim.chip for claim in case.claims] or [world.roster.chips[work.rank]]
+        world.tell("replay_started", attempt=work.attempt, step=work.step, of=disputed[0].name)
+        claim = world.claim(work, self._redo(work), replay=True)
+        announce_replay(world, work, disputed)
+        if on_record:
+            world.spool.claim(claim)
+        return claim
+
+    @abstractmethod
+    def _redo(self, work: Work) -> Outcome:
+        """Does another chip's work on this one."""
+
+
+def announce_replay(world: World, work: Work, disputed: Iterable[Chip]) -> None:
+    for chip in disputed:
+        world.tell("replayed", attempt=work.attempt, step=work.step, of=chip.name)
+
+
+def cases_of(claims: Iterable[Claim]) -> list[Hearing]:
+    """Groups claims by their work, with the claim made for training first, and each claim once."""
+    cases: dict[bytes, Hearing] = {}
+    for claim in sorted(claims, key=lambda claim: claim.replay):
+        case = cases.setdefault(claim.work.SerializeToString(), Hearing(work=claim.work))
+        if claim not in case.claims:
+            case.claims.append(claim)
+    return list(cases.values())
+
+
+def _either(items: list[bytes]) -> bytes:
+    return bytes(np.bitwise_or.reduce([np.frombuffer(item, np.uint8) for item in items]))
+
+
+def merge_up_to(limit_bytes: int) -> Callable[[list[bytes]], bytes]:
+    """Merges encoded hearings. The result has a note if some did not fit."""
+    return partial(_merge, limit_bytes=limit_bytes)
+
+
+def _merge(items: list[bytes], limit_bytes: int) -> bytes:
+    """Joining encoded messages joins their lists of claims."""
+    merged = b""
+    for item in items:
+        fits = len(merged) + len(item) <= limit_bytes
+        merged += item if fits else Hearing(note="overflow").SerializeToString()
+    return merged

@@ -1,0 +1,73 @@
+"""The workloads' way into torch.distributed, and the stand-in's exchange over it."""
+
+import os
+import socket
+from collections.abc import Sequence
+from datetime import timedelta
+
+import torch
+import torch.distributed as dist
+
+from replayaudit.job import Array
+from replayaudit.standin import links
+from replayaudit.standin.exchange import Exchange
+from replayaudit.standin.injector import Injector
+from replayaudit.torch.group import GlooGroup, peers
+
+
+def connect(coordinator: links.Address, rank: int, size: int) -> None:
+    """Waits for all ranks. Under torchrun, its own store takes the coordinator's place."""
+    if coordinator[0].startswith("127."):
+        os.environ.setdefault("GLOO_SOCKET_IFNAME", "lo")
+    timeout = timedelta(seconds=links.DEADLINE_S)
+    with peers():
+        if dist.is_torchelastic_launched():
+            store = next(dist.rendezvous("env://", timeout=timeout))[0]
+            store = dist.PrefixStore(os.environ["TORCHELASTIC_RESTART_COUNT"], store)
+        else:  # left to itself, the store would listen on every address of the machine
+            port = socket.create_server(coordinator).detach() if rank == 0 else None
+            store = dist.TCPStore(*coordinator, size, rank == 0, timeout, master_listen_fd=port)
+        dist.init_process_group("gloo", store=store, rank=rank, world_size=size, timeout=timeout)
+
+
+class Gloo(Exchange):
+    """Has the methods of `Butterfly`, but can form only once."""
+
+    def __init__(
+        self,
+        coordinator: links.Address,
+        rank: int,
+        size: int,
+        injector: Injector | None,
+        audited: bool,
+    ) -> None:
+        super().__init__(rank, size, injector, audited)
+        connect(coordinator, rank, size)
+        self._group = GlooGroup(links.DEADLINE_S)
+
+    def form(self) -> None:
+        """It has formed already."""
+
+    def close(self) -> None:
+        dist.destroy_process_group()
+
+    def gather(self, item: bytes) -> Sequence[bytes]:
+        return self._group.gather(item)
+
+    def tally(self, phase: int, words: Array) -> Array:
+        return self._hit("tally", self._group.tally(phase, words))
+
+    def _swap(self, phase: int, outgoing: dict[int, Array], incoming: dict[int, Array]) -> None:
+        """Point to point, as an all-reduce would hide who summed and who passed on what."""
+        with peers():
+            requests = [
+                start(torch.from_numpy(values), peer, self._group.raw)
+                for start, messages in ((dist.irecv, incoming), (dist.isend, outgoing))
+                for peer, values in messages.items()
+                if values.size
+            ]
+            for request in filter(None, requests):
+                request.wait()
+
+    def _connect(self, peers: set[int]) -> None:
+        """Gloo connects every rank to every other."""

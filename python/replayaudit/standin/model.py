@@ -1,0 +1,286 @@
+"""The stand-in as a `Job`: the network, its checks, and the state that they share."""
+
+import hashlib
+from collections.abc import Mapping, Sequence
+from contextlib import AbstractContextManager, nullcontext
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+
+from replayaudit.digest import digest
+from replayaudit.evidence_pb2 import Claim
+from replayaudit.exact import ALL, Check, Kernels, Seal, Sketch, checksum
+from replayaudit.job import PRIME, Array, Gradient, Outcome, Update
+from replayaudit.standin.buffers import catalogue
+from replayaudit.standin.checks import (
+    DataSums,
+    Exponents,
+    Keys,
+    PartCheck,
+    StateSketch,
+    UpdateCheck,
+    WeightsCheck,
+)
+from replayaudit.standin.chip import Chip, IdleChip, allocate
+from replayaudit.standin.config import ANOMALIES, Config
+from replayaudit.standin.data import Batch, Dataset
+from replayaudit.standin.injector import FaultyKernels, Injector
+from replayaudit.standin.layout import Layout
+from replayaudit.standin.network import Network
+from replayaudit.standin.scales import Scales, input_exponent
+from replayaudit.standin.state import State, initial_state
+
+_NO_OUTCOME = Outcome(bytes(16), 0, Claim.unchecked)
+
+
+class Model:
+    """`state()` gives other arrays after each `update`, so do not keep them.
+
+    A check that fails is run a second time over the stored buffers. If all of it then passes, the
+    work was right and the fault was in the check's own arithmetic, so the second outcome stands.
+
+    The checks' keys and tables are verified after every use, and restored if they are damaged. The
+    chip's replays then fail, and so does its next gradient, for which it is named.
+    """
+
+    def __init__(self, config: Config, key: bytes, injector: Injector | None = None) -> None:
+        self.micro_batches = config.micro_batches
+        self.loss = 0.0  #: as read from the total in the last update
+        self._config, self._injector = config, injector
+        self._audited = config.audit != "off"
+        self._layout = layout = Layout(config)
+        self._data = Dataset(config, 1 << input_exponent(config))
+        self._keys = Keys(config, layout, key)
+        self._sums = DataSums(self._data, self._keys.inputs[0])
+        tables = self._keys.arrays() | self._sums.arrays() if self._audited else {}
+        self._seal = Seal(tables)
+        occasional = {f"sums_{kind}" for kind in ANOMALIES}  # a resumed job may have other ones
+        self._sealed = digest(
+            *(d for name, d in self._seal.digests.items() if name not in occasional)
+        )
+        self._state = initial_state(config, layout)
+        self._network = Network(config, layout, self._data)
+        self._chip = Chip(injector.wrote, injector.reading) if injector else Chip()
+        self._idle = IdleChip()
+        self._kernels = FaultyKernels(injector) if injector else Kernels()
+        if injector:
+            injector.attach(config, catalogue(config), tables)
+        self._used, self._gradient = self._buffer(), self._buffer()
+        self._spare_exponents = self._state.exponents.copy()
+        self._next: tuple[State, StateSketch] | None = None
+        self._scales: Scales | None = None  # None when `_used` is not the state's weights.
+        self._weights_check: WeightsCheck | None = None
+        if self._audited:
+            self._network.probe(self._chip, self._used)
+        self.adopt()
+
+    @property
+    def data_order(self) -> str:
+        return str(self._data.seed)
+
+    @data_order.setter
+    def data_order(self, order: str) -> None:
+        self._data.seed = int(order)
+
+    def state(self) -> Mapping[str, Array]:
+        return self._state.tensors(self._layout)
+
+    def proposed(self) -> Mapping[str, Array]:
+        assert self._next, "there is a next state only between update and commit"
+        return self._next[0].tensors(self._layout)
+
+    def export(self, step: int, piece: Array) -> Array:
+        return self._injector.exported(step, piece) if self._injector else piece
+
+    def fingerprint(self) -> bytes:
+        return (
+            self._seal.with_intact_keys(self._sketch_state)
+            .outcome(Check(Kernels()), self._sums)
+            .fingerprint
+        )
+
+    def adopt(self) -> bytes:
+        self.discard()
+        self._scales, self._accepted = None, self._seal.with_intact_keys(self._sketch_state)
+        if not self._seal.intact:
+            raise RuntimeError("this chip's memory does not keep the audit's keys; replace it")
+        return self._accepted.outcome(Check(Kernels()), self._sums).fingerprint
+
+    def assignment(self, step: int, rank: int) -> bytes:
+        config = self._config
+        shape = config.width, config.layers, config.rows, config.micro_batches, config.chips
+        anomaly = config.anomalies.get(step)
+        data = config.model_seed, self._data.seed, anomaly, step, rank
+        tables = self._sealed, self._seal.digests.get(f"sums_{anomaly}")
+        described = repr((shape, sorted(config.features), data, tables))
+        return hashlib.blake2b(described.encode(), digest_size=16).digest()
+
+    def gradient(self, step: int, rank: int) -> Gradient:
+        self.discard()
+        if self._injector:
+            self._injector.begin_step(step, rank)
+            for name, buffer in self._state.buffers(self._layout).items():
+                self._injector.inherited(name, buffer)
+        self._cast()
+        gradient = self._all_parts(step, rank, self._gradient)
+        self._seal.forget_damage()
+        self._chip.reads(ALL, gradient.values)  # by the exchange
+        return gradient
+
+    def replay_part(self, step: int, rank: int, part: int) -> Outcome:
+        self._cast_for_replay()
+        with self._replaying(step, rank, "part", [part]):
+            [outcome] = self._vouch([self._part(step, rank, part, None, ())])
+            return outcome
+
+    def replay_gradient(self, step: int, rank: int) -> Gradient:
+        self._cast_for_replay()
+        with self._replaying(step, rank, "gradient", range(self.micro_batches)):
+            return self._all_parts(step, rank, self._buffer())
+
+    def checksum(self, values: Array) -> int:
+        take = partial(checksum, self._kernels, values, self._keys.parameters, self._keys.outputs)
+        return self._stored(self._seal.with_intact_keys(take))
+
+    def add(self, step: int, pieces: Sequence[Array]) -> Array:
+        with self._replaying(step, None, "hop", [0]):
+            total: Array = np.array(pieces[0], np.int32)
+            for piece in pieces[1:]:
+                total += piece
+            self._chip.wrote("reduction_sum", total, ALL)
+            return total
+
+    def update(self, step: int, total: Array) -> Update:
+        total, state = total.reshape(self._gradient.shape), self._state
+        used = self._weights_check.last_looks() if self._scales and self._weights_check else []
+        self._scales = None
+        scales = Scales(self._config, state.exponents.tolist())
+        self.loss = scales.loss(self._network.statistics(total).tolist())
+        if not self._audited:
+            self._network.descend(self._chip, None, total, state, None)
+            return Update(_NO_OUTCOME, 0)
+        # The two large buffers are dead by now, so keeping the old state takes no memory.
+        spare = State(self._network.part.view(np.int32), self._used, self._spare_exponents)
+        for chip in self._chip, self._idle:
+            check = UpdateCheck(self._check(), self._keys, used)
+            self._network.descend(chip, check, total, state, spare)
+            accepted = Scales(self._config, self._accepted.exponents)
+            expected = accepted.adapted(self._network.statistics(total).tolist())
+            stored = state.exponents.tolist(), spare.exponents.tolist()
+            exponents = Exponents(*stored, expected.exponents())
+            sketch, update = check.finish(self._accepted, self._sums, total, exponents)
+            if self._seal.restore():
+                update = replace(update, outcome=self._seal.fail_if_damaged(update.outcome))
+            if update.outcome.checks != Claim.failed:
+                break
+        self._state = replace(spare, weights=state.weights)
+        self._next = self._state, sketch
+        self._replace_state(replace(state, weights=spare.weights))
+        return replace(update, total_checksum=self._stored(update.total_checksum))
+
+    def commit(self) -> None:
+        if self._next:
+            state, self._accepted = self._next
+            self._replace_state(state)
+            self._next = None
+
+    def discard(self) -> None:
+        self._next = None
+
+    def _sketch_state(self) -> StateSketch:
+        keys, state = self._keys, self.state()
+        weights, momentum = (
+            checksum(Kernels(), state[name], keys.parameters, keys.outputs)
+            for name in ("weights", "momentum")
+        )
+        return StateSketch(weights, momentum, state["scales"].tolist())
+
+    def _replace_state(self, state: State) -> None:
+        """The buffers of the state that it replaces become scratch space."""
+        self._used, self._network.part = self._state.weights, self._state.momentum.view(np.float32)
+        self._spare_exponents = self._state.exponents
+        self._state, self._scales = state, None
+
+    def _buffer(self) -> Array:
+        return allocate(self._layout.rows, self._config.width, np.int32)
+
+    def _stored(self, checksum: int) -> int:
+        self._chip.wrote("checksum", stored := np.array([checksum], np.uint64), ALL)
+        return int(stored[0]) % PRIME
+
+    def _check(self) -> Check:
+        return Check(self._kernels, relations=self._config.audit == "full")
+
+    def _replaying(
+        self, step: int, rank: int | None, work: str, parts: Sequence[int]
+    ) -> AbstractContextManager[None]:
+        return self._injector.replay(step, rank, work, parts) if self._injector else nullcontext()
+
+    def _cast(self) -> None:
+        self._scales = Scales(self._config, self._chip.fetch(self._state.exponents))
+        for chip in self._chip, self._idle:
+            if self._cast_on(chip, self._scales):
+                break
+
+    def _cast_on(self, chip: Chip, scales: Scales) -> bool:
+        check = WeightsCheck(self._check(), self._keys) if self._audited else None
+        self._network.cast(chip, check, self._state.weights, scales, self._used.view(np.float32))
+        self._weights_check = check
+        if check:
+            check.finish(self._config, self._accepted, scales)
+        return not check or check.outcome.checks != Claim.failed
+
+    def _cast_for_replay(self) -> None:
+        assert not self._next, "a replay would overwrite the next state"
+        check = self._weights_check
+        if not self._scales or (check and check.outcome.checks == Claim.failed):
+            self._cast()
+
+    def _all_parts(self, step: int, rank: int, into: Array) -> Gradient:
+        parts, keys, last = [], self._keys, self.micro_batches - 1
+        summed = self._check().sketch(into, keys.parameters, keys.outputs)
+        for part in range(self.micro_batches):
+            parts.append(self._part(step, rank, part, into, [summed] * (part == last)))
+        if not self._audited:
+            return Gradient(into.reshape(-1), parts, _NO_OUTCOME)
+        claimed, expected = summed.value, sum(part.checksum for part in parts) % PRIME
+        if claimed != expected:
+            claimed = self.checksum(into)
+        check = self._check()
+        check.failed = claimed != expected
+        for outcome in parts:
+            check.include(outcome)
+        check.record(claimed)
+        *parts, whole = self._vouch([*parts, check.outcome(claimed)])
+        return Gradient(into.reshape(-1), parts, whole)
+
+    def _vouch(self, outcomes: Sequence[Outcome]) -> list[Outcome]:
+        """Call it when work is done. Checks that may have used damaged keys prove nothing."""
+        self._seal.restore()
+        if self._seal.damage:
+            self._scales = None  # so that a replay projects the weights afresh
+        return [self._seal.fail_if_damaged(outcome) for outcome in outcomes]
+
+    def _part(
+        self, step: int, rank: int, part: int, into: Array | None, more: Sequence[Sketch]
+    ) -> Outcome:
+        assert self._scales
+        if self._injector:
+            self._injector.part = part
+        batch = self._data.batch(step, rank, part)
+        check = self._differentiate(self._chip, batch, self._scales)
+        self._network.collect(self._chip, check, into, part == 0, more)
+        outcome = check.outcome() if check else _NO_OUTCOME
+        if outcome.checks == Claim.failed and self._cast_on(self._idle, self._scales):
+            check = self._differentiate(self._idle, batch, self._scales)
+            self._network.collect(self._idle, check, None, False, ())
+            if check and (again := check.outcome()).checks != Claim.failed:
+                return again
+        return outcome
+
+    def _differentiate(self, chip: Chip, batch: Batch, scales: Scales) -> PartCheck | None:
+        weights = self._weights_check
+        check = PartCheck(self._check(), self._keys, self._sums, weights) if weights else None
+        self._network.differentiate(chip, check, batch, scales, self._used.view(np.float32))
+        return check

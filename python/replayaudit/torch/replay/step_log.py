@@ -1,0 +1,140 @@
+"""The trail: each rank's record of each step, kept so that other chips can prove them later.
+
+A trail covers the steps from one checkpoint to the next. It outlives both.
+"""
+
+import base64
+import logging
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+from google.protobuf import json_format
+
+from replayaudit.evidence_pb2 import Chip, Grade, Lineage
+from replayaudit.group.world import World
+from replayaudit.record import checkpoint
+from replayaudit.record.files import write_file
+from replayaudit.torch.check.log import pack_results, unpack_results
+
+#: Ends the name of the copy that `verify` writes of a checkpoint that it has proved.
+VERIFIED = "-verified"
+#: A file in that copy, written once the copy has been read back and reported.
+PROVED = "proved"
+#: A key of a trail's `setup` if a framework writes the checkpoints. `verify` cannot load those.
+FRAMEWORK = "the framework"
+MAX_LINKS = 100_000
+
+log = logging.getLogger("replayaudit")
+
+
+@dataclass(frozen=True)
+class Entry:
+    """One rank's record of one step."""
+
+    attempt: int
+    #: Fingerprints of the gradient function's arguments, and of the state after the update.
+    batch: int
+    reached: int
+    #: The work and the result of every call, packed.
+    calls: str
+    #: For the gradient and for the update: what it gave to and got from each group's collectives.
+    exchanges: list[dict[str, list[list[int]]]]
+
+    @classmethod
+    def of(
+        cls, attempt: int, batch: int, reached: int, halves: Sequence[tuple[Mapping[int, int], Any]]
+    ) -> "Entry":
+        results = {work: result for calls, _ in halves for work, result in calls.items()}
+        calls = base64.b64encode(pack_results(results)).decode()
+        return cls(attempt, batch, reached, calls, [exchanges for _, exchanges in halves])
+
+    def results(self) -> dict[int, int]:
+        return unpack_results(base64.b64decode(self.calls))
+
+
+@dataclass(slots=True)
+class StepLog:
+    previous: str  #: the checkpoint that these steps began at; "" for checkpoint 0
+    began: str  #: the state there
+    chip: Chip
+    setup: dict[str, str]  #: what must be the same for a right answer to have the same bits
+    entries: list[Entry] = field(default_factory=list)
+    #: Set as it is written or read.
+    lineage: Lineage = field(default_factory=Lineage)
+    rest: int = 0
+    serials: list[str] = field(default_factory=list)  #: of all chips, in rank 0's trail only
+
+    def write(self, world: World, name: str, rest: int) -> None:
+        text = checkpoint.manifest_text(
+            world.lineage,
+            previous=self.previous,
+            began=self.began,
+            chip=json_format.MessageToDict(self.chip),
+            setup=self.setup,
+            entries=[vars(entry) for entry in self.entries],
+            rest=rest,
+            serials=[chip.serial for chip in world.roster.chips] if world.rank == 0 else [],
+        )
+        folder = world.folder.path / "trails" / name
+        try:
+            folder.mkdir(parents=True, exist_ok=True)
+            write_file(folder / f"{world.rank}.json", text)
+        except OSError as error:
+            log.warning("%s can never be verified: %s", name, error)
+
+    @classmethod
+    def read(cls, folder: Path, name: str, rank: int) -> "StepLog":
+        try:
+            kept: dict[str, Any] = checkpoint.read_manifest(
+                folder / "trails" / name, f"{rank}.json"
+            )
+        except ValueError:
+            raise ValueError(f"rank {rank}'s trail to {name} is missing or damaged") from None
+        entries = [Entry(**each) for each in kept["entries"]]
+        lineage = json_format.ParseDict(kept["lineage"], Lineage())
+        chip = Chip(**kept["chip"])
+        start = kept["previous"], kept["began"]
+        return cls(*start, chip, kept["setup"], entries, lineage, kept["rest"], kept["serials"])
+
+
+def has_proof(path: Path) -> bool:
+    return (path.with_name(path.name + VERIFIED) / PROVED).exists()
+
+
+def unproved(folder: Path, name: str, rank: int) -> Iterator[tuple[str, StepLog]]:
+    """The checkpoints from `name` back to the last one that is proved, which is left out."""
+    for _ in range(MAX_LINKS):
+        if name.endswith(VERIFIED) or has_proof(folder / name):
+            return
+        step_log = StepLog.read(folder, name, rank)
+        if not step_log.previous:
+            return
+        yield name, step_log
+        name = step_log.previous
+
+
+def advice(world: World, run: str, newest: str, convicted: dict[str, Chip]) -> str:
+    """Which checkpoints a convicted chip had a hand in, and what would prove them."""
+    if world.lineage.grade == Grade.clean:
+        return "Its earlier work was verified on other chips, so no checkpoint is affected."
+    touched: list[str] = []
+    since_touch: list[str] = []
+    try:
+        for name, step_log in unproved(world.folder.path, newest, 0):
+            since_touch.append(name)
+            if not convicted.keys().isdisjoint(step_log.serials):
+                touched, since_touch = touched + since_touch, []
+    except ValueError as error:
+        return f"It is not known which checkpoints it touched: {error}."
+    if not touched:
+        return "It touched no checkpoint that is still unproved."
+    span = touched[0] if len(touched) == 1 else f"{touched[-1]} to {touched[0]}"
+    if FRAMEWORK in step_log.setup:
+        return f"It touched {span}, where an error within the screen's tolerance would be unseen."
+    return (
+        f"It touched {span}, where an error within the screen's tolerance would be unseen. To "
+        f"prove them, run on other machines: replayaudit verify {run} --checkpoint "
+        f"{world.folder.path / touched[0]} -- YOUR TORCHRUN COMMAND"
+    )
