@@ -141,6 +141,9 @@ func (j *Judge) proposeCases(p *proposal) {
 	var stillDue []*bundle
 	var named []*pb.Verdict
 	credit, enough := j.docket.credit, false
+	// A chip is named once, and the verdict tells the operator since when it has been faulty. So the
+	// earliest work is judged first, in whatever order the evidence arrived.
+	slices.SortStableFunc(j.inbox.due, func(a, b *bundle) int { return pointOf(a.work).compare(pointOf(b.work)) })
 	for _, b := range j.inbox.due {
 		// A verdict bars a witness, so cases that its chip has a part in wait until it is recorded.
 		if enough || p.full() || len(summary) == maxSummaryCases || len(named) > 0 && j.involves(b, named) {
