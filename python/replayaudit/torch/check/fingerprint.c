@@ -2,21 +2,25 @@
 // which a sum over ranks is checked (sums.py).
 #include <stdint.h>
 #include <string.h>
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
 
 #define BLOCK_BYTES 65536
 #define ROW_BYTES 64
 #define ROWS_PER_ROUND 16
+#define ROUND_BYTES (ROWS_PER_ROUND * ROW_BYTES)
+#define PREFETCH_BYTES 4096
 // Less than this is not worth starting threads for.
 #define PARALLEL_BYTES (8 * BLOCK_BYTES)
 #define BUCKETS 4096
 #define ROWS_IN_FLOAT 128
 #define ODD 0x9E3779B97F4A7C15ull
 
-typedef uint64_t row __attribute__((vector_size(ROW_BYTES), aligned(1)));
 typedef uint64_t block_function(const uint8_t *, uint64_t);
 typedef void parallel_function(void (*)(void *), void *, unsigned, unsigned);
 
-static row keys[ROWS_PER_ROUND];
+static uint64_t keys[ROWS_PER_ROUND][ROW_BYTES / 8] __attribute__((aligned(ROW_BYTES)));
 static block_function *hash_block;
 static parallel_function *parallel;
 static int (*thread_number)(void), (*thread_count)(void);
@@ -29,38 +33,50 @@ static inline uint64_t mix(uint64_t x) {
 
 // `sums` changes with any one word. `products` depends on where each word is, and so sees words
 // that were swapped and changes that cancel in a sum. Both are stirred after each round of rows.
-static inline __attribute__((always_inline)) uint64_t hash(const uint8_t *bytes, uint64_t size) {
-    row sums = keys[0], products = keys[1];
-    uint8_t padded[ROWS_PER_ROUND * ROW_BYTES];
-    for (uint64_t at = 0; at < size; at += sizeof padded) {
-        const uint8_t *round = bytes + at;
-        if (size - at < sizeof padded) {
-            memset(padded, 0, sizeof padded);
-            round = memcpy(padded, round, size - at);
-        }
-        for (int i = 0; i < ROWS_PER_ROUND; i++) {
-            __builtin_prefetch(bytes + at + 4 * sizeof padded + i * ROW_BYTES, 0, 2);
-            row words = ((const row *)round)[i], keyed = words ^ keys[i];
-            sums += words;
-            products += (keyed & 0xFFFFFFFF) * (keyed >> 32);
-        }
-        sums = (sums ^ sums >> 29) * ODD;
-        products = (products ^ products >> 29) * ODD;
+// All instruction sets give the same result. Each gets vectors of its own width and its own 32-bit
+// multiplication, because compilers make very slow code without those.
+#define DEFINE_HASH(name, VECTOR_BYTES, multiply)                                                  \
+    static uint64_t name(const uint8_t *bytes, uint64_t size) {                                    \
+        typedef uint64_t vector __attribute__((vector_size(VECTOR_BYTES), aligned(1)));            \
+        enum { PER_ROW = ROW_BYTES / VECTOR_BYTES };                                               \
+        vector sums[PER_ROW], products[PER_ROW];                                                   \
+        uint8_t padded[ROUND_BYTES];                                                               \
+        for (int j = 0; j < PER_ROW; j++)                                                          \
+            sums[j] = ((vector *)keys[0])[j], products[j] = ((vector *)keys[1])[j];                \
+        for (uint64_t at = 0; at < size; at += ROUND_BYTES) {                                      \
+            const uint8_t *round = bytes + at;                                                     \
+            if (size - at < ROUND_BYTES)                                                           \
+                round = memcpy(memset(padded, 0, ROUND_BYTES), round, size - at);                  \
+            _Pragma("GCC unroll 2") for (int i = 0; i < ROWS_PER_ROUND; i++) {                     \
+                __builtin_prefetch(bytes + at + PREFETCH_BYTES + i * ROW_BYTES, 0, 2);             \
+                for (int j = 0; j < PER_ROW; j++) {                                                \
+                    vector words = ((const vector *)round)[i * PER_ROW + j];                       \
+                    vector keyed = words ^ ((vector *)keys[i])[j];                                 \
+                    sums[j] += words;                                                              \
+                    products[j] += (vector)multiply(keyed, keyed >> 32);                           \
+                }                                                                                  \
+            }                                                                                      \
+            for (int j = 0; j < PER_ROW; j++) {                                                    \
+                sums[j] = (sums[j] ^ sums[j] >> 29) * ODD;                                         \
+                products[j] = (products[j] ^ products[j] >> 29) * ODD;                             \
+            }                                                                                      \
+        }                                                                                          \
+        uint64_t total = size;                                                                     \
+        for (int j = 0; j < PER_ROW; j++)                                                          \
+            for (int k = 0; k < VECTOR_BYTES / 8; k++)                                             \
+                total += mix(sums[j][k]) + mix(products[j][k]);                                    \
+        return total ? total : 1; /* 0 stands for a block that has no fingerprint yet */           \
     }
-    uint64_t total = size;
-    for (int i = 0; i < ROW_BYTES / 8; i++)
-        total += mix(sums[i]) + mix(products[i]);
-    return total ? total : 1; // 0 stands for a block that has no fingerprint yet
-}
 
-static uint64_t hash_plain(const uint8_t *bytes, uint64_t size) { return hash(bytes, size); }
+// Each multiplies the low 32 bits of the words of two vectors.
+#define MULTIPLY_PLAIN(a, b) (((a) & 0xFFFFFFFF) * (b))
+#define MULTIPLY_AVX2(a, b) _mm256_mul_epu32((__m256i)(a), (__m256i)(b))
+#define MULTIPLY_AVX512(a, b) _mm512_mul_epu32((__m512i)(a), (__m512i)(b))
+
+DEFINE_HASH(hash_plain, 16, MULTIPLY_PLAIN)
 #ifdef __x86_64__
-__attribute__((target("avx2"))) static uint64_t hash_avx2(const uint8_t *bytes, uint64_t size) {
-    return hash(bytes, size);
-}
-__attribute__((target("avx512f,avx512dq"))) static uint64_t hash_avx512(const uint8_t *bytes, uint64_t size) {
-    return hash(bytes, size);
-}
+__attribute__((target("avx2"))) DEFINE_HASH(hash_avx2, 32, MULTIPLY_AVX2)
+__attribute__((target("avx512f,avx512dq"))) DEFINE_HASH(hash_avx512, 64, MULTIPLY_AVX512)
 #endif
 
 // Takes the OpenMP functions that PyTorch has loaded, to run on its own threads. They may be null.
