@@ -23,7 +23,7 @@ def excuses(scenario):
     fault, events = scenario["corruption"][0], scenario["event"]
     if fault["output"] == "checker" and scenario["run"][0]["on_named"] == "continue":
         yield "^r: live: clean ends"  # the step is applied tainted, though it may be right
-    hearing = [e for e in events if e.get("on") in ("replay_started", "first_replay_done")]
-    cut_short = any(e["kind"] in ("crash", "power_loss", "remap_ranks") for e in hearing)
+    case_file = [e for e in events if e.get("on") in ("replay_started", "first_replay_done")]
+    cut_short = any(e["kind"] in ("crash", "power_loss", "remap_ranks") for e in case_file)
     if cut_short and fault["output"] in ("sent", "received") and len(fault["steps"]) == 2:
         yield "^r: P3"  # it takes a third fault, as in link-case-cut-short.toml

@@ -16,7 +16,7 @@ from pathlib import Path
 from by_hand import HOSTS, Job, Site, eventually
 
 from replayaudit import RunFolder
-from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
+from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Work
 from replayaudit.record.spool import Spool
 
 OUT = Path("out/mistakes").absolute()
@@ -258,7 +258,7 @@ def one_member_poses_as_two_hosts(site):
     claims.append(Claim(work=work, chip=victim, fingerprint="b"))
     for chip in witnesses:
         spool = Spool(folder.overflow_spool(chip.host), run, chip, "", membership)
-        spool.hearing(Hearing(work=work, claims=claims))
+        spool.case_file(CaseFile(work=work, claims=claims))
     if eventually(lambda: site.named("job"), 75):  # agents look there once a minute
         yield f"a healthy chip is named: {site.ask('check', victim.host).stdout}"
 

@@ -11,15 +11,15 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// missedError is a hearing, relayed by two hosts, of a wrong gradient that passed its checks.
+// missedError is a case file, relayed by two hosts, of a wrong gradient that passed its checks.
 func missedError(run string, step uint32, culprit int) (records []*pb.Evidence) {
-	hearing := &pb.Hearing{}
+	caseFile := &pb.CaseFile{}
 	for _, e := range fixture.Inquest(run, step, culprit) {
 		e.GetClaim().Checks = pb.Claim_passed
-		hearing.Work, hearing.Claims = e.GetClaim().Work, append(hearing.Claims, e.GetClaim())
+		caseFile.Work, caseFile.Claims = e.GetClaim().Work, append(caseFile.Claims, e.GetClaim())
 	}
 	for _, e := range fixture.Inquest(run, step, culprit)[1:] {
-		e.Body = &pb.Evidence_Hearing{Hearing: hearing}
+		e.Body = &pb.Evidence_CaseFile{CaseFile: caseFile}
 		records = append(records, e)
 	}
 	return records

@@ -41,25 +41,25 @@ func (c *cluster) certifyIn(job fixture.Job, step uint32) (path string) {
 	return saved.Path
 }
 
-// sabotage is a report from a job of one host, an empty hearing, and a report that no attempt will
+// sabotage is a report from a job of one host, an empty case file, and a report that no attempt will
 // ever be deterministic.
 func sabotage() []*pb.Evidence {
 	alone, erratic := fixture.Reports("", 1000, pb.Grade_clean, nil)[0], fixture.Reports("", 1, pb.Grade_tainted, nil)[0]
 	alone.GetReport().Hosts = 1
 	erratic.GetReport().Lineage.Attempt, erratic.GetReport().Lineage.NotDeterministic = math.MaxUint32, true
-	empty := &pb.Hearing{Work: &pb.Work{Attempt: 1, Step: 1, Kind: pb.Work_gradient}}
-	return []*pb.Evidence{alone, {Body: &pb.Evidence_Hearing{Hearing: empty}}, erratic}
+	empty := &pb.CaseFile{Work: &pb.Work{Attempt: 1, Step: 1, Kind: pb.Work_gradient}}
+	return []*pb.Evidence{alone, {Body: &pb.Evidence_CaseFile{CaseFile: empty}}, erratic}
 }
 
-// framing is a hearing in which the chip's result differs from those of x0 and x1.
+// framing is a case file in which the chip's result differs from those of x0 and x1.
 func framing(accused *pb.Chip) *pb.Evidence {
-	hearing := &pb.Hearing{Work: &pb.Work{Attempt: 1, Step: 20, Kind: pb.Work_gradient, Inputs: accused.Name}}
-	hearing.Claims = []*pb.Claim{{Work: hearing.Work, Chip: accused, Fingerprint: "wrong"}}
+	caseFile := &pb.CaseFile{Work: &pb.Work{Attempt: 1, Step: 20, Kind: pb.Work_gradient, Inputs: accused.Name}}
+	caseFile.Claims = []*pb.Claim{{Work: caseFile.Work, Chip: accused, Fingerprint: "wrong"}}
 	for _, host := range []string{"x0", "x1"} {
 		witness := &pb.Chip{Host: host, Name: host + "w0"}
-		hearing.Claims = append(hearing.Claims, &pb.Claim{Work: hearing.Work, Chip: witness, Replay: true, Fingerprint: "right"})
+		caseFile.Claims = append(caseFile.Claims, &pb.Claim{Work: caseFile.Work, Chip: witness, Replay: true, Fingerprint: "right"})
 	}
-	return &pb.Evidence{Body: &pb.Evidence_Hearing{Hearing: hearing}}
+	return &pb.Evidence{Body: &pb.Evidence_CaseFile{CaseFile: caseFile}}
 }
 
 func TestOutsidersCanDoNothingToARun(t *testing.T) {
@@ -132,9 +132,9 @@ func TestOneMemberCannotTakeTheResumePointOrHideANaming(t *testing.T) {
 	expect(t, "resume run"+c.as("reader-bo"), 0, path)
 	expect(t, "status run"+c.as("reader-bo"), 0, "step 10 of attempt 1")
 
-	hearing := framing(fixture.Chip("run", 2))
+	caseFile := framing(fixture.Chip("run", 2))
 	for _, host := range []string{"h0", "h1"} {
-		_, err := c.submitAs(host, c.job("run"), hearing)
+		_, err := c.submitAs(host, c.job("run"), caseFile)
 		fixture.Must(t, err)
 	}
 	expect(t, "verdicts run"+c.as("reader-bo"), exitFinding, "h2w0")

@@ -164,12 +164,12 @@ func TestALateTaintWithdrawsACheckpointAndRaisesTheAlarm(t *testing.T) {
 
 // untraced is what two hosts spool when a step is wrong and nobody can be named.
 func untraced(run string, step uint32, suspects ...int) (records []*pb.Evidence) {
-	hearing := &pb.Hearing{Work: &pb.Work{Attempt: 1, Step: step, Kind: pb.Work_exchange}}
+	caseFile := &pb.CaseFile{Work: &pb.Work{Attempt: 1, Step: step, Kind: pb.Work_exchange}}
 	for _, host := range suspects {
-		hearing.Suspects = append(hearing.Suspects, fixture.Chip(run, host))
+		caseFile.Suspects = append(caseFile.Suspects, fixture.Chip(run, host))
 	}
 	for host := range 2 {
-		records = append(records, &pb.Evidence{Run: run, Sender: fixture.Chip(run, host), Body: &pb.Evidence_Hearing{Hearing: hearing}})
+		records = append(records, &pb.Evidence{Run: run, Sender: fixture.Chip(run, host), Body: &pb.Evidence_CaseFile{CaseFile: caseFile}})
 	}
 	return records
 }

@@ -8,7 +8,7 @@ import (
 // All hosts of a job write the same report in the same instant, and the service needs three.
 // So the larger the job, the longer each agent takes. The first three still arrive within tens of
 // milliseconds, and a job of any size makes about as many calls a second as one of a thousand hosts.
-// Claims and hearings wait only if the service has turned them away.
+// Claims and case files wait only if the service has turned them away.
 const (
 	spreadPerHost = time.Millisecond
 	// Many jobs of a few hundred hosts may report in the same second, so those take longer still.

@@ -245,7 +245,7 @@ func (s *shipper) resendAll(after time.Duration) {
 }
 
 // fill takes the records that the service does not have, and then the held ones that are due. Claims
-// and hearings go first. A report goes along even before its turn, but not with them: in a storm every witness has one.
+// and case files go first. A report goes along even before its turn, but not with them: in a storm every witness has one.
 func (s *shipper) fill(request *api.SubmitRequest) (batch []*record, bytes int) {
 	records, _ := s.waiting()
 	slices.SortStableFunc(records, func(a, b *record) int { return cmp.Compare(min(a.crowd, 1), min(b.crowd, 1)) })

@@ -11,10 +11,10 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// inquest returns the records of a whole inquest: the claims, then five copies of the hearing.
+// inquest returns the records of a whole inquest: the claims, then five copies of the case file.
 func inquest(attempt, step uint32, lines string) []*pb.Evidence {
 	work := &pb.Work{Attempt: attempt, Step: step, Kind: pb.Work_gradient, Inputs: fmt.Sprintf("%032x", step)}
-	h := &pb.Hearing{Work: work, Claims: parseClaims(work, lines)}
+	h := &pb.CaseFile{Work: work, Claims: parseClaims(work, lines)}
 	return append(ownClaims(h.Claims), relayed(h, "h0", "h1", "h2", "h3", "h4")...)
 }
 
@@ -198,7 +198,7 @@ func BenchmarkTakeOver(b *testing.B) {
 }
 
 // A node may answer when it has applied only part of a proposal.
-func TestAHearingThatWasLetGoStaysSettled(t *testing.T) {
+func TestACaseFileThatWasLetGoStaysSettled(t *testing.T) {
 	s := newSession(t)
 	s.judge.docket.credit = 1
 	first, second := inquest(1, 6, noTwoAgreeing), inquest(1, 7, noTwoAgreeing)
@@ -212,7 +212,7 @@ func TestAHearingThatWasLetGoStaysSettled(t *testing.T) {
 	for _, e := range s.judge.Propose() {
 		s.judge.Apply(e)
 		if !s.judge.Settled(second[3]) {
-			t.Fatalf("the hearing of step 7 is not settled after %v", e)
+			t.Fatalf("the case file of step 7 is not settled after %v", e)
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxUnheardClaims is how many claims a case takes one by one. The rest come with its hearing.
+	// maxUnheardClaims is how many claims a case takes one by one. The rest come with its case file.
 	maxUnheardClaims = 128
 	maxSummaryCases  = 64
 
@@ -18,7 +18,7 @@ const (
 func (j *Judge) claimSettled(claim *pb.Claim) bool {
 	key := keyOfWork(claim.Work)
 	if agreed, over := j.docket.over.get(key); over {
-		// A hearing is no excuse for a training result that it left out.
+		// A case file is no excuse for a training result that it left out.
 		return agreed == "" || claim.Replay || claim.Fingerprint == agreed
 	}
 	c := j.docket.cases[key]
@@ -29,13 +29,13 @@ func (j *Judge) claimSettled(claim *pb.Claim) bool {
 	return len(c.Unheard) >= maxUnheardClaims || slices.ContainsFunc(c.Heard, same) || slices.ContainsFunc(c.Unheard, same)
 }
 
-func (j *Judge) hearingSettled(h *pb.Hearing) bool {
+func (j *Judge) caseFileSettled(h *pb.CaseFile) bool {
 	key := keyOfWork(h.Work)
 	if agreed, over := j.docket.over.get(key); over {
 		return agreed == "" || !contradicts(h, agreed)
 	}
 	c := j.docket.cases[key]
-	// A verdict may put a needless case on record after some copies of its hearing were let go.
+	// A verdict may put a needless case on record after some copies of its case file were let go.
 	needless := j.docket.swamped(key.point) && (c == nil || c.Outcome == pb.Case_convicted)
 	if len(c.GetClosedBy()) == 0 && !needless {
 		return false
@@ -45,9 +45,9 @@ func (j *Judge) hearingSettled(h *pb.Hearing) bool {
 	if key.compare(j.recordedUpTo) > 0 && slices.ContainsFunc(chipsIn(h.Claims, h.Links), func(c *pb.Chip) bool { return j.named[keyOfChip(c)] != nil }) {
 		return false
 	}
-	// The work is spoiled whatever this hearing says, so it matters only if it would name someone.
+	// The work is spoiled whatever this case file says, so it matters only if it would name someone.
 	ifClosed := merge(c, &pb.Case{Work: h.Work, Heard: h.Claims, Links: h.Links})
-	return len(ifClosed.Heard) > 2*maxHearingClaims || len(j.try(ifClosed)) == 0
+	return len(ifClosed.Heard) > 2*maxCaseFileClaims || len(j.try(ifClosed)) == 0
 }
 
 // try sets a case's outcome. It returns the verdicts, and the halt, that the ledger still lacks.
@@ -107,10 +107,10 @@ func (j *Judge) review(b *bundle, hasCredit bool) (entries []*pb.Entry, summary 
 	agreed, _ := j.docket.over.get(key)
 	if agreed != "" {
 		if len(news.Unheard)+len(news.ClosedBy) == 0 && !b.outvotes(agreed) {
-			// One host's copy of the hearing may have been damaged in relay. It waits for a second.
+			// One host's copy of the case file may have been damaged in relay. It waits for a second.
 			return nil, nil
 		}
-		// Two hearings disagree. That spoils the work, but the second cannot outvote the first one's witnesses.
+		// Two case files disagree. That spoils the work, but the second cannot outvote the first one's witnesses.
 		news = &pb.Case{Work: news.Work, Unheard: slices.Concat(news.Unheard, news.Heard)}
 	}
 	c := merge(old, news)
@@ -195,7 +195,7 @@ func (j *Judge) involves(b *bundle, verdicts []*pb.Verdict) bool {
 	c := j.docket.cases[keyOfWork(b.work)]
 	return slices.ContainsFunc(chipsIn(slices.Concat(c.GetHeard(), c.GetUnheard()), c.GetLinks()), named) ||
 		slices.ContainsFunc(b.records, func(r record) bool {
-			h := r.GetHearing()
+			h := r.GetCaseFile()
 			return r.GetClaim() != nil && named(r.GetClaim().Chip) || slices.ContainsFunc(chipsIn(h.GetClaims(), h.GetLinks()), named)
 		})
 }
@@ -232,7 +232,7 @@ func (b *bundle) spansHosts() bool {
 	host := b.records[0].Sender.Host
 	foreign := func(c *pb.Chip) bool { return c.Host != host }
 	return slices.ContainsFunc(b.records, func(r record) bool {
-		return r.Sender.Host != host || slices.ContainsFunc(chipsIn(r.GetHearing().GetClaims(), r.GetHearing().GetLinks()), foreign)
+		return r.Sender.Host != host || slices.ContainsFunc(chipsIn(r.GetCaseFile().GetClaims(), r.GetCaseFile().GetLinks()), foreign)
 	})
 }
 

@@ -38,7 +38,7 @@ type relayKey struct {
 	host   string
 }
 
-// backers notes a report, and returns the hosts that stand behind it. As with a hearing's claims, a
+// backers notes a report, and returns the hosts that stand behind it. As with a case file's claims, a
 // host's word counts if it sent it itself, or two others relay it.
 func (held *reports) backers(d digest, sender string, relayedFor []string) []string {
 	hosts, _ := held.senders.get(d)

@@ -89,7 +89,7 @@ func (j *Judge) Heeds(ev *pb.Evidence) bool {
 // attemptOf returns the newest attempt that a record says anything about.
 func attemptOf(ev *pb.Evidence) uint32 {
 	l := ev.GetReport().GetLineage()
-	return max(ev.GetClaim().GetWork().GetAttempt(), ev.GetHearing().GetWork().GetAttempt(), l.GetAttempt(), l.GetFirstBad().GetAttempt())
+	return max(ev.GetClaim().GetWork().GetAttempt(), ev.GetCaseFile().GetWork().GetAttempt(), l.GetAttempt(), l.GetFirstBad().GetAttempt())
 }
 
 // secondsNotDeterministic takes a report that the job is not deterministic, and says whether another

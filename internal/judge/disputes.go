@@ -132,11 +132,11 @@ func isAlarm(c *pb.Claim) bool {
 	return !c.Replay && (!sound(c) || c.Work.Kind == pb.Work_copy || c.Work.Kind == pb.Work_update)
 }
 
-// contested reports whether any one host has sent a hearing that would not find the work harmless.
+// contested reports whether any one host has sent a case file that would not find the work harmless.
 func (b *bundle) contested() bool {
 	return slices.ContainsFunc(b.records, func(r record) bool {
-		_, harmless := newBench(&pb.Case{Heard: r.GetHearing().GetClaims()}).acquit()
-		return r.GetHearing() != nil && !harmless
+		_, harmless := newBench(&pb.Case{Heard: r.GetCaseFile().GetClaims()}).acquit()
+		return r.GetCaseFile() != nil && !harmless
 	})
 }
 
@@ -167,9 +167,9 @@ func (d *docket) noteOpenAlarms() {
 	}
 }
 
-// contradicts reports whether a hearing speaks against the fingerprint that an earlier one had
+// contradicts reports whether a case file speaks against the fingerprint that an earlier one had
 // found harmless: training got another, or two hosts that replayed the work agree on another.
-func contradicts(h *pb.Hearing, agreed string) bool {
+func contradicts(h *pb.CaseFile, agreed string) bool {
 	if slices.ContainsFunc(h.Claims, func(c *pb.Claim) bool { return !c.Replay && c.Fingerprint != agreed }) {
 		return true
 	}
@@ -178,11 +178,11 @@ func contradicts(h *pb.Hearing, agreed string) bool {
 	return !harmless && slices.ContainsFunc(b.shared, func(fingerprint string) bool { return fingerprint != agreed })
 }
 
-// outvotes reports whether any copy of a hearing has two hosts agree on another output than training
+// outvotes reports whether any copy of a case file has two hosts agree on another output than training
 // used. Damage in relay cannot make two claims agree, so one host's copy is believed in that.
 func (b *bundle) outvotes(agreed string) bool {
 	return slices.ContainsFunc(b.records, func(r record) bool {
-		claims := r.GetHearing().GetClaims()
+		claims := r.GetCaseFile().GetClaims()
 		shared := newBench(&pb.Case{Heard: claims}).shared
 		return slices.ContainsFunc(claims, func(w *pb.Claim) bool {
 			// A harmless case may have had such witnesses all along, if the chip only misreported.

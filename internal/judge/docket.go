@@ -21,7 +21,7 @@ type docket struct {
 	// cases are those with their claims. A Case is replaced, never changed, so views can share it.
 	cases map[workKey]*pb.Case
 	order []workKey
-	// over has the cases on which no hearing is taken any more, each with the fingerprint that was
+	// over has the cases on which no case file is taken any more, each with the fingerprint that was
 	// claimed for training if it was harmless, or else "".
 	over *recent[workKey, string]
 	// spoiled has each attempt's first step that is convicted, unresolved, or reported as tainted.
@@ -119,7 +119,7 @@ func (d *docket) spoiledBy(p point) (point, bool) {
 
 // needless reports whether a new case can go unrecorded unless it names someone: there have been
 // many, and all that descends from this one is tainted already. New credit does not undo this,
-// or one copy of a hearing might be let go and the other wait for it for ever.
+// or one copy of a case file might be let go and the other wait for it for ever.
 func (d *docket) needless(key workKey) bool { return d.swamped(key.point) && d.cases[key] == nil }
 
 func (d *docket) swamped(p point) bool {

@@ -16,7 +16,7 @@ const (
 	maxBundleRecords = 256
 )
 
-// inbox holds the claims and hearings that are not settled.
+// inbox holds the claims and case files that are not settled.
 type inbox struct {
 	byWork map[workKey]*bundle
 	// due are the bundles from which an entry may follow.
@@ -41,7 +41,7 @@ type record struct {
 }
 
 func (r record) weight() int {
-	return 1 + len(r.GetHearing().GetClaims()) + len(r.GetHearing().GetSuspects()) + len(r.GetHearing().GetLinks())
+	return 1 + len(r.GetCaseFile().GetClaims()) + len(r.GetCaseFile().GetSuspects()) + len(r.GetCaseFile().GetLinks())
 }
 
 func (in *inbox) hold(ev *pb.Evidence) {
@@ -50,8 +50,8 @@ func (in *inbox) hold(ev *pb.Evidence) {
 	}
 	var work *pb.Work
 	r := record{Evidence: ev}
-	if h := ev.GetHearing(); h != nil {
-		work, r.digest = h.Work, digestOfHearing(h)
+	if h := ev.GetCaseFile(); h != nil {
+		work, r.digest = h.Work, digestOfCaseFile(h)
 	} else {
 		work, r.digest = ev.GetClaim().Work, digestOf(ev.GetClaim())
 	}
@@ -62,7 +62,7 @@ func (in *inbox) hold(ev *pb.Evidence) {
 		b = &bundle{work: work, arrival: in.arrivals}
 		in.byWork[key] = b
 	}
-	// Claims leave half of the room to the hearings that will settle them.
+	// Claims leave half of the room to the case files that will settle them.
 	room := maxBundleRecords
 	if ev.GetClaim() != nil {
 		room /= 2
@@ -135,12 +135,12 @@ func (in *inbox) oldestFirst() []*bundle {
 }
 
 // admit returns what the bundle adds to its case: the claims that their own hosts sent, and a
-// hearing that enough hosts sent alike.
+// case file that enough hosts sent alike.
 func (b *bundle) admit(hostsToClose int) (news *pb.Case, note string) {
 	news = &pb.Case{Work: b.work}
 	senders := map[digest][]string{}
 	for _, r := range b.records {
-		h := r.GetHearing()
+		h := r.GetCaseFile()
 		if h == nil {
 			news.Unheard = append(news.Unheard, r.GetClaim())
 			continue

@@ -13,7 +13,7 @@ import (
 
 func TestMalformedRecordsAreRefused(t *testing.T) {
 	records := inquest(1, 5, wrongChip)
-	claim, hearing, report := records[0], records[3], reported(reportAt(&pb.Point{Attempt: 1}), "h0")[0]
+	claim, caseFile, report := records[0], records[3], reported(reportAt(&pb.Point{Attempt: 1}), "h0")[0]
 	for _, bad := range []struct {
 		want   string
 		from   *pb.Evidence
@@ -23,13 +23,13 @@ func TestMalformedRecordsAreRefused(t *testing.T) {
 		{"came to the judge of", claim, func(ev *pb.Evidence) { ev.Run = "other" }},
 		{"sender: a chip needs", claim, func(ev *pb.Evidence) { ev.Sender = nil }},
 		{"holds no claim", claim, func(ev *pb.Evidence) { ev.Body = nil }},
-		{"only a hearing may relay", claim, func(ev *pb.Evidence) { ev.Sender = chipNamed("h9w0") }},
+		{"only a case file may relay", claim, func(ev *pb.Evidence) { ev.Sender = chipNamed("h9w0") }},
 		{"needs an attempt", claim, func(ev *pb.Evidence) { ev.GetClaim().Work = nil }},
 		{"needs a fingerprint", claim, func(ev *pb.Evidence) { ev.GetClaim().Fingerprint = "" }},
 		{"unknown checks", claim, func(ev *pb.Evidence) { ev.GetClaim().Checks = 9 }},
-		{"about other work", hearing, func(ev *pb.Evidence) { ev.GetHearing().Claims[1].Work.Step++ }},
-		{"needs claims, links or suspects", hearing, func(ev *pb.Evidence) { ev.GetHearing().Claims = nil }},
-		{"at most 512 claims", hearing, func(ev *pb.Evidence) { ev.GetHearing().Claims = slices.Repeat(ev.GetHearing().Claims, 200) }},
+		{"about other work", caseFile, func(ev *pb.Evidence) { ev.GetCaseFile().Claims[1].Work.Step++ }},
+		{"needs claims, links or suspects", caseFile, func(ev *pb.Evidence) { ev.GetCaseFile().Claims = nil }},
+		{"at most 512 claims", caseFile, func(ev *pb.Evidence) { ev.GetCaseFile().Claims = slices.Repeat(ev.GetCaseFile().Claims, 200) }},
 		{"needs a lineage", report, func(ev *pb.Evidence) { ev.GetReport().Lineage = nil }},
 		{"unknown grade", report, func(ev *pb.Evidence) { ev.GetReport().Lineage.Grade = 5 }},
 		{"tolerance of NaN", report, func(ev *pb.Evidence) { ev.GetReport().Lineage.Screening = &pb.Screening{Tolerance: math.NaN()} }},

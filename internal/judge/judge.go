@@ -110,8 +110,8 @@ func (j *Judge) recorded(ev *pb.Evidence) bool {
 	switch body := ev.Body.(type) {
 	case *pb.Evidence_Claim:
 		return j.claimSettled(body.Claim)
-	case *pb.Evidence_Hearing:
-		return j.hearingSettled(body.Hearing)
+	case *pb.Evidence_CaseFile:
+		return j.caseFileSettled(body.CaseFile)
 	default:
 		return j.alone(ev) || j.reportSettled(ev.GetReport())
 	}

@@ -86,8 +86,8 @@ func digestOf(m proto.Message) digest {
 	return sha256.Sum256(encoded)
 }
 
-// digestOfHearing ignores the note, and the order of claims and suspects.
-func digestOfHearing(h *pb.Hearing) digest {
+// digestOfCaseFile ignores the note, and the order of claims and suspects.
+func digestOfCaseFile(h *pb.CaseFile) digest {
 	var parts []string
 	for _, c := range h.Claims {
 		d := digestOf(c)

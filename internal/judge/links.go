@@ -8,9 +8,9 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// A message that left as one thing and arrived as another accuses a link. Its hearing carries that
+// A message that left as one thing and arrived as another accuses a link. Its case file carries that
 // link first, and then the other accused links around it. So a case needs no earlier record: it does
-// not matter in what order hearings arrive, whether the first was lost, or which node saw it.
+// not matter in what order case files arrive, whether the first was lost, or which node saw it.
 
 // role is one end of a link.
 type role int
@@ -95,7 +95,7 @@ func convictEnd(c *pb.Case, named, barred func(*pb.Chip) bool) *linkConviction {
 // tryLink is try for a message.
 func (j *Judge) tryLink(c *pb.Case) (findings []*pb.Entry) {
 	if len(c.Links) == 0 {
-		return nil // Its hearing is still to come.
+		return nil // Its case file is still to come.
 	}
 	found := convictEnd(c, j.barred, j.barred)
 	if found == nil {
@@ -136,16 +136,16 @@ func endsOf(links []*pb.Link) (ends []*pb.Chip) {
 	return ends
 }
 
-func validateLinks(h *pb.Hearing) error {
-	if (h.Work.Kind == pb.Work_message) != (len(h.Links) > 0) || len(h.Links) > maxHearingClaims {
-		return fmt.Errorf("the hearing of a message, and no other, must have 1 to %d links", maxHearingClaims)
+func validateLinks(h *pb.CaseFile) error {
+	if (h.Work.Kind == pb.Work_message) != (len(h.Links) > 0) || len(h.Links) > maxCaseFileClaims {
+		return fmt.Errorf("the case file of a message, and no other, must have 1 to %d links", maxCaseFileClaims)
 	}
 	for i, l := range h.Links {
 		if l.Sent == "" || l.Arrived == "" || l.Sent == l.Arrived || l.At.GetAttempt() == 0 {
 			return errors.New("a link needs an attempt, and two fingerprints that differ")
 		}
 		if i == 0 && (pointOf(l.At) != pointOf(h.Work) || l.Sent != h.Work.Inputs) {
-			return errors.New("a hearing's first link must be that of its work")
+			return errors.New("a case file's first link must be that of its work")
 		}
 		if err := errors.Join(validateChip(l.Sender), validateChip(l.Receiver), short("a fingerprint", l.Sent, l.Arrived)); err != nil {
 			return fmt.Errorf("link: %w", err)

@@ -57,11 +57,11 @@ func canTestify(w, c *pb.Claim) bool {
 func (b *bench) convict(i int, barred func(*pb.Chip) bool) []*pb.Claim {
 	accused := b.claims[i]
 	if !sound(accused) {
-		// Its own checks speak against it, so there is no need to wait for the hearing.
+		// Its own checks speak against it, so there is no need to wait for the case file.
 		return b.outvote(accused, b.claims, barred)
 	}
 	if i >= len(b.heard) {
-		// Only a hearing shows that no claim in its favour is still on its way.
+		// Only a case file shows that no claim in its favour is still on its way.
 		return nil
 	}
 	return b.outvote(accused, b.heard, barred)

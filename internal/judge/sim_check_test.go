@@ -35,10 +35,10 @@ func newTruth() truth {
 }
 
 type dispute struct {
-	work     *pb.Work
-	claims   []*pb.Claim // every claim that a chip really made
-	hearings map[digest][]*pb.Evidence
-	link     *pb.Link // if the work is a message
+	work      *pb.Work
+	claims    []*pb.Claim // every claim that a chip really made
+	caseFiles map[digest][]*pb.Evidence
+	link      *pb.Link // if the work is a message
 	// known says that the service has answered for it, so it may never act as if it had not heard.
 	known bool
 }
@@ -90,16 +90,16 @@ func (w *world) surviving(records []*pb.Evidence) int {
 	return senders(slices.DeleteFunc(slices.Clone(records), func(ev *pb.Evidence) bool { return w.lost[ev] }))
 }
 
-// onlyHearing returns the dispute's claims as they were heard, if there was just one hearing and
+// onlyCaseFile returns the dispute's claims as they were heard, if there was just one case file and
 // two hosts' copies of it have survived.
-func (w *world) onlyHearing(d *dispute) (claims []*pb.Claim) {
+func (w *world) onlyCaseFile(d *dispute) (claims []*pb.Claim) {
 	pairs := 0
-	for _, copies := range d.hearings {
+	for _, copies := range d.caseFiles {
 		if senders(copies) > 1 {
 			pairs++
 		}
 		if w.surviving(copies) > 1 {
-			claims = copies[0].GetHearing().Claims
+			claims = copies[0].GetCaseFile().Claims
 		}
 	}
 	if pairs > 1 {
@@ -151,11 +151,11 @@ func (w *world) checkVerdict(v *pb.Verdict) {
 	if d.link != nil {
 		w.checkLinkVerdict(v, d)
 	} else if !w.chipOf(v.Chip).faulty() {
-		// No rule can save a chip if, in some hearing, all other hosts' sound replays were wrong.
+		// No rule can save a chip if, in some case file, all other hosts' sound replays were wrong.
 		alone := false
-		for _, copies := range d.hearings {
+		for _, copies := range d.caseFiles {
 			backs := func(c *pb.Claim) bool { return c.Fingerprint == right && c.Checks != pb.Claim_failed }
-			alone = alone || senders(copies) > 1 && hostsWith(copies[0].GetHearing().Claims, v.Host, backs) == 0
+			alone = alone || senders(copies) > 1 && hostsWith(copies[0].GetCaseFile().Claims, v.Host, backs) == 0
 		}
 		w.require(alone, "promise 1: the healthy %s is named, though another host spoke for it", v.Chip)
 		w.tally["healthy chip named: no other host's replay was right"]++
@@ -217,7 +217,7 @@ func (w *world) decidable(d *dispute, wrong *pb.Claim) bool {
 	healthyReplay := func(c *pb.Claim) bool {
 		return !w.chipOf(c.Chip.Name).faulty() && (c.Replay || d.work.Kind == pb.Work_update)
 	}
-	return !w.framed && !d.confusing() && hostsWith(w.onlyHearing(d), wrong.Chip.Host, healthyReplay) >= 2
+	return !w.framed && !d.confusing() && hostsWith(w.onlyCaseFile(d), wrong.Chip.Host, healthyReplay) >= 2
 }
 
 // plainlyHarmless reports whether the evidence that survived shows that training was right.
@@ -229,7 +229,7 @@ func (w *world) plainlyHarmless(d *dispute) bool {
 // checkEnd checks that all that was due has happened, now that every agent has been heard.
 func (w *world) checkEnd(last *savedState) {
 	for _, d := range w.disputes {
-		for _, c := range w.onlyHearing(d) {
+		for _, c := range w.onlyCaseFile(d) {
 			if c.Fingerprint != right && w.decidable(d, c) {
 				w.tally["due: a naming"]++
 				w.require(w.answersFor(c.Chip.Name, d), "promise 3: %s was never named for %s", c.Chip.Name, pointOf(d.work))
@@ -247,7 +247,7 @@ func (w *world) checkEnd(last *savedState) {
 		w.require(!due || c.grade == pb.Grade_clean, "liveness: the checkpoint at %s is %s", pointOf(c.lineage), c.grade)
 	}
 	// If the job resumed from a checkpoint that was certified ahead of a case, that case must
-	// still be heard, and its hearing may have been lost.
+	// still be heard, and its case file may have been lost.
 	unheard := slices.ContainsFunc(last.applied, func(d *dispute) bool { return !w.plainlyHarmless(d) })
 	w.require(halted || unheard || last.grade == pb.Grade_clean, "liveness: clean does not move again after a resume")
 
@@ -266,10 +266,10 @@ func (w *world) orphan(ev *pb.Evidence, quorum int) bool {
 	case d == nil:
 		r := ev.GetReport()
 		return r.Checkpoint != nil && w.surviving(w.checkpoints[pointOf(r.Lineage)].reports) < quorum
-	case ev.GetHearing() != nil:
-		return w.surviving(d.hearings[digestOfHearing(ev.GetHearing())]) < 2
+	case ev.GetCaseFile() != nil:
+		return w.surviving(d.caseFiles[digestOfCaseFile(ev.GetCaseFile())]) < 2
 	default:
-		return w.creditLimit < maxCredit && w.onlyHearing(d) == nil
+		return w.creditLimit < maxCredit && w.onlyCaseFile(d) == nil
 	}
 }
 
@@ -294,7 +294,7 @@ func (w *world) checkViews() {
 	for offered := range reader.Resumable(pb.Grade_clean) {
 		c := w.checkpoints[pointOf(offered)]
 		for _, d := range c.applied {
-			w.require(!d.corrupts() || d.confusing() || w.onlyHearing(d) == nil || !w.heardWrong(d),
+			w.require(!d.corrupts() || d.confusing() || w.onlyCaseFile(d) == nil || !w.heardWrong(d),
 				"promise 2: %s is offered for resuming, but comes after the corruption at %s", pointOf(offered), pointOf(d.work))
 		}
 		for _, later := range w.saved[slices.Index(w.saved, c)+1:] {
@@ -305,5 +305,5 @@ func (w *world) checkViews() {
 }
 
 func (w *world) heardWrong(d *dispute) bool {
-	return slices.ContainsFunc(w.onlyHearing(d), func(c *pb.Claim) bool { return !c.Replay && c.Result != right })
+	return slices.ContainsFunc(w.onlyCaseFile(d), func(c *pb.Claim) bool { return !c.Replay && c.Result != right })
 }

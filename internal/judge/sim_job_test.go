@@ -156,7 +156,7 @@ func (w *world) work(rank int, c *chip) *dispute {
 	if w.chance(0.2) {
 		work.Kind = pb.Work_update
 	}
-	d := &dispute{work: work, hearings: map[digest][]*pb.Evidence{}}
+	d := &dispute{work: work, caseFiles: map[digest][]*pb.Evidence{}}
 	switch {
 	case w.chance(c.trainChance):
 		w.claim(d, c, false, 1)
@@ -225,14 +225,14 @@ func (w *world) hear(d *dispute, claims []*pb.Claim) bool {
 		if w.stir(); w.chance(w.crashChance) {
 			return false
 		}
-		hearing := &pb.Hearing{Work: d.work, Claims: some(w, len(claims), claims)}
+		caseFile := &pb.CaseFile{Work: d.work, Claims: some(w, len(claims), claims)}
 		if h.chips[0].faulty() && w.chance(0.3) { // it damages what it relays
-			hearing.Claims[0] = proto.CloneOf(hearing.Claims[0])
-			hearing.Claims[0].Fingerprint = fmt.Sprintf("garbled-%d", w.Uint32())
+			caseFile.Claims[0] = proto.CloneOf(caseFile.Claims[0])
+			caseFile.Claims[0].Fingerprint = fmt.Sprintf("garbled-%d", w.Uint32())
 		}
-		ev := w.spool(h.chips[0], &pb.Evidence{Body: &pb.Evidence_Hearing{Hearing: hearing}})
-		key := digestOfHearing(hearing)
-		d.hearings[key], w.about[ev] = append(d.hearings[key], ev), d
+		ev := w.spool(h.chips[0], &pb.Evidence{Body: &pb.Evidence_CaseFile{CaseFile: caseFile}})
+		key := digestOfCaseFile(caseFile)
+		d.caseFiles[key], w.about[ev] = append(d.caseFiles[key], ev), d
 	}
 	return true
 }

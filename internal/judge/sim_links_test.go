@@ -67,8 +67,8 @@ func (w *world) damageMessages(accused []*pb.Link) []*pb.Link {
 func (w *world) hearLink(links []*pb.Link, number int) {
 	link := links[0]
 	work := &pb.Work{Attempt: link.At.Attempt, Step: link.At.Step, Kind: pb.Work_message, Part: uint32(number), Inputs: link.Sent}
-	d := &dispute{work: work, link: link, hearings: map[digest][]*pb.Evidence{}}
-	h := &pb.Hearing{Work: work, Links: links, Suspects: endsOf(links[:1])}
+	d := &dispute{work: work, link: link, caseFiles: map[digest][]*pb.Evidence{}}
+	h := &pb.CaseFile{Work: work, Links: links, Suspects: endsOf(links[:1])}
 	for _, end := range h.Suspects {
 		d.claims = append(d.claims, &pb.Claim{Work: work, Chip: end, Fingerprint: link.Arrived})
 	}
@@ -83,9 +83,9 @@ func (w *world) hearLink(links []*pb.Link, number int) {
 			made.At.Step, made.Sender, made.Arrived = 0, pick(w, w.chips...).Chip, fmt.Sprint(w.Uint32())
 			relayed.Links = append(relayed.Links, made)
 		}
-		ev := w.spool(host.chips[0], &pb.Evidence{Body: &pb.Evidence_Hearing{Hearing: relayed}})
-		key := digestOfHearing(relayed)
-		d.hearings[key], w.about[ev] = append(d.hearings[key], ev), d
+		ev := w.spool(host.chips[0], &pb.Evidence{Body: &pb.Evidence_CaseFile{CaseFile: relayed}})
+		key := digestOfCaseFile(relayed)
+		d.caseFiles[key], w.about[ev] = append(d.caseFiles[key], ev), d
 		w.stir()
 	}
 }
@@ -135,7 +135,7 @@ func (w *world) checkLinkVerdict(v *pb.Verdict, d *dispute) {
 func (w *world) checkNamedByLinks(c *chip, all []*pb.Link) {
 	for _, d := range w.disputes {
 		healthy := func(claim *pb.Claim) bool { return claim.Chip.Name != c.Name }
-		if followsAnother(d.link, c.Name, all) && hostsWith(w.onlyHearing(d), c.Host, healthy) >= 2 {
+		if followsAnother(d.link, c.Name, all) && hostsWith(w.onlyCaseFile(d), c.Host, healthy) >= 2 {
 			w.tally["due: a naming by links"]++
 			w.require(w.namings[c.Name] != nil, "promise 3: %s was never named for %s", c.Name, pointOf(d.work))
 		}

@@ -9,7 +9,7 @@ import (
 )
 
 // storm returns the records of one step in which many chips fail: the alarms, the replays, and
-// two hosts' copies of the hearings.
+// two hosts' copies of the case files.
 func storm(chips int) (alarms, replays, firstCopies, secondCopies []*pb.Evidence) {
 	for i := range chips {
 		work := &pb.Work{Attempt: 1, Step: 5, Kind: pb.Work_gradient, Rank: uint32(i)}
@@ -17,7 +17,7 @@ func storm(chips int) (alarms, replays, firstCopies, secondCopies []*pb.Evidence
 		for host := range 4 {
 			lines += fmt.Sprintf("\nh%dw0 replayed GOOD passed", host)
 		}
-		h := &pb.Hearing{Work: work, Claims: parseClaims(work, lines)}
+		h := &pb.CaseFile{Work: work, Claims: parseClaims(work, lines)}
 		claims := ownClaims(h.Claims)
 		alarms, replays = append(alarms, claims[0]), append(replays, claims[1:]...)
 		firstCopies, secondCopies = append(firstCopies, relayed(h, "h0")...), append(secondCopies, relayed(h, "h1")...)
@@ -33,7 +33,7 @@ func TestEveryChipOfAStormIsNamed(t *testing.T) {
 		claims bool
 	}{
 		{"more cases than the docket keeps", 4 * maxCases, true},
-		{"more hearings than the inbox holds", maxHeldWeight * 3 / 8, false},
+		{"more case files than the inbox holds", maxHeldWeight * 3 / 8, false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()

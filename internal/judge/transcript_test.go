@@ -19,8 +19,8 @@ import (
 //
 //	claims at=ATTEMPT/STEP [kind=]   each line is a claim that its own host sends:
 //	                                 CHIP trained|replayed FINGERPRINT[/RESULT] [CHECKS [unconfirmed]]
-//	hearing at= from=(HOST,…) [kind=] [suspects=] [note=]   the same lines, relayed by those hosts
-//	link from= [replays=(CHIP[:FINGERPRINT],…)]   the hearing of a message that left as SENT. Each line is a link:
+//	case-file at= from=(HOST,…) [kind=] [suspects=] [note=]   the same lines, relayed by those hosts
+//	link from= [replays=(CHIP[:FINGERPRINT],…)]   the case file of a message that left as SENT. Each line is a link:
 //	                                 SENDER RECEIVER ATTEMPT/STEP [sender|receiver ATTEMPT/STEP at which it was chosen as relay]
 //	suspects        the cases that status lists as unresolved
 //	report at= from= [grade=] [after=(ATTEMPT/STEP,…)] [path=] [hosts=] [counted=] [reader=] [torn] [erratic]
@@ -97,8 +97,8 @@ func (s *session) play(t *testing.T, d *datadriven.TestData) string {
 	switch d.Cmd {
 	case "claims":
 		entries = s.send(ownClaims(parseClaims(work, d.Input))...)
-	case "hearing":
-		h := &pb.Hearing{Work: work, Claims: parseClaims(work, d.Input), Note: arg("note", "")}
+	case "case-file":
+		h := &pb.CaseFile{Work: work, Claims: parseClaims(work, d.Input), Note: arg("note", "")}
 		for _, name := range args["suspects"] {
 			h.Suspects = append(h.Suspects, chipNamed(name))
 		}
@@ -242,8 +242,8 @@ func parseClaims(work *pb.Work, lines string) (claims []*pb.Claim) {
 	return claims
 }
 
-func parseLinks(lines string, replays []string) *pb.Hearing {
-	h := &pb.Hearing{}
+func parseLinks(lines string, replays []string) *pb.CaseFile {
+	h := &pb.CaseFile{}
 	for line := range strings.Lines(lines) {
 		f := append(strings.Fields(line), "")
 		l := &pb.Link{Sender: chipNamed(f[0]), Receiver: chipNamed(f[1]), At: parsePoint(f[2]), Sent: "SENT", Arrived: "ARRIVED"}
@@ -271,9 +271,9 @@ func ownClaims(claims []*pb.Claim) (records []*pb.Evidence) {
 	return records
 }
 
-func relayed(h *pb.Hearing, hosts ...string) (records []*pb.Evidence) {
+func relayed(h *pb.CaseFile, hosts ...string) (records []*pb.Evidence) {
 	for _, host := range hosts {
-		records = append(records, &pb.Evidence{Run: "run", Sender: chipNamed(host + "w0"), Body: &pb.Evidence_Hearing{Hearing: h}})
+		records = append(records, &pb.Evidence{Run: "run", Sender: chipNamed(host + "w0"), Body: &pb.Evidence_CaseFile{CaseFile: h}})
 	}
 	return records
 }

@@ -15,12 +15,12 @@ import (
 
 // Limits on one record. They keep every entry well below what etcd takes in one request.
 const (
-	maxRecordBytes   = 768 << 10
-	maxClaimBytes    = 1 << 10
-	maxNameBytes     = 128
-	maxTextBytes     = 4096
-	maxHearingClaims = 512
-	maxAncestors     = 64
+	maxRecordBytes    = 768 << 10
+	maxClaimBytes     = 1 << 10
+	maxNameBytes      = 128
+	maxTextBytes      = 4096
+	maxCaseFileClaims = 512
+	maxAncestors      = 64
 )
 
 func errOtherRun(got, want string) error {
@@ -44,18 +44,18 @@ func Validate(ev *pb.Evidence) error {
 			return err
 		}
 		if host := ev.GetClaim().Chip.Host; host != ev.Sender.Host {
-			return fmt.Errorf("%s sent a claim of %s; only a hearing may relay another host's claim", ev.Sender.Host, host)
+			return fmt.Errorf("%s sent a claim of %s; only a case file may relay another host's claim", ev.Sender.Host, host)
 		}
 		return nil
-	case ev.GetHearing() != nil:
-		return validateHearing(ev.GetHearing())
+	case ev.GetCaseFile() != nil:
+		return validateCaseFile(ev.GetCaseFile())
 	case ev.GetReport() != nil:
 		if len(ev.RelayedFor) >= matchingReports {
 			return fmt.Errorf("a report may be relayed for at most %d hosts", matchingReports-1)
 		}
 		return errors.Join(short("a host's name", ev.RelayedFor...), validateReport(ev.GetReport()))
 	}
-	return errors.New("the record holds no claim, hearing or report; is the service older than the library?")
+	return errors.New("the record holds no claim, case file or report; is the service older than the library?")
 }
 
 func validateChip(c *pb.Chip) error {
@@ -96,22 +96,22 @@ func validateClaim(c *pb.Claim) error {
 	return errors.Join(validateWork(c.Work), validateChip(c.Chip), short("a fingerprint", c.Fingerprint, c.Result))
 }
 
-func validateHearing(h *pb.Hearing) error {
+func validateCaseFile(h *pb.CaseFile) error {
 	if err := validateWork(h.Work); err != nil {
 		return err
 	}
 	if len(h.Claims)+len(h.Links)+len(h.Suspects) == 0 {
-		return errors.New("a hearing needs claims, links or suspects")
+		return errors.New("a case file needs claims, links or suspects")
 	}
-	if len(h.Claims) > maxHearingClaims || len(h.Suspects) > maxHearingClaims || len(h.Note) > maxTextBytes {
-		return fmt.Errorf("a hearing may have at most %d claims, as many suspects, and a note of %d bytes", maxHearingClaims, maxTextBytes)
+	if len(h.Claims) > maxCaseFileClaims || len(h.Suspects) > maxCaseFileClaims || len(h.Note) > maxTextBytes {
+		return fmt.Errorf("a case file may have at most %d claims, as many suspects, and a note of %d bytes", maxCaseFileClaims, maxTextBytes)
 	}
 	for _, c := range h.Claims {
 		if err := validateClaim(c); err != nil {
 			return err
 		}
 		if keyOfWork(c.Work) != keyOfWork(h.Work) {
-			return fmt.Errorf("a hearing holds a claim by %s about other work", c.Chip.Name)
+			return fmt.Errorf("a case file holds a claim by %s about other work", c.Chip.Name)
 		}
 	}
 	for _, s := range h.Suspects {

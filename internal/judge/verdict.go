@@ -10,7 +10,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// maxVerdictClaims keeps a hearing with hundreds of dissenters from being stored hundreds of times.
+// maxVerdictClaims keeps a case file with hundreds of dissenters from being stored hundreds of times.
 const maxVerdictClaims = 32
 
 func newVerdict(run, follows string, accused *pb.Claim, witnesses, all []*pb.Claim, closedBy []string) *pb.Verdict {
@@ -42,7 +42,7 @@ func Rederive(v *pb.Verdict) error {
 	if len(v.GetClaims()) <= len(v.GetWitnesses()) {
 		return errors.New("it lacks the claims of the accused and the witnesses")
 	}
-	if err := validateHearing(&pb.Hearing{Work: v.Claims[0].GetWork(), Claims: v.Claims, Links: v.Links}); err != nil {
+	if err := validateCaseFile(&pb.CaseFile{Work: v.Claims[0].GetWork(), Claims: v.Claims, Links: v.Links}); err != nil {
 		return fmt.Errorf("its claims are malformed: %w", err)
 	}
 	derived := rejudge(v)

@@ -50,7 +50,7 @@ type Host struct {
 func (j *Judge) notice(ev *pb.Evidence) {
 	h, _ := j.hosts.get(ev.Sender.Host)
 	h.Name, h.Dropped = ev.Sender.Host, max(h.Dropped, ev.Dropped)
-	if work := cmp.Or(ev.GetClaim().GetWork(), ev.GetHearing().GetWork()); work != nil {
+	if work := cmp.Or(ev.GetClaim().GetWork(), ev.GetCaseFile().GetWork()); work != nil {
 		j.heardUpTo = later(j.heardUpTo, pointOf(work))
 	} else if r := ev.GetReport(); r != nil {
 		l := r.Lineage

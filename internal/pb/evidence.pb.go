@@ -96,7 +96,7 @@ const (
 	// The exchange as a whole, when a wrong sum cannot be traced to a hop.
 	Work_exchange Work_Kind = 6
 	// Carrying a message of the exchange from `rank` to rank `part`. To replay it, a witness has the
-	// sender send it again. Its hearing has `links`.
+	// sender send it again. Its case file has `links`.
 	Work_message Work_Kind = 15
 )
 
@@ -214,7 +214,7 @@ type Evidence struct {
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Evidence_Claim
-	//	*Evidence_Hearing
+	//	*Evidence_CaseFile
 	//	*Evidence_Report
 	Body isEvidence_Body `protobuf_oneof:"body"`
 	// Records that the sender has had to drop so far, because its spool or disk was full.
@@ -291,10 +291,10 @@ func (x *Evidence) GetClaim() *Claim {
 	return nil
 }
 
-func (x *Evidence) GetHearing() *Hearing {
+func (x *Evidence) GetCaseFile() *CaseFile {
 	if x != nil {
-		if x, ok := x.Body.(*Evidence_Hearing); ok {
-			return x.Hearing
+		if x, ok := x.Body.(*Evidence_CaseFile); ok {
+			return x.CaseFile
 		}
 	}
 	return nil
@@ -353,8 +353,8 @@ type Evidence_Claim struct {
 	Claim *Claim `protobuf:"bytes,3,opt,name=claim,proto3,oneof"`
 }
 
-type Evidence_Hearing struct {
-	Hearing *Hearing `protobuf:"bytes,4,opt,name=hearing,proto3,oneof"`
+type Evidence_CaseFile struct {
+	CaseFile *CaseFile `protobuf:"bytes,4,opt,name=case_file,json=caseFile,proto3,oneof"`
 }
 
 type Evidence_Report struct {
@@ -363,7 +363,7 @@ type Evidence_Report struct {
 
 func (*Evidence_Claim) isEvidence_Body() {}
 
-func (*Evidence_Hearing) isEvidence_Body() {}
+func (*Evidence_CaseFile) isEvidence_Body() {}
 
 func (*Evidence_Report) isEvidence_Body() {}
 
@@ -671,9 +671,9 @@ func (x *Claim) GetResultUnconfirmed() bool {
 	return false
 }
 
-// Hearing is the closed file on one piece of disputed work: every claim that was made about it.
+// CaseFile is the closed file on one piece of disputed work: every claim that was made about it.
 // Several hosts spool it, so that it outlives any one of them.
-type Hearing struct {
+type CaseFile struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Work   *Work                  `protobuf:"bytes,1,opt,name=work,proto3" json:"work,omitempty"`
 	Claims []*Claim               `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`
@@ -688,20 +688,20 @@ type Hearing struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Hearing) Reset() {
-	*x = Hearing{}
+func (x *CaseFile) Reset() {
+	*x = CaseFile{}
 	mi := &file_replayaudit_evidence_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Hearing) String() string {
+func (x *CaseFile) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Hearing) ProtoMessage() {}
+func (*CaseFile) ProtoMessage() {}
 
-func (x *Hearing) ProtoReflect() protoreflect.Message {
+func (x *CaseFile) ProtoReflect() protoreflect.Message {
 	mi := &file_replayaudit_evidence_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -713,40 +713,40 @@ func (x *Hearing) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Hearing.ProtoReflect.Descriptor instead.
-func (*Hearing) Descriptor() ([]byte, []int) {
+// Deprecated: Use CaseFile.ProtoReflect.Descriptor instead.
+func (*CaseFile) Descriptor() ([]byte, []int) {
 	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Hearing) GetWork() *Work {
+func (x *CaseFile) GetWork() *Work {
 	if x != nil {
 		return x.Work
 	}
 	return nil
 }
 
-func (x *Hearing) GetClaims() []*Claim {
+func (x *CaseFile) GetClaims() []*Claim {
 	if x != nil {
 		return x.Claims
 	}
 	return nil
 }
 
-func (x *Hearing) GetSuspects() []*Chip {
+func (x *CaseFile) GetSuspects() []*Chip {
 	if x != nil {
 		return x.Suspects
 	}
 	return nil
 }
 
-func (x *Hearing) GetNote() string {
+func (x *CaseFile) GetNote() string {
 	if x != nil {
 		return x.Note
 	}
 	return ""
 }
 
-func (x *Hearing) GetLinks() []*Link {
+func (x *CaseFile) GetLinks() []*Link {
 	if x != nil {
 		return x.Links
 	}
@@ -1485,12 +1485,12 @@ var File_replayaudit_evidence_proto protoreflect.FileDescriptor
 
 const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1areplayaudit/evidence.proto\x12\vreplayaudit\"\x89\x03\n" +
+	"\x1areplayaudit/evidence.proto\x12\vreplayaudit\"\x8d\x03\n" +
 	"\bEvidence\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12)\n" +
 	"\x06sender\x18\x02 \x01(\v2\x11.replayaudit.ChipR\x06sender\x12*\n" +
-	"\x05claim\x18\x03 \x01(\v2\x12.replayaudit.ClaimH\x00R\x05claim\x120\n" +
-	"\ahearing\x18\x04 \x01(\v2\x14.replayaudit.HearingH\x00R\ahearing\x12-\n" +
+	"\x05claim\x18\x03 \x01(\v2\x12.replayaudit.ClaimH\x00R\x05claim\x124\n" +
+	"\tcase_file\x18\x04 \x01(\v2\x15.replayaudit.CaseFileH\x00R\bcaseFile\x12-\n" +
 	"\x06report\x18\x05 \x01(\v2\x13.replayaudit.ReportH\x00R\x06report\x12\x18\n" +
 	"\adropped\x18\x06 \x01(\rR\adropped\x12\x1f\n" +
 	"\vrelayed_for\x18\a \x03(\tR\n" +
@@ -1541,8 +1541,8 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x06passed\x10\x01\x12\x14\n" +
 	"\x10within_tolerance\x10\x02\x12\n" +
 	"\n" +
-	"\x06failed\x10\x03\"\xc8\x01\n" +
-	"\aHearing\x12%\n" +
+	"\x06failed\x10\x03\"\xc9\x01\n" +
+	"\bCaseFile\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x12*\n" +
 	"\x06claims\x18\x02 \x03(\v2\x12.replayaudit.ClaimR\x06claims\x12-\n" +
 	"\bsuspects\x18\x03 \x03(\v2\x11.replayaudit.ChipR\bsuspects\x12\x12\n" +
@@ -1644,7 +1644,7 @@ var file_replayaudit_evidence_proto_goTypes = []any{
 	(*Chip)(nil),       // 5: replayaudit.Chip
 	(*Work)(nil),       // 6: replayaudit.Work
 	(*Claim)(nil),      // 7: replayaudit.Claim
-	(*Hearing)(nil),    // 8: replayaudit.Hearing
+	(*CaseFile)(nil),   // 8: replayaudit.CaseFile
 	(*Link)(nil),       // 9: replayaudit.Link
 	(*Report)(nil),     // 10: replayaudit.Report
 	(*Lineage)(nil),    // 11: replayaudit.Lineage
@@ -1658,17 +1658,17 @@ var file_replayaudit_evidence_proto_goTypes = []any{
 var file_replayaudit_evidence_proto_depIdxs = []int32{
 	5,  // 0: replayaudit.Evidence.sender:type_name -> replayaudit.Chip
 	7,  // 1: replayaudit.Evidence.claim:type_name -> replayaudit.Claim
-	8,  // 2: replayaudit.Evidence.hearing:type_name -> replayaudit.Hearing
+	8,  // 2: replayaudit.Evidence.case_file:type_name -> replayaudit.CaseFile
 	10, // 3: replayaudit.Evidence.report:type_name -> replayaudit.Report
 	4,  // 4: replayaudit.Evidence.membership:type_name -> replayaudit.Membership
 	1,  // 5: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
 	6,  // 6: replayaudit.Claim.work:type_name -> replayaudit.Work
 	5,  // 7: replayaudit.Claim.chip:type_name -> replayaudit.Chip
 	2,  // 8: replayaudit.Claim.checks:type_name -> replayaudit.Claim.Checks
-	6,  // 9: replayaudit.Hearing.work:type_name -> replayaudit.Work
-	7,  // 10: replayaudit.Hearing.claims:type_name -> replayaudit.Claim
-	5,  // 11: replayaudit.Hearing.suspects:type_name -> replayaudit.Chip
-	9,  // 12: replayaudit.Hearing.links:type_name -> replayaudit.Link
+	6,  // 9: replayaudit.CaseFile.work:type_name -> replayaudit.Work
+	7,  // 10: replayaudit.CaseFile.claims:type_name -> replayaudit.Claim
+	5,  // 11: replayaudit.CaseFile.suspects:type_name -> replayaudit.Chip
+	9,  // 12: replayaudit.CaseFile.links:type_name -> replayaudit.Link
 	14, // 13: replayaudit.Link.at:type_name -> replayaudit.Point
 	5,  // 14: replayaudit.Link.sender:type_name -> replayaudit.Chip
 	5,  // 15: replayaudit.Link.receiver:type_name -> replayaudit.Chip
@@ -1697,7 +1697,7 @@ func file_replayaudit_evidence_proto_init() {
 	}
 	file_replayaudit_evidence_proto_msgTypes[0].OneofWrappers = []any{
 		(*Evidence_Claim)(nil),
-		(*Evidence_Hearing)(nil),
+		(*Evidence_CaseFile)(nil),
 		(*Evidence_Report)(nil),
 	}
 	type x struct{}

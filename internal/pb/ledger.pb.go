@@ -406,7 +406,7 @@ type Verdict struct {
 	Time     *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=time,proto3" json:"time,omitempty"`
 	// The id of this run's last verdict against the chip, if it has been named and repaired before.
 	Follows string `protobuf:"bytes,13,opt,name=follows,proto3" json:"follows,omitempty"`
-	// If the work is a `message`: the links that single the chip out, as in Hearing.
+	// If the work is a `message`: the links that single the chip out, as in CaseFile.
 	Links         []*Link `protobuf:"bytes,20,rep,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -660,21 +660,21 @@ type Case struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Work    *Work                  `protobuf:"bytes,1,opt,name=work,proto3" json:"work,omitempty"`
 	Outcome Case_Outcome           `protobuf:"varint,2,opt,name=outcome,proto3,enum=replayaudit.Case_Outcome" json:"outcome,omitempty"`
-	// Claims that were in a hearing that two hosts sent alike.
+	// Claims that were in a case file that two hosts sent alike.
 	Heard []*Claim `protobuf:"bytes,3,rep,name=heard,proto3" json:"heard,omitempty"`
-	// Claims that came from their own host, and have been in no such hearing.
+	// Claims that came from their own host, and have been in no such case file.
 	Unheard []*Claim `protobuf:"bytes,4,rep,name=unheard,proto3" json:"unheard,omitempty"`
-	// The hosts that sent that hearing. Empty until the case is closed.
+	// The hosts that sent that case file. Empty until the case is closed.
 	ClosedBy []string `protobuf:"bytes,5,rep,name=closed_by,json=closedBy,proto3" json:"closed_by,omitempty"`
 	// The fingerprint that was claimed for training, if the case is harmless.
 	Agreed string `protobuf:"bytes,6,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	// Why it is unresolved, for the operator.
 	Reason   string  `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
 	Suspects []*Chip `protobuf:"bytes,8,rep,name=suspects,proto3" json:"suspects,omitempty"`
-	// A hearing that would not find the work harmless has come from one host, too few to close the case.
+	// A case file that would not find the work harmless has come from one host, too few to close the case.
 	Contested bool                   `protobuf:"varint,25,opt,name=contested,proto3" json:"contested,omitempty"`
 	Time      *timestamppb.Timestamp `protobuf:"bytes,9,opt,name=time,proto3" json:"time,omitempty"`
-	// As in Hearing.
+	// As in CaseFile.
 	Links         []*Link `protobuf:"bytes,20,rep,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

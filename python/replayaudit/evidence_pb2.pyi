@@ -21,11 +21,11 @@ screened: Grade
 clean: Grade
 
 class Evidence(_message.Message):
-    __slots__ = ("run", "sender", "claim", "hearing", "report", "dropped", "relayed_for", "membership", "audit_share", "format")
+    __slots__ = ("run", "sender", "claim", "case_file", "report", "dropped", "relayed_for", "membership", "audit_share", "format")
     RUN_FIELD_NUMBER: _ClassVar[int]
     SENDER_FIELD_NUMBER: _ClassVar[int]
     CLAIM_FIELD_NUMBER: _ClassVar[int]
-    HEARING_FIELD_NUMBER: _ClassVar[int]
+    CASE_FILE_FIELD_NUMBER: _ClassVar[int]
     REPORT_FIELD_NUMBER: _ClassVar[int]
     DROPPED_FIELD_NUMBER: _ClassVar[int]
     RELAYED_FOR_FIELD_NUMBER: _ClassVar[int]
@@ -35,14 +35,14 @@ class Evidence(_message.Message):
     run: str
     sender: Chip
     claim: Claim
-    hearing: Hearing
+    case_file: CaseFile
     report: Report
     dropped: int
     relayed_for: _containers.RepeatedScalarFieldContainer[str]
     membership: Membership
     audit_share: float
     format: int
-    def __init__(self, run: _Optional[str] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., hearing: _Optional[_Union[Hearing, _Mapping]] = ..., report: _Optional[_Union[Report, _Mapping]] = ..., dropped: _Optional[int] = ..., relayed_for: _Optional[_Iterable[str]] = ..., membership: _Optional[_Union[Membership, _Mapping]] = ..., audit_share: _Optional[float] = ..., format: _Optional[int] = ...) -> None: ...
+    def __init__(self, run: _Optional[str] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., case_file: _Optional[_Union[CaseFile, _Mapping]] = ..., report: _Optional[_Union[Report, _Mapping]] = ..., dropped: _Optional[int] = ..., relayed_for: _Optional[_Iterable[str]] = ..., membership: _Optional[_Union[Membership, _Mapping]] = ..., audit_share: _Optional[float] = ..., format: _Optional[int] = ...) -> None: ...
 
 class Membership(_message.Message):
     __slots__ = ("folder", "token")
@@ -124,7 +124,7 @@ class Claim(_message.Message):
     result_unconfirmed: bool
     def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., chip: _Optional[_Union[Chip, _Mapping]] = ..., replay: _Optional[bool] = ..., fingerprint: _Optional[str] = ..., result: _Optional[str] = ..., checks: _Optional[_Union[Claim.Checks, str]] = ..., result_unconfirmed: _Optional[bool] = ...) -> None: ...
 
-class Hearing(_message.Message):
+class CaseFile(_message.Message):
     __slots__ = ("work", "claims", "suspects", "note", "links")
     WORK_FIELD_NUMBER: _ClassVar[int]
     CLAIMS_FIELD_NUMBER: _ClassVar[int]

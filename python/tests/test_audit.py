@@ -59,11 +59,11 @@ class Run:
             raw = path.read_bytes()
             assert raw[:8] == b"RAE1" + zlib.crc32(raw[8:]).to_bytes(4, "little")
             self.evidence.append(Evidence.FromString(raw[8:]))
-        self.hearings = [e.hearing for e in self.evidence if e.HasField("hearing")]
+        self.case_files = [e.case_file for e in self.evidence if e.HasField("case_file")]
 
     @property
     def convicted(self):
-        return {c.chip.name for h in self.hearings for c in rule(h.claims, ()).convicted}
+        return {c.chip.name for h in self.case_files for c in rule(h.claims, ()).convicted}
 
     @property
     def grades(self):
@@ -141,8 +141,8 @@ def test_every_alarm_of_a_storm_is_heard_by_witnesses_outside_its_rack(
     job = {"hosts": 32, "workers_per_host": 1, "steps": 2, "replay_share": share}
     run = Run(tmp_path, faults, on_named="continue", **job)
     # The judge does not count a witness once it is named itself.
-    serials = {c.chip.serial for h in run.hearings for c in h.claims if not c.replay}
-    assert {c.chip.name for h in run.hearings for c in rule(h.claims, serials).convicted} == rack
+    serials = {c.chip.serial for h in run.case_files for c in h.claims if not c.replay}
+    assert {c.chip.name for h in run.case_files for c in rule(h.claims, serials).convicted} == rack
 
 
 @pytest.mark.parametrize("meeting_bytes", [1 << 20, 2500], ids=["alarms fit", "several sittings"])
@@ -156,8 +156,8 @@ def test_a_case_does_not_rest_on_witnesses_that_are_about_to_be_named(
     faults = fault("weight_grad", sorted(storm), steps=[2])
     job = {"hosts": 16, "workers_per_host": 1, "steps": 2, "replay_share": 1, **audit}
     run = Run(tmp_path, faults, on_named="continue", **job)
-    serials = {c.chip.serial for h in run.hearings for c in h.claims if c.chip.name in storm}
-    assert {c.chip.name for h in run.hearings for c in rule(h.claims, serials).convicted} == storm
+    serials = {c.chip.serial for h in run.case_files for c in h.claims if c.chip.name in storm}
+    assert {c.chip.name for h in run.case_files for c in rule(h.claims, serials).convicted} == storm
 
 
 def test_a_chip_heard_in_a_later_sitting_is_neither_witness_nor_rescuer(tmp_path, monkeypatch):
@@ -172,7 +172,7 @@ def test_a_chip_heard_in_a_later_sitting_is_neither_witness_nor_rescuer(tmp_path
     monkeypatch.setattr(saving, "save", watch)
     job = {"hosts": 16, "workers_per_host": 1, "steps": 3}
     run = Run(tmp_path, fault("weight_grad", sorted(storm), steps=[3]), on_named="repair", **job)
-    replayers = {c.chip.name for h in run.hearings for c in h.claims if c.replay}
+    replayers = {c.chip.name for h in run.case_files for c in h.claims if c.replay}
     assert run.convicted == storm
     assert writers and storm.isdisjoint(replayers | writers)
     assert run.record.codes == {FINISHED}
@@ -362,7 +362,7 @@ def test_a_bad_auditor_is_convicted_and_taints_nothing(tmp_path, hosts, chips, a
 def test_two_hosts_convict_nobody(tmp_path):
     run = Run(tmp_path, fault("weight_grad", ["h1w0"]), hosts=2, on_named="continue")
     assert not run.convicted
-    assert run.hearings[0].note == "too few hosts to be witnesses"
+    assert run.case_files[0].note == "too few hosts to be witnesses"
     assert run.grades[8] == "tainted"
 
 
@@ -417,7 +417,7 @@ def test_a_case_survives_the_group_breaking(tmp_path, fault_free, kind):
     assert run.convicted == {"h2w1"}
     # A sampled replay may have met the same fault, which makes a second case.
     claims = [e.claim for e in run.evidence if e.HasField("claim")]
-    assert {str(h.work) for h in run.hearings} == {str(claim.work) for claim in claims}
+    assert {str(h.work) for h in run.case_files} == {str(claim.work) for claim in claims}
     assert {(c.work.attempt, c.work.step, c.work.rank) for c in claims} == {(1, 6, 5)}
     assert {claim.chip.name for claim in claims if not claim.replay} == {"h2w1"}
     assert run.grades[8] == "clean"
@@ -458,7 +458,7 @@ def cut_short(tmp_path, output, **job):
 
     run = Run(tmp_path, fault(output), on_worker_loss="resume_recommended", watch=die, **job)
     assert run.record.codes == {PEER_LOST}
-    assert not run.hearings
+    assert not run.case_files
 
 
 @pytest.mark.parametrize("audit", [{}, {"audit": "replay", "replay_share": 1}])
@@ -498,7 +498,7 @@ def test_one_host_trains_but_nobody_is_named_and_nothing_certified(tmp_path, ser
     job = {"id": f"alone-{chips}", "hosts": 1, "workers_per_host": chips, "on_named": "continue"}
     run = Run(tmp_path, fault("weight_grad", ["h0w0"]), **job)
     assert run.record.codes == {FINISHED}
-    assert run.hearings[0].note == "too few hosts to be witnesses"
+    assert run.case_files[0].note == "too few hosts to be witnesses"
     service.catch_up(run.spools)
     assert service.named(job["id"]) == []
     assert set(service.grades(job["id"]).values()) == {"tainted"}

@@ -36,7 +36,7 @@ def judged(tmp_path, service, *faults, **job):
 
 
 def accused(run):
-    heard = (h for h in run.hearings if h.work.kind == Work.message)
+    heard = (h for h in run.case_files if h.work.kind == Work.message)
     return {(h.work.step, h.links[0].sender.name, h.links[0].receiver.name) for h in heard}
 
 
@@ -296,7 +296,7 @@ def test_a_link_is_forgotten_when_its_fault_stays_away(tmp_path, service, monkey
     monkeypatch.setattr(links, "REMEMBERED_STEPS", 3)
     run, named = judged(tmp_path, service, fault("sent", steps=[3, 7]), on_named="repair")
     assert not named
-    assert [len(h.links) for h in run.hearings] == [1] * len(run.hearings)
+    assert [len(h.links) for h in run.case_files] == [1] * len(run.case_files)
 
 
 @pytest.mark.parametrize("size", [3, 12, 18])

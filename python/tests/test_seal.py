@@ -127,7 +127,7 @@ def test_a_key_that_no_seal_covers_does_not_halt_the_run(tmp_path, monkeypatch, 
 
     damage_keys(monkeypatch, {2}, swap_key)
     run = Run(tmp_path, id="unsealed", workers_per_host=1, replay_share=1)
-    assert {c.checks for h in run.hearings for c in h.claims if not c.replay} == {Claim.passed}
+    assert {c.checks for h in run.case_files for c in h.claims if not c.replay} == {Claim.passed}
     check_with_service(service, run, "unsealed", {"h2w0"})
 
 

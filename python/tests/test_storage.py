@@ -9,11 +9,11 @@ import pytest
 
 from replayaudit import Chip, Claim, Lineage, RunFolder
 from replayaudit.evidence_pb2 import (
+    CaseFile,
     Checkpoint,
     Evidence,
     Feedback,
     Grade,
-    Hearing,
     Point,
     Report,
     Work,
@@ -55,16 +55,16 @@ def test_what_a_full_spool_cannot_take_goes_to_the_runs_folder(tmp_path):
     os.utime(link, (0, 0), follow_symlinks=False)
     (tmp_path / "outbox").rmdir()
     mine.claim(Claim(fingerprint="f"))
-    assert mine.hearing(Hearing())
+    assert mine.case_file(CaseFile())
     assert [(e.WhichOneof("body"), e.dropped) for e in records(link)] == [
         ("claim", 1),
-        ("hearing", 2),
+        ("case_file", 2),
     ]
     assert link.lstat().st_mtime > 0  # which tells the agent to look
 
     shutil.rmtree(second)
     second.touch()
-    assert not mine.hearing(Hearing())  # so its case stays open in the run's folder
+    assert not mine.case_file(CaseFile())  # so its case stays open in the run's folder
 
 
 def test_a_newer_progress_report_replaces_the_last(tmp_path):
@@ -74,20 +74,20 @@ def test_a_newer_progress_report_replaces_the_last(tmp_path):
     assert [e.report.lineage.step for e in records(tmp_path)] == [4]
 
 
-def test_a_lost_hearing_is_spooled_again_until_something_later_is_certified(tmp_path):
+def test_a_lost_case_file_is_spooled_again_until_something_later_is_certified(tmp_path):
     mine = spool.Spool(tmp_path, "run", Chip(name="c"), "")
-    mine.hearing(Hearing(work=Work(attempt=1, step=5)))
+    mine.case_file(CaseFile(work=Work(attempt=1, step=5)))
 
-    def hearings_after_a_loss():
+    def case_files_after_a_loss():
         for path in tmp_path.glob("outbox/*"):
             path.unlink()
         mine.report(Report(checkpoint=Checkpoint(path="/x")))
-        return sum(e.HasField("hearing") for e in records(tmp_path))
+        return sum(e.HasField("case_file") for e in records(tmp_path))
 
-    assert hearings_after_a_loss() == 1
+    assert case_files_after_a_loss() == 1
     (tmp_path / "runs").mkdir()
     (tmp_path / "runs" / "run.json").write_text('{"certified": {"attempt": 1, "step": 5}}')
-    assert hearings_after_a_loss() == 0
+    assert case_files_after_a_loss() == 0
 
 
 def test_starting_an_agent_keeps_the_log_of_the_one_before(tmp_path):

@@ -96,7 +96,7 @@ def run(root, where, *faults):
     ending, cases = on_ranks(RANKS, job, root, where)[1], []
     for path in root.glob("spools/*/outbox/*"):
         record = Evidence.FromString(path.read_bytes()[8:])
-        cases += [*record.hearing.claims, *[record.claim] * record.HasField("claim")]
+        cases += [*record.case_file.claims, *[record.claim] * record.HasField("claim")]
     rulings = (rule(case.claims, ()) for case in cases_of(cases))
     return ending, {claim.chip.host for ruling in rulings for claim in ruling.convicted}
 

@@ -297,10 +297,10 @@ def test_it_takes_two_replays_to_name_the_auditor_of_a_sharded_update(tmp_path, 
     spools, job.service = tmp_path / "spools", Mock()  # so that the evidence stays to be read
     job.train(fault("h1w0", 2, during="replay", on_recompute="identical", output="evidence"))
     records = (Evidence.FromString(path.read_bytes()[8:]) for path in spools.glob("h0/outbox/*"))
-    hearings = [record.hearing for record in records if record.HasField("hearing")]
-    assert len(hearings) == 2  # the gradient's sample, and the update's
-    for hearing in hearings:
-        assert len({c.chip.host for c in hearing.claims if c.replay} - {"h1"}) == 2
+    case_files = [record.case_file for record in records if record.HasField("case_file")]
+    assert len(case_files) == 2  # the gradient's sample, and the update's
+    for case_file in case_files:
+        assert len({c.chip.host for c in case_file.claims if c.replay} - {"h1"}) == 2
 
 
 def test_an_auditor_that_always_errs_alike_is_not_taken_for_a_mixed_fleet(tmp_path, service):

@@ -152,7 +152,7 @@ def test_a_custom_kernel_that_differs_only_on_rare_numbers_names_nobody(tmp_path
         assert "not PyTorch's own" in error
     for path in tmp_path.glob("spools/*/outbox/*"):
         record = Evidence.FromString(path.read_bytes()[8:])
-        assert not any(claim.replay for claim in [record.claim, *record.hearing.claims])
+        assert not any(claim.replay for claim in [record.claim, *record.case_file.claims])
 
 
 def test_a_kernel_that_differs_only_for_a_later_shape_names_nobody(tmp_path):

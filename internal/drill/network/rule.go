@@ -29,7 +29,7 @@ type Selection struct {
 
 // Has tells whether r is picked.
 func (s *Selection) Has(r *pb.Evidence) bool {
-	step := int(max(r.GetClaim().GetWork().GetStep(), r.GetHearing().GetWork().GetStep(), r.GetReport().GetLineage().GetStep()))
+	step := int(max(r.GetClaim().GetWork().GetStep(), r.GetCaseFile().GetWork().GetStep(), r.GetReport().GetLineage().GetStep()))
 	return s.Runs[identity.Name(r.Run)] && step >= s.FromStep && (s.ToStep == 0 || step <= s.ToStep) && (s.Chips[""] || s.Chips[r.GetSender().GetName()])
 }
 

@@ -19,15 +19,15 @@ const (
 	oldNewsSteps  = 200
 )
 
-// hearing is the file on one piece of disputed work.
-type hearing struct {
-	*pb.Hearing
+// caseFile is the file on one piece of disputed work.
+type caseFile struct {
+	*pb.CaseFile
 	worker    chip // Whose work it is, unless every replica does it.
 	accused   []strike
 	witnesses []chip
 }
 
-func (h *hearing) replicated() bool {
+func (h *caseFile) replicated() bool {
 	return h.Work.Kind == pb.Work_copy || h.Work.Kind == pb.Work_update
 }
 
@@ -48,7 +48,7 @@ func (s strike) kind() pb.Work_Kind {
 
 func (s strike) spoils() bool { return !s.inReplay && s.output != "evidence" }
 
-// inquest raises the alarms, has witnesses replay, spools the hearings, and does as on_named says.
+// inquest raises the alarms, has witnesses replay, spools the case files, and does as on_named says.
 func (j *Job) inquest(ctx context.Context, step int, strikes []strike) (spoiled, stopped bool, err error) {
 	spoiled = slices.ContainsFunc(strikes, strike.spoils)
 	if j.lineage.Grade == pb.Grade_tainted && step < j.convictionStep+oldNewsSteps {
@@ -57,25 +57,25 @@ func (j *Job) inquest(ctx context.Context, step int, strikes []strike) (spoiled,
 	if len(strikes) == 0 || j.Audit == "off" {
 		return spoiled, false, nil
 	}
-	hearings := j.raiseAlarms(step, strikes)
+	caseFiles := j.raiseAlarms(step, strikes)
 	j.tell(history.Record{Kind: "alarm", Step: step, Reason: "a self-check failed"})
 
 	accused := map[chip]bool{}
 	for _, s := range strikes {
 		accused[s.chip] = true
 	}
-	for _, h := range hearings {
+	for _, h := range caseFiles {
 		h.witnesses = j.summon(h, accused)
 		j.tellReplays("replay_started", h)
 	}
-	if slices.ContainsFunc(hearings, func(h *hearing) bool { return !h.replicated() }) {
+	if slices.ContainsFunc(caseFiles, func(h *caseFile) bool { return !h.replicated() }) {
 		if err := j.work(ctx, time.Duration(j.ReplayCostSteps*float64(j.stepTime()))); err != nil {
 			return false, false, err
 		}
 	}
 	var convicted []string
 	unresolved := false
-	for _, h := range hearings {
+	for _, h := range caseFiles {
 		j.hear(h)
 		unresolved = unresolved || h.Note != ""
 		for _, s := range h.accused {
@@ -91,14 +91,14 @@ func (j *Job) inquest(ctx context.Context, step int, strikes []strike) (spoiled,
 	return j.respond(step, spoiled || unresolved, unresolved, convicted)
 }
 
-func (j *Job) raiseAlarms(step int, strikes []strike) (hearings []*hearing) {
-	byWork := map[string]*hearing{}
+func (j *Job) raiseAlarms(step int, strikes []strike) (caseFiles []*caseFile) {
+	byWork := map[string]*caseFile{}
 	for _, s := range strikes {
 		if s.onLink() {
-			hearings = append(hearings, j.accuseLinks(step, s)...)
+			caseFiles = append(caseFiles, j.accuseLinks(step, s)...)
 			continue
 		}
-		h := &hearing{worker: s.chip, Hearing: &pb.Hearing{Work: &pb.Work{Attempt: j.lineage.Attempt, Step: uint32(step), Kind: s.kind()}}}
+		h := &caseFile{worker: s.chip, CaseFile: &pb.CaseFile{Work: &pb.Work{Attempt: j.lineage.Attempt, Step: uint32(step), Kind: s.kind()}}}
 		if s.inReplay { // It was auditing its neighbour.
 			h.worker.host = j.slots[(j.slotOf[s.host]+1)%j.Hosts]
 		}
@@ -112,7 +112,7 @@ func (j *Job) raiseAlarms(step int, strikes []strike) (hearings []*hearing) {
 		if known := byWork[h.Work.Inputs]; known != nil {
 			h = known
 		} else {
-			byWork[h.Work.Inputs], hearings = h, append(hearings, h)
+			byWork[h.Work.Inputs], caseFiles = h, append(caseFiles, h)
 		}
 
 		claim := j.claim(h, s.chip, s.inReplay)
@@ -129,11 +129,11 @@ func (j *Job) raiseAlarms(step int, strikes []strike) (hearings []*hearing) {
 			h.Claims, h.accused = append(h.Claims, claim), append(h.accused, s)
 		}
 	}
-	return hearings
+	return caseFiles
 }
 
 // claim is what a sound chip would say.
-func (j *Job) claim(h *hearing, c chip, replay bool) *pb.Claim {
+func (j *Job) claim(h *caseFile, c chip, replay bool) *pb.Claim {
 	right := digest(h.Work.Inputs, h.Work.Part)
 	return &pb.Claim{Work: h.Work, Chip: c.of(j.ID), Replay: replay, Fingerprint: right, Result: right[:16], Checks: pb.Claim_passed}
 }
@@ -143,7 +143,7 @@ func (j *Job) spoolClaim(c chip, claim *pb.Claim) {
 }
 
 // summon picks sound chips, each on a host of its own.
-func (j *Job) summon(h *hearing, accused map[chip]bool) (chosen []chip) {
+func (j *Job) summon(h *caseFile, accused map[chip]bool) (chosen []chip) {
 	if len(h.accused) == 0 { // The first accusation of a link needs no replay.
 		return nil
 	}
@@ -167,7 +167,7 @@ func (j *Job) summon(h *hearing, accused map[chip]bool) (chosen []chip) {
 	return chosen
 }
 
-func (j *Job) tellReplays(kind string, h *hearing) {
+func (j *Job) tellReplays(kind string, h *caseFile) {
 	var of *string
 	if !h.replicated() {
 		of = new(h.worker.name())
@@ -177,7 +177,7 @@ func (j *Job) tellReplays(kind string, h *hearing) {
 	}
 }
 
-func (j *Job) hear(h *hearing) {
+func (j *Job) hear(h *caseFile) {
 	j.tellReplays("replayed", h)
 	for _, w := range h.witnesses {
 		claim := j.claim(h, w, !h.replicated())
@@ -190,7 +190,7 @@ func (j *Job) hear(h *hearing) {
 	if len(h.witnesses) < 2 && len(h.accused) > 0 {
 		h.Note, h.Suspects = "too few hosts to be witnesses", []*pb.Chip{h.accused[0].of(j.ID)}
 	}
-	j.spool(j.slots[:min(relays, j.Hosts)], 0, &pb.Evidence{Body: &pb.Evidence_Hearing{Hearing: h.Hearing}})
+	j.spool(j.slots[:min(relays, j.Hosts)], 0, &pb.Evidence{Body: &pb.Evidence_CaseFile{CaseFile: h.CaseFile}})
 }
 
 func (j *Job) respond(step int, spoiled, unresolved bool, convicted []string) (stillSpoiled, stopped bool, err error) {

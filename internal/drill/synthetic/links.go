@@ -14,9 +14,9 @@ type linkEnd struct {
 
 func (s strike) onLink() bool { return s.output == "sent" || s.output == "received" }
 
-// accuseLinks returns the hearings of the messages that a chip damaged. The first time, its peers
+// accuseLinks returns the case files of the messages that a chip damaged. The first time, its peers
 // are on the hosts that follow its own. After that it has a relay, and witnesses are called.
-func (j *Job) accuseLinks(step int, s strike) (hearings []*hearing) {
+func (j *Job) accuseLinks(step int, s strike) (caseFiles []*caseFile) {
 	end, at := linkEnd{s.chip, s.output}, &pb.Point{Attempt: j.lineage.Attempt, Step: uint32(step)}
 	earlier, peers := j.accusedLinks[end], max(s.peers, 1)
 	if len(earlier) > 0 {
@@ -36,7 +36,7 @@ func (j *Job) accuseLinks(step int, s strike) (hearings []*hearing) {
 		links = append(links, link)
 	}
 	for i, link := range links {
-		h := &hearing{worker: s.chip, Hearing: &pb.Hearing{
+		h := &caseFile{worker: s.chip, CaseFile: &pb.CaseFile{
 			Work:     &pb.Work{Attempt: at.Attempt, Step: at.Step, Kind: pb.Work_message, Inputs: link.Sent},
 			Links:    slices.Concat(links[i:], links[:i], earlier),
 			Suspects: []*pb.Chip{link.Sender, link.Receiver},
@@ -44,8 +44,8 @@ func (j *Job) accuseLinks(step int, s strike) (hearings []*hearing) {
 		if len(earlier) > 0 {
 			h.accused = []strike{s}
 		}
-		hearings = append(hearings, h)
+		caseFiles = append(caseFiles, h)
 	}
 	j.accusedLinks[end], j.linksOf[end] = links, j.linksOf[end]+len(links)
-	return hearings
+	return caseFiles
 }

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from replayaudit.digest import digest
-from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
+from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Work
 from replayaudit.exact.messages import Messages
 from replayaudit.exact.replaying import ExactWitnessPool, hop_outcome
 from replayaudit.exact.world import ExactWorld
@@ -66,7 +66,7 @@ class ExactInquest(Inquest):
         mine = [*own, *self._sample(gradient, sampled, sum_is_right)]
         mine += [claim for claim in reopened if self._can_reopen(claim)]
         for claims in self._witness_pool.batches(mine):
-            self._hear(self._worth_hearing(claims))
+            self._hear(self._worth_replaying(claims))
         self._copies(total, claimed_checksum, reopened, changed=bool(in_total))
         if not sum_is_right:
             for case in messages.accuse_links(own_fault=bool(own or messages.changed)):
@@ -92,7 +92,7 @@ class ExactInquest(Inquest):
         """
         world, rulings = self._world, self._whole_rulings
         unheard = sorted(self._wrong_gradients - rulings.keys())
-        cases = [Hearing(work=world.gradient_work(rank)) for rank in unheard]
+        cases = [CaseFile(work=world.gradient_work(rank)) for rank in unheard]
         rulings.update(zip(unheard, self._witness_pool.hear(cases, on_record=False), strict=True))
         if not all(rulings[rank].right for rank in self._wrong_gradients):
             return None
@@ -103,7 +103,7 @@ class ExactInquest(Inquest):
         raw = world.side_channel.fetch(holder, f"gradient/{world.step}/{world.rank}")
         return np.frombuffer(raw, own.values.dtype), int(witness.result, 16)
 
-    def _hear(self, cases: Sequence[Hearing]) -> None:
+    def _hear(self, cases: Sequence[CaseFile]) -> None:
         for case, ruling in zip(cases, self._witness_pool.hear(cases), strict=True):
             self._record(case, ruling)
             work, kinds = case.work, (Work.micro_batch, Work.gradient)
@@ -175,7 +175,7 @@ class ExactInquest(Inquest):
         group = self._world.group
         return group.hops() if isinstance(group, TracedGroup) else []
 
-    def _record_link(self, case: Hearing) -> None:
+    def _record_link(self, case: CaseFile) -> None:
         """Closes the case of a damaged message, and adds it to the finding."""
         world, finding, link = self._world, self.finding, case.links[0]
         finding.spoiled = True

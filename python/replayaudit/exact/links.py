@@ -10,7 +10,7 @@ from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
 
 from replayaudit.digest import draw
-from replayaudit.evidence_pb2 import Chip, Hearing, Link, Point
+from replayaudit.evidence_pb2 import CaseFile, Chip, Link, Point
 from replayaudit.group.world import World
 from replayaudit.job import Relays, TracedGroup
 
@@ -18,7 +18,7 @@ from replayaudit.job import Relays, TracedGroup
 #: to name, so its link is forgotten.
 REMEMBERED_STEPS = 20_000
 MAX_LINKS = 4096
-#: The judge takes no more in one hearing.
+#: The judge takes no more in one case file.
 MAX_HEARD_LINKS = 512
 CANDIDATES = 64
 
@@ -87,8 +87,8 @@ class AccusedLinks:
 
     @classmethod
     def load(cls, world: World, links_to_name: int) -> "AccusedLinks":
-        saved = Hearing(links=world.folder.accused_links() if world.rank == 0 else [])
-        links = Hearing.FromString(world.side_channel.meet(saved.SerializeToString())).links
+        saved = CaseFile(links=world.folder.accused_links() if world.rank == 0 else [])
+        links = CaseFile.FromString(world.side_channel.meet(saved.SerializeToString())).links
         return cls(links, min(links_to_name, max(2, world.roster.host_count - 1)))
 
     def arrange_relays(self, world: World) -> None:
@@ -143,7 +143,7 @@ class AccusedLinks:
         others = [each for each in near if each != link]
         return [link, *others] if len(others) < MAX_HEARD_LINKS else [link]
 
-    def blamed(self, world: World, case: Hearing) -> Chip | None:
+    def blamed(self, world: World, case: CaseFile) -> Chip | None:
         """The end of a case's link that witnesses should be called against, if either."""
         return singled_out(case.links, world.named, self._links_to_name)
 

@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from replayaudit.digest import digest, draw
-from replayaudit.evidence_pb2 import Claim, Hearing, Link, Work
+from replayaudit.evidence_pb2 import CaseFile, Claim, Link, Work
 from replayaudit.exact.world import ExactWorld
 from replayaudit.job import Array, PeerLostError, Transfer
 from replayaudit.replay.witnesses import (
@@ -61,15 +61,15 @@ class Messages:
             arrival.sender, self._key(self._world.rank, arrival.number)
         )
 
-    def accuse_links(self, own_fault: bool) -> list[Hearing]:
+    def accuse_links(self, own_fault: bool) -> list[CaseFile]:
         """Returns a case for each link that damaged a message. Every worker gets the same.
 
         A worker that has found a fault in its own buffers says so with `own_fault`. Its word on
         what it sent and received is then worth nothing, and is held against no peer.
         """
         world = self._world
-        mine = Hearing(links=self._damaged(own_fault)).SerializeToString()
-        found = Hearing.FromString(world.side_channel.meet(mine, merge_up_to(MAX_MEETING_BYTES)))
+        mine = CaseFile(links=self._damaged(own_fault)).SerializeToString()
+        found = CaseFile.FromString(world.side_channel.meet(mine, merge_up_to(MAX_MEETING_BYTES)))
         if not found.links:
             return []
         world.links.accuse(world, found.links)
@@ -93,13 +93,13 @@ class Messages:
                 links.append(world.links.link(world, peer, *wrong))
         return links
 
-    def _case(self, link: Link) -> Hearing:
+    def _case(self, link: Link) -> CaseFile:
         world, ends = self._world, [link.sender, link.receiver]
         sender, receiver = (world.roster.rank_of[end.serial] for end in ends)
         work = world.work(Work.message, bytes.fromhex(link.sent), sender, receiver)
-        return Hearing(work=work, links=world.links.around(link), suspects=ends)
+        return CaseFile(work=work, links=world.links.around(link), suspects=ends)
 
-    def _replay(self, cases: Sequence[Hearing]) -> None:
+    def _replay(self, cases: Sequence[CaseFile]) -> None:
         """Witnesses have the sender send the message again, and claim what reached them."""
         world, mine = self._world, []
         for case in cases:
@@ -115,8 +115,8 @@ class Messages:
                 found = digest(again).hex()
                 mine.append(Claim(work=work, chip=world.chip, replay=True, fingerprint=found))
                 announce_replay(world, work, ends)
-        item = Hearing(claims=mine).SerializeToString()
-        claims = Hearing.FromString(world.side_channel.meet(item)).claims
+        item = CaseFile(claims=mine).SerializeToString()
+        claims = CaseFile.FromString(world.side_channel.meet(item)).claims
         for case in cases:
             case.claims.extend(claim for claim in claims if claim.work == case.work)
 

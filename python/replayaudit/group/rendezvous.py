@@ -7,7 +7,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from replayaudit.digest import digest
-from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Lineage, Point
+from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Lineage, Point
 from replayaudit.group.roster import Roster, greeting
 from replayaudit.group.side_channel import SideChannel
 from replayaudit.group.tally import Tally
@@ -134,5 +134,7 @@ def open_claims(world: World) -> list[Claim]:
     """Disputed claims that a crash left unheard."""
     mine = world.folder.open_claims() if world.rank == 0 else []
     return list(
-        Hearing.FromString(world.side_channel.meet(Hearing(claims=mine).SerializeToString())).claims
+        CaseFile.FromString(
+            world.side_channel.meet(CaseFile(claims=mine).SerializeToString())
+        ).claims
     )

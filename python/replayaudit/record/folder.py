@@ -17,10 +17,10 @@ from google.protobuf.message import DecodeError
 
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import (
+    CaseFile,
     Claim,
     Feedback,
     Grade,
-    Hearing,
     Lineage,
     Link,
     Membership,
@@ -139,7 +139,7 @@ class RunFolder:
 
     def keep_accused_links(self, links: Sequence[Link]) -> None:
         """Saves them, so that a link's second fault names a chip even after a restart."""
-        body = Hearing(links=links).SerializeToString()
+        body = CaseFile(links=links).SerializeToString()
         try:
             write_file(self.path / "accused-links", digest(body) + body)
         except OSError as error:
@@ -150,7 +150,7 @@ class RunFolder:
         with contextlib.suppress(OSError):
             raw = (self.path / "accused-links").read_bytes()
             if raw[:16] == digest(raw[16:]):
-                return list(Hearing.FromString(raw[16:]).links)
+                return list(CaseFile.FromString(raw[16:]).links)
         return []
 
     def checkpoint_path(self, attempt: int, step: int) -> Path:

@@ -24,12 +24,12 @@ from google.protobuf import json_format
 
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import (
+    CaseFile,
     Chip,
     Claim,
     Evidence,
     Feedback,
     Grade,
-    Hearing,
     Membership,
     Report,
 )
@@ -41,7 +41,7 @@ from replayaudit.settings import Settings
 MAX_RECORDS = 20_000
 #: Reports stop short of the limit. A later report replaces a lost one, but not a lost claim.
 RESERVED_FOR_CASES = 4_000
-MAX_REPEATED_HEARINGS = 64
+MAX_REPEATED_CASE_FILES = 64
 MAX_WAITING_RECORDS = 1024
 RETRY_S = 0.25
 DRAIN_S = 30
@@ -70,7 +70,9 @@ class Spool:
         self._overflow: Path | None = None
         self._overflowed = False
         self._lock = threading.RLock()  # the heartbeat writes from a thread of its own
-        self._hearings: deque[tuple[Hearing, Path | None]] = deque(maxlen=MAX_REPEATED_HEARINGS)
+        self._case_files: deque[tuple[CaseFile, Path | None]] = deque(
+            maxlen=MAX_REPEATED_CASE_FILES
+        )
         self._waiting: deque[tuple[Evidence, int]] = deque()
         self._retry_at_s = 0.0
         self._dropped = 0
@@ -105,16 +107,16 @@ class Spool:
     def claim(self, claim: Claim) -> None:
         self._write(Evidence(claim=claim), MAX_RECORDS)
 
-    def hearing(self, hearing: Hearing) -> bool:
-        """Returns whether the hearing is on a disk."""
-        path = self._write(Evidence(hearing=hearing), MAX_RECORDS)
-        self._hearings.append((hearing, path))
+    def case_file(self, case_file: CaseFile) -> bool:
+        """Returns whether the case file is on a disk."""
+        path = self._write(Evidence(case_file=case_file), MAX_RECORDS)
+        self._case_files.append((case_file, path))
         return path is not None
 
     def report(self, report: Report, relayed_for: Sequence[str] = ()) -> None:
         progress = not report.HasField("checkpoint")
         if not progress and report.lineage.grade != Grade.tainted:
-            self._repeat_hearings()
+            self._repeat_case_files()
         limit = MAX_RECORDS - RESERVED_FOR_CASES
         evidence = Evidence(report=report, relayed_for=relayed_for)
         with self._lock:
@@ -178,15 +180,18 @@ class Spool:
                 log.warning("no agent can be started for the spool %s: %s", folder, error)
             self._agentless.add(folder)
 
-    def _repeat_hearings(self) -> None:
-        """If an alarm reached the judge and its hearing was lost, nothing later is certified."""
-        hearings, certified = list(self._hearings), self.feedback().certified
-        self._hearings.clear()
-        for hearing, path in hearings:
+    def _repeat_case_files(self) -> None:
+        """If an alarm reached the judge and its case file was lost, nothing later is certified."""
+        case_files, certified = list(self._case_files), self.feedback().certified
+        self._case_files.clear()
+        for case_file, path in case_files:
             if path and os.path.exists(path):
-                self._hearings.append((hearing, path))
-            elif (hearing.work.attempt, hearing.work.step) > (certified.attempt, certified.step):
-                self.hearing(hearing)
+                self._case_files.append((case_file, path))
+            elif (case_file.work.attempt, case_file.work.step) > (
+                certified.attempt,
+                certified.step,
+            ):
+                self.case_file(case_file)
 
     def _write(self, evidence: Evidence, max_records: int, keep: bool = True) -> Path | None:
         """A record to `keep` is synced, and waits in memory while it cannot be written."""

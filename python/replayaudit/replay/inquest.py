@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from replayaudit.digest import digest
-from replayaudit.evidence_pb2 import Chip, Claim, Grade, Hearing, Work
+from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Grade, Work
 from replayaudit.group.world import World
 from replayaudit.replay.ruling import REPLICATED, Ruling, rule
 from replayaudit.replay.witnesses import WitnessPool, cases_of
@@ -16,7 +16,7 @@ from replayaudit.replay.witnesses import WitnessPool, cases_of
 #: Replicas whose claims stand for the majority, so that only dissenters need to speak.
 PANEL = 16
 MAX_SUSPECTS = 64
-#: The judge takes no hearing of more than 512 claims.
+#: The judge takes no case file of more than 512 claims.
 MAX_DISSENTERS = 480
 OLD_NEWS_STEPS = 200
 
@@ -58,11 +58,11 @@ class Inquest:
         if reason and world.rank == 0:
             world.tell("alarm", reason=REASONS[reason])
 
-    def _cases(self, mine: Iterable[Claim]) -> list[Hearing]:
+    def _cases(self, mine: Iterable[Claim]) -> list[CaseFile]:
         """Everyone's disputed work that is worth a hearing, given this worker's."""
-        return self._worth_hearing(self._witness_pool.collect(mine))
+        return self._worth_replaying(self._witness_pool.collect(mine))
 
-    def _worth_hearing(self, everyones: Iterable[Claim]) -> list[Hearing]:
+    def _worth_replaying(self, everyones: Iterable[Claim]) -> list[CaseFile]:
         world, cases = self._world, cases_of(everyones)
         fresh = [case for case in cases if not is_old_news(world, [case.claims[0].chip])]
         self.finding.spoiled |= len(fresh) < len(cases)
@@ -127,9 +127,9 @@ class Inquest:
                 world.spool.claim(claim)
         # A witness's claim may reach the judge by relay, so all must have told of theirs by then.
         world.side_channel.meet(b"")
-        self._record(Hearing(work=claims[0].work, claims=claims), ruling)
+        self._record(CaseFile(work=claims[0].work, claims=claims), ruling)
 
-    def _record(self, case: Hearing, ruling: Ruling) -> None:
+    def _record(self, case: CaseFile, ruling: Ruling) -> None:
         """Closes a case, and adds it to the finding."""
         world, finding, work = self._world, self.finding, case.work
         finding.convicted.update((claim.chip.serial, claim.chip) for claim in ruling.convicted)
@@ -157,7 +157,7 @@ class Inquest:
         suspects = (suspects or world.roster.chips)[:MAX_SUSPECTS]
         if len(suspects) == MAX_SUSPECTS < len(world.roster.chips):
             note += "; there may be more suspects than are listed"
-        self._witness_pool.close(Hearing(work=work, suspects=suspects, note=note))
+        self._witness_pool.close(CaseFile(work=work, suspects=suspects, note=note))
 
 
 def reasons_in(signs: Mapping[str, object]) -> list[str]:

@@ -8,7 +8,7 @@ from functools import partial
 import numpy as np
 
 from replayaudit.digest import draw
-from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
+from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Work
 from replayaudit.group.world import World
 from replayaudit.job import Outcome
 from replayaudit.replay.ruling import Ruling, rule
@@ -18,7 +18,7 @@ from replayaudit.replay.ruling import Ruling, rule
 WITNESSES = 4
 MAX_ROUNDS = 3
 CANDIDATES = 64
-#: Hosts that spool each hearing. The judge needs two of them.
+#: Hosts that spool each case file. The judge needs two of them.
 RELAYS = 5
 #: About 5,000 alarms. Only an inquest that has so many pays for them. More take several sittings.
 MAX_MEETING_BYTES = 1 << 20
@@ -61,7 +61,7 @@ class WitnessPool(ABC):
                 self.overflowed |= bool(meeting.note)
                 yield list(meeting.claims)
 
-    def hear(self, cases: Sequence[Hearing], on_record: bool = True) -> list[Ruling]:
+    def hear(self, cases: Sequence[CaseFile], on_record: bool = True) -> list[Ruling]:
         """Has the cases replayed until each is decided or no witness is left."""
         world = self._world
         self._accused |= {claim.chip.serial for case in cases for claim in case.claims}
@@ -79,9 +79,9 @@ class WitnessPool(ABC):
             rulings = self._weigh(cases)
         return rulings
 
-    def close(self, case: Hearing) -> None:
+    def close(self, case: CaseFile) -> None:
         world = self._world
-        stored = world.roster.reporters.get(world.rank, RELAYS) < RELAYS and world.spool.hearing(
+        stored = world.roster.reporters.get(world.rank, RELAYS) < RELAYS and world.spool.case_file(
             case
         )
         # The case stays open in the run's folder until enough copies are on disk for the judge.
@@ -90,7 +90,7 @@ class WitnessPool(ABC):
             for claim in case.claims:
                 world.folder.close_claim(claim)
 
-    def _weigh(self, cases: Sequence[Hearing]) -> list[Ruling]:
+    def _weigh(self, cases: Sequence[CaseFile]) -> list[Ruling]:
         """Rules on the cases as they stand, and notes whom that discredits."""
         rulings = [rule(case.claims, self._world.named) for case in cases]
         for case, ruling in zip(cases, rulings, strict=True):
@@ -98,10 +98,10 @@ class WitnessPool(ABC):
             self._discredited.update(claim.chip.serial for claim in failed + ruling.convicted)
         return rulings
 
-    def _meet(self, mine: Iterable[Claim], room: int = 1) -> Hearing:
+    def _meet(self, mine: Iterable[Claim], room: int = 1) -> CaseFile:
         merge = merge_up_to(room * MAX_MEETING_BYTES)
-        item = Hearing(claims=mine).SerializeToString()
-        return Hearing.FromString(self._world.side_channel.meet(item, merge))
+        item = CaseFile(claims=mine).SerializeToString()
+        return CaseFile.FromString(self._world.side_channel.meet(item, merge))
 
     def _roll_call(self, mine: Sequence[Claim]) -> set[int]:
         """A bit for each rank, so that a chip whose own case comes later is no witness before."""
@@ -115,7 +115,7 @@ class WitnessPool(ABC):
         )
         return set(np.flatnonzero(np.unpackbits(everyones)).tolist())
 
-    def _witnesses(self, case: Hearing, round_: int) -> list[int]:
+    def _witnesses(self, case: CaseFile, round_: int) -> list[int]:
         world, chips, spread = self._world, self._world.roster.chips, self._world.roster.spread
         start = draw(case.work.inputs, case.work.part, round_)
         # From all over the job: neighbours share a rack, and may all be accused together.
@@ -150,7 +150,7 @@ class WitnessPool(ABC):
         self._load.update(chosen)
         return chosen
 
-    def _replay(self, case: Hearing, on_record: bool) -> Claim:
+    def _replay(self, case: CaseFile, on_record: bool) -> Claim:
         world, work = self._world, case.work
         disputed = [claim.chip for claim in case.claims] or [world.roster.chips[work.rank]]
         world.tell("replay_started", attempt=work.attempt, step=work.step, of=disputed[0].name)
@@ -170,11 +170,11 @@ def announce_replay(world: World, work: Work, disputed: Iterable[Chip]) -> None:
         world.tell("replayed", attempt=work.attempt, step=work.step, of=chip.name)
 
 
-def cases_of(claims: Iterable[Claim]) -> list[Hearing]:
+def cases_of(claims: Iterable[Claim]) -> list[CaseFile]:
     """Groups claims by their work, with the claim made for training first, and each claim once."""
-    cases: dict[bytes, Hearing] = {}
+    cases: dict[bytes, CaseFile] = {}
     for claim in sorted(claims, key=lambda claim: claim.replay):
-        case = cases.setdefault(claim.work.SerializeToString(), Hearing(work=claim.work))
+        case = cases.setdefault(claim.work.SerializeToString(), CaseFile(work=claim.work))
         if claim not in case.claims:
             case.claims.append(claim)
     return list(cases.values())
@@ -185,7 +185,7 @@ def _either(items: list[bytes]) -> bytes:
 
 
 def merge_up_to(limit_bytes: int) -> Callable[[list[bytes]], bytes]:
-    """Merges encoded hearings. The result has a note if some did not fit."""
+    """Merges encoded case files. The result has a note if some did not fit."""
     return partial(_merge, limit_bytes=limit_bytes)
 
 
@@ -194,5 +194,5 @@ def _merge(items: list[bytes], limit_bytes: int) -> bytes:
     merged = b""
     for item in items:
         fits = len(merged) + len(item) <= limit_bytes
-        merged += item if fits else Hearing(note="overflow").SerializeToString()
+        merged += item if fits else CaseFile(note="overflow").SerializeToString()
     return merged

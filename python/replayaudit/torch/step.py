@@ -72,7 +72,7 @@ class Half:
     #: Why the tally says that it is not sound. The same on every rank.
     reasons: Sequence[str] = ()
     #: Hearings that its peers called for before the tally, and that are not yet on record.
-    hearings: CallInquest | None = None
+    early_inquest: CallInquest | None = None
 
 
 class Stepper:

@@ -249,7 +249,7 @@ class PeerStepper(Stepper):
             self._grade = self._best if self._outcomes["gradient"].passed else Grade.tainted
 
     def _hear(self, inquest: CallInquest, half: Half, vote: Callable[[], None]) -> Finding:
-        inquest.take_over(half.hearings)
+        inquest.take_over(half.early_inquest)
         return super()._hear(inquest, half, vote)
 
     def _commit(self, update: Half, state: str) -> None:
@@ -337,7 +337,7 @@ class PeerStepper(Stepper):
             self._witness.proven.update(entry.operator.name for entry in section.entries)
         if sums["gaps"]:
             self._lower_grade(section.gap, mirror.gap, step)
-        half.hearings = inquest
+        half.early_inquest = inquest
         redone = may_take_over and not passed and self._confirm_redone(key, step)
         return Outcome(passed, inquest, redone)
 
@@ -436,7 +436,7 @@ class PeerStepper(Stepper):
         outcome = self._verify(self._tape.cut(), half)
         if outcome.inquest:
             inquest = CallInquest(self._witness, "disputes", self.world.step)
-            inquest.take_over(half.hearings)
+            inquest.take_over(half.early_inquest)
             finding = inquest.close()
             if not outcome.passed:
                 raise StoppedError(finding)

@@ -15,7 +15,7 @@ import json
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
 
-from replayaudit.evidence_pb2 import Chip, Claim, Hearing, Work
+from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Work
 from replayaudit.replay.inquest import MAX_SUSPECTS, Finding, Inquest
 from replayaudit.replay.ruling import Ruling, rule
 from replayaudit.replay.witnesses import WITNESSES, announce_replay, cases_of
@@ -44,7 +44,7 @@ class CallInquest(Inquest):
     def __init__(self, witness: Witness, reason: str, step: int) -> None:
         super().__init__(witness.world, CallWitnessPool(witness), reason)
         self._witness, self._step = witness, step
-        self.heard: list[tuple[Hearing, Ruling]] = []
+        self.heard: list[tuple[CaseFile, Ruling]] = []
         #: This chip's own calls that are in dispute, by their work's `inputs`.
         self._exhibits: dict[str, Exhibit] = {}
         #: Chips that did something wrong which no hearing can show.
@@ -200,7 +200,7 @@ class CallInquest(Inquest):
             else:
                 self._world.folder.close_claim(case.claims[0])
 
-    def replayed(self, mine: Sequence[Claim]) -> list[tuple[Hearing, Ruling]]:
+    def replayed(self, mine: Sequence[Claim]) -> list[tuple[CaseFile, Ruling]]:
         """Has witnesses replay every rank's disputed calls. It puts nothing on record."""
         world, cases = self._world, self._cases(mine)
         self._witness_pool.hear(cases, on_record=False)
@@ -232,7 +232,7 @@ class CallInquest(Inquest):
         return right
 
     def corrections(
-        self, heard: Sequence[tuple[Hearing, Ruling]], mine: Claim | None
+        self, heard: Sequence[tuple[CaseFile, Ruling]], mine: Claim | None
     ) -> bytes | None:
         """If `mine` is a replay that alone was wrong in one of these cases, the right outputs."""
         world, right = self._world, None
@@ -311,7 +311,7 @@ class CallInquest(Inquest):
         views, damaged = exhibit.evidence.rebuild()[0].views, exhibit.damaged.items()
         return self._step == 1 and not all(only_bits_flipped(views[i], raw) for i, raw in damaged)
 
-    def _all_answer(self, case: Hearing, ruling: Ruling, excuse: Callable[[Claim], str]) -> bool:
+    def _all_answer(self, case: CaseFile, ruling: Ruling, excuse: Callable[[Claim], str]) -> bool:
         """Whether a case may go on record. If not, the chips that it is against become suspects."""
         against = ruling.convicted + (ruling.unproven if ruling.right else [])
         mine = [claim for claim in against if claim.chip == self._world.chip]
@@ -324,8 +324,8 @@ class CallInquest(Inquest):
     def _gather(self, reason: str, chip: Chip | None = None) -> list[Chip]:
         """The chips that give a reason. The first reason becomes the note for the operator."""
         chip = chip or self._world.chip
-        mine = Hearing(suspects=[chip], note=f"{chip.name}: {reason}") if reason else Hearing()
-        everyones = Hearing.FromString(
+        mine = CaseFile(suspects=[chip], note=f"{chip.name}: {reason}") if reason else CaseFile()
+        everyones = CaseFile.FromString(
             self._world.side_channel.meet(mine.SerializeToString(), _first)
         )
         self.note = self.note or everyones.note
@@ -337,10 +337,10 @@ def _number(work: Work) -> int:
 
 
 def _first(items: Iterable[bytes]) -> bytes:
-    hearings = list(map(Hearing.FromString, items))
-    suspects = [chip for each in hearings for chip in each.suspects][:MAX_SUSPECTS]
-    note = next((each.note for each in hearings if each.note), "")
-    return Hearing(suspects=suspects, note=note).SerializeToString()
+    case_files = list(map(CaseFile.FromString, items))
+    suspects = [chip for each in case_files for chip in each.suspects][:MAX_SUSPECTS]
+    note = next((each.note for each in case_files if each.note), "")
+    return CaseFile(suspects=suspects, note=note).SerializeToString()
 
 
 def _add(items: list[bytes]) -> bytes:
