@@ -48,7 +48,7 @@ test-python: all .venv/.torch
 
 .PHONY: test-frameworks
 test-frameworks: torch .venv-frameworks/.installed
-	PYTHONPATH=$(CURDIR)/.venv-frameworks:$(CURDIR)/python/tests .venv/bin/pytest -q -n auto --maxprocesses 4 python/tests/frameworks $(ARGS)
+	PYTHONPATH=$(CURDIR)/.venv-frameworks .venv/bin/pytest -q -n auto --maxprocesses 4 tests/frameworks $(ARGS)
 
 test-go: all
 	go test -race ./...
@@ -86,12 +86,12 @@ campaign: all
 # 20,000 bit flips in running workers, from another process. About 15 minutes on 7 cores. Linux only.
 .PHONY: bitflips
 bitflips: all
-	.venv/bin/python -m bitflip $(ARGS)
+	.venv/bin/python -m tests.bitflip $(ARGS)
 
 # Damages every buffer of a small model, in every bit, at every moment. About 6 minutes on 8 cores.
 .PHONY: sweep
 sweep: all
-	.venv/bin/python python/tests/sweep.py $(ARGS)
+	.venv/bin/python tests/exact/sweep.py $(ARGS)
 
 # The audit's cost, and how often and how soon a chip is named; see docs/measurements.md.
 # Each takes about half an hour on 8 idle cores. For less: make bench ARGS='--width 1024'
@@ -160,7 +160,7 @@ fuzz-judge:
 # Plants bugs one at a time, and fails unless the tests notice each. About 5 minutes.
 .PHONY: mutants
 mutants:
-	mutants/run.sh
+	tests/mutants/run.sh
 
 # Linearizability of the ledger alone, under 500 faults on each of 3 and 5 nodes; then the time
 # that a failover takes. About 25 minutes.
@@ -171,47 +171,47 @@ ledger-faults:
 
 # Hostile scenarios, checked by code that shares nothing with the drill; see docs/promises.md.
 # About 15 minutes. Other draws: make review REVIEW='61-200 c31-200'
-REVIEW ?= review/scenarios/*.toml 1-60 c1-30 p1-20 m1-30
+REVIEW ?= tests/adversarial/scenarios/*.toml 1-60 c1-30 p1-20 m1-30
 .PHONY: review
 review: torch
-	.venv/bin/python review/run.py $(REVIEW)
+	.venv/bin/python tests/adversarial/run.py $(REVIEW)
 
 # An operator's mistakes, really full disks and faults of its own, with TLS. About 4 minutes. Linux only.
 .PHONY: review-mistakes
 review-mistakes: all
-	unshare -rm .venv/bin/python review/mistakes.py $(CASES)
+	unshare -rm .venv/bin/python tests/adversarial/mistakes.py $(CASES)
 
 # The independent review of the PyTorch path.
 .PHONY: review-pytorch
 review-pytorch: torch
-	.venv/bin/python review/run.py review/llama-scenarios/*.toml
-	.venv/bin/python review/matrix.py
-	.venv/bin/python review/torch_jobs.py
-	.venv/bin/python review/product_edges.py
-	.venv/bin/python review/product_scales.py
-	.venv/bin/python review/odd_scripts.py
+	.venv/bin/python tests/adversarial/run.py tests/adversarial/llama-scenarios/*.toml
+	.venv/bin/python tests/adversarial/matrix.py
+	.venv/bin/python tests/adversarial/torch_jobs.py
+	.venv/bin/python tests/adversarial/product_edges.py
+	.venv/bin/python tests/adversarial/product_scales.py
+	.venv/bin/python tests/adversarial/odd_scripts.py
 	.venv/bin/python -m pip install -q --disable-pip-version-check expecttest
-	.venv/bin/python review/operators.py
-	PYTHONPATH=python/tests .venv/bin/pytest -q -n 2 review/lowest_bits.py
+	.venv/bin/python tests/adversarial/operators.py
+	.venv/bin/pytest -q -n 2 tests/adversarial/lowest_bits.py
 
 # Tiny jobs whose groups break at any call, judged by a real service. About a seed a second.
 .PHONY: fuzz-workers
 fuzz-workers: all
-	OPENBLAS_NUM_THREADS=1 .venv/bin/python review/fuzz.py $(or $(SEEDS),1 500)
+	OPENBLAS_NUM_THREADS=1 .venv/bin/python tests/adversarial/fuzz.py $(or $(SEEDS),1 500)
 
 # What a drill cannot stage: the kernels' paths, restarts, crowded steps and repairs. About 10 minutes.
 .PHONY: review-workers
 review-workers: all
 	for each in framed.py 'sweep.py 1 100' 'restarts.py 1 150' 'crowds.py 1 120' 'copies.py 1 80' 'repairs.py 1 8' \
 		'storms.py 1 60' 'misreads.py 1 120' 'wide.py 1 9'; do \
-		OPENBLAS_NUM_THREADS=1 .venv/bin/python review/$$each || exit; \
+		OPENBLAS_NUM_THREADS=1 .venv/bin/python tests/adversarial/$$each || exit; \
 	done
 
 # Nodes are removed and added under load, while leaders die. About 2 minutes.
 .PHONY: review-seats
 review-seats: all
 	rm -rf out/seats
-	.venv/bin/python review/seats.py out/seats $(or $(SEED),1) 60
+	.venv/bin/python tests/adversarial/seats.py out/seats $(or $(SEED),1) 60
 
 # The service under synthetic hosts; see docs/scale.md. About 25 minutes on 32 cores.
 .PHONY: scale
@@ -230,16 +230,16 @@ gpu-check: $(if $(WITH),,torch)
 # packages: buildah for one; slurmctld, slurmd, slurm-client and munge for the other.
 .PHONY: check-image check-slurm check-chart
 check-image: all
-	deploy/checks/image.sh
+	tests/deployment/image.sh
 
 check-slurm: all
-	deploy/checks/slurm.sh
+	tests/deployment/slurm.sh
 
 check-chart: all
 	test -x build/tools/bin/pip || $(PYTHON) -m venv build/tools
 	build/tools/bin/pip install -q --disable-pip-version-check kubernetes-validate
 	GOBIN=$(CURDIR)/build/tools/bin go install helm.sh/helm/v4/cmd/helm@v4.3.2
-	PATH=$(CURDIR)/build/tools/bin:$$PATH deploy/checks/chart.sh
+	PATH=$(CURDIR)/build/tools/bin:$$PATH tests/deployment/chart.sh
 
 # Upgrades three nodes one at a time under load, and restores an old backup. It builds old commits.
 .PHONY: upgrade

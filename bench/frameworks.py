@@ -219,7 +219,7 @@ if __name__ == "__main__":
     parser.add_argument("--output", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.output:
-        sys.path += [str(ROOT / "examples"), str(ROOT / "python/tests/frameworks")]
+        sys.path += [str(ROOT / "examples"), str(ROOT / "tests/frameworks")]
         time_this_rank(*options.frameworks, options.width, options.steps, options.output)
     else:
         for _ in range(options.rounds):

@@ -30,9 +30,7 @@ from replayaudit.torch import Audit, StoppedError
 from replayaudit.torch.check import compiled, products
 from replayaudit.torch.check.fingerprint import fingerprint, local
 from replayaudit.torch.check.levels import LEVELS
-
-sys.path.append(str(Path(__file__).parents[1] / "python" / "tests"))
-import ranks
+from tests.support import ranks
 
 ON_GPU = torch.cuda.device_count() > 0
 DEVICE = torch.device("cuda:0" if ON_GPU else "cpu")

@@ -9,7 +9,7 @@ find this, because it struck only what had just been written. Our test could not
 
 ## Finding its neighbours
 
-We wrote [the sweep](../python/tests/sweep.py) first, and ran it on the old checks: every buffer, moment and bit, on a model of width 19.
+We wrote [the sweep](../tests/exact/sweep.py) first, and ran it on the old checks: every buffer, moment and bit, on a model of width 19.
 It takes what is read and written from the trainer's kernels, and not from our argument. A change that another replica's vote would show
 counted as caught. Of 187,480 trials, 6,722 were misses:
 

@@ -23,12 +23,12 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import replayaudit.standin.llama_worker  # noqa: F401 - imported once, so that forked workers start at once
-from bitflip.cluster import Job, Json, Service, wait_for
-from bitflip.memory import Array, Memory, flip_bit
-from bitflip.torch_storages import live_storages
 from replayaudit.standin.damage import OPS, PICKS
 from replayaudit.standin.worker import STOPPED
 from replayaudit.torch.checkpoint import shards
+from tests.bitflip.cluster import Job, Json, Service, wait_for
+from tests.bitflip.memory import Array, Memory, flip_bit
+from tests.bitflip.torch_storages import live_storages
 
 CHECKPOINT_EVERY, PATIENCE_S, MAX_LAUNCHES = 2, 90, 70
 SMALL = {"workload": "llama", "layers": 1, "micro_batches": 1, "width": 32, "rows": 16}

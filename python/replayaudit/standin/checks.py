@@ -2,7 +2,7 @@
 
 One rule covers every buffer: it is read for the check *after the trainer's last use of it*, and
 must then be, bit for bit, what the relations say. A buffer that had to be read earlier, for a
-relation, is read again. `python/tests/sweep.py` damages each buffer at each moment to prove this.
+relation, is read again. `tests/exact/sweep.py` damages each buffer at each moment to prove this.
 
 Each method that returns readers is called before a kernel, and the trainer shows them every tile as
 it goes. Their order matters: a relation, then its other inputs.

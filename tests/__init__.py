@@ -1,0 +1,1 @@
+"""All the Python tests; README.md in this folder is the guide."""

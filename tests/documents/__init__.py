@@ -1,0 +1,1 @@
+"""The documents' links, paths and commands."""

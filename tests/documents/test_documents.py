@@ -1,0 +1,72 @@
+"""What the documents point to is there: files, headings, make targets, commands and their flags."""
+
+import functools
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[2]
+BINARY = Path(sys.executable).with_name("replayaudit")
+MANUALS = [ROOT / "README.md", *sorted(ROOT.glob("[de]*/**/*.md"))]  # docs, deploy and examples
+JOURNAL = sorted(ROOT.glob("journal/*.md"))
+
+
+def each_of(pages):
+    return pytest.mark.parametrize("page", pages, ids=lambda page: str(page.relative_to(ROOT)))
+
+
+def code_in(page):
+    """Indented lines, and what stands between backticks."""
+    text = page.read_text().replace("\\\n", " ")
+    return re.findall(r"^ {4,}(\S.*)", text, re.M) + re.findall(r"`([^`\n]+)`", text)
+
+
+def anchors(page):
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.M)
+    return {re.sub(r"[^\w -]", "", each.lower()).replace(" ", "-") for each in headings}
+
+
+@functools.cache
+def help_of(*words):
+    return subprocess.run([BINARY, *words, "--help"], capture_output=True, text=True).stdout
+
+
+@each_of(MANUALS + JOURNAL)
+def test_links_lead_somewhere(page):
+    for path, anchor in re.findall(r"\]\((?!http)([^)#]*)#?([^)]*)\)", page.read_text()):
+        target = page.parent / path if path else page
+        assert target.exists(), path
+        assert not anchor or anchor in anchors(target), f"{path}#{anchor}"
+
+
+def test_the_journal_lists_every_entry():
+    index = (ROOT / "journal/README.md").read_text()
+    assert [page.name for page in JOURNAL if f"({page.name})" not in index] == ["README.md"]
+
+
+@each_of(MANUALS)
+def test_make_targets_and_files_exist(page):
+    code, makefile = "\n".join(code_in(page)), (ROOT / "Makefile").read_text()
+    for target in re.findall(r"(?:^|&& )make ([a-z][\w-]*)", code, re.M):
+        assert f"\n{target}:" in makefile
+    folders = "bench|cmd|deploy|examples|internal|python|scenarios|tests"
+    for path in re.findall(rf"(?<![\w/])((?:{folders})/[\w/.*-]*)", code):
+        assert any(ROOT.glob(path.rstrip("/."))), path
+
+
+@each_of(MANUALS)
+def test_commands_take_the_flags_shown(page):
+    for line in re.findall(
+        r"(?:^|[/( ])replayaudit ([a-z][^#|)\n]*)", "\n".join(code_in(page)), re.M
+    ):
+        words, command = line.partition(" -- ")[0].split(), []
+        while words and "Available Commands" in help_of(*command):
+            if words[0].startswith("-"):
+                break
+            assert f"\n  {words[0]} " in help_of(*command), line
+            command.append(words.pop(0))
+        for flag in re.findall(r"--[a-z][\w-]*", " ".join(words)):
+            assert re.search(rf"{flag}\s", help_of(*command)), line

@@ -1,0 +1,1 @@
+"""Exact integer jobs, on the stand-in trainer."""

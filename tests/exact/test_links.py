@@ -1,0 +1,323 @@
+"""Faults in the messages between chips: a link is accused, and its next fault names one end."""
+
+import itertools
+import json
+import random
+import threading
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from replayaudit import Relays
+from replayaudit.evidence_pb2 import Work
+from replayaudit.exact import links
+from replayaudit.group.connection import Connection
+from replayaudit.group.side_channel import SideChannel
+from replayaudit.standin.exchange import Butterfly
+from replayaudit.standin.worker import FINISHED, STOPPED
+from tests.exact.test_audit import Run, fault
+from tests.library.test_exchange import on_all
+
+NAMES = itertools.count()
+
+
+def judged(tmp_path, service, *faults, **job):
+    """Runs a job to its end, resuming whenever it stops. Returns it, and whom the judge named."""
+    job, resume = {"id": f"links-{next(NAMES)}", "steps": 12, **job}, None
+    for _ in range(5):
+        run = Run(tmp_path, *faults, resume=resume, **job)
+        if run.record.codes != {STOPPED} or run.record.of("stopped")[0]["convicted"]:
+            break
+        resume = Path(run.record.of("checkpoint")[-1]["path"])
+    service.catch_up(run.spools)
+    run.name = job["id"]
+    return run, service.named(job["id"])
+
+
+def accused(run):
+    heard = (h for h in run.case_files if h.work.kind == Work.message)
+    return {(h.work.step, h.links[0].sender.name, h.links[0].receiver.name) for h in heard}
+
+
+@pytest.fixture(scope="module")
+def fault_free(tmp_path_factory):
+    return Run(tmp_path_factory.mktemp("off"), audit="off", steps=12).sha256
+
+
+def damage_in_transit(monkeypatch, chooses):
+    """Goes around the injector. `chooses(group, outgoing, incoming)` gives two lists of peers."""
+    swap = Butterfly._swap
+
+    def faulty(group, phase, outgoing, incoming):
+        gradients = any(each.dtype == np.int32 for each in (outgoing | incoming).values())
+        to, of = chooses(group, outgoing, incoming) if gradients else ((), ())
+        swap(group, phase, outgoing | {peer: outgoing[peer] ^ 512 for peer in to}, incoming)
+        for peer in of:
+            incoming[peer][3] ^= 1
+
+    monkeypatch.setattr(Butterfly, "_swap", faulty)
+
+
+def test_a_sender_that_damages_three_peers_is_named_and_they_are_not(
+    tmp_path, service, monkeypatch
+):
+    def three_copies_of_its_sum(group, outgoing, _):
+        one_sum = len({id(each) for each in outgoing.values()}) == 1
+        return list(outgoing)[: 3 * (one_sum and group.rank == 5 and group._step in (6, 9))], ()
+
+    damage_in_transit(monkeypatch, three_copies_of_its_sum)
+    job = {"hosts": 8, "workers_per_host": 1, "on_named": "continue"}
+    assert judged(tmp_path, service, **job)[1] == [("h5w0", 9)]
+
+
+def test_a_bad_receive_buffer_is_named(tmp_path, service, monkeypatch):
+    struck = set()
+
+    def first_arrival(group, _, incoming):
+        due = group.rank == 5 and group._step in (6, 9) and group._step not in struck and incoming
+        return (), [struck.add(group._step) or min(incoming)] if due else ()
+
+    damage_in_transit(monkeypatch, first_arrival)
+    assert judged(tmp_path, service, on_named="continue")[1] == [("h2w1", 9)]
+
+
+@pytest.mark.parametrize("policy", ["continue", "repair", "replace_and_resume"])
+@pytest.mark.parametrize(("output", "peers"), [("received", 1), ("sent", 1), ("sent", 7)])
+def test_the_second_fault_names_the_chip(tmp_path, service, fault_free, output, peers, policy):
+    twice = fault(output, steps=[6, 9], peers=peers)
+    run, named = judged(tmp_path, service, twice, on_named=policy)
+    assert named == [("h2w1", 9)]
+    assert len(accused(run)) == peers + 1
+    clean = [name for name, grade in service.grades(run.name).items() if grade == "clean"]
+    newest = max(int(name.rpartition("-")[2]) for name in clean)
+    assert newest == {"continue": 5, "repair": 12, "replace_and_resume": 8}[policy]
+    assert policy != "repair" or run.sha256 == fault_free
+    assert "suspect" not in service.command("status", run.name).stdout
+
+
+@pytest.mark.parametrize("output", ["received", "sent"])
+def test_one_fault_names_nobody_and_lists_both_ends(tmp_path, service, fault_free, output):
+    run, named = judged(tmp_path, service, fault(output), on_named="repair")
+    [(_, *ends)] = accused(run)
+    [case] = json.loads(service.command("status", run.name, "--json").stdout)["runs"][0][
+        "unresolved"
+    ]
+    assert not named
+    assert "h2w1" in ends == [chip["name"] for chip in case["suspects"]]
+    assert run.sha256 == fault_free
+
+
+@pytest.mark.parametrize("output", ["received", "sent"])
+@pytest.mark.parametrize(("hosts", "chips"), [(3, 1), (3, 8), (16, 1)])
+def test_it_is_named_in_jobs_of_every_shape(tmp_path, service, output, hosts, chips):
+    job = {"hosts": hosts, "workers_per_host": chips, "steps": 4, "on_named": "repair"}
+    run, named = judged(tmp_path, service, fault(output, ["h1w0"], steps=[2, 3]), **job)
+    assert named == [("h1w0", 3)]
+    assert run.record.codes == {FINISHED}
+
+
+FRAMED = pytest.mark.xfail(strict=True, reason="two links cannot tell one faulty chip from two")
+
+
+@pytest.mark.parametrize("links_to_name", [3, pytest.param(2, marks=FRAMED)])
+def test_two_bad_senders_never_frame_a_receiver(tmp_path, service, monkeypatch, links_to_name):
+    """The second of them is the worst that it could be: the relay that rank 0 is given."""
+    senders, reroute = [3], Butterfly.reroute
+
+    def watch(group, relays):
+        if 0 in relays.incoming and group.rank == relays.incoming[0] and len(senders) == 1:
+            senders.append(group.rank)
+        reroute(group, relays)
+
+    def to_lowest_rank(group, outgoing, _):
+        due = group.rank in senders and group._step % 4 == (3, 1)[senders.index(group.rank)]
+        return [min(outgoing)] if due and outgoing else (), ()
+
+    monkeypatch.setattr(Butterfly, "reroute", watch)
+    damage_in_transit(monkeypatch, to_lowest_rank)
+    job = {"hosts": 8, "workers_per_host": 1, "steps": 20, "links_to_name": links_to_name}
+    run, named = judged(tmp_path, service, on_named="repair", **job)
+    assert accused(run) >= {(3, "h3w0", "h0w0"), (5, f"h{senders[1]}w0", "h0w0")}
+    assert {chip for chip, _ in named} == {f"h{rank}w0" for rank in senders}
+
+
+def test_a_second_link_that_was_not_chosen_names_nobody(tmp_path, service, monkeypatch):
+    def to_lowest_rank(group, outgoing, _):
+        due = group.rank in (3, 5) and group._step in (3, 7, 11)
+        return [min(outgoing)] if due and outgoing else (), ()
+
+    damage_in_transit(monkeypatch, to_lowest_rank)
+    run, named = judged(tmp_path, service, hosts=8, workers_per_host=1, on_named="repair")
+    assert accused(run) >= {(3, "h3w0", "h0w0"), (3, "h5w0", "h0w0")}
+    assert {chip for chip, _ in named} == {"h3w0", "h5w0"}
+
+
+@pytest.mark.parametrize("output", ["received", "sent"])
+def test_every_chip_of_a_bad_host_is_named(tmp_path, service, output):
+    both = fault(output, ["h2w0", "h2w1"], steps=[3, 5, 7, 9])
+    _, named = judged(tmp_path, service, both, on_named="repair")
+    assert {chip for chip, _ in named} == {"h2w0", "h2w1"}
+
+
+def test_a_relay_that_damages_what_it_holds_is_named_and_frames_nobody(
+    tmp_path, service, monkeypatch
+):
+    swap, held, relay = Butterfly._swap, {}, []
+
+    def faulty(group, phase, outgoing, incoming):
+        if group._step == 9 and group.rank != 5 and not relay:
+            for values in outgoing.values():
+                if any(
+                    values is each for each in held.get(group.rank, [])
+                ):  # it came from rank 5, and is passed on
+                    relay.append(f"h{group.rank // 2}w{group.rank % 2}")
+                    values[0] ^= 4
+        if group._step == 9 and 5 in incoming:
+            held.setdefault(group.rank, []).append(incoming[5])
+        swap(group, phase, outgoing, incoming)
+
+    monkeypatch.setattr(Butterfly, "_swap", faulty)
+    _, named = judged(tmp_path, service, fault("sent"), on_named="repair")
+    assert named == [(relay[0], 9)]
+
+
+def test_two_copies_that_are_damaged_in_many_places_are_both_named(tmp_path):
+    both = [fault("reduced_grad", [chip], elements=200, id=chip) for chip in ("h0w0", "h2w1")]
+    assert Run(tmp_path, *both, on_named="continue").convicted == {"h0w0", "h2w1"}
+
+
+@pytest.mark.parametrize("rank", [0, 5, 15])
+@pytest.mark.parametrize("place", ["summed here", "arrived"])
+def test_a_copy_that_changes_before_it_is_passed_on_frames_nobody(
+    tmp_path, service, monkeypatch, rank, place
+):
+    """With 16 chips the total spreads in two stages, and this strikes between them."""
+    deliver = Butterfly._deliver
+
+    def faulty(group, stage, outgoing, incoming, summing):
+        deliver(group, stage, outgoing, incoming, summing)
+        if (group._step, group.rank, stage, summing) == (3, rank, 1, False):
+            next(iter((incoming if place == "arrived" else outgoing).values()))[0] ^= 8
+
+    monkeypatch.setattr(Butterfly, "_deliver", faulty)
+    job = {"hosts": 16, "workers_per_host": 1, "steps": 4, "on_named": "repair"}
+    assert judged(tmp_path, service, **job)[1] == [(f"h{rank}w0", 3)]
+
+
+def test_a_copy_that_changes_after_arriving_is_named_though_its_source_is_wrong_too(
+    tmp_path, monkeypatch
+):
+    exchange = Butterfly.exchange
+
+    def faulty(group, step, gradient):
+        total = exchange(group, step, gradient)
+        if step == 6 and group.rank in (0, 5):
+            total[total.size * 5 // 8 + 1 + group.rank] ^= 64  # in the share that rank 5 summed
+        return total
+
+    monkeypatch.setattr(Butterfly, "exchange", faulty)
+    assert Run(tmp_path, on_named="continue").convicted == {"h0w0", "h2w1"}
+
+
+@pytest.mark.parametrize(
+    ("output", "key"),
+    [
+        ("weight_grad", "gradient/"),  # a witness's result, for a repair
+        ("reduction_sum", "hop/6/0"),  # a hop's inputs, for its witnesses
+        ("weights", "next/"),  # the majority's next state, for a dissenter
+        ("sent", "message/9/"),  # a message, for its witnesses
+    ],
+)
+def test_values_that_go_bad_after_the_side_channel_has_verified_them_do_no_harm(
+    tmp_path, service, fault_free, monkeypatch, output, key
+):
+    fetch, struck = SideChannel.fetch, []
+
+    def faulty(side_channel, rank, name, *span):
+        raw = fetch(side_channel, rank, name, *span)
+        if name.startswith(key) and not name.endswith(("shape", "all")) and not struck:
+            struck.append(side_channel.rank)
+            return bytes([raw[0] ^ 1]) + raw[1:]
+        return raw
+
+    monkeypatch.setattr(SideChannel, "fetch", faulty)
+    run, named = judged(tmp_path, service, fault(output, steps=[6, 9]), on_named="repair")
+    assert struck
+    assert {chip for chip, _ in named} == {"h2w1"}
+    if run.record.codes == {STOPPED}:  # a repair that does not add up is not applied
+        run = Run(tmp_path, resume=tmp_path / "r" / "attempt-1-step-5", id=run.name, steps=12)
+    assert run.sha256 == fault_free
+
+
+def test_a_chip_that_damages_what_the_side_channel_brings_changes_no_outcome(
+    tmp_path, service, fault_free, monkeypatch
+):
+    """It is rank 0, through which every claim of every hearing passes."""
+    ask, read, asking, reads = (
+        SideChannel._ask,
+        Connection._read,
+        threading.local(),
+        itertools.count(1),
+    )
+
+    def marked(side_channel, rank, request):
+        asking.rank = side_channel.rank
+        return ask(side_channel, rank, request)
+
+    def faulty(channel, size_bytes):
+        raw = read(channel, size_bytes)
+        hit = getattr(asking, "rank", None) == 0 and size_bytes > 100 and next(reads) % 2
+        return raw[:-5] + bytes([raw[-5] ^ 1]) + raw[-4:] if hit else raw
+
+    monkeypatch.setattr(SideChannel, "_ask", marked)
+    monkeypatch.setattr(Connection, "_read", faulty)
+    run, named = judged(tmp_path, service, fault("weight_grad"), on_named="repair")
+    assert next(reads) > 2
+    assert named == [("h2w1", 6)]
+    assert run.sha256 == fault_free
+
+
+def test_a_damaged_greeting_gives_no_chip_the_name_of_another(tmp_path, service, monkeypatch):
+    gather, struck = Butterfly.gather, []
+
+    def faulty(group, item):
+        if group.rank == 5 and b"h2w1" in item and not struck:
+            struck.append(item := item.replace(b"\0h2w1\0", b"\0h3w1\0"))  # one bit
+        return gather(group, item)
+
+    monkeypatch.setattr(Butterfly, "gather", faulty)
+    _, named = judged(tmp_path, service, fault("weight_grad"), on_named="repair")
+    assert struck
+    assert named == [("h2w1", 6)]
+
+
+def test_a_link_is_forgotten_when_its_fault_stays_away(tmp_path, service, monkeypatch):
+    monkeypatch.setattr(links, "REMEMBERED_STEPS", 3)
+    run, named = judged(tmp_path, service, fault("sent", steps=[3, 7]), on_named="repair")
+    assert not named
+    assert [len(h.links) for h in run.case_files] == [1] * len(run.case_files)
+
+
+@pytest.mark.parametrize("size", [3, 12, 18])
+def test_relays_change_no_sum_and_are_the_only_peers_of_their_suspects(size):
+    rng = random.Random(size)
+    gradients = np.random.default_rng(size).integers(-(2**20), 2**20, (size, 1001), np.int32)
+
+    def drawn():
+        return {
+            rank: rng.choice([r for r in range(size) if r != rank])
+            for rank in rng.sample(range(size), 3)
+        }
+
+    routes = [*(Relays(drawn(), drawn()) for _ in range(5)), Relays({0: 2}, {1: 2})]
+
+    def work(group):
+        for relays in routes:
+            group.reroute(relays)
+            assert (group.exchange(1, gradients[group.rank]) == gradients.sum(0)).all()
+        transfers = group.transfers()
+        return {p for t in transfers for p in t.sent}, {p for t in transfers for p in t.received}
+
+    peers = on_all(size, work)
+    assert peers[0][0] == peers[1][1] == {2}

@@ -1,0 +1,1 @@
+"""Third-party training frameworks. `make test-frameworks` installs them and runs these."""

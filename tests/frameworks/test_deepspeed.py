@@ -1,0 +1,34 @@
+"""A stock script for DeepSpeed, under the launcher. It saves after every third of 12 steps."""
+
+import pytest
+import torch
+
+from tests.support.framework_jobs import EXAMPLES, Job, fault
+
+SCRIPT = EXAMPLES / "deepspeed_zero.py"
+
+
+def outcome(output, endings):
+    """Each rank's master weights at the end, and the losses."""
+    assert {each.error for each in endings} == {""}
+    weights = []
+    for file in sorted(output.glob("global_step12/*optim_states.pt")):
+        state = torch.load(file, weights_only=False)["optimizer_state_dict"]
+        groups = state.get("single_partition_of_fp32_groups") or state["fp32_flat_groups"]
+        weights.append([each.tolist() for each in groups])
+    assert len(weights) == 3
+    return weights, (output / "losses.json").read_text()
+
+
+@pytest.mark.parametrize("stage", [1, 2, 3])
+def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(
+    tmp_path, service, stage
+):
+    job, plain, output = Job(tmp_path, service, SCRIPT), tmp_path / "plain", tmp_path / "out"
+    unaudited = outcome(plain, job.train(plain, stage, audited=False))
+    for ending in job.train(output, stage, faults=[fault(5)]):
+        assert ending.error == "StoppedError: replays went against h1/cpu1"
+    assert job.named == [("h1/cpu1", 5)]
+    assert job.grades == {"global_step3": "screened"}
+    assert outcome(output, job.train(output, stage, REPLAYAUDIT_HOST="new{rank}")) == unaudited
+    assert job.grades["global_step12"] == "screened"

@@ -1,0 +1,63 @@
+"""A stock script for Lightning, under the launcher. It has 4 epochs of 3 steps."""
+
+import csv
+
+import pytest
+import torch
+
+from tests.support.framework_jobs import EXAMPLES, Job, fault
+
+SCRIPT = EXAMPLES / "lightning_fit.py"
+
+
+def logged(output, version=0):
+    with open(output / "lightning_logs" / f"version_{version}" / "metrics.csv") as file:
+        return list(csv.DictReader(file))
+
+
+def outcome(output, endings, version=0):
+    """The final weights, and what was logged but the audit's own figures."""
+    assert {each.error for each in endings} == {""}
+    weights = {name: each.tolist() for name, each in torch.load(output / "weights.pt").items()}
+    rows = logged(output, version)
+    return weights, [{k: v for k, v in row.items() if not k.startswith("audit_")} for row in rows]
+
+
+@pytest.fixture(scope="module")
+def unaudited(tmp_path_factory, service):
+    root = tmp_path_factory.mktemp("unaudited")
+    return outcome(root, Job(root, service, SCRIPT).train(root, audited=False))
+
+
+def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(
+    tmp_path, service, unaudited
+):
+    job, output = Job(tmp_path, service, SCRIPT), tmp_path / "out"
+    for ending in job.train(output, faults=[fault(5)]):
+        assert ending.error == "StoppedError: replays went against h1/cpu1"
+    assert job.named == [("h1/cpu1", 5)]
+    assert job.grades == {"epoch=0-step=3.ckpt": "screened"}
+
+    weights, rows = outcome(output, job.train(output, REPLAYAUDIT_HOST="new{rank}"), version=1)
+    assert (weights, rows) == (unaudited[0], unaudited[1][4:])
+    assert job.grades["epoch=3-step=12.ckpt"] == "screened"
+    assert not list(output.glob("**/epoch=1-step=6.ckpt*"))
+    last = logged(output, version=1)[-2]
+    assert float(last["audit_certified_step"]) >= 3 and 0.5 < float(last["audit_coverage"]) <= 1
+
+
+def test_a_repair_leaves_no_trace(tmp_path, service, unaudited):
+    job, output = Job(tmp_path, service, SCRIPT), tmp_path / "out"
+    endings = job.train(output, faults=[fault(5)], REPLAYAUDIT_ON_ERROR="repair")
+    assert job.named == [("h1/cpu1", 5)]
+    assert outcome(output, endings) == unaudited
+
+
+def test_retention_spares_the_last_good_checkpoint(tmp_path, service):
+    job, output = Job(tmp_path, service, SCRIPT), tmp_path / "out"
+    faults = [fault(5, output="weight_grad")]
+    endings = job.train(output, faults=faults, REPLAYAUDIT_REPORT_ONLY="1")
+    assert ({each.error for each in endings}, job.named) == ({""}, [("h1/cpu1", 5)])
+    assert job.grades["epoch=3-step=12.ckpt"] == "tainted"
+    kept = sorted(each.name for each in output.glob("**/*.ckpt"))
+    assert kept == ["epoch=0-step=3.ckpt", "epoch=3-step=12.ckpt"]

@@ -1,0 +1,96 @@
+"""A loop on Megatron-Core, in bfloat16 with its distributed optimizer, under the launcher."""
+
+from pathlib import Path
+
+import pytest
+import torch
+
+from replayaudit.torch.checkpoint import formats
+from tests.support.framework_jobs import Job, fault
+
+STOPPED = {"StoppedError: replays went against h1/cpu1"}
+
+
+def fill_padding():
+    """Megatron saves padding that it never wrote. This gives it the same bytes in every job."""
+    torch.use_deterministic_algorithms(True)
+
+
+class Megatron(Job):
+    def __init__(self, root, service, ranks=3, tensor_ranks=1):
+        script = Path(__file__).with_name("megatron_on_cpu.py")
+        super().__init__(root, service, script, fill_padding, ranks)
+        self.output, self.tensor_ranks = root / "out", tensor_ranks
+        self.env["REPLAYAUDIT_FOLDER"] = str(root / "audit")
+
+    def errors(self, **how):
+        return {each.error for each in self.train(self.output, self.tensor_ranks, **how)}
+
+    def outcome(self):
+        """The last checkpoint's weights and optimizer state, and each distinct line of the log."""
+        path, weights = self.output / "iter_8", {}
+        found = formats.read_distributed(path)
+        for key, entry in formats.read_metadata(path).state_dict_metadata.items():
+            if hasattr(entry, "size"):
+                values = found[key]([0] * len(entry.size), list(entry.size))
+                weights[key] = values.view(torch.uint8).numpy().tobytes()
+        lines = set((self.output / "log.jsonl").read_text().splitlines())
+        assert weights and lines
+        return weights, lines
+
+
+@pytest.mark.parametrize(("ranks", "tensor_ranks"), [(3, 1), (4, 2)])
+def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(
+    tmp_path_factory, service, ranks, tensor_ranks
+):
+    roots = tmp_path_factory.mktemp("plain"), tmp_path_factory.mktemp("audited")
+    plain, job = (Megatron(root, service, ranks, tensor_ranks) for root in roots)
+    assert job.errors(faults=[fault(6, bits=[14])]) == STOPPED
+    assert job.named == [("h1/cpu1", 6)]
+    assert job.grades == {"iter_2": "screened", "iter_4": "screened"}
+
+    assert job.errors(REPLAYAUDIT_HOST="new{rank}") == {""}
+    assert job.grades["iter_8"] == "screened"
+    assert plain.errors(audited=False) == {""}
+    assert job.outcome() == plain.outcome()
+
+
+@pytest.fixture(scope="module")
+def unaudited(tmp_path_factory, service):
+    job = Megatron(tmp_path_factory.mktemp("unaudited"), service)
+    assert job.errors(audited=False) == {""}
+    return job.outcome()
+
+
+def test_report_only_taints_just_what_a_fault_has_changed(tmp_path, service, unaudited):
+    """One fault may strike only the audit's own arithmetic, and then training is unharmed."""
+    job = Megatron(tmp_path, service)
+    faults = [fault(5, output="weight_grad", bits=[10])]
+    assert job.errors(faults=faults, REPLAYAUDIT_REPORT_ONLY="1") == {""}
+    assert job.named == [("h1/cpu1", 5)]
+    last = "screened" if job.outcome() == unaudited else "tainted"
+    assert (job.grades["iter_4"], job.grades["iter_8"]) == ("screened", last)
+
+
+def test_a_script_that_asks_for_a_tainted_checkpoint_gets_the_last_good_one(
+    tmp_path, service, unaudited
+):
+    job = Megatron(tmp_path, service)
+    faults = [fault(5, bits=[10])]
+    assert job.errors(faults=faults, REPLAYAUDIT_REPORT_ONLY="1") == {""}
+    assert job.named == [("h1/cpu1", 5)]
+    assert job.outcome() != unaudited
+    assert (job.grades["iter_4"], job.grades["iter_8"]) == ("screened", "tainted")
+    offer = job.service.command("resume", job.run, "--accept", "screened").stdout
+    assert offer == f"{job.output / 'iter_4'}\n"
+
+    (job.output / "log.jsonl").unlink()
+    assert job.errors(REPLAYAUDIT_HOST="new{rank}") == {""}
+    assert (job.output / "log.jsonl").read_text().startswith('{"iteration": 5,')
+    assert job.outcome()[0] == unaudited[0]
+    offer = job.service.command("resume", job.run, "--accept", "screened").stdout
+    assert offer == f"{job.output / 'iter_8'}\n"
+
+    (job.output / "latest").unlink()
+    [error] = job.errors(REPLAYAUDIT_HOST="new{rank}")
+    assert error.startswith("SetupError") and "the script must resume" in error

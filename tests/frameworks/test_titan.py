@@ -1,0 +1,104 @@
+"""TorchTitan's own `train.py` and debug Llama, under the launcher."""
+
+import json
+from pathlib import Path
+
+import pytest
+import torch
+from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
+from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
+
+from tests.support.framework_jobs import Job, fault
+
+COMPARED = "loss_metrics/", "grad_norm", "n_tokens_seen", "lr"
+HSDP = {"parallelism.data_parallel_replicate_degree": 2}
+
+
+class Titan(Job):
+    def __init__(self, root, service, ranks=3):
+        super().__init__(root, service, Path(__file__).with_name("titan_on_cpu.py"), ranks=ranks)
+        texts = (json.dumps({"text": f"{n} squared is {n * n}"}) for n in range(400))
+        (root / "texts.jsonl").write_text("\n".join(texts))
+        self.env["TEXTS"], self.output = str(root / "texts.jsonl"), root / "out"
+
+    def errors(self, recipe=None, **how):
+        args = "--module", "titan_on_cpu", "--config", "llama", "--output-dir", self.output
+        return {each.error for each in self.train(*args, RECIPE=json.dumps(recipe or {}), **how)}
+
+    def logged(self, *prefixes):
+        """What TensorBoard would show, from all of the job's starts."""
+        logged = {}
+        for file in sorted(self.output.glob("tb/*/events.*")):
+            events = EventAccumulator(str(file)).Reload()
+            for tag in events.Tags()["scalars"]:
+                if tag.startswith(prefixes):
+                    logged.setdefault(tag, []).extend(each.value for each in events.Scalars(tag))
+        return logged
+
+    def outcome(self):
+        dcp_to_torch_save(self.output / "checkpoint/step-8", self.root / "weights.pt")
+        weights = torch.load(self.root / "weights.pt")
+        return {k: v.numpy().tobytes() for k, v in weights.items()}, self.logged(*COMPARED)
+
+
+def outcome_unaudited(job, recipe=None):
+    assert job.errors(recipe, audited=False) == {""}
+    weights, logged = job.outcome()
+    assert weights and len(logged["loss_metrics/global_avg_loss"]) == 8
+    return weights, logged
+
+
+@pytest.fixture(scope="module")
+def unaudited(tmp_path_factory, service):
+    return outcome_unaudited(Titan(tmp_path_factory.mktemp("unaudited"), service))
+
+
+@pytest.fixture
+def job(tmp_path, service):
+    return Titan(tmp_path, service)
+
+
+@pytest.mark.parametrize("saving", ["disabled", "async"])
+def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(job, unaudited, saving):
+    recipe = {"checkpointer.async_mode": saving}
+    assert job.errors(recipe, faults=[fault(5)]) == {"StoppedError: replays went against h1/cpu1"}
+    assert job.named == [("h1/cpu1", 5)]
+    assert job.grades == {"step-3": "screened", "step-4": "screened"}
+
+    assert job.errors(recipe, REPLAYAUDIT_HOST="new{rank}") == {""}
+    assert job.outcome() == unaudited
+    assert job.grades["step-6"] == "screened"
+    assert not (job.output / "checkpoint/step-3").exists()
+    figures = {name: values[-1] for name, values in job.logged("audit_").items()}
+    assert figures["audit_certified_step"] >= 4
+    assert 0.5 < figures["audit_coverage"] <= 1 and 0 < figures["audit_time_share"] < 1
+
+
+def test_a_repair_leaves_no_trace(job, unaudited):
+    assert job.errors(faults=[fault(5)], REPLAYAUDIT_ON_ERROR="repair") == {""}
+    assert job.named == [("h1/cpu1", 5)]
+    assert job.outcome() == unaudited
+
+
+def test_report_only_trains_on_and_retention_spares_the_last_good_checkpoint(job):
+    recipe = {"checkpointer.interval": 1, "checkpointer.last_save_model_only": False}
+    faults = [fault(5, output="weight_grad", bits=[24])]
+    assert job.errors(recipe, faults=faults, REPLAYAUDIT_REPORT_ONLY="1") == {""}
+    assert job.named == [("h1/cpu1", 5)]
+    assert job.grades["step-8"] == "tainted"
+    assert job.service.command("resume", job.run).stdout == f"{job.output}/checkpoint/step-4\n"
+    assert not (job.output / "checkpoint/step-5").exists()
+
+
+def test_replicas_of_shards(tmp_path_factory, service):
+    plain, job = (Titan(tmp_path_factory.mktemp("hsdp"), service, ranks=4) for _ in range(2))
+    assert job.errors(HSDP, faults=[fault(5)]) == {"StoppedError: replays went against h1/cpu1"}
+    assert job.errors(HSDP, REPLAYAUDIT_HOST="new{rank}") == {""}
+    assert job.named == [("h1/cpu1", 5)]
+    assert job.outcome() == outcome_unaudited(plain, HSDP)
+
+
+def test_what_cannot_be_audited_is_refused_before_the_first_step(job):
+    [error] = job.errors({"checkpointer.async_mode": "async_with_pinned_mem"})
+    assert error.startswith("SetupError") and "async_mode" in error
+    assert not job.logged(*COMPARED)

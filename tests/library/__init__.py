@@ -1,0 +1,1 @@
+"""The parts of the library that every kind of job uses."""

@@ -1,0 +1,60 @@
+"""A real service, for the tests that follow evidence all the way to a verdict."""
+
+import contextlib
+import json
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from replayaudit.standin.local import free_address
+
+BINARY = str(Path(sys.executable).with_name("replayaudit"))
+
+
+class Service:
+    def __init__(self, address):
+        self.address = address
+
+    def command(self, verb, *args, **options):
+        line = [BINARY, verb, "--service", self.address, *map(str, args)]
+        return subprocess.run(line, capture_output=True, text=True, **options)
+
+    def catch_up(self, spools):
+        """Returns once all that the hosts spooled is in the ledger."""
+        agents = [
+            subprocess.Popen(
+                [BINARY, "agent", "--spool", spool, "--service", self.address],
+                stderr=subprocess.DEVNULL,
+            )
+            for spool in spools.iterdir()
+        ]
+        deadline = time.monotonic() + 60
+        while list(spools.glob("*/outbox/*.ev")) and time.monotonic() < deadline:
+            time.sleep(0.05)
+        for agent in agents:
+            agent.kill()
+            agent.wait()
+        assert not list(spools.glob("*/outbox/*.ev"))
+
+    def named(self, run):
+        verdicts = json.loads(self.command("verdicts", run, "--json").stdout).get("verdicts", [])
+        return [(each["chip"], each["step"]) for each in verdicts]
+
+    def grades(self, run):
+        """By the name of each checkpoint's folder."""
+        listed = json.loads(self.command("checkpoints", run, "--json").stdout)["checkpoints"]
+        return {Path(each["path"]).name: each["grade"] for each in listed}
+
+
+@contextlib.contextmanager
+def running_service(data):
+    """Starts one node that keeps its ledger in the folder `data`."""
+    address = "{}:{}".format(*free_address())
+    node = subprocess.Popen([BINARY, "serve", "--data", data, "--listen", address])
+    try:
+        assert Service(address).command("status", "--timeout", "60s").returncode == 0
+        yield Service(address)
+    finally:
+        node.kill()
+        node.wait()

@@ -1,0 +1,38 @@
+"""A verdict's bundle, from the job that earns it to the chip that it tests."""
+
+import json
+import subprocess
+from zipfile import ZipFile
+
+from replayaudit.standin.torch_injector import TorchInjector
+from replayaudit.torch.replay import bundle
+from tests.support.ranks import on_ranks
+from tests.support.service import BINARY
+from tests.torch.test_llama import Job, fault
+
+
+def reproduce_on(_rank, _coordinator, chip, plan, path):
+    return bundle.reproduce(path, 20, TorchInjector(plan, chip).working)
+
+
+def test_a_bundle_fails_on_the_faulty_chip_and_passes_on_another(tmp_path, service):
+    job = Job(tmp_path, service, "ddp")
+    job.train(fault("h1w0", 2, output="activation", bits=[30]))
+    [verdict] = json.loads(service.command("verdicts", job.run, "--json").stdout)["verdicts"]
+    bare, full = tmp_path / "bare.zip", tmp_path / "full.zip"
+    service.command("export", verdict["id"], "--out", bare, check=True)
+    service.command("export", verdict["id"], "--out", full, "--with-data", check=True)
+
+    with ZipFile(bare) as file:
+        assert file.namelist() == ["verdict.json", "call.json", "call/header.json"]
+        assert json.loads(file.read("verdict.json"))["verdict"]["serial"] == verdict["serial"]
+        wrong = json.loads(file.read("call.json"))["first_wrong_value"]
+    assert int(wrong["expected_bits"], 16) ^ int(wrong["wrong_bits"], 16) == 1 << 30
+
+    plan = tmp_path / "recurring.json"
+    recurring = {"id": "a", "chips": ["h1w0"], "onset": 3, "every": 7, "output": "activation"}
+    plan.write_text(json.dumps({"corruptions": [recurring | {"bits": [0]}]}))
+    assert on_ranks(1, reproduce_on, "h1w0", plan, bare) == [bundle.FAILED]
+    assert on_ranks(1, reproduce_on, "h0w0", plan, bare) == [bundle.PASSED]
+    said = subprocess.run([BINARY, "reproduce", full], capture_output=True, text=True, check=True)
+    assert "wrong in 0 of 1000 runs" in said.stdout

@@ -1,0 +1,104 @@
+"""The lower-level API, under a framework with checkpoints of its own, and the launcher."""
+
+import importlib.metadata
+import io
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+import torch
+
+from tests.support.framework_jobs import EXAMPLES, Job, fault
+
+SCRIPT = Path(__file__).with_name("own_framework.py")
+
+
+def train(job, *args, **env):
+    """Returns the step that it began at, and its weights."""
+    assert {each.error for each in job.train(job.root / "out", *args, **env)} == {""}
+    end = json.loads((job.root / "out" / "end.json").read_text())
+    return end["first"], end["weights"]
+
+
+@pytest.fixture
+def job(tmp_path, service):
+    return Job(tmp_path, service, SCRIPT)
+
+
+def test_restarts_after_a_wrong_write_with_wrong_data_after_a_fault_and_on_fewer_ranks(job):
+    _, weights = train(job, 5, "wrong-write")
+    assert job.grades == {"step-2": "screened", "step-4": "tainted"}
+
+    for ending in job.train(job.root / "out", 5, "wrong-data"):
+        assert "at the wrong position in its data" in ending.error
+
+    for ending in job.train(job.root / "out", 5, "no-function", faults=[fault(4)]):
+        assert ending.error == "StoppedError: replays went against h1/cpu1"
+    assert job.named == [("h1/cpu1", 4)]
+    assert train(job, 5, REPLAYAUDIT_HOST="new{rank}") == (3, weights)
+
+    job.ranks = 2
+    assert train(job, 6)[0] == 4
+    listed = json.loads(job.service.command("checkpoints", job.run, "--json").stdout)
+    newest = listed["checkpoints"][0]
+    assert (newest["attempt"], newest["step"], newest["grade"]) == (5, 6, "screened")
+
+
+def test_in_report_only_mode_an_audit_that_breaks_on_one_rank_stops_no_training(job):
+    train(job, 6, "broken-audit", REPLAYAUDIT_REPORT_ONLY="1")
+    assert job.grades.keys() <= {"step-2"}
+    assert (job.root / "out" / "step-6" / ".metadata").exists()
+
+
+def keep_output():
+    os.chdir(os.environ["TEST_FOLDER"])
+    torch.compiler.set_stance("force_eager")  # Compiling would take a minute.
+    sys.stdout = printed = io.StringIO()
+    return printed.getvalue
+
+
+def test_nanogpts_kind_of_script_restarts_bit_for_bit(tmp_path, service):
+    def run(kind):
+        job = Job(tmp_path, service, EXAMPLES / f"nanogpt_{kind}.py", keep_output)
+        return job.train(audited=kind == "audited", TEST_FOLDER=str(tmp_path))[0].seen
+
+    assert run("plain") == run("audited") == run("audited") != ""
+    assert (tmp_path / "checkpoints" / "attempts" / "2").exists()
+    assert not (tmp_path / "checkpoints" / "attempt-2-step-5").exists()
+
+
+def pretend_another_version():
+    version = importlib.metadata.version
+    importlib.metadata.version = lambda name: "9.0.0" if name == "transformers" else version(name)
+
+
+def test_the_launcher_never_trains_unaudited_in_silence(tmp_path, service):
+    [own_loop] = Job(tmp_path, service, EXAMPLES / "ddp_plain.py", ranks=1).train()
+    assert "an optimizer stepped outside the training loops" in own_loop.error
+    job = Job(tmp_path, service, EXAMPLES / "trainer.py", pretend_another_version, ranks=1)
+    assert "transformers 9.0.0 is not supported" in job.train(tmp_path)[0].error
+
+
+def test_a_first_run_needs_no_set_up_and_a_second_resumes_it(tmp_path):
+    env = {name: value for name, value in os.environ.items() if "REPLAYAUDIT" not in name}
+    env["OMP_NUM_THREADS"] = "1"
+
+    def run(*command):
+        done = subprocess.run(command, cwd=tmp_path, env=env, capture_output=True, text=True)
+        assert done.returncode == 0, done.stderr
+        return done
+
+    launch = sys.executable, "-m", "replayaudit.launch", EXAMPLES / "trainer.py", "out"
+    said = run(*launch).stderr
+    assert "deterministic algorithms are on" in said and "it takes three to name" in said
+    newest = tmp_path / "out" / "checkpoint-12"
+    offer = run(Path(sys.executable).with_name("replayaudit"), "resume", "out/replayaudit")
+    assert offer.stdout == f"{newest}\n" and "screened" in offer.stderr
+
+    weights = (tmp_path / "out" / "model.safetensors").read_bytes()
+    (newest / "optimizer.pt").write_bytes(b"rot")
+    assert "Resume from step 9 of attempt 1: screened" in run(*launch).stderr
+    assert (tmp_path / "out" / "model.safetensors").read_bytes() == weights

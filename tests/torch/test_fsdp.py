@@ -1,0 +1,75 @@
+"""FSDP2's own copies, in a real job, so that an operator that PyTorch renames is noticed."""
+
+import contextlib
+import logging
+
+import pytest
+import torch
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
+from torch.distributed.tensor import DTensor
+from torch.utils._python_dispatch import TorchDispatchMode
+
+from replayaudit import Chip
+from replayaudit.standin import gloo
+from replayaudit.torch import Audit, StoppedError
+from tests.support.ranks import on_ranks
+
+
+class BadCopy(TorchDispatchMode):
+    """Flips one low bit, once."""
+
+    def __init__(self, name):
+        super().__init__()
+        self.name = name
+
+    def __torch_dispatch__(self, func, types, args=(), kwargs=None):
+        if DTensor in types:
+            return NotImplemented
+        result = func(*args, **(kwargs or {}))
+        if self.name and func._opname.startswith(self.name):
+            out, self.name = kwargs.get("out", args[0])[0], None
+            out.view(-1)[:1].view(torch.uint8)[0] ^= 16
+        return result
+
+
+def job(rank, coordinator, root, copy):
+    torch.use_deterministic_algorithms(True)
+    gloo.connect(coordinator, rank, 3)
+    torch.manual_seed(0)
+    model = torch.nn.Sequential(torch.nn.Linear(8, 10), torch.nn.Linear(10, 2))
+    policy = MixedPrecisionPolicy(torch.bfloat16, torch.float32)
+    fully_shard(model, mesh=init_device_mesh("cpu", (3,)), mp_policy=policy)
+    optimizer, name, fault = torch.optim.SGD(model.parameters(), 0.1), f"h{rank}", BadCopy(copy)
+    audit = Audit(
+        model,
+        optimizer,
+        run="r",
+        folder=root / "run",
+        spool=root / name,
+        chip=Chip(host=name, name=name, serial=name),
+        inner_mode=lambda *when: (
+            fault if (rank, *when) == (1, 3, "train") else contextlib.nullcontext()
+        ),
+    )
+    alarms = []
+    logging.getLogger("replayaudit").addFilter(lambda each: alarms.append(each.getMessage()))
+    gradient = audit.gradient(lambda x: model(x).square().sum().backward())
+    try:
+        for _ in audit.steps(4):
+            gradient(torch.randn(5, 8) + rank)
+            optimizer.step()
+            optimizer.zero_grad()
+    except StoppedError as stop:
+        return stop.convicted, alarms
+    return None, []
+
+
+@pytest.mark.parametrize("copy", ["_foreach_copy_", "split_with_sizes_copy", "chunk_cat"])
+def test_a_bad_copy_to_or_from_a_buffer_names_its_chip(tmp_path, copy):
+    (named, before), (_, own), (_, after) = on_ranks(3, job, tmp_path, copy)
+    assert named == ["h1"]
+    alarmed = [
+        [copy in line for line in lines if "step 3" in line] for lines in (before, own, after)
+    ]
+    assert alarmed == [[], [True], []]

@@ -1,0 +1,456 @@
+"""A Llama under each kind of parallelism, on real processes, judged by a real service."""
+
+import json
+import os
+import uuid
+from unittest.mock import Mock
+from zipfile import ZipFile
+
+import pytest
+
+from replayaudit import PeerLostError
+from replayaudit.evidence_pb2 import Evidence
+from replayaudit.replay.sampling import Sampling
+from replayaudit.standin.config import Config
+from replayaudit.standin.llama_worker import LlamaWorker
+from replayaudit.standin.local import Record
+from replayaudit.standin.worker import FINISHED, PEER_LOST, STOPPED, Host
+from tests.support.ranks import on_ranks
+
+PARALLEL = ["ddp", "fsdp", "hsdp", "tp", "pp"]
+LARGE = {"output": "activation", "bits": [30]}
+#: Bits are scaled to the type, so these are both the top bit of the exponent.
+LARGE_IN_BFLOAT16 = {"output": "activation", "bits": [28]}
+#: It is far inside any tolerance, and in a weight's gradient it cannot be rounded away at once.
+LOWEST = {"output": "weight_grad", "bits": [0], "elements": 64}
+
+
+def chip(rank, coordinator, config, spools, faults, mortal, resume, verify):
+    os.environ["REPLAYAUDIT_VERIFY"] = str(verify or "")
+    slot, index = divmod(rank, config.workers_per_host)
+    name, lines = f"{'v' if verify else 'h'}{slot}", []
+    host = Host(
+        name=name,
+        slot=slot,
+        coordinator=coordinator,
+        spool=spools / name,
+        resume=resume,
+        faults=faults,
+    )
+
+    def output(line):
+        lines.append(line)
+        if mortal and line["kind"] == "replay_started":
+            raise PeerLostError("as if the job had been killed")
+
+    try:
+        return LlamaWorker(config, host, index, output).run(), lines
+    except SystemExit as proved:
+        return proved.code, lines
+
+
+class Job:
+    def __init__(self, root, service, parallel, **keys):
+        self.root, self.service, self.run = root, service, uuid.uuid4().hex
+        self.keys = {
+            **{"id": self.run, "workload": "llama", "parallel": parallel, "layers": 1, "steps": 4},
+            **{"hosts": 4 if parallel == "hsdp" else 3, "micro_batches": 2, "checkpoint_every": 2},
+            **{"features": ["dropout", "grad_clip"], "folder": str(root / "run"), **keys},
+        }
+
+    def train(self, *corruptions, resume=None, verify=None, mortal=False, **keys):
+        config, faults = Config(**self.keys | keys), self.root / f"{uuid.uuid4().hex}.json"
+        faults.write_text(json.dumps({"corruptions": corruptions}))
+        paths = [name and self.root / "run" / name for name in (resume, verify)]
+        results = on_ranks(config.chips, chip, config, self.root / "spools", faults, mortal, *paths)
+        if config.audit != "off":
+            self.service.catch_up(self.root / "spools")
+        lines = [line for _, printed in results for line in printed]
+        record = Record({code for code, _ in results}, lines)
+        assert {line["id"] for line in record.of("injected")} == {c["id"] for c in corruptions}
+        return record
+
+    def unaudited(self):
+        return final(self.train(audit="off", folder=str(self.root / "off")))
+
+    @property
+    def named(self):
+        return self.service.named(self.run)
+
+    @property
+    def grades(self):
+        return self.service.grades(self.run)
+
+
+def fault(chip, step, **how):
+    return {"id": chip, "chips": [chip], "steps": [step], **how}
+
+
+def spare_from_samples(job, step):
+    """Gives the run a key whose sample leaves this step alone."""
+    keys, window = (bytes([n]) * 16 for n in range(256)), job.keys["checkpoint_every"]
+    (job.root / "run").mkdir()
+    (job.root / "run" / "key").write_bytes(
+        next(key for key in keys if not Sampling(key, 1, 0, window).at(step))
+    )
+
+
+def final(record):
+    assert record.codes == {FINISHED}
+    return record.of("finished")[0]["sha256"]
+
+
+@pytest.mark.parametrize("parallel", PARALLEL)
+def test_a_faulty_chip_is_named_and_the_job_ends_as_if_unaudited(tmp_path, service, parallel):
+    job = Job(tmp_path, service, parallel, dtype="bfloat16", anomalies={"2": "overflow"})
+    expected = job.unaudited()
+    assert job.train(fault("h1w0", 4, **LARGE_IN_BFLOAT16)).codes == {STOPPED}
+    assert job.named == [("h1w0", 4)]
+    assert job.grades == {f"attempt-1-step-{step}": "screened" for step in (0, 2, 3)}
+    assert final(job.train(resume="attempt-1-step-3")) == expected
+
+
+@pytest.mark.parametrize("parallel", PARALLEL)
+def test_a_healthy_run_is_untouched_and_clean_only_once_verified(tmp_path, service, parallel):
+    job = Job(tmp_path, service, parallel, steps=2, replay_share=1)
+    record = job.train()
+    assert (final(record), record.of("alarm")) == (job.unaudited(), [])
+    assert set(job.grades.values()) == {"screened"}
+    assert job.train(verify="attempt-1-step-2").codes == {FINISHED}
+    assert job.grades["attempt-1-step-2-verified"] == "clean"
+    assert job.named == []
+
+
+@pytest.mark.parametrize("parallel", ["ddp", "fsdp"])
+def test_the_lowest_bit_of_an_update_names_its_chip(tmp_path, service, parallel):
+    job = Job(tmp_path, service, parallel)
+    assert job.train(fault("h2w0", 2, output="optimizer_state", bits=[0])).codes == {STOPPED}
+    assert job.named == [("h2w0", 2)]
+    assert list(job.grades) == ["attempt-1-step-0"]
+
+
+@pytest.mark.parametrize("step", [2, 3])
+def test_a_shard_of_the_gradient_that_changes_in_a_sampled_step_names_its_chip(
+    tmp_path, service, step
+):
+    job = Job(tmp_path, service, "fsdp", replay_share=1)
+    assert job.train(fault("h1w0", step, output="reduced_grad", bits=[22])).codes == {STOPPED}
+    assert job.named == [("h1w0", step)]
+
+
+@pytest.mark.parametrize("step", [2, 4])
+def test_a_replica_whose_wrong_shard_reached_its_neighbour_through_clipping_is_named(
+    tmp_path, service, step
+):
+    job = Job(tmp_path, service, "hsdp", hosts=3, workers_per_host=2, on_named="repair")
+    wrong = fault("h1w0", step, output="reduced_grad", bits=[30], elements=8)
+    assert (job.train(wrong).codes, job.named) == ({STOPPED}, [("h1w0", step)])
+
+
+def test_such_a_change_names_its_chip_in_step_1_too(tmp_path, service):
+    job = Job(tmp_path, service, "fsdp")
+    assert job.train(fault("h1w0", 1, output="reduced_grad", bits=[22])).codes == {STOPPED}
+    assert job.named == [("h1w0", 1)]
+
+
+def test_a_fault_that_repeats_is_not_blamed_on_those_downstream(tmp_path, service):
+    job = Job(tmp_path, service, "tp", hosts=4, on_named="continue")
+    assert job.train(fault("h0w0", 3, on_recompute="identical", **LARGE)).codes == {FINISHED}
+    assert job.named == [("h0w0", 3)]
+    assert (job.grades["attempt-1-step-2"], job.grades["attempt-1-step-4"]) == (
+        "screened",
+        "tainted",
+    )
+
+
+def test_one_host_stops_on_an_error_and_names_nobody(tmp_path, service):
+    job = Job(tmp_path, service, "fsdp", hosts=1, workers_per_host=2)
+    assert job.train(fault("h0w1", 3, output="weights", bits=[0])).codes == {STOPPED}
+    assert job.named == []
+    assert job.grades == dict.fromkeys(["attempt-1-step-0", "attempt-1-step-2"], "screened")
+
+
+@pytest.mark.parametrize(
+    ("parallel", "output"), [("ddp", "weights"), ("fsdp", "weights"), ("tp", "bias_grad")]
+)
+def test_a_case_that_a_crash_cuts_short_is_heard_after_the_restart(
+    tmp_path, service, parallel, output
+):
+    job = Job(tmp_path, service, parallel, checkpoint_every=4)
+    spare_from_samples(job, 3)
+    assert job.train(fault("h1w0", 3, output=output, bits=[22]), mortal=True).codes == {PEER_LOST}
+    assert job.named == []
+    assert job.train(resume="attempt-1-step-0").codes == {STOPPED}
+    assert job.named == [("h1w0", 3)]
+
+
+@pytest.mark.parametrize(
+    ("parallel", "how"), [("fsdp", LARGE), ("ddp", LOWEST), ("tp", {"output": "weights"})]
+)
+def test_it_is_heard_from_its_evidence_if_the_job_goes_on_with_other_data(
+    tmp_path, service, parallel, how
+):
+    job = Job(tmp_path, service, parallel, replay_share=1, on_named="continue")
+    assert job.train(fault("h1w0", 3, **how), mortal=True).codes == {PEER_LOST}
+    assert job.named == []
+    record = job.train(resume="attempt-1-step-0", data_seed=7)
+    assert (record.codes, job.named) == ({FINISHED}, [("h1w0", 3)])
+    assert {line["step"] for line in record.of("replayed")} == {3}
+    assert job.grades["attempt-2-step-4"] == "screened"
+    assert not list((tmp_path / "run" / "open-claims").iterdir())
+
+
+def test_kept_evidence_names_nobody_if_witnesses_now_get_a_third_result(tmp_path, service):
+    job = Job(tmp_path, service, "ddp", hosts=4, replay_share=1, on_named="continue")
+    job.train(fault("h1w0", 3, **LOWEST), mortal=True)
+    (path,) = (tmp_path / "run" / "open-claims").glob("*.call")
+    with ZipFile(path) as file:
+        posts = {name: file.read(name) for name in file.namelist()}
+    with ZipFile(path, "w") as file:
+        for name, value in posts.items():  # as if the first job's kernels had been others
+            file.writestr(name, value[::-1] if name == "other" else value)
+    record = job.train(resume="attempt-1-step-0")
+    assert record.of("replayed")
+    assert (record.codes, job.named, job.grades["attempt-2-step-4"]) == ({FINISHED}, [], "screened")
+
+
+def test_a_job_that_stops_says_which_checkpoints_the_chip_touched(tmp_path, service):
+    advice = (
+        Job(tmp_path, service, "ddp").train(fault("h1w0", 4, **LARGE)).of("stopped")[0]["advice"]
+    )
+    assert "It touched attempt-1-step-2 to attempt-1-step-3" in advice
+    assert f"--checkpoint {tmp_path}/run/attempt-1-step-3" in advice
+
+
+def test_a_screened_checkpoint_shows_the_weakest_checks_that_led_to_it(tmp_path, service):
+    def screening(job):
+        answer = service.command("resume", job.run, "--accept", "screened", "--json").stdout
+        return json.loads(answer)["screening"]
+
+    wide, narrow = (Job(tmp_path, service, "ddp", dtype=each) for each in ("float32", "bfloat16"))
+    wide.train(steps=2, folder=str(tmp_path / "wide"))
+    narrow.train(steps=2)
+    first = screening(narrow)
+    assert 0 < screening(wide)["tolerance"] < 0.01 and 0 < first["tolerance"] < 1
+    assert 0.9 < first["coverage"] <= 1 and 0.5 < first["arithmetic"] <= 1
+    assert f"{first['coverage']:.1%} of values and" in service.command("status").stdout
+    narrow.train(resume="attempt-1-step-2")
+    later = screening(narrow)
+    assert later["coverage"] <= first["coverage"] and later["tolerance"] >= first["tolerance"]
+
+
+@pytest.mark.parametrize("parallel", ["ddp", "fsdp"])
+def test_a_weight_that_is_zeroed_in_memory_names_its_chip(tmp_path, service, parallel):
+    job = Job(tmp_path, service, parallel)
+    wrong = fault("h1w0", 3, output="weights", when="at_rest", op="zero", elements=16)
+    assert job.train(wrong).codes == {STOPPED}
+    assert [chip for chip, _ in job.named] == ["h1w0"]
+
+
+def test_a_repaired_step_leaves_no_trace(tmp_path, service):
+    job = Job(tmp_path, service, "ddp", on_named="repair")
+    assert final(job.train(fault("h0w0", 3, **LARGE))) == job.unaudited()
+    assert (job.named, job.grades["attempt-2-step-4"]) == ([("h0w0", 3)], "screened")
+
+
+@pytest.mark.parametrize(
+    ("parallel", "how"),
+    [("ddp", LARGE), ("tp", LARGE), ("fsdp", {"output": "nonlinearity"}), ("pp", LOWEST)],
+)
+def test_a_fault_that_comes_back_is_repaired_with_the_witnesses_result(
+    tmp_path, service, parallel, how
+):
+    job = Job(tmp_path, service, parallel, on_named="repair", replay_share=1)
+    wrong = fault("h1w0", 3, during="both", on_recompute="identical", **how)
+    assert final(job.train(wrong)) == job.unaudited()
+    assert (job.named, job.grades["attempt-2-step-4"]) == ([("h1w0", 3)], "screened")
+
+
+@pytest.mark.parametrize(("output", "step"), [("weights", 3), ("reduced_grad", 2)])
+def test_a_replica_whose_update_was_wrong_is_given_the_others_state(
+    tmp_path, service, output, step
+):
+    job = Job(tmp_path, service, "ddp", on_named="repair")
+    wrong = fault("h0w0", step, output=output, bits=[28], elements=32)
+    assert final(job.train(wrong)) == job.unaudited()
+    assert (job.named, job.grades["attempt-2-step-4"]) == ([("h0w0", step)], "screened")
+    assert job.train(verify="attempt-2-step-4").codes == {FINISHED}
+
+
+def test_a_chip_that_errs_anew_in_every_redo_is_repaired_all_the_same(tmp_path, service):
+    job = Job(tmp_path, service, "ddp", on_named="repair")
+    record = job.train(fault("h1w0", 3, on_recompute="different", **LARGE))
+    assert len(record.of("injected")) > 2
+    assert (final(record), job.named) == (job.unaudited(), [("h1w0", 3)])
+
+
+def test_a_wrong_auditor_is_named_instead_of_the_chip_that_it_audits(tmp_path, service):
+    job = Job(
+        tmp_path, service, "ddp", hosts=4, audit="replay", replay_share=1, on_named="continue"
+    )
+    job.train(fault("h2w0", 2, during="replay", **LARGE))
+    assert (job.named, job.grades["attempt-1-step-4"]) == ([("h2w0", 2)], "sampled")
+
+
+def test_it_takes_two_replays_to_name_the_auditor_of_a_sharded_update(tmp_path, service):
+    job = Job(tmp_path, service, "fsdp", steps=2, replay_share=1, on_named="continue")
+    spools, job.service = tmp_path / "spools", Mock()  # so that the evidence stays to be read
+    job.train(fault("h1w0", 2, during="replay", on_recompute="identical", output="evidence"))
+    records = (Evidence.FromString(path.read_bytes()[8:]) for path in spools.glob("h0/outbox/*"))
+    case_files = [record.case_file for record in records if record.HasField("case_file")]
+    assert len(case_files) == 2  # the gradient's sample, and the update's
+    for case_file in case_files:
+        assert len({c.chip.host for c in case_file.claims if c.replay} - {"h1"}) == 2
+
+
+def test_an_auditor_that_always_errs_alike_is_not_taken_for_a_mixed_fleet(tmp_path, service):
+    job = Job(tmp_path, service, "ddp", hosts=4, steps=1)
+    job.train(fault("h2w0", 1, during="replay", on_recompute="identical", **LARGE))
+    assert job.named == [("h2w0", 1)]
+
+
+def test_a_chip_that_errs_alike_from_step_1_is_named_on_three_hosts(tmp_path, service):
+    job = Job(tmp_path, service, "ddp")
+    wrong = fault("h1w0", 1, during="both", on_recompute="identical", **LOWEST)
+    assert (job.train(wrong).codes, job.named) == ({STOPPED}, [("h1w0", 1)])
+
+
+def test_wrong_prints_in_every_step_spoil_nothing(tmp_path, service):
+    job = Job(tmp_path, service, "tp", steps=6, on_named="continue")
+    wrong = {"id": "c", "chips": ["h1w0"], "output": "evidence", "every": 1}
+    assert final(job.train(wrong | {"on_recompute": "correct"})) == job.unaudited()
+    assert [grade for name, grade in job.grades.items() if name.endswith("-6")] == ["screened"]
+    assert [chip for chip, _ in job.named] == ["h1w0"]
+
+
+@pytest.mark.parametrize(
+    ("parallel", "on_named"), [("tp", "repair"), ("ddp", "continue"), ("fsdp", "continue")]
+)
+def test_a_wrong_print_that_repeats_counts_as_a_wrong_value(tmp_path, service, parallel, on_named):
+    """Nothing on its chip tells the two apart. So it may cost steps, but never a right answer."""
+    job = Job(tmp_path, service, parallel, steps=6, on_named=on_named)
+    wrong = {"id": "c", "chips": ["h1w0"], "output": "evidence", "every": 1}
+    try:
+        record = job.train(wrong | {"on_recompute": "identical"})
+    except AssertionError as error:
+        # In step 1 it cannot be told from another kernel either, and the job must not begin.
+        assert "SetupError: h1w0: its result for" in str(error)
+        service.catch_up(tmp_path / "spools")
+        assert (job.named, list(job.grades)) == ([], ["attempt-1-step-0"])
+        return
+    assert [chip for chip, _ in job.named] == ["h1w0"]
+    if on_named == "continue" or record.codes != {STOPPED}:
+        assert final(record) == job.unaudited()
+
+
+@pytest.mark.parametrize("on_named", ["continue", "replace_and_resume"])
+def test_wrong_prints_that_never_repeat_in_a_second_run_name_their_chip(
+    tmp_path, service, on_named
+):
+    job = Job(tmp_path, service, "tp", steps=8, on_named=on_named)
+    job.train({"id": "c", "chips": ["h1w0"], "output": "evidence", "onset": 4, "every": 1})
+    assert [chip for chip, _ in job.named] == ["h1w0"]
+    assert "tainted" not in job.grades.values()
+
+
+def test_a_chip_that_errs_after_a_bad_value_reached_it_is_named_too(tmp_path, service):
+    job = Job(tmp_path, service, "tp", hosts=4, layers=2)
+    how = {"output": "activation", "bits": [23], "elements": 8}
+    assert job.train(fault("h0w0", 3, **how), fault("h2w0", 3, **how)).codes == {STOPPED}
+    assert sorted(job.named) == [("h0w0", 3), ("h2w0", 3)]
+
+
+@pytest.mark.parametrize("parallel", ["fsdp", "tp"])
+@pytest.mark.parametrize("again", ["correct", "identical"])
+def test_a_bit_that_flips_on_its_way_into_a_sum_names_its_chip(tmp_path, service, parallel, again):
+    job = Job(tmp_path, service, parallel)
+    wrong = fault("h1w0", 3, output="grad_after_evidence", bits=[0], on_recompute=again)
+    assert (job.train(wrong).codes, job.named) == ({STOPPED}, [("h1w0", 3)])
+
+
+def test_a_damaged_tally_is_counted_again_and_a_damaged_file_spoils_one_checkpoint(
+    tmp_path, service
+):
+    job = Job(tmp_path, service, "fsdp")
+    record = job.train(fault("h0w0", 3, output="tally"), fault("h1w0", 2, output="checkpoint"))
+    assert (record.codes, job.named) == ({FINISHED}, [])
+    assert [job.grades[f"attempt-1-step-{step}"] for step in (2, 4)] == ["tainted", "screened"]
+
+
+@pytest.mark.parametrize(
+    ("parallel", "output"),
+    [("fsdp", "reduction_sum"), ("ddp", "grad_after_evidence")],  # DDP sums in place
+)
+def test_a_sum_that_blows_up_stops_the_job_and_names_nobody(tmp_path, service, parallel, output):
+    job = Job(tmp_path, service, parallel)
+    record = job.train(fault("h1w0", 3, output=output, bits=[30]))
+    assert record.codes == {STOPPED}
+    assert "collective" in record.of("stopped")[0]["reason"]
+    assert job.named == []
+
+
+@pytest.mark.parametrize(
+    ("parallel", "output", "again", "partners"),
+    [
+        ("hsdp", "reduction_sum", "correct", {"h0w0", "h3w0"}),  # its shards', or its replicas'
+        ("hsdp", "reduction_sum", "identical", {"h0w0", "h3w0"}),
+        ("pp", "grad_after_evidence", "correct", {"h0w0", "h2w0"}),
+    ],
+)
+def test_only_those_in_a_wrong_collective_are_suspected(
+    tmp_path, service, parallel, output, again, partners
+):
+    job = Job(tmp_path, service, parallel)
+    wrong = fault("h1w0", 3, output=output, bits=[30], on_recompute=again)
+    assert (job.train(wrong).codes, job.named) == ({STOPPED}, [])
+    (run,) = json.loads(service.command("status", job.run, "--json").stdout)["runs"]
+    suspects = {chip["name"] for chip in run["unresolved"][0]["suspects"]}
+    assert suspects in [{"h1w0", partner} for partner in partners]
+
+
+@pytest.mark.parametrize(
+    ("parallel", "how", "named"),
+    [
+        ("ddp", LOWEST | {"on_recompute": "identical"}, [("h1w0", 4)]),
+        ("pp", LOWEST | {"on_recompute": "identical"}, [("h1w0", 4)]),
+        ("ddp", {"output": "reduction_sum", "bits": [0]}, []),
+    ],
+)
+def test_verify_finds_what_the_screen_misses(tmp_path, service, parallel, how, named):
+    job = Job(tmp_path, service, parallel, steps=6)
+    spare_from_samples(job, 4)
+    assert not job.train(fault("h1w0", 4, **how)).of("alarm")
+    assert job.train(verify="attempt-1-step-2").codes == {FINISHED}
+    record = job.train(verify="attempt-1-step-6")
+    assert (record.codes, record.of("stopped")[0]["step"]) == ({STOPPED}, 4)
+    assert job.named == named
+    clean = [name for name, grade in job.grades.items() if grade == "clean"]
+    assert clean == ["attempt-1-step-2-verified"]
+    offered = service.command("resume", job.run, "--accept", "screened").stdout
+    assert "attempt-1-step-2" in offered
+
+
+@pytest.mark.parametrize("parallel", PARALLEL)
+def test_a_sign_flipped_in_bfloat16_is_named_in_its_step(tmp_path, service, parallel):
+    job = Job(tmp_path, service, parallel, dtype="bfloat16", anomalies={"2": "overflow"})
+    expected = job.unaudited()
+    assert job.train(fault("h1w0", 4, output="activation", bits=[30])).codes == {STOPPED}
+    assert job.named == [("h1w0", 4)]
+    assert job.grades == {f"attempt-1-step-{step}": "screened" for step in (0, 2, 3)}
+    assert final(job.train(resume="attempt-1-step-3")) == expected
+
+
+def test_a_sign_flipped_in_bfloat16_is_named_at_the_latest_by_verify(tmp_path, service):
+    job = Job(tmp_path, service, "tp", dtype="bfloat16", anomalies={"2": "overflow"})
+    if job.train(fault("h1w0", 4, output="activation", bits=[30])).codes == {FINISHED}:
+        assert job.train(verify="attempt-1-step-4").codes == {STOPPED}
+    assert job.named == [("h1w0", 4)]
+
+
+def test_a_faulty_verifier_gets_nobody_named_and_nothing_certified(tmp_path, service):
+    job = Job(tmp_path, service, "ddp", steps=2)
+    job.train()
+    wrong = fault("v1w0", 2, on_recompute="identical", **LOWEST)
+    assert job.train(wrong, verify="attempt-1-step-2").codes == {STOPPED}
+    assert (job.named, set(job.grades.values())) == ([], {"screened"})
+    assert "attempt-1-step-2" in service.command("resume", job.run, "--accept", "screened").stdout

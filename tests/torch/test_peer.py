@@ -1,0 +1,141 @@
+"""The peer shadow: a Llama that earns `clean` while it runs, judged by a real service."""
+
+import contextlib
+import os
+
+import pytest
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.distributed import _functional_collectives as functional
+from torch.distributed.fsdp import fully_shard
+from torch.nn.parallel import DistributedDataParallel
+
+from replayaudit.evidence_pb2 import Grade
+from replayaudit.standin import gloo
+from replayaudit.standin.worker import STOPPED
+from replayaudit.torch import Audit, OrderedSums, SetupError, StoppedError
+from tests.support.ranks import on_ranks
+from tests.torch.test_llama import Job, fault, final
+
+LOWEST = {"bits": [0], "on_recompute": "identical"}
+
+
+@pytest.mark.parametrize(
+    ("parallel", "keys"),
+    [
+        ("ddp", {"arithmetic": "int8", "model": "moe"}),
+        ("fsdp", {"peer": "other host", "dtype": "bfloat16"}),
+    ],
+)
+def test_lowest_bits_that_repeat_are_named_and_repaired(tmp_path, service, parallel, keys):
+    job = Job(tmp_path, service, parallel, hosts=5, steps=6, micro_batches=1, **keys)
+    faults = [
+        fault("h0w0", 2, output="any", during=["replay"], **LOWEST),
+        fault("h1w0", 4, output="reduction_sum", **LOWEST),
+        fault("h2w0", 5, output="weight_grad", **LOWEST),
+    ]
+    assert final(job.train(*faults, on_named="repair")) == job.unaudited()
+    assert sorted(job.named) == [("h0w0", 2), ("h1w0", 4), ("h2w0", 5)]
+    assert set(job.grades.values()) == {"clean"}
+
+
+def test_a_sharded_update_is_verified_on_another_host(tmp_path, service):
+    job = Job(tmp_path, service, "fsdp", arithmetic="int8", micro_batches=1)
+    assert job.train(fault("h2w0", 4, output="optimizer_state", **LOWEST)).codes == {STOPPED}
+    assert job.named == [("h2w0", 4)]
+    assert job.grades == {"attempt-1-step-0": "clean", "attempt-1-step-2": "clean"}
+    assert final(job.train(resume="attempt-1-step-2")) == job.unaudited()
+    assert job.grades["attempt-2-step-4"] == "clean"
+
+
+def test_a_peer_redoes_a_wrong_update_of_a_shard(tmp_path, service):
+    job = Job(tmp_path, service, "fsdp", arithmetic="int8", micro_batches=1, on_named="repair")
+    faults = [fault("h1w0", step, output="optimizer_state", **LOWEST) for step in (2, 4)]
+    faults[1]["id"] = "before a checkpoint"
+    assert final(job.train(*faults)) == job.unaudited()
+    assert job.named == [("h1w0", 2)]
+    assert list(job.grades.values()) == ["clean"] * len(job.grades)
+
+
+def sums(rank, coordinator):
+    """Small integers, so that every order of addition gives the same."""
+    gloo.connect(coordinator, rank, 3)
+    results = []
+    for mode in contextlib.nullcontext(), OrderedSums():
+        values = torch.arange(30.0).view(6, 5) * 3 * (rank - 3)
+        total, largest, part = values[:5].clone(), values.long(), torch.empty(2, 5)
+        with mode:
+            dist.all_reduce(total, async_op=True).wait()
+            dist.all_reduce(largest, dist.ReduceOp.MAX)
+            dist.reduce_scatter_tensor(part, values, dist.ReduceOp.AVG)
+            returned = functional.reduce_scatter_tensor(values, "sum", 0, dist.group.WORLD) + 0
+        results.append([each.tolist() for each in (total, largest, part, returned)])
+    return results
+
+
+def test_ordered_sums_are_the_sums():
+    for plain, ordered in on_ranks(3, sums):
+        assert ordered == plain
+
+
+def script(root, habit):
+    """Returns the grade that a small job with this habit ends with, or the error that stops it."""
+    torch.manual_seed(0)
+    layers = nn.Sequential(nn.Linear(8, 8), nn.Dropout(), nn.Linear(8, 2))
+    model = fully_shard(layers) if "evaluat" in habit else DistributedDataParallel(layers)
+    optimizer = torch.optim.AdamW(model.parameters())
+    schedule = torch.optim.lr_scheduler.StepLR(optimizer, 1)
+    torch.manual_seed(dist.get_rank())
+    mask = torch.rand(8) if habit == "reads its own tensor" else torch.ones(8)
+    options = {"peer": "same host" if habit == "same host" else "other host", "run": "r"}
+    options["extra"] = {"schedule": schedule} if habit == "evaluates" else {}
+    options |= {"max_spare_bytes": 0} if habit in ("evaluates", "same host") else {}
+    audit = Audit(model, optimizer, folder=root / habit, checkpoint_every=2, **options)
+
+    @audit.gradient
+    def gradient(batch):
+        scores = model(batch * mask)
+        if habit == "writes through NumPy":
+            scores.detach().numpy()[0] = 0
+        scores.square().mean().backward()
+
+    try:
+        for _ in audit.steps(4):
+            gradient(torch.rand(4, 8))
+            optimizer.step()
+            optimizer.zero_grad(set_to_none=habit != "evaluates")
+            with torch.no_grad():
+                if habit == "adds noise":
+                    layers[0].bias += torch.rand(8, generator=torch.Generator()) * len(mask)
+                elif habit in ("evaluates", "steers by evaluation"):
+                    loss = model(torch.rand(4, 8)).square().mean().item()
+                    model.reshard()
+                if habit == "evaluates":
+                    schedule.step()
+                elif habit == "steers by evaluation" and audit.lineage.step:
+                    optimizer.param_groups[0]["lr"] = loss / 100
+    except (SetupError, StoppedError) as error:
+        return str(error)
+    return Grade.Name(audit.lineage.grade) + " on one host" * audit.lineage.peer_shadow.same_host
+
+
+def scripts(rank, coordinator, root, habits):
+    os.environ |= {"REPLAYAUDIT_HOST": f"h{rank // 2}", "REPLAYAUDIT_SPOOL": str(root / "spools")}
+    torch.use_deterministic_algorithms(True)
+    torch.set_num_threads(1)
+    gloo.connect(coordinator, rank, 4)
+    return {habit: script(root, habit) for habit in habits}
+
+
+def test_what_no_peer_verified_is_never_clean(tmp_path):
+    expected = {
+        "same host": "clean on one host",
+        "evaluates": "clean",
+        "steers by evaluation": "sampled",
+        "adds noise": "computed outside the audited function",
+        "reads its own tensor": "computed outside the audited function",
+        "writes through NumPy": "NumPy",
+    }
+    for found in on_ranks(4, scripts, tmp_path, list(expected)):
+        assert {h: found[h] for h in found if expected[h] not in found[h]} == {}

@@ -1,0 +1,138 @@
+"""`verify` holds against the original only what cannot be the fault of the verifiers' side."""
+
+import contextlib
+import os
+
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.utils._python_dispatch import TorchDispatchMode
+
+from replayaudit.evidence_pb2 import Evidence
+from replayaudit.replay.sampling import Sampling
+from replayaudit.standin import gloo
+from replayaudit.torch import Audit, StoppedError
+from tests.support.ranks import on_ranks
+
+
+@torch.library.custom_op("tests::third", mutates_args=())
+def third(x: torch.Tensor) -> torch.Tensor:
+    return x * (1 / 3) if os.environ["FLAW"] == "kernel" else x / 3
+
+
+class FlipOnce(TorchDispatchMode):
+    """But every product, since a shadow would see an error that does not repeat."""
+
+    def __init__(self, operator):
+        super().__init__()
+        self.operator = operator
+        # A verifier makes each sum twice, and goes on with the second.
+        self.skip = int(operator == "allreduce_")
+
+    def __torch_dispatch__(self, func, types, args=(), kwargs=None):
+        out = result = func(*args, **(kwargs or {}))
+        self.skip -= func._opname == self.operator
+        if func._opname == self.operator and self.skip < 0:
+            self.operator = self.operator if self.operator == "mm" else None
+            if func.namespace == "c10d":
+                dist.Work.unbox(result[1]).wait()
+                out = args[0][0]
+            out.view(torch.int32).view(-1)[1] ^= 1 if func._opname == "mm" else 1 << 12
+        return result
+
+
+def job(rank, coordinator, root, flaw, verify=0):
+    """Four steps on replicas. Returns why it stopped, or "" if it did not."""
+    os.environ |= {"REPLAYAUDIT_HOST": f"{'v' if verify else 'h'}{rank}", "FLAW": str(flaw)}
+    os.environ["REPLAYAUDIT_SPOOL"] = str(root / "spools")
+    torch.use_deterministic_algorithms(True)
+    torch.set_num_threads(1)
+    torch.manual_seed(0)
+    gloo.connect(coordinator, rank, 3)
+    model = nn.Linear(8, 8)
+    model.register_buffer("ones", torch.ones(5, dtype=torch.int64))
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    torch.manual_seed(rank)
+    if flaw == "file" and rank == 1:
+        save = torch.save
+        torch.save = lambda x, to: save(x + 1 if isinstance(x, torch.Tensor) else x, to)
+    flip = FlipOnce("mm" if flaw == "product" else "allreduce_")
+    when = (3, "train") if flaw == "product" and rank == 1 else flaw
+    if flaw == "sine":
+        flip, when = FlipOnce("sin"), (4, "train")
+
+    table = torch.tensor([1, 1, 1, 1, 2 if flaw == "table" else 1])
+
+    def forward_backward(batch, step):
+        if rank < 2:
+            batch = nn.functional.gelu(batch, approximate="tanh" if flaw == "option" else "none")
+            batch = batch.T if flaw == "view" else batch[:]
+            halved = batch / 2
+            batch = halved if flaw == "operand" else batch
+        if (rank, step) == (2, 4):
+            batch = third(batch)
+        if (rank, step) == (1, 4):
+            batch = batch.sin()
+        batch = batch * (table if rank == 0 else model.ones)[step]
+        model(batch).square().sum().backward()
+        for each in model.parameters():
+            dist.all_reduce(each.grad)
+
+    audit = Audit(
+        model,
+        optimizer,
+        run="r",
+        folder=root / "run",
+        checkpoint_every=2,
+        verify=str(root / "run" / f"attempt-1-step-{verify}") if verify else "",
+        inner_mode=lambda *now: flip if now == when else contextlib.nullcontext(),
+    )
+    audited = audit.gradient(forward_backward)
+    try:
+        for done in audit.steps(4):
+            audited(torch.randn(8, 8), done + 1)
+            dist.all_reduce(model.bias.grad)
+            optimizer.step()
+            optimizer.zero_grad()
+    except StoppedError as stop:
+        return str(stop)
+    except SystemExit:
+        pass
+    return ""
+
+
+def run(root, flaw="", verify=0):
+    return on_ranks(3, job, root, flaw, verify)[0]
+
+
+def accusations(root):
+    records = (Evidence.FromString(p.read_bytes()[8:]) for p in root.glob("spools/*/outbox/*"))
+    return [record for record in records if not record.HasField("report")]
+
+
+def test_nothing_on_the_verifiers_side_is_held_against_a_sound_run(tmp_path):
+    assert run(tmp_path) == ""
+    assert "Nothing is recorded" in run(tmp_path, (1, "train"), verify=2)
+    assert "written wrongly" in run(tmp_path, "file", verify=2)
+    assert run(tmp_path, verify=2) == ""
+    for flaw, reason in {
+        "option": "code is not what it was",
+        "view": "code is not what it was",
+        "operand": "code is not what it was",
+        "table": "code is not what it was",
+        "kernel": "Nothing is recorded",
+        "sine": "Nothing is recorded",
+        (4, "train"): "Nothing is recorded",
+        (4, "update"): "Nothing is recorded",
+    }.items():
+        assert reason in run(tmp_path, flaw, verify=4), flaw
+    assert not accusations(tmp_path)
+
+
+def test_a_proofs_first_step_names_a_chip_whose_peer_matches(tmp_path):
+    keys = (bytes([n]) * 16 for n in range(256))
+    (tmp_path / "run").mkdir()
+    (tmp_path / "run" / "key").write_bytes(next(k for k in keys if not Sampling(k, 1, 0, 2).at(3)))
+    assert (run(tmp_path, "product"), run(tmp_path, verify=2)) == ("", "")
+    assert run(tmp_path, verify=4) == "replays went against h1/cpu1"
+    assert accusations(tmp_path)

@@ -1,0 +1,43 @@
+"""Every way of splitting the drill's model trains the same model."""
+
+import pytest
+from torch.distributed.tensor import DTensor
+
+from replayaudit.standin import gloo
+from replayaudit.standin.config import Config
+from replayaudit.standin.llama_job import LlamaJob
+from tests.support.ranks import on_ranks
+
+RANKS = 4
+
+
+def gradient_norms(rank, coordinator, cases):
+    gloo.connect(coordinator, rank, RANKS)
+    norms = []
+    for keys in cases:
+        job = LlamaJob(Config(workload="llama", hosts=RANKS, layers=1, **keys))
+        job.gradient(*job.batches(1))
+        gradients = [weight.grad for weight in job.model.parameters()]
+        whole = [each.full_tensor() if isinstance(each, DTensor) else each for each in gradients]
+        norms.append(sorted(each.norm().item() for each in whole))
+    return norms
+
+
+def test_each_split_gives_the_gradient_of_data_parallelism():
+    cases = [
+        {"model": "moe", "parallel": "ddp", "micro_batches": 1},
+        {"model": "moe", "parallel": "ep", "micro_batches": 1},
+        {"parallel": "ddp", "micro_batches": 1},
+        {"parallel": "fsdp+tp", "micro_batches": 2},
+        {"parallel": "ddp", "micro_batches": 1, "arithmetic": "float8"},
+        {"parallel": "fsdp+tp", "micro_batches": 2, "arithmetic": "int8"},
+        {"model": "moe", "parallel": "ep", "micro_batches": 1, "arithmetic": "int8"},
+    ]
+    moe, ep, dense, fsdp_tp, float8, *int8 = on_ranks(RANKS, gradient_norms, cases)[0]
+    assert ep == pytest.approx(moe, 1e-4)
+    assert fsdp_tp == pytest.approx(dense, 1e-4)
+    assert float8 == pytest.approx(dense, 0.2)
+    assert float8 != pytest.approx(dense, 1e-4)
+    for found, right in zip(int8, (dense, moe), strict=True):
+        assert found == pytest.approx(right, 0.05)
+        assert found != pytest.approx(right, 1e-4)
