@@ -72,7 +72,7 @@ def one_rank(ranks: int, coordinator: Any, root: Path, rank: int) -> dict[str, l
     with torch.device("meta"):
         model = nn.Sequential(*(nn.Linear(1024, 16 * ranks, bias=False) for _ in range(100)))
     state = stepped(fully_shard(model).to_empty(device="cpu"))
-    held, rest = [fingerprint(each) for each in state.tensors().values()], state.rest()
+    held, rest = [fingerprint(each) for each in state.tensors().values()], state.small_state()
 
     fetched, fetch = [], world.side_channel.fetch
 
@@ -123,7 +123,7 @@ def llama_shards() -> State:
 def lone_world() -> Any:
     """Rank 0 reads its own file back, and does the merging of every level of the tree itself."""
 
-    def meet(item: bytes, merge: Callable[[list[bytes]], bytes] = b"".join) -> bytes:
+    def all_reduce(item: bytes, merge: Callable[[list[bytes]], bytes] = b"".join) -> bytes:
         for _ in range(TREE_DEPTH if merge is copies._merge else 0):
             item = merge([item] * (FAN_OUT + 1))
         return item
@@ -133,7 +133,7 @@ def lone_world() -> Any:
         chip=Chip(),
         lineage=Lineage(),
         group=SimpleNamespace(size=LLAMA_RANKS),
-        side_channel=SimpleNamespace(rank=0, meet=meet),
+        side_channel=SimpleNamespace(rank=0, all_reduce=all_reduce, barrier=lambda: None),
         tally=SimpleNamespace(take=dict),
         roster=SimpleNamespace(audited_by=lambda *_: 0, chips=[Chip()]),
     )
@@ -142,9 +142,9 @@ def lone_world() -> Any:
 def llama(all_ranks: bool) -> None:
     torch.set_num_threads(1)
     state, world = llama_shards(), lone_world()
-    tensors, rest = state.tensors(), state.rest()
+    tensors, rest = state.tensors(), state.small_state()
     print(f"{len(tensors)} tensors, {sum(local(t).nbytes for t in tensors.values()) / 1e6:.0f} MB")
-    for method in state.tensors, state.replicated, state.rest, state.chance:
+    for method in state.tensors, state.replicated, state.small_state, state.rng_state:
         seconds = statistics.median(cost(method)[0] for _ in range(21))
         print(f"State.{method.__name__}: {1e3 * seconds:.1f} ms")
     held, made = [fingerprint(each) for each in tensors.values()], list[Any]()

@@ -14,8 +14,8 @@ from replayaudit.settings import Settings
 
 MAX_CONVICTED = 1024
 #: After this many unresolved inquests in a row, a tainted job holds them ever more rarely.
-PATIENCE = 3
-MAX_QUIET_STEPS = 1000
+MAX_UNRESOLVED_STREAK = 3
+MAX_PAUSED_STEPS = 1000
 
 #: Writes the committed state, given whether it is a rescue and which chips stand accused. Returns
 #: whether it could.
@@ -35,20 +35,20 @@ class StoppedError(RuntimeError):
 
 class Manager:
     def __init__(
-        self, world: World, settings: Settings, write: Writer, unheard: list[Claim], saved: bool
+        self, world: World, settings: Settings, write: Writer, open_claims: list[Claim], saved: bool
     ) -> None:
         """`saved` says that the state is on disk already."""
         self._world, self._settings, self._write = world, settings, write
         #: A pattern for checkpoints that retention spares, beside those that the service pins.
-        self.spared = ""
-        self._unheard: dict[int, list[Claim]] = {}  # by step
-        for claim in unheard:
-            self._unheard.setdefault(claim.work.step, []).append(claim)
+        self.keep_pattern = ""
+        self._open_claims: dict[int, list[Claim]] = {}  # by step
+        for claim in open_claims:
+            self._open_claims.setdefault(claim.work.step, []).append(claim)
         self._saved_step = world.lineage.step if saved else -1
         self._rescued_step = -MAX_WINDOW_STEPS
-        self._chips_counted = self._unresolved_streak = self._quiet_until_step = 0
+        self._chips_counted = self._unresolved_streak = self._paused_until_step = 0
 
-    def count(self, data: bytes, /, **fields: int) -> dict[str, int]:
+    def tally_step(self, data: bytes, /, **fields: int) -> dict[str, int]:
         """A step's tally. `data` names the step's data, where the job can tell it."""
         # Workers that differ in these would take each other's right answers for wrong ones.
         tally, premises = self._world.tally, draw(self._world.lineage.SerializeToString(), data)
@@ -58,14 +58,14 @@ class Manager:
         self._chips_counted = sums["chips"]
         return sums
 
-    def reopen(self) -> list[Claim]:
+    def take_open_claims(self) -> list[Claim]:
         """Takes the claims from before a crash that this step may let us hear."""
-        return self._unheard.pop(self._world.step, [])
+        return self._open_claims.pop(self._world.step, [])
 
     @property
-    def quiet(self) -> bool:
+    def inquests_paused(self) -> bool:
         """Whether to hold no inquest. Only ever so in a tainted job, with nothing to certify."""
-        return self._world.step < self._quiet_until_step
+        return self._world.step < self._paused_until_step
 
     def replays_agreed(self) -> None:
         self._unresolved_streak = 0
@@ -103,8 +103,8 @@ class Manager:
             )
             may_be_pinned = settings.honour_pin and certifiable
             feedback = world.spool.feedback() if may_be_pinned else None
-            if feedback and self.spared:
-                feedback.pinned.extend(map(str, world.folder.path.glob(self.spared)))
+            if feedback and self.keep_pattern:
+                feedback.pinned.extend(map(str, world.folder.path.glob(self.keep_pattern)))
             world.folder.prune(settings.checkpoint_keep, feedback, world.lineage)
         return True
 
@@ -122,6 +122,6 @@ class Manager:
         lineage.convicted.extend(sorted(finding.convicted.keys() - set(lineage.convicted)))
         del lineage.convicted[:-MAX_CONVICTED]
         self._unresolved_streak = self._unresolved_streak + 1 if finding.unresolved else 0
-        if self._unresolved_streak >= PATIENCE and lineage.grade == Grade.tainted:
+        if self._unresolved_streak >= MAX_UNRESOLVED_STREAK and lineage.grade == Grade.tainted:
             lineage.not_deterministic |= finding.witnesses_disagree
-            self._quiet_until_step = world.step + min(2**self._unresolved_streak, MAX_QUIET_STEPS)
+            self._paused_until_step = world.step + min(2**self._unresolved_streak, MAX_PAUSED_STEPS)

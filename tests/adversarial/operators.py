@@ -75,7 +75,7 @@ def findings(work, must_run=False):
     if bits(audited) != plain:
         yield "other bits"
     for alarm in log.alarms:
-        yield f"alarm: {alarm.operator.name}: {alarm.reason}{' (lent)' * alarm.lent}"
+        yield f"alarm: {alarm.operator.name}: {alarm.reason}{' (exposed)' * alarm.exposed}"
     for sample in (each for each in log.samples if each.evidence):
         try:
             entry = checker.replay(sample.evidence).entry

@@ -50,7 +50,7 @@ def checked(work, *args, place=(0, 0), value=None, once=False):
     log, checker.guarded = checker.begin(Plan()), None
     with Spoil(place, value, once), checker:
         work(*args)
-    log.settle()
+    log.add_pending()
     return log
 
 

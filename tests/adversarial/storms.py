@@ -31,13 +31,13 @@ def drawn(r):
     return job, how, faults
 
 
-def small_sittings(self, mine, room=None, meet=witnesses.WitnessPool._meet):
+def small_sittings(self, mine, room=None, meet=witnesses.WitnessPool._gather_claims):
     """Only a sitting gives no room. The claims about one rank must still fit, as they always do."""
     mine = list(mine)
     whole = meet(self, mine, room or 1)
     if room or len({claim.work.rank for claim in whole.claims}) < 2:
         return whole
-    meeting = meet(self, mine, SITTING_BYTES / witnesses.MAX_MEETING_BYTES)
+    meeting = meet(self, mine, SITTING_BYTES / witnesses.MAX_MERGED_BYTES)
     overflows.extend(meeting.note[:1])
     return meeting
 
@@ -48,7 +48,7 @@ if __name__ == "__main__":
         tempfile.TemporaryDirectory() as scratch,
         mock.patch.object(fuzz, "drawn", drawn),
         mock.patch.object(fuzz, "may_go_unnamed", lambda *_: False),
-        mock.patch.object(witnesses.WitnessPool, "_meet", small_sittings),
+        mock.patch.object(witnesses.WitnessPool, "_gather_claims", small_sittings),
     ):
         failures = fuzz.fuzz(seeds, Path(scratch))
     sys.exit(bool(failures) if overflows else "no meeting overflowed")

@@ -84,8 +84,8 @@ def storages(state):
     ]
     held["buffer"] = [each for each in held["buffer"] if each.is_floating_point()]
     for each in found:
-        if each.replayaudit_seal and each.replayaudit_seal.spare is not None:
-            kinds[each.replayaudit_seal.spare] = "spare"
+        if each.replayaudit_tracking and each.replayaudit_tracking.spare is not None:
+            kinds[each.replayaudit_tracking.spare] = "spare"
     for mirror in (each for each in alive if type(each).__name__ == "Mirror"):
         kinds |= dict.fromkeys(mirror._storages.values(), "mirror")
     for kind, tensors in held.items():
@@ -96,7 +96,7 @@ def storages(state):
     }
     for each in dict.fromkeys([*found, *kinds]):
         if each.device.type == "cpu" and each.nbytes() >= 4 and each not in tokens:
-            by_kind[kinds.get(each, "activation" if each.replayaudit_seal else "other")].append(
+            by_kind[kinds.get(each, "activation" if each.replayaudit_tracking else "other")].append(
                 each
             )
     return by_kind

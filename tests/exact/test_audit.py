@@ -134,7 +134,7 @@ def test_continuing_taints_what_follows_and_blames_nobody_else(tmp_path, output)
 def test_every_alarm_of_a_storm_is_heard_by_witnesses_outside_its_rack(
     tmp_path, monkeypatch, meeting_bytes, share
 ):
-    monkeypatch.setattr(witnesses, "MAX_MEETING_BYTES", meeting_bytes)
+    monkeypatch.setattr(witnesses, "MAX_MERGED_BYTES", meeting_bytes)
     monkeypatch.setattr(witnesses, "CANDIDATES", 4)
     rack = {f"h{host}w0" for host in range(4, 16)}
     faults = fault("weight_grad", sorted(rack), steps=[2])
@@ -151,7 +151,7 @@ def test_a_case_does_not_rest_on_witnesses_that_are_about_to_be_named(
     tmp_path, monkeypatch, meeting_bytes, audit
 ):
     """Every healthy chip is in a dispute too, as the auditor of a faulty one."""
-    monkeypatch.setattr(witnesses, "MAX_MEETING_BYTES", meeting_bytes)
+    monkeypatch.setattr(witnesses, "MAX_MERGED_BYTES", meeting_bytes)
     storm = {f"h{host}w0" for host in range(16) if host % 4 != 3}
     faults = fault("weight_grad", sorted(storm), steps=[2])
     job = {"hosts": 16, "workers_per_host": 1, "steps": 2, "replay_share": 1, **audit}
@@ -161,7 +161,7 @@ def test_a_case_does_not_rest_on_witnesses_that_are_about_to_be_named(
 
 
 def test_a_chip_heard_in_a_later_sitting_is_neither_witness_nor_rescuer(tmp_path, monkeypatch):
-    monkeypatch.setattr(witnesses, "MAX_MEETING_BYTES", 400)
+    monkeypatch.setattr(witnesses, "MAX_MERGED_BYTES", 400)
     storm = {f"h{host}w0" for host in range(0, 16, 2)}
     writers, save = set(), saving.save
 

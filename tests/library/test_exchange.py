@@ -61,7 +61,7 @@ def test_any_damage_to_a_tally_is_put_right(damaged):
     def work(group):
         side_channel = SideChannel("127.0.0.1", b"s" * 16, 30)
         ports = group.gather(str(side_channel.address[1]).encode())
-        side_channel.introduce(group.rank, [("127.0.0.1", int(port)) for port in ports])
+        side_channel.set_peers(group.rank, [("127.0.0.1", int(port)) for port in ports])
         tally, honest = Tally(group, side_channel, b"key"), group.tally
         for word in range(6):
             for bit in (0, 30, 31, 61, 63):

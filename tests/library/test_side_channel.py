@@ -19,7 +19,7 @@ def side_channels():
     """Two workers, of which rank 1 has posted a value."""
     both = [SideChannel("127.0.0.1", SECRET, 10) for _ in range(2)]
     for rank, each in enumerate(both):
-        each.introduce(rank, [other.address for other in both])
+        each.set_peers(rank, [other.address for other in both])
     both[1].post("key", VALUE)
     yield both
     for each in both:
@@ -95,7 +95,7 @@ def test_one_worker_cannot_be_made_to_answer_for_another(side_channels, monkeypa
 
 def test_a_stranger_gets_nothing(side_channels):
     stranger = SideChannel("127.0.0.1", b"a wrong guess...", 10)
-    stranger.introduce(0, [stranger.address, side_channels[1].address])
+    stranger.set_peers(0, [stranger.address, side_channels[1].address])
     with pytest.raises(PeerLostError):
         stranger.fetch(1, "key")
     stranger.close()

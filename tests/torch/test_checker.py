@@ -59,7 +59,7 @@ def checked(work, fault=None, level="full"):
     log, checker.guarded = checker.begin(Plan()), None
     with fault or Fault(), checker:
         work()
-    log.settle()
+    log.add_pending()
     return log
 
 

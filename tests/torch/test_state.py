@@ -72,7 +72,7 @@ def prints(tensors):
 
 def save(world, state, path):
     held = list(prints(state.tensors()).values())
-    return saving.save(world, state, held, state.rest(), path, rescue=False)
+    return saving.save(world, state, held, state.small_state(), path, rescue=False)
 
 
 def backward(model):

@@ -4,7 +4,7 @@ from replayaudit.exact.audit import Audit
 from replayaudit.exact.check import (
     ALL,
     Check,
-    LastLook,
+    CheckBeforeOverwrite,
     Operand,
     Reader,
     Relation,
@@ -26,7 +26,7 @@ from replayaudit.exact.kernels import (
     Requantised,
     instruction_set,
 )
-from replayaudit.exact.seal import Seal
+from replayaudit.exact.key_guard import KeyGuard
 
 __all__ = [
     "ALL",
@@ -36,17 +36,17 @@ __all__ = [
     "MAX_OPERAND_SIDE",
     "Audit",
     "Check",
+    "CheckBeforeOverwrite",
     "Kernels",
     "Key",
+    "KeyGuard",
     "Keyed",
-    "LastLook",
     "Operand",
     "Projections",
     "Reader",
     "Relation",
     "Requantise",
     "Requantised",
-    "Seal",
     "Sketch",
     "checksum",
     "draw_key",

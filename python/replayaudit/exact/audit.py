@@ -68,8 +68,10 @@ class Audit:
         """Agrees with the group on the state to go on from, and begins a new attempt."""
         world, on_disk = self._form(group)
         new_data = on_disk and data_has_changed(world)
-        unheard = reopening.hear_open_cases(world, self._settings, self._sampling, trains_next=True)
-        self._stepper = Stepper(world, self._settings, self._sampling, unheard, on_disk)
+        open_claims = reopening.reopen_cases(
+            world, self._settings, self._sampling, trains_next=True
+        )
+        self._stepper = Stepper(world, self._settings, self._sampling, open_claims, on_disk)
         rendezvous.begin_attempt(world)
         reporting.start_heartbeat(world)
         if new_data:  # or the next restart would go back to the branch that was given up
@@ -82,12 +84,12 @@ class Audit:
         Call it in place of `join`, on any machines, with as many workers as the job had.
         """
         world, _ = self._form(group)
-        unheard = reopening.hear_open_cases(
+        open_claims = reopening.reopen_cases(
             world, self._settings, self._sampling, trains_next=False
         )
-        world.part()
+        world.leave()
         self.leave()
-        return unheard
+        return open_claims
 
     def step(self) -> None:
         """Trains one step, and checkpoints if that is due.
@@ -108,7 +110,7 @@ class Audit:
         """Reports the last step, and waits until no peer needs this worker any more."""
         world = self._joined().world
         reporting.report_end(world)
-        world.part()
+        world.leave()
         self.leave()
 
     def leave(self) -> None:
@@ -127,7 +129,7 @@ class Audit:
         )
         job.discard()
         intact = job.adopt().hex() == held.state
-        holds = rendezvous.holding(self._origin, held) if intact else None
+        holds = rendezvous.describe_state(self._origin, held) if intact else None
         parts = group, side_channel, self._spool, chip, settings, self._observer
         formed, holders = rendezvous.form_world(*parts, held, holds, job.assignment(1, 0))
         world = ExactWorld.of(formed, job, settings.links_to_name)

@@ -142,7 +142,7 @@ class Relation:
         result._add(of_result, tile)
 
 
-class LastLook:
+class CheckBeforeOverwrite:
     """Holds a buffer to an earlier reading, tile by tile, just before each is overwritten.
 
     That costs less than `Check.again`, as the write would have to fetch the tile anyway. The tiles

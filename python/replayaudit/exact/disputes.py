@@ -13,8 +13,8 @@ from replayaudit.job import PRIME, Array, Gradient, Hop, Outcome, TracedGroup
 from replayaudit.replay.inquest import (
     MAX_DISSENTERS,
     Inquest,
+    already_convicted,
     hosts_behind,
-    is_old_news,
     majority_of,
     raise_alarm,
 )
@@ -44,7 +44,7 @@ class ExactInquest(Inquest):
         self._wrong_gradients: set[int] = set()  # by rank
         self._whole_rulings: dict[int, Ruling] = {}
 
-    def into_gradients(
+    def examine_gradients(
         self,
         gradient: Gradient,
         sampled: Sequence[Claim],
@@ -66,7 +66,7 @@ class ExactInquest(Inquest):
         mine = [*own, *self._sample(gradient, sampled, sum_is_right)]
         mine += [claim for claim in reopened if self._can_reopen(claim)]
         for claims in self._witness_pool.batches(mine):
-            self._hear(self._worth_replaying(claims))
+            self._resolve(self._worth_replaying(claims))
         self._copies(total, claimed_checksum, reopened, changed=bool(in_total))
         if not sum_is_right:
             for case in messages.accuse_links(own_fault=bool(own or messages.changed)):
@@ -77,8 +77,8 @@ class ExactInquest(Inquest):
         self._own_gradient(gradient)
         self._own_hops()
 
-    def into_update(self, mine: Claim, reopened: Sequence[Claim]) -> None:
-        self._vote_again(mine, self._world.roster.spread, reopened)
+    def examine_update(self, mine: Claim, reopened: Sequence[Claim]) -> None:
+        self._vote_again(mine, self._world.roster.interleaved, reopened)
         self._vote(mine, self._panel(mine)[0])
 
     def blame_exchange(self) -> None:
@@ -91,9 +91,11 @@ class ExactInquest(Inquest):
         None, on every worker, if the witnesses of some wrong gradient do not agree.
         """
         world, rulings = self._world, self._whole_rulings
-        unheard = sorted(self._wrong_gradients - rulings.keys())
-        cases = [CaseFile(work=world.gradient_work(rank)) for rank in unheard]
-        rulings.update(zip(unheard, self._witness_pool.hear(cases, on_record=False), strict=True))
+        missing = sorted(self._wrong_gradients - rulings.keys())
+        cases = [CaseFile(work=world.gradient_work(rank)) for rank in missing]
+        rulings.update(
+            zip(missing, self._witness_pool.replay_cases(cases, on_record=False), strict=True)
+        )
         if not all(rulings[rank].right for rank in self._wrong_gradients):
             return None
         if world.rank not in self._wrong_gradients:
@@ -103,8 +105,8 @@ class ExactInquest(Inquest):
         raw = world.side_channel.fetch(holder, f"gradient/{world.step}/{world.rank}")
         return np.frombuffer(raw, own.values.dtype), int(witness.result, 16)
 
-    def _hear(self, cases: Sequence[CaseFile]) -> None:
-        for case, ruling in zip(cases, self._witness_pool.hear(cases), strict=True):
+    def _resolve(self, cases: Sequence[CaseFile]) -> None:
+        for case, ruling in zip(cases, self._witness_pool.replay_cases(cases), strict=True):
             self._record(case, ruling)
             work, kinds = case.work, (Work.micro_batch, Work.gradient)
             now = work.attempt == self._world.lineage.attempt
@@ -142,7 +144,7 @@ class ExactInquest(Inquest):
             original = Claim.FromString(raw)
             if original.fingerprint != replay.fingerprint:
                 disputed += [original, replay]
-                if not is_old_news(world, [original.chip]):
+                if not already_convicted(world, [original.chip]):
                     world.folder.keep_open(original)
                     announce_replay(world, replay.work, [original.chip])
                     raise_alarm(world, replay)
@@ -184,7 +186,7 @@ class ExactInquest(Inquest):
         )
         if world.roster.host_count < 3:
             finding.unresolved = case.note = "too few hosts to be witnesses"
-        if any(is_old_news(world, [end]) for end in (link.sender, link.receiver)):
+        if any(already_convicted(world, [end]) for end in (link.sender, link.receiver)):
             return
         if chip := world.links.blamed(world, case):
             arrived = Claim(work=case.work, chip=chip, fingerprint=link.arrived)
@@ -211,7 +213,7 @@ class ExactInquest(Inquest):
         work = world.work(Work.copy, digest(world.lineage.state, claimed_checksum))
         checksum = world.job.checksum(total)
         mine = world.claim(work, Outcome(digest(total), checksum, Claim.unchecked))
-        self._vote_again(mine, world.roster.spread, reopened)
+        self._vote_again(mine, world.roster.interleaved, reopened)
         panel, majority = self._panel(mine)
         # A chip that passes its copy on can mislead most of the panel, but not the checksum.
         if right := [c for c in panel if int(c.result, 16) == claimed_checksum % PRIME]:
@@ -225,12 +227,12 @@ class ExactInquest(Inquest):
         dissenters = self._witness_pool.collect([mine] if dissents else [])
         if accused := [claim for claim in dissenters if claim.checks == Claim.failed]:
             witnesses = [claim for claim in panel if claim.fingerprint == majority.fingerprint]
-            self._hear_replicas([*accused[:MAX_DISSENTERS], *witnesses])
+            self._rule_on_replicas([*accused[:MAX_DISSENTERS], *witnesses])
 
     def _panel(self, mine: Claim) -> tuple[list[Claim], Claim]:
         """The panel's claims, and the majority's among them."""
         world = self._world
-        sits = world.rank in self._panel_of(world.roster.spread)
+        sits = world.rank in self._panel_of(world.roster.interleaved)
         panel = self._witness_pool.collect([mine] if sits else [])
         majority = majority_of(panel)
         self.reference = world.roster.rank_of[majority.chip.serial]

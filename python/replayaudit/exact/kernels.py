@@ -84,7 +84,7 @@ class Key:
         narrow = [doubled & 0x7FFF, doubled >> 15 & 0x7FFF, doubled >> 30]
         wide = [_on_a_line(limb, np.int32) for limb in wide]
         narrow = [_on_a_line(limb, np.int16) for limb in narrow]
-        #: Every array that a kernel reads as this key, for a `Seal`.
+        #: Every array that a kernel reads as this key, for a `KeyGuard`.
         self.arrays = [values, *wide, *narrow]
         self._limbs = [_at(limb) for limb in wide], [_at(limb) for limb in narrow]
         self.address = _at(values)

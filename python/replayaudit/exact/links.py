@@ -19,7 +19,7 @@ from replayaudit.job import Relays, TracedGroup
 REMEMBERED_STEPS = 20_000
 MAX_LINKS = 4096
 #: The judge takes no more in one case file.
-MAX_HEARD_LINKS = 512
+MAX_LINKS_IN_CASE = 512
 CANDIDATES = 64
 
 SENDER, RECEIVER = range(2)
@@ -88,7 +88,7 @@ class AccusedLinks:
     @classmethod
     def load(cls, world: World, links_to_name: int) -> "AccusedLinks":
         saved = CaseFile(links=world.folder.accused_links() if world.rank == 0 else [])
-        links = CaseFile.FromString(world.side_channel.meet(saved.SerializeToString())).links
+        links = CaseFile.FromString(world.side_channel.all_reduce(saved.SerializeToString())).links
         return cls(links, min(links_to_name, max(2, world.roster.host_count - 1)))
 
     def arrange_relays(self, world: World) -> None:
@@ -141,7 +141,7 @@ class AccusedLinks:
                 if (each.sender.serial, SENDER) in ends or (each.receiver.serial, RECEIVER) in ends
             ]
         others = [each for each in near if each != link]
-        return [link, *others] if len(others) < MAX_HEARD_LINKS else [link]
+        return [link, *others] if len(others) < MAX_LINKS_IN_CASE else [link]
 
     def blamed(self, world: World, case: CaseFile) -> Chip | None:
         """The end of a case's link that witnesses should be called against, if either."""
@@ -180,7 +180,7 @@ class AccusedLinks:
             if (suspect := roster.rank_of.get(serial)) is None:
                 continue
             start = draw(serial, role, world.lineage.digest)
-            places = range(start, start + min(CANDIDATES, len(roster.spread)) * stride, stride)
+            places = range(start, start + min(CANDIDATES, len(roster.interleaved)) * stride, stride)
             objections = {
                 rank: (
                     chip.serial in world.named,
@@ -189,7 +189,9 @@ class AccusedLinks:
                     chip.host in accused_hosts,
                     load[rank],
                 )
-                for rank in (roster.spread[place % len(roster.spread)] for place in places)
+                for rank in (
+                    roster.interleaved[place % len(roster.interleaved)] for place in places
+                )
                 if (chip := roster.chips[rank]).host != roster.chips[suspect].host
             }
             relay = chosen[role][suspect] = min(objections, key=objections.__getitem__)

@@ -13,7 +13,7 @@ from replayaudit.exact.world import ExactWorld
 from replayaudit.job import Array, PeerLostError, Transfer
 from replayaudit.replay.witnesses import (
     CANDIDATES,
-    MAX_MEETING_BYTES,
+    MAX_MERGED_BYTES,
     WITNESSES,
     announce_replay,
     merge_up_to,
@@ -69,7 +69,9 @@ class Messages:
         """
         world = self._world
         mine = CaseFile(links=self._damaged(own_fault)).SerializeToString()
-        found = CaseFile.FromString(world.side_channel.meet(mine, merge_up_to(MAX_MEETING_BYTES)))
+        found = CaseFile.FromString(
+            world.side_channel.all_reduce(mine, merge_up_to(MAX_MERGED_BYTES))
+        )
         if not found.links:
             return []
         world.links.accuse(world, found.links)
@@ -105,7 +107,7 @@ class Messages:
         for case in cases:
             if world.rank in self._witnesses(case.links[0]):
                 work, ends = case.work, case.suspects
-                world.tell("replay_started", of=ends[0].name)
+                world.notify("replay_started", of=ends[0].name)
                 sent = self._fingerprints(work.rank, work.part)
                 if (wanted := bytes.fromhex(work.inputs)) not in sent:
                     raise PeerLostError(f"rank {work.rank} sent no such message as is in dispute")
@@ -116,7 +118,7 @@ class Messages:
                 mine.append(Claim(work=work, chip=world.chip, replay=True, fingerprint=found))
                 announce_replay(world, work, ends)
         item = CaseFile(claims=mine).SerializeToString()
-        claims = CaseFile.FromString(world.side_channel.meet(item)).claims
+        claims = CaseFile.FromString(world.side_channel.all_reduce(item)).claims
         for case in cases:
             case.claims.extend(claim for claim in claims if claim.work == case.work)
 
@@ -129,8 +131,8 @@ class Messages:
             chip = roster.chips[rank]
             return chip.serial in named, any(chip.host == end.host for end in ends), chip in ends
 
-        places = range(start, start + min(CANDIDATES, len(roster.spread)))
-        drawn = (roster.spread[place % len(roster.spread)] for place in places)
+        places = range(start, start + min(CANDIDATES, len(roster.interleaved)))
+        drawn = (roster.interleaved[place % len(roster.interleaved)] for place in places)
         by_host: dict[str, int] = {}
         for rank in sorted(drawn, key=objections):
             by_host.setdefault(roster.chips[rank].host, rank)

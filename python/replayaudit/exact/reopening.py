@@ -23,7 +23,7 @@ from replayaudit.settings import Settings
 MAX_STEPS = 4
 
 
-def hear_open_cases(
+def reopen_cases(
     world: ExactWorld, settings: Settings, sampling: Sampling, trains_next: bool
 ) -> list[Claim]:
     """Returns the claims that are still open. The job is left as it was, even if a peer is lost."""
@@ -32,14 +32,14 @@ def hear_open_cases(
         return claims
     found = json.dumps(_starts(world, claims, trains_next)).encode() if world.rank == 0 else b""
     settings = replace(settings, on_error="continue", rescue=False)
-    for path, data_order in json.loads(world.side_channel.meet(found)):
+    for path, data_order in json.loads(world.side_channel.all_reduce(found)):
         with _borrowed(world.job, data_order):
             _redo_step(
                 replace(world, data_order=data_order), settings, sampling, Path(path), claims
             )
         claims = rendezvous.open_claims(world)
         # the job's next step may have the same number, and so the same keys
-        world.side_channel.turn_page()
+        world.side_channel.expire_old_posts()
     return claims
 
 
@@ -66,7 +66,7 @@ def _redo_step(
         world.lineage = checkpoint.load(path, world.job)
     except ValueError:
         unusable = b"!"
-    if not world.side_channel.meet(unusable):
+    if not world.side_channel.all_reduce(unusable):
         rendezvous.begin_attempt(world)
         Stepper(world, settings, sampling, claims, saved=True).step()
 

@@ -24,7 +24,7 @@ def save(world: ExactWorld, trusted: Sequence[int], rescue: bool) -> Path | None
             checkpoint.write_shard(path, world.job, lineage, shard, len(writers), world.key)
         except OSError as error:  # its reader will find it missing, and training goes on
             log.warning("cannot write %s: %s", path, error)
-    world.side_channel.meet(b"")
+    world.side_channel.barrier()
 
     mine = Checkpoint()
     for shard, writer in enumerate(writers):
@@ -38,9 +38,9 @@ def save(world: ExactWorld, trusted: Sequence[int], rescue: bool) -> Path | None
                 file = checkpoint.read_back(path / name, pieces)
                 file.writer_host, file.reader_host = chips[writer].host, world.chip.host
                 mine.files.append(file)
-    files = Checkpoint.FromString(world.side_channel.meet(mine.SerializeToString())).files
+    files = Checkpoint.FromString(world.side_channel.all_reduce(mine.SerializeToString())).files
     if world.rank in writers:
-        world.tell("checkpoint", step=lineage.step, path=str(path), rescue=rescue)
+        world.notify("checkpoint", step=lineage.step, path=str(path), rescue=rescue)
 
-    reporting.vouch(world, Checkpoint(path=str(path), files=files, rescue=rescue))
+    reporting.report_checkpoint(world, Checkpoint(path=str(path), files=files, rescue=rescue))
     return path

@@ -45,22 +45,22 @@ class Stepper:
         world: ExactWorld,
         settings: Settings,
         sampling: Sampling,
-        unheard: list[Claim],
+        open_claims: list[Claim],
         saved: bool,
     ) -> None:
         self.world, self._settings, self._sampling = world, settings, sampling
-        self.manager = Manager(world, settings, self._write, unheard, saved)
+        self.manager = Manager(world, settings, self._write, open_claims, saved)
         self._began_s, self._spent_before_s = perf_counter(), audit_time.spent_s
 
     def step(self) -> None:
         """A sound step waits for its peers once, at the tally, when all its work is done."""
         world, job, step = self.world, self.world.job, self.world.step
-        world.side_channel.turn_page()
+        world.side_channel.expire_old_posts()
         world.links.arrange_relays(world)
         gradient = job.gradient(step, world.rank)
         whole, failed = gradient.whole, gradient.whole.checks == Claim.failed
         world.spool.note(f"{world.lineage.attempt} {step} {world.rank} {whole.fingerprint.hex()}\n")
-        if failed and not self.manager.quiet:
+        if failed and not self.manager.inquests_paused:
             raise_alarm(world, own_alarm(world, gradient))
         with audit_time.running():
             sampled, mismatch = self._replay_sample(gradient)
@@ -75,13 +75,13 @@ class Stepper:
                 tolerant=whole.checks == Claim.within_tolerance,
             )
         except PeerLostError:
-            if not self.manager.quiet:
+            if not self.manager.inquests_paused:
                 ExactInquest(world, "", self._rescue_first).preserve(gradient)
             raise
         grade = Grade.screened if draft.sums["tolerant"] else Grade.clean
         if draft.sums["unchecked"] and self._sampling.share < 1:
             grade = Grade.sampled
-        reopened = self.manager.reopen()
+        reopened = self.manager.take_open_claims()
         reasons = reasons_in(
             {**draft.sums, "exchange": not draft.sum_is_right, "reopened": reopened}
         )
@@ -95,7 +95,7 @@ class Stepper:
 
         state, inquest = self._set_aside(), self._open_inquest(reasons[0])
         if inquest:
-            inquest.into_gradients(
+            inquest.examine_gradients(
                 gradient, sampled, reopened, draft.total, draft.claimed, draft.sum_is_right
             )
             # Unless the hearings found the error, it was in a checksum, or is nobody's.
@@ -131,13 +131,13 @@ class Stepper:
         world = self.world
         update = world.job.update(world.step, total)
         vote, failed = draw(update.outcome.fingerprint), update.outcome.checks == Claim.failed
-        if failed and not self.manager.quiet:
+        if failed and not self.manager.inquests_paused:
             # The checksum names the case's inputs. If it is wrong too, no replica can ever answer.
             if world.job.checksum(total) != update.total_checksum:
                 update = replace(update, total_checksum=world.job.checksum(total))
             state = digest(*world.job.proposed().values())
             raise_alarm(world, self._update_claim(state, update.total_checksum, update))
-        sums = self.manager.count(
+        sums = self.manager.tally_step(
             world.job.assignment(world.step, 0),
             claimed=claimed,
             copy=draw(update.total_checksum),
@@ -186,15 +186,15 @@ class Stepper:
         """
         world, mine, reference = self.world, digest(*state.values()), 0
         if inquest:
-            inquest.into_update(self._update_claim(mine, given, draft.update), reopened)
+            inquest.examine_update(self._update_claim(mine, given, draft.update), reopened)
             reference = inquest.reference
         world.offer(f"next/{world.step}", state)
-        voted = world.side_channel.meet(mine * (world.rank == reference))
+        voted = world.side_channel.all_reduce(mine * (world.rank == reference))
         if mine != voted:
             world.take(reference, f"next/{world.step}", state)
         if digest(*state.values()) != voted:
             raise PeerLostError("the next state changed after the vote on it")
-        world.side_channel.meet(b"")
+        world.side_channel.barrier()
         if inquest:
             self.manager.respond(inquest.finding, repairable=not inquest.finding.unresolved)
         return not inquest or inquest.finding.spoiled
@@ -222,7 +222,9 @@ class Stepper:
         def add(items: list[bytes]) -> bytes:
             return np.sum([np.frombuffer(i, total.dtype) for i in items], 0, total.dtype).tobytes()
 
-        total[...] = np.frombuffer(world.side_channel.meet(values.tobytes(), add), total.dtype)
+        total[...] = np.frombuffer(
+            world.side_channel.all_reduce(values.tobytes(), add), total.dtype
+        )
         rendezvous.begin_attempt(world)
         draft = self._draft(total, values, claimed)
         if not draft.sum_is_right:
@@ -240,7 +242,11 @@ class Stepper:
         return self.world.claim(work, Outcome(fingerprint, 0, update.outcome.checks))
 
     def _open_inquest(self, reason: str) -> ExactInquest | None:
-        return None if self.manager.quiet else ExactInquest(self.world, reason, self._rescue_first)
+        return (
+            None
+            if self.manager.inquests_paused
+            else ExactInquest(self.world, reason, self._rescue_first)
+        )
 
     def _rescue_first(self, accused: list[Chip]) -> None:
         """With its state on disk a case can be heard later, wherever the job goes after a crash."""
@@ -250,10 +256,12 @@ class Stepper:
             self.manager.rescue(accused)
 
     def _write(self, rescue: bool, accused: Sequence[Chip]) -> bool:
-        world, writers = self.world, self.world.roster.spread
+        world, writers = self.world, self.world.roster.interleaved
         if rescue:
             trusted = world.chip.serial not in world.named and world.chip not in accused
             fit = trusted and world.job.fingerprint().hex() == world.lineage.state
-            unfit = set(world.side_channel.meet(b"" if fit else f"{world.rank} ".encode()).split())
+            unfit = set(
+                world.side_channel.all_reduce(b"" if fit else f"{world.rank} ".encode()).split()
+            )
             writers = [rank for rank in writers if str(rank).encode() not in unfit]
         return bool(saving.save(world, writers, rescue))

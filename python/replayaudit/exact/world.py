@@ -8,7 +8,7 @@ import numpy as np
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Lineage, Work
 from replayaudit.exact.links import AccusedLinks
-from replayaudit.group.rendezvous import Holding
+from replayaudit.group.rendezvous import HeldState
 from replayaudit.group.world import World
 from replayaudit.job import Array, Group, Job, PeerLostError
 
@@ -44,7 +44,7 @@ class ExactWorld(World):
             array[...] = np.frombuffer(raw, array.dtype).reshape(array.shape)
 
 
-def share_state(world: ExactWorld, offers: Mapping[Holding, list[int]]) -> None:
+def share_state(world: ExactWorld, offers: Mapping[HeldState, list[int]]) -> None:
     """Gives every worker the newest state that one of them holds.
 
     A state is committed only after all replicas have voted for it, so one intact copy is enough.
@@ -58,13 +58,13 @@ def share_state(world: ExactWorld, offers: Mapping[Holding, list[int]]) -> None:
 
     world.offer("state", world.job.state())
     mine = world.lineage.SerializeToString() if world.rank == holders[0] else b""
-    lineage = Lineage.FromString(world.side_channel.meet(mine))
+    lineage = Lineage.FromString(world.side_channel.all_reduce(mine))
     if world.rank not in holders:
         world.take(holders[world.rank % len(holders)], "state", world.job.state())
         if world.job.adopt().hex() != lineage.state:
             raise PeerLostError("the state that a peer gave is not the one that was voted")
     world.lineage = lineage
-    world.side_channel.meet(b"")  # nobody changes a state that another is still reading
+    world.side_channel.barrier()  # nobody changes a state that another is still reading
 
 
 def data_has_changed(world: ExactWorld) -> bool:
@@ -72,4 +72,4 @@ def data_has_changed(world: ExactWorld) -> bool:
     changed = world.rank == 0 and world.folder.data_orders(world.lineage.attempt) - {
         world.data_order
     }
-    return bool(world.side_channel.meet(b"!" if changed else b""))
+    return bool(world.side_channel.all_reduce(b"!" if changed else b""))

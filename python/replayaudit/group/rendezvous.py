@@ -25,10 +25,10 @@ log = logging.getLogger("replayaudit")
 
 #: What state a worker has: 2 if it trained it itself, 1 if it loaded it, 0 if it is new; its
 #: attempt; its step; and a digest of it and its lineage.
-Holding = tuple[int, int, int, str]
+HeldState = tuple[int, int, int, str]
 
 
-def holding(origin: int, lineage: Lineage) -> Holding:
+def describe_state(origin: int, lineage: Lineage) -> HeldState:
     return origin, lineage.attempt, lineage.step, digest(lineage.digest, lineage.state).hex()[:16]
 
 
@@ -40,9 +40,9 @@ def form_world(
     settings: Settings,
     observer: Observer,
     lineage: Lineage,
-    holds: Holding | None = None,
+    holds: HeldState | None = None,
     data: bytes = b"",
-) -> tuple[World, dict[Holding, list[int]]]:
+) -> tuple[World, dict[HeldState, list[int]]]:
     """Also returns the ranks that hold each state. `holds` is None if this worker's is damaged.
 
     `data` names the order of the data, where the job can tell it.
@@ -62,7 +62,7 @@ def form_world(
             "two hosts" if roster.host_count == 2 else "one host",
             ". Only `screened` checkpoints can be certified" * (roster.host_count == 1),
         )
-    side_channel.introduce(group.rank, roster.side_channels)
+    side_channel.set_peers(group.rank, roster.side_channels)
     world = World(
         group=group,
         side_channel=side_channel,
@@ -85,9 +85,9 @@ def _gather_intact(group: Ranks, item: bytes) -> list[bytes]:
     return [each[:-4] for each in items]
 
 
-def _compare_terms(roster: Roster) -> tuple[dict[Holding, list[int]], set[str]]:
+def _compare_terms(roster: Roster) -> tuple[dict[HeldState, list[int]], set[str]]:
     """Nearly all workers say the same, so each different thing is decoded once."""
-    holders: dict[Holding, list[int]] = {}
+    holders: dict[HeldState, list[int]] = {}
     named: set[str] = set()
     plans: set[str] = set()
     for terms, ranks in roster.ranks_by_terms().items():
@@ -111,7 +111,7 @@ def begin_attempt(world: World) -> None:
     if world.rank == 0:
         known = max(lineage.attempt, world.spool.feedback().attempt)
         number = str(world.folder.new_attempt(world.data_order, after=known)).encode()
-    attempt = int(world.side_channel.meet(number))
+    attempt = int(world.side_channel.all_reduce(number))
     before = lineage.attempt or None
     if before:
         lineage.ancestors.append(Point(attempt=before, step=lineage.step))
@@ -127,7 +127,7 @@ def begin_attempt(world: World) -> None:
             "lists",
             world.folder.checkpoint_path(*earlier[-1]),
         )
-    world.tell("attempt", from_attempt=before, from_step=lineage.step)
+    world.notify("attempt", from_attempt=before, from_step=lineage.step)
 
 
 def open_claims(world: World) -> list[Claim]:
@@ -135,6 +135,6 @@ def open_claims(world: World) -> list[Claim]:
     mine = world.folder.open_claims() if world.rank == 0 else []
     return list(
         CaseFile.FromString(
-            world.side_channel.meet(CaseFile(claims=mine).SerializeToString())
+            world.side_channel.all_reduce(CaseFile(claims=mine).SerializeToString())
         ).claims
     )

@@ -43,7 +43,7 @@ class Roster:
         #: The first rank of each host, which reports for it, and that host's number.
         self.reporters = {ranks[0]: number for number, ranks in enumerate(hosts)}
         #: All ranks, such that any stretch of them lies on as many hosts as it can.
-        self.spread = [r for row in zip_longest(*hosts) for r in row if r is not None]
+        self.interleaved = [r for row in zip_longest(*hosts) for r in row if r is not None]
         self._ring = [rank for ranks in hosts for rank in ranks]
         self._place = np.argsort(self._ring)
         self._largest_host = max(map(len, hosts))

@@ -42,14 +42,14 @@ class SideChannel:
         self._closed = False
         self._served: set[socket.socket] = set()
         self._dialled: dict[tuple[int, int], tuple[socket.socket, Connection]] = {}
-        self._meetings = 0
+        self._rounds = 0
         self._listener = socket.create_server((listen_host, 0), backlog=1024)
         self.address: Address = self._listener.getsockname()[:2]
         self.rank = 0
         self._peers: Sequence[Address] = [self.address]
         threading.Thread(target=self._accept, daemon=True).start()
 
-    def introduce(self, rank: int, peers: Sequence[Address]) -> None:
+    def set_peers(self, rank: int, peers: Sequence[Address]) -> None:
         self.rank, self._peers = rank, peers
 
     @property
@@ -71,7 +71,7 @@ class SideChannel:
             self._posts[key] = value
             self._changed.notify_all()
 
-    def turn_page(self) -> None:
+    def expire_old_posts(self) -> None:
         """Forgets all but the last step's posts. No peer can be further behind than that."""
         with self._changed:
             self._older_posts, self._posts = self._posts, {}
@@ -130,10 +130,10 @@ class SideChannel:
         except OSError as error:
             raise PeerLostError(f"a rank below {self.rank} did not give {key}: {error}") from error
 
-    def meet(self, item: bytes, merge: Callable[[list[bytes]], bytes] = b"".join) -> bytes:
+    def all_reduce(self, item: bytes, merge: Callable[[list[bytes]], bytes] = b"".join) -> bytes:
         """Merges every rank's item up the tree, and gives all ranks the same result."""
-        self._meetings += 1
-        up, down = f"meeting/{self._meetings}/up", f"meeting/{self._meetings}/down"
+        self._rounds += 1
+        up, down = f"meeting/{self._rounds}/up", f"meeting/{self._rounds}/down"
         merged = merge([item, *(self.fetch(child, up) for child in self._children)])
         if self.rank > 0:
             self.post(up, merged)
@@ -141,8 +141,12 @@ class SideChannel:
         self.post(down, merged)
         with self._changed:  # Every rank has come to this meeting, so it has left the last.
             for way in "up", "down":
-                self._posts.pop(f"meeting/{self._meetings - 1}/{way}", None)
+                self._posts.pop(f"meeting/{self._rounds - 1}/{way}", None)
         return merged
+
+    def barrier(self) -> None:
+        """Waits until every rank has called it."""
+        self.all_reduce(b"")
 
     @property
     def closed(self) -> bool:

@@ -49,7 +49,7 @@ class World:
         """The step in progress."""
         return self.lineage.step + 1
 
-    def tell(self, kind: str, **fields: Any) -> None:
+    def notify(self, kind: str, **fields: Any) -> None:
         self.observer(kind, {"attempt": self.lineage.attempt, "step": self.step, **fields})
 
     def advance(self, state: str, grade: Grade, *evidence: bytes | int | str) -> None:
@@ -61,7 +61,7 @@ class World:
         lineage.grade = min(lineage.grade, grade)
         lineage.state, lineage.step = state, self.step
 
-    def part(self) -> None:
+    def leave(self) -> None:
         """Waits until the evidence is on its way and no peer needs this worker, and hangs up."""
         self.spool.drain()
         # A peer with a damaged tally may still be asking for ours, so part by the group alone.

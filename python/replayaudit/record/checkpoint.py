@@ -55,7 +55,9 @@ def manifest_text(lineage: Lineage, **facts: Any) -> bytes:
     """JSON with a digest of its own, so that `read_manifest` notices damage."""
     described = json_format.MessageToDict(lineage, preserving_proto_field_name=True)
     manifest = {"format": formats.MANIFEST, "lineage": described, **facts}
-    return json.dumps({**manifest, "digest": _seal(manifest)}, indent=1, sort_keys=True).encode()
+    return json.dumps(
+        {**manifest, "digest": _digest_of(manifest)}, indent=1, sort_keys=True
+    ).encode()
 
 
 def write_shard(
@@ -142,7 +144,7 @@ def read_manifest(path: Path, name: str = MANIFEST) -> dict[str, Any]:
         manifest = dict(json.loads((path / name).read_bytes()))
     except (OSError, ValueError, TypeError) as error:
         raise unusable(path, error) from error
-    if manifest.pop("digest", None) != _seal(manifest):
+    if manifest.pop("digest", None) != _digest_of(manifest):
         raise unusable(path, "its manifest is damaged")
     if manifest.get("format", 1) > formats.MANIFEST:
         raise NewerFormatError(
@@ -156,7 +158,7 @@ def unusable(path: Path, reason: object) -> ValueError:
     return ValueError(f"cannot resume from {path}: {reason}; ask `replayaudit resume` for another")
 
 
-def _seal(manifest: dict[str, Any]) -> str:
+def _digest_of(manifest: dict[str, Any]) -> str:
     return digest(json.dumps(manifest, sort_keys=True)).hex()
 
 

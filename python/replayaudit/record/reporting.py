@@ -14,7 +14,7 @@ HEARTBEAT_HOSTS = 8
 HEARTBEAT_S = 2.0
 
 
-def vouch(world: World, saved: Checkpoint) -> None:
+def report_checkpoint(world: World, saved: Checkpoint) -> None:
     """Closes the window with a tally of what was saved, and reports it."""
     view = draw(world.lineage.SerializeToString(), saved.SerializeToString())
     sums = world.tally.take(chips=1, checkpoint=view)
@@ -33,7 +33,7 @@ def _hosts_that_agree(world: World, mine: Report | None) -> list[str]:
     """With no host to spare, each relays the others' word, so that one may be cut off."""
     word = digest(mine.SerializeToString()) if mine else b""
     shown = f"{word.hex()}{world.chip.host}\0".encode() if mine else b""
-    others = (each for each in world.side_channel.meet(shown).decode().split("\0") if each)
+    others = (each for each in world.side_channel.all_reduce(shown).decode().split("\0") if each)
     hosts = (each.removeprefix(word.hex()) for each in others if each.startswith(word.hex()))
     return [host for host in hosts if host != world.chip.host]
 

@@ -18,7 +18,7 @@ PANEL = 16
 MAX_SUSPECTS = 64
 #: The judge takes no case file of more than 512 claims.
 MAX_DISSENTERS = 480
-OLD_NEWS_STEPS = 200
+RECONVICT_AFTER_STEPS = 200
 
 #: What a tally can show. The first that holds is given as the reason for the inquest.
 REASONS = {
@@ -27,8 +27,7 @@ REASONS = {
     "disputes": "a replay on another chip differs",
     "exchange": "the exchange gave a wrong result",
     "replicas": "the replicas differ",
-    "strays": "it differs from the original run",
-    "misprints": "two fingerprints of one tensor differ",
+    "diverged": "it differs from the original run",
     "reopened": "a case was left open",
 }
 
@@ -56,7 +55,7 @@ class Inquest:
         self._world, self._witness_pool, self._on_accused = world, witness_pool, on_accused
         self.finding = Finding()
         if reason and world.rank == 0:
-            world.tell("alarm", reason=REASONS[reason])
+            world.notify("alarm", reason=REASONS[reason])
 
     def _cases(self, mine: Iterable[Claim]) -> list[CaseFile]:
         """Everyone's disputed work that is worth a hearing, given this worker's."""
@@ -64,16 +63,16 @@ class Inquest:
 
     def _worth_replaying(self, everyones: Iterable[Claim]) -> list[CaseFile]:
         world, cases = self._world, cases_of(everyones)
-        fresh = [case for case in cases if not is_old_news(world, [case.claims[0].chip])]
+        fresh = [case for case in cases if not already_convicted(world, [case.claims[0].chip])]
         self.finding.spoiled |= len(fresh) < len(cases)
         if fresh:
             # Each worker asks only whether it is among them.
-            later = [world.chip] * (world.rank in self._witness_pool.crowd)
+            later = [world.chip] * (world.rank in self._witness_pool.accused_ranks)
             self._on_accused([claim.chip for case in fresh for claim in case.claims] + later)
         return fresh
 
     def _panel_of(self, replicas: Sequence[int]) -> list[int]:
-        """`replicas` must be in the order of the roster's `spread`."""
+        """`replicas` must be in the order of the roster's `interleaved`."""
         chips, named = self._world.roster.chips, self._world.named
         nearby = replicas[: PANEL + len(named)]
         return sorted(nearby, key=lambda rank: chips[rank].serial in named)[:PANEL]
@@ -90,7 +89,7 @@ class Inquest:
             speaks = mine == majority and any(claim.work == mine.work for claim in dissenters)
             voters = self._witness_pool.collect(c for c in panel if speaks and c.work == mine.work)
             for case in cases_of([*voters, *dissenters]):
-                self._hear_replicas(case.claims)
+                self._rule_on_replicas(case.claims)
 
     def _vote_again(self, mine: Claim, replicas: Sequence[int], reopened: Sequence[Claim]) -> None:
         """Hears cases from before a crash, if replicas have just had the same inputs again."""
@@ -108,12 +107,12 @@ class Inquest:
             sides = {c.fingerprint for c in case.claims if c.checks != Claim.failed}
             sides.add(majority_of(panel).fingerprint)
             witnesses = [c for c in panel if c.fingerprint in sides and c.chip not in accused]
-            self._hear_replicas([*case.claims[:MAX_DISSENTERS], *witnesses])
+            self._rule_on_replicas([*case.claims[:MAX_DISSENTERS], *witnesses])
 
-    def _hear_replicas(self, claims: Sequence[Claim]) -> None:
+    def _rule_on_replicas(self, claims: Sequence[Claim]) -> None:
         """Hears work that every replica did. The replays have been made already."""
         world, ruling = self._world, rule(claims, self._world.named)
-        if ruling.right and is_old_news(
+        if ruling.right and already_convicted(
             world, [c.chip for c in ruling.convicted + ruling.unproven]
         ):
             self.finding.spoiled = True
@@ -122,11 +121,11 @@ class Inquest:
         for claim in claims:
             if claim.chip == world.chip:
                 if claim in ruling.right:
-                    world.tell("replay_started", attempt=claim.work.attempt, of=None)
-                world.tell("replayed", attempt=claim.work.attempt, of=None)
+                    world.notify("replay_started", attempt=claim.work.attempt, of=None)
+                world.notify("replayed", attempt=claim.work.attempt, of=None)
                 world.spool.claim(claim)
         # A witness's claim may reach the judge by relay, so all must have told of theirs by then.
-        world.side_channel.meet(b"")
+        world.side_channel.barrier()
         self._record(CaseFile(work=claims[0].work, claims=claims), ruling)
 
     def _record(self, case: CaseFile, ruling: Ruling) -> None:
@@ -180,16 +179,16 @@ def majority_of(panel: Sequence[Claim]) -> Claim:
 
 def raise_alarm(world: World, claim: Claim) -> None:
     """Puts this worker's claim on record at once, whatever happens to the tally or to the job."""
-    if not is_old_news(world, [claim.chip]):
+    if not already_convicted(world, [claim.chip]):
         world.folder.keep_open(claim)
         world.spool.claim(claim)
 
 
-def is_old_news(world: World, chips: Sequence[Chip]) -> bool:
+def already_convicted(world: World, chips: Sequence[Chip]) -> bool:
     """A job that runs on tainted with a convicted chip need not prove that again in every step.
 
     It does so now and then, in case the evidence never reached the judge.
     """
-    lineage, recent = world.lineage, world.step < world.conviction_step + OLD_NEWS_STEPS
+    lineage, recent = world.lineage, world.step < world.conviction_step + RECONVICT_AFTER_STEPS
     known = all(chip.serial in lineage.convicted for chip in chips)
     return lineage.grade == Grade.tainted and known and recent

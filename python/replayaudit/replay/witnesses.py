@@ -21,7 +21,7 @@ CANDIDATES = 64
 #: Hosts that spool each case file. The judge needs two of them.
 RELAYS = 5
 #: About 5,000 alarms. Only an inquest that has so many pays for them. More take several sittings.
-MAX_MEETING_BYTES = 1 << 20
+MAX_MERGED_BYTES = 1 << 20
 
 
 class WitnessPool(ABC):
@@ -37,31 +37,31 @@ class WitnessPool(ABC):
         #: So many workers spoke that some went unheard.
         self.overflowed = False
         #: If there are several sittings, the ranks that stand accused in any of them.
-        self.crowd: set[int] = set()
+        self.accused_ranks: set[int] = set()
 
     def collect(self, mine: Iterable[Claim], room: int = 1) -> list[Claim]:
         """Everyone's claims. Only those who have one speak, and it travels along the tree."""
-        meeting = self._meet(mine, room)
-        self.overflowed |= bool(meeting.note)
-        return list(meeting.claims)
+        gathered = self._gather_claims(mine, room)
+        self.overflowed |= bool(gathered.note)
+        return list(gathered.claims)
 
     def batches(self, mine: Sequence[Claim]) -> Iterator[list[Claim]]:
         """Everyone's claims, a meeting's worth at a time. Those about one rank come together."""
         waiting = [range(self._world.group.size)]
         while waiting:
             ranks = waiting.pop()
-            meeting = self._meet(claim for claim in mine if claim.work.rank in ranks)
-            if meeting.note and len(ranks) > 1:
-                if not self.crowd:
-                    self.crowd = self._roll_call(mine)
-                    failed = self._roll_call([c for c in mine if c.checks == Claim.failed])
+            gathered = self._gather_claims(claim for claim in mine if claim.work.rank in ranks)
+            if gathered.note and len(ranks) > 1:
+                if not self.accused_ranks:
+                    self.accused_ranks = self._ranks_with_claims(mine)
+                    failed = self._ranks_with_claims([c for c in mine if c.checks == Claim.failed])
                     self._discredited |= {self._world.roster.chips[rank].serial for rank in failed}
                 waiting += ranks[len(ranks) // 2 :], ranks[: len(ranks) // 2]
             else:
-                self.overflowed |= bool(meeting.note)
-                yield list(meeting.claims)
+                self.overflowed |= bool(gathered.note)
+                yield list(gathered.claims)
 
-    def hear(self, cases: Sequence[CaseFile], on_record: bool = True) -> list[Ruling]:
+    def replay_cases(self, cases: Sequence[CaseFile], on_record: bool = True) -> list[Ruling]:
         """Has the cases replayed until each is decided or no witness is left."""
         world = self._world
         self._accused |= {claim.chip.serial for case in cases for claim in case.claims}
@@ -70,10 +70,12 @@ class WitnessPool(ABC):
         for round_ in range(MAX_ROUNDS):
             barred = world.named | self._discredited
             undecided = [case for case in cases if not rule(case.claims, barred).complete]
-            summons = [(case, self._witnesses(case, round_)) for case in undecided]
+            assignments = [(case, self._witnesses(case, round_)) for case in undecided]
             if not undecided:
                 break
-            mine = [self._replay(case, on_record) for case, ranks in summons if world.rank in ranks]
+            mine = [
+                self._replay(case, on_record) for case, ranks in assignments if world.rank in ranks
+            ]
             for claim in self.collect(mine, room=2 * WITNESSES):  # for every case that got in
                 by_work[claim.work.SerializeToString()].claims.append(claim)
             rulings = self._weigh(cases)
@@ -85,7 +87,7 @@ class WitnessPool(ABC):
             case
         )
         # The case stays open in the run's folder until enough copies are on disk for the judge.
-        copies = len(world.side_channel.meet(b"." * stored))
+        copies = len(world.side_channel.all_reduce(b"." * stored))
         if world.rank == 0 and copies >= min(2, world.roster.host_count):
             for claim in case.claims:
                 world.folder.close_claim(claim)
@@ -98,12 +100,12 @@ class WitnessPool(ABC):
             self._discredited.update(claim.chip.serial for claim in failed + ruling.convicted)
         return rulings
 
-    def _meet(self, mine: Iterable[Claim], room: int = 1) -> CaseFile:
-        merge = merge_up_to(room * MAX_MEETING_BYTES)
+    def _gather_claims(self, mine: Iterable[Claim], room: int = 1) -> CaseFile:
+        merge = merge_up_to(room * MAX_MERGED_BYTES)
         item = CaseFile(claims=mine).SerializeToString()
-        return CaseFile.FromString(self._world.side_channel.meet(item, merge))
+        return CaseFile.FromString(self._world.side_channel.all_reduce(item, merge))
 
-    def _roll_call(self, mine: Sequence[Claim]) -> set[int]:
+    def _ranks_with_claims(self, mine: Sequence[Claim]) -> set[int]:
         """A bit for each rank, so that a chip whose own case comes later is no witness before."""
         world, serials = self._world, {claim.chip.serial for claim in mine}
         bits = np.zeros(world.group.size, bool)
@@ -111,17 +113,21 @@ class WitnessPool(ABC):
             True
         )
         everyones = np.frombuffer(
-            world.side_channel.meet(np.packbits(bits).tobytes(), _either), np.uint8
+            world.side_channel.all_reduce(np.packbits(bits).tobytes(), _either), np.uint8
         )
         return set(np.flatnonzero(np.unpackbits(everyones)).tolist())
 
     def _witnesses(self, case: CaseFile, round_: int) -> list[int]:
-        world, chips, spread = self._world, self._world.roster.chips, self._world.roster.spread
+        world, chips, interleaved = (
+            self._world,
+            self._world.roster.chips,
+            self._world.roster.interleaved,
+        )
         start = draw(case.work.inputs, case.work.part, round_)
         # From all over the job: neighbours share a rack, and may all be accused together.
         stride = max(1, world.roster.host_count // CANDIDATES)
-        places = range(min(CANDIDATES, len(spread)))
-        drawn = (spread[(start + i * stride) % len(spread)] for i in places)
+        places = range(min(CANDIDATES, len(interleaved)))
+        drawn = (interleaved[(start + i * stride) % len(interleaved)] for i in places)
         own_hosts = {claim.chip.host for claim in case.claims if not claim.replay}
         barred = world.named | {claim.chip.serial for claim in case.claims if claim.replay}
         if rule(case.claims, world.named).complete:  # it lacks only witnesses that will stand
@@ -138,7 +144,7 @@ class WitnessPool(ABC):
 
         def objections(rank: int) -> tuple[int, ...]:
             chip = chips[rank]
-            accused = chip.serial in self._accused or rank in self.crowd
+            accused = chip.serial in self._accused or rank in self.accused_ranks
             discredited = chip.serial in self._discredited
             return called[chip.host], discredited, accused, chip.host in troubled, self._load[rank]
 
@@ -153,7 +159,7 @@ class WitnessPool(ABC):
     def _replay(self, case: CaseFile, on_record: bool) -> Claim:
         world, work = self._world, case.work
         disputed = [claim.chip for claim in case.claims] or [world.roster.chips[work.rank]]
-        world.tell("replay_started", attempt=work.attempt, step=work.step, of=disputed[0].name)
+        world.notify("replay_started", attempt=work.attempt, step=work.step, of=disputed[0].name)
         claim = world.claim(work, self._redo(work), replay=True)
         announce_replay(world, work, disputed)
         if on_record:
@@ -167,7 +173,7 @@ class WitnessPool(ABC):
 
 def announce_replay(world: World, work: Work, disputed: Iterable[Chip]) -> None:
     for chip in disputed:
-        world.tell("replayed", attempt=work.attempt, step=work.step, of=chip.name)
+        world.notify("replayed", attempt=work.attempt, step=work.step, of=chip.name)
 
 
 def cases_of(claims: Iterable[Claim]) -> list[CaseFile]:

@@ -19,8 +19,8 @@ from replayaudit.evidence_pb2 import Claim
 from replayaudit.exact import (
     ALL,
     Check,
+    CheckBeforeOverwrite,
     Key,
-    LastLook,
     Operand,
     Reader,
     Relation,
@@ -128,10 +128,12 @@ class WeightsCheck:
         check.record(*scales.shifts(), *_words(scales.wanted))
         self.outcome = check.outcome(0)
 
-    def last_looks(self) -> list[LastLook]:
+    def last_looks(self) -> list[CheckBeforeOverwrite]:
         """The weights as used serve a whole step, until the update overwrites them."""
         passed = self.outcome.checks != Claim.failed  # If not, there is an alarm already.
-        return [LastLook(self._check.kernels, weights) for weights in self.weights if passed]
+        return [
+            CheckBeforeOverwrite(self._check.kernels, weights) for weights in self.weights if passed
+        ]
 
 
 class PartCheck:
@@ -252,7 +254,7 @@ class UpdateCheck:
     replica replays the whole update, so checking it here again only costs time.
     """
 
-    def __init__(self, check: Check, keys: Keys, used: Sequence[LastLook]) -> None:
+    def __init__(self, check: Check, keys: Keys, used: Sequence[CheckBeforeOverwrite]) -> None:
         """`used` has each layer's weights as used, if the next momentum is to overwrite them."""
         self._check, self._keys, self._used = check, keys, used
         self._weights: list[Sketch] = []

@@ -12,7 +12,7 @@ from replayaudit.job import Array
 from replayaudit.standin import links
 from replayaudit.standin.exchange import Exchange
 from replayaudit.standin.injector import Injector
-from replayaudit.torch.group import GlooGroup, peers
+from replayaudit.torch.group import GlooGroup, raising_peer_lost
 
 
 def connect(coordinator: links.Address, rank: int, size: int) -> None:
@@ -20,7 +20,7 @@ def connect(coordinator: links.Address, rank: int, size: int) -> None:
     if coordinator[0].startswith("127."):
         os.environ.setdefault("GLOO_SOCKET_IFNAME", "lo")
     timeout = timedelta(seconds=links.DEADLINE_S)
-    with peers():
+    with raising_peer_lost():
         if dist.is_torchelastic_launched():
             store = next(dist.rendezvous("env://", timeout=timeout))[0]
             store = dist.PrefixStore(os.environ["TORCHELASTIC_RESTART_COUNT"], store)
@@ -59,7 +59,7 @@ class Gloo(Exchange):
 
     def _swap(self, phase: int, outgoing: dict[int, Array], incoming: dict[int, Array]) -> None:
         """Point to point, as an all-reduce would hide who summed and who passed on what."""
-        with peers():
+        with raising_peer_lost():
             requests = [
                 start(torch.from_numpy(values), peer, self._group.raw)
                 for start, messages in ((dist.irecv, incoming), (dist.isend, outgoing))

@@ -144,7 +144,7 @@ class _Unaudited:
             saved = torch.load(seat.host.resume / f"{seat.rank}.pt", weights_only=True)
             before, self._done, rest, layout, tensors = saved
             state.set_layout(layout)
-            state.set_rest(rest)
+            state.set_small_state(rest)
             for tensor, value in zip(self._tensors(), tensors, strict=True):
                 tensor.copy_(value)
         drawn = torch.tensor([self._folder.new_attempt() if seat.rank == 0 else 0])
@@ -168,7 +168,7 @@ class _Unaudited:
         seat, state = self._seat, self._state
         path = self._folder.checkpoint_path(attempt, self._done)
         path.mkdir(exist_ok=True)
-        saved = attempt, self._done, state.rest(), state.layout(), self._tensors()
+        saved = attempt, self._done, state.small_state(), state.layout(), self._tensors()
         torch.save(saved, path / f"{seat.rank}.pt")
         dist.barrier()
         seat.tell("checkpoint", {"step": self._done, "path": str(path), "rescue": False})

@@ -10,7 +10,7 @@ import numpy as np
 
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Claim
-from replayaudit.exact import ALL, Check, Kernels, Seal, Sketch, checksum
+from replayaudit.exact import ALL, Check, Kernels, KeyGuard, Sketch, checksum
 from replayaudit.job import PRIME, Array, Gradient, Outcome, Update
 from replayaudit.standin.buffers import catalogue
 from replayaudit.standin.checks import (
@@ -54,10 +54,10 @@ class Model:
         self._keys = Keys(config, layout, key)
         self._sums = DataSums(self._data, self._keys.inputs[0])
         tables = self._keys.arrays() | self._sums.arrays() if self._audited else {}
-        self._seal = Seal(tables)
+        self._key_guard = KeyGuard(tables)
         occasional = {f"sums_{kind}" for kind in ANOMALIES}  # a resumed job may have other ones
         self._sealed = digest(
-            *(d for name, d in self._seal.digests.items() if name not in occasional)
+            *(d for name, d in self._key_guard.digests.items() if name not in occasional)
         )
         self._state = initial_state(config, layout)
         self._network = Network(config, layout, self._data)
@@ -95,15 +95,15 @@ class Model:
 
     def fingerprint(self) -> bytes:
         return (
-            self._seal.with_intact_keys(self._sketch_state)
+            self._key_guard.with_intact_keys(self._sketch_state)
             .outcome(Check(Kernels()), self._sums)
             .fingerprint
         )
 
     def adopt(self) -> bytes:
         self.discard()
-        self._scales, self._accepted = None, self._seal.with_intact_keys(self._sketch_state)
-        if not self._seal.intact:
+        self._scales, self._accepted = None, self._key_guard.with_intact_keys(self._sketch_state)
+        if not self._key_guard.intact:
             raise RuntimeError("this chip's memory does not keep the audit's keys; replace it")
         return self._accepted.outcome(Check(Kernels()), self._sums).fingerprint
 
@@ -112,7 +112,7 @@ class Model:
         shape = config.width, config.layers, config.rows, config.micro_batches, config.chips
         anomaly = config.anomalies.get(step)
         data = config.model_seed, self._data.seed, anomaly, step, rank
-        tables = self._sealed, self._seal.digests.get(f"sums_{anomaly}")
+        tables = self._sealed, self._key_guard.digests.get(f"sums_{anomaly}")
         described = repr((shape, sorted(config.features), data, tables))
         return hashlib.blake2b(described.encode(), digest_size=16).digest()
 
@@ -124,7 +124,7 @@ class Model:
                 self._injector.inherited(name, buffer)
         self._cast()
         gradient = self._all_parts(step, rank, self._gradient)
-        self._seal.forget_damage()
+        self._key_guard.forget_damage()
         self._chip.reads(ALL, gradient.values)  # by the exchange
         return gradient
 
@@ -141,7 +141,7 @@ class Model:
 
     def checksum(self, values: Array) -> int:
         take = partial(checksum, self._kernels, values, self._keys.parameters, self._keys.outputs)
-        return self._stored(self._seal.with_intact_keys(take))
+        return self._stored(self._key_guard.with_intact_keys(take))
 
     def add(self, step: int, pieces: Sequence[Array]) -> Array:
         with self._replaying(step, None, "hop", [0]):
@@ -170,8 +170,8 @@ class Model:
             stored = state.exponents.tolist(), spare.exponents.tolist()
             exponents = Exponents(*stored, expected.exponents())
             sketch, update = check.finish(self._accepted, self._sums, total, exponents)
-            if self._seal.restore():
-                update = replace(update, outcome=self._seal.fail_if_damaged(update.outcome))
+            if self._key_guard.restore():
+                update = replace(update, outcome=self._key_guard.fail_if_damaged(update.outcome))
             if update.outcome.checks != Claim.failed:
                 break
         self._state = replace(spare, weights=state.weights)
@@ -257,10 +257,10 @@ class Model:
 
     def _vouch(self, outcomes: Sequence[Outcome]) -> list[Outcome]:
         """Call it when work is done. Checks that may have used damaged keys prove nothing."""
-        self._seal.restore()
-        if self._seal.damage:
+        self._key_guard.restore()
+        if self._key_guard.damage:
             self._scales = None  # so that a replay projects the weights afresh
-        return [self._seal.fail_if_damaged(outcome) for outcome in outcomes]
+        return [self._key_guard.fail_if_damaged(outcome) for outcome in outcomes]
 
     def _part(
         self, step: int, rank: int, part: int, into: Array | None, more: Sequence[Sketch]

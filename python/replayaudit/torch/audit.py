@@ -97,7 +97,7 @@ class StepAudit:
         self._proof: Proof | None = None
         self._service: EmbeddedService | None = None
         self._joined = self._watching = self._finished = False
-        self._phase = "not started"  # then "between steps", "begun", "gradient" and "update"
+        self._stage = "not started"  # then "between steps", "begun", "gradient" and "update"
         self._depth = 0  # a subclass's step may call its parent's, which runs the hooks too
         self._steps_run, self._own_s = 0, 0.0
         StepAudit.active.append(self)
@@ -121,7 +121,7 @@ class StepAudit:
     @property
     def report(self) -> Coverage | None:
         """The coverage and tolerance of the last step's self-check on this rank."""
-        return None if self._phase == "not started" else self._stepper.coverage
+        return None if self._stage == "not started" else self._stepper.coverage
 
     @property
     def replaying(self) -> bool:
@@ -137,7 +137,7 @@ class StepAudit:
                 self._started_at = self._logged_at = self._clocks()
             with self._auditing():
                 self._watch()
-                self._stepper.rest, self._phase = self._state.rest(), "begun"
+                self._stepper.small_state, self._stage = self._state.small_state(), "begun"
 
     def micro_batch(self, function: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> T:
         """Calls `function`, which runs forward and backward, and checks all that it computes.
@@ -163,7 +163,7 @@ class StepAudit:
         Such a step cannot be run again. So it cannot be repaired, and a fault whose evidence was
         not kept at once stops the job with a suspect and no verdict.
         """
-        if self._phase == "begun" and not self.failure:
+        if self._stage == "begun" and not self.failure:
             with self._auditing(), self._stepper.checker.paused():
                 if self._steps_run == 0 and self.lineage.step:
                     buckets.restore(self._world, self._state)
@@ -179,7 +179,7 @@ class StepAudit:
         """
         if not self._may_go_on("end_gradient", "gradient"):
             return []
-        stepper, self._phase = self._stepper, "update"
+        stepper, self._stage = self._stepper, "update"
         self._steps_run += 1
         with self._auditing():
             self._position.check(stepper.current)
@@ -196,7 +196,7 @@ class StepAudit:
         if self._may_go_on("end_step", "update"):
             with self._auditing():
                 self._stepper.end_update()
-                self._phase = "between steps"
+                self._stage = "between steps"
                 self._world.spool.audit_share = self._share_since(self._started_at)
 
     def finish(self) -> None:
@@ -207,7 +207,7 @@ class StepAudit:
                 self._stepper.tally_state()
                 self._unwatch()
                 self._conclude()
-                self._part()
+                self._shut_down()
         self._retire()
 
     def metrics(self) -> dict[str, float]:
@@ -248,7 +248,9 @@ class StepAudit:
         torch.utils.deterministic.fill_uninitialized_memory = True  # type: ignore[attr-defined]
         compiled.install()
         setup = preflight.environment(state.device) | {"the level": repr(self._level)}
-        first = json.loads(world.side_channel.meet(json.dumps(setup).encode() * (world.rank == 0)))
+        first = json.loads(
+            world.side_channel.all_reduce(json.dumps(setup).encode() * (world.rank == 0))
+        )
         preflight.refuse(world, preflight.difference(setup, first, world.roster.chips[0].name))
         self._setup = setup | _program(models)
 
@@ -271,7 +273,7 @@ class StepAudit:
         for each in self._state.optimizers:
             each.register_step_pre_hook(self._stepping)
             each.register_step_post_hook(self._stepped)
-        self._phase = "between steps"
+        self._stage = "between steps"
 
     def _clocks(self) -> tuple[float, float]:
         """The time, and the seconds spent in the audit."""
@@ -299,14 +301,14 @@ class StepAudit:
     def _begin_micro_batch(self, function: Callable[..., Any] | None, call: Any) -> None:
         if self._may_go_on("a micro-batch", "begun", "gradient"):
             with self._auditing():
-                self._phase = "gradient"
+                self._stage = "gradient"
                 self._stepper.begin_micro_batch(function, call)
 
-    def _may_go_on(self, what: str, *phases: str) -> bool:
+    def _may_go_on(self, what: str, *stages: str) -> bool:
         """False once a report-only audit has given up. Any other never lets a job run unaudited."""
         with self._auditing():
-            if not self.failure and (self._finished or self._phase not in phases):
-                now = "finished" if self._finished else self._phase
+            if not self.failure and (self._finished or self._stage not in stages):
+                now = "finished" if self._finished else self._stage
                 raise RuntimeError(f"{what} is out of order, since the audit's step is {now!r}")
         if self.failure and not self.report_only:
             raise self.failure
@@ -340,7 +342,7 @@ class StepAudit:
                 newest = self._stepper.step_log.previous
                 error.add_note(step_log.advice(self._world, self._settings.run, newest, chips))
             with contextlib.suppress(PeerLostError):
-                self._part()
+                self._shut_down()
         elif isinstance(error, PeerLostError) or self.report_only:
             if self._joined:  # so that peers who wait for this rank fail at once
                 self._world.side_channel.close()
@@ -352,15 +354,15 @@ class StepAudit:
     def _conclude(self) -> None:
         """What is left to do once the last step is committed."""
 
-    def _part(self) -> None:
+    def _shut_down(self) -> None:
         self._finished = True
         if not self._proof:
             reporting.report_end(self._world)
         if self.report and self._world.rank == 0 and not self._settings.peer:
             log.warning("replayaudit: in the last step, the screen %s", self.report.describe())
-        self._world.part()
+        self._world.leave()
         with contextlib.suppress(PeerLostError):
-            self._group.settle()
+            self._group.barrier()
 
     def _retire(self) -> None:
         if self._service:
@@ -420,7 +422,7 @@ class Audit(StepAudit):
             for done in range(self._first_step, proof.lineage.step if proof else count):
                 self.begin_step()
                 yield done
-                if self._phase == "begun" and not self.failure:
+                if self._stage == "begun" and not self.failure:
                     raise RuntimeError("call the function marked with audit.gradient in every step")
                 self.end_step()
                 self._checkpoint_if_due(done + 1)
@@ -439,7 +441,7 @@ class Audit(StepAudit):
 
         @functools.wraps(function)
         def audited(*args: P.args, **kwargs: P.kwargs) -> T:
-            if self._phase != "begun" and not self.failure:
+            if self._stage != "begun" and not self.failure:
                 raise RuntimeError(
                     "call the audited function once in each turn of audit.steps; "
                     "accumulate micro-batches inside it"
@@ -476,7 +478,7 @@ class Audit(StepAudit):
         with self._auditing():
             self._watch()
             if self._stepper.manager.checkpoint_is_due(step):
-                self._stepper.rest = self._state.rest()
+                self._stepper.small_state = self._state.small_state()
                 self._stepper.tally_state()
                 self._stepper.manager.save()
 
@@ -486,8 +488,8 @@ class Audit(StepAudit):
 
     def _certify(self, proof: Proof) -> None:
         """Writes the state that both runs reached, beside the original and under its lineage."""
-        world, rest = self._world, self._state.rest()
-        alike = saving.rest_fingerprint(rest) == proof.step_logs[-1].rest
+        world, small_state = self._world, self._state.small_state()
+        alike = saving.small_state_fingerprint(small_state) == proof.step_logs[-1].small_state
         if (
             world.tally.take(differs=not alike)["differs"]
             or world.lineage.state != proof.lineage.state
@@ -500,7 +502,9 @@ class Audit(StepAudit):
         world.lineage.grade = Grade.clean
         world.lineage.ClearField("screening")
         path = proof.target.with_name(proof.target.name + step_log.VERIFIED)
-        if not saving.save(world, self._state, self._stepper.held, rest, path, rescue=False):
+        if not saving.save(
+            world, self._state, self._stepper.state_fingerprints, small_state, path, rescue=False
+        ):
             reason = f"{path} was written wrongly; verify a later checkpoint, on other machines"
             raise StoppedError(Finding(unresolved=reason))
         if world.rank == 0:
@@ -529,7 +533,7 @@ def _with_default_peer(
     if settings.peer != "default":
         return settings
     mine = any(isinstance(each, Int8Linear) for model in models for each in model.modules())
-    exact = bool(world.side_channel.meet(b"y" * mine, max))
+    exact = bool(world.side_channel.all_reduce(b"y" * mine, max))
     peer = "other host" if exact and settings.screen and world.roster.host_count > 2 else None
     return replace(settings, peer=peer, ordered_sums=settings.ordered_sums or exact)
 

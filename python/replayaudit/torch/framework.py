@@ -147,7 +147,7 @@ class FrameworkAudit(StepAudit):
         path = Path(path).absolute()
         pending = Pending(path, Lineage(), [], self._rescuing)
         # A framework may save as it handles an error. That checkpoint gets no certificate.
-        between_steps = self._rescuing or self._phase in ("between steps", "begun")
+        between_steps = self._rescuing or self._stage in ("between steps", "begun")
         audited = between_steps and not (self.failure or self._finished)
         if audited:
             with self._auditing():
@@ -155,7 +155,7 @@ class FrameworkAudit(StepAudit):
         if not self._joined or self._world.rank == 0:
             for name in checkpoint.MANIFEST, checkpoint.DAMAGED:
                 with contextlib.suppress(OSError):  # It was about the files that are replaced now.
-                    (foreign.notes_of(path) / name).unlink()
+                    (foreign.sidecar_folder(path) / name).unlink()
         if self.failure or not audited:
             if self._watching and self._world.rank == 0:
                 log.warning("replayaudit: %s is written within a step, so it gets no grade", path)
@@ -179,14 +179,14 @@ class FrameworkAudit(StepAudit):
         feedback = self._world.spool.feedback()
         if path in (self._good, *(p.path for p in self._pending), *map(Path, feedback.pinned)):
             return True
-        if self._watching and self._phase in ("gradient", "update") and not self._rescuing:
+        if self._watching and self._stage in ("gradient", "update") and not self._rescuing:
             return True  # The checkpoint that replaces it will get no certificate.
         # Without an answer from the service the disk would fill, and that would stop training.
         if self.report_only or not self._settings.has_service:
             return False
         try:
-            manifest = checkpoint.read_manifest(foreign.notes_of(path))
-            lineage = checkpoint.read_lineage(foreign.notes_of(path))
+            manifest = checkpoint.read_manifest(foreign.sidecar_folder(path))
+            lineage = checkpoint.read_lineage(foreign.sidecar_folder(path))
         except ValueError:
             return False
         newest = feedback.certified
@@ -200,10 +200,10 @@ class FrameworkAudit(StepAudit):
             with self._auditing():
                 self._certify(wait=False)
 
-    def _part(self) -> None:
+    def _shut_down(self) -> None:
         with contextlib.suppress(PeerLostError) if self.failure else contextlib.nullcontext():
             self._certify(wait=True)
-        super()._part()
+        super()._shut_down()
 
     def _choose(self, asked: Path | None, newest: bool) -> Path | None:
         settings = self._settings
@@ -219,15 +219,15 @@ class FrameworkAudit(StepAudit):
     def _has_manifest(self, path: Path) -> bool:
         """A collective, so that all ranks act alike. One of another run does not count."""
         mine = b""
-        if self._world.rank == 0 and (foreign.notes_of(path) / checkpoint.MANIFEST).exists():
+        if self._world.rank == 0 and (foreign.sidecar_folder(path) / checkpoint.MANIFEST).exists():
             mine = b"y"
             with contextlib.suppress(ValueError):  # If it is damaged, all ranks will say so.
-                run = checkpoint.read_manifest(foreign.notes_of(path)).get("run")
+                run = checkpoint.read_manifest(foreign.sidecar_folder(path)).get("run")
                 mine *= run == foreign.run_of(self._world)
-        return bool(self._world.side_channel.meet(mine))
+        return bool(self._world.side_channel.all_reduce(mine))
 
     def _lineage_of(self, path: Path, step: int) -> Lineage:
-        world, notes = self._world, foreign.notes_of(path)
+        world, notes = self._world, foreign.sidecar_folder(path)
         lineage = checkpoint.read_lineage(notes)
         said = f"{path} is of step {lineage.step}, but the framework goes on after step {step}"
         refuse(world, said * (lineage.step != step))
@@ -253,7 +253,7 @@ class FrameworkAudit(StepAudit):
             if not world.folder.has_begun():
                 write_file(origin, f"{step} {path}".encode())
             known = origin.exists() and origin.read_text() == f"{step} {path}"
-        known = bool(world.side_channel.meet(b"y" * known))
+        known = bool(world.side_channel.all_reduce(b"y" * known))
         unknown = f"{path} was not audited as part of this run, which has begun. {restart.HOW}"
         refuse(world, "" if known or self.report_only else unknown)
         world.lineage.step = step
@@ -269,7 +269,7 @@ class FrameworkAudit(StepAudit):
         # The framework may be about to replace files that are still to be read back.
         self._certify(wait=any(each.path == pending.path for each in self._pending))
         if not self._rescuing:
-            stepper.rest = self._state.rest()
+            stepper.small_state = self._state.small_state()
             stepper.tally_state()
             if self._written == (pending.path, world.lineage.step):
                 rendezvous.begin_attempt(world)  # or the service would hold it to the earlier files
@@ -279,40 +279,47 @@ class FrameworkAudit(StepAudit):
         pending.lineage = copy.deepcopy(world.lineage)
         with self._untouched():
             pending.expected = foreign.expect(self._framework.contents(), world.rank)
-            voted, derived = (stepper.held, stepper.rest["buffers"]), self._framework.derived
+            voted, derived = (
+                (stepper.state_fingerprints, stepper.small_state["buffers"]),
+                self._framework.derived,
+            )
             unsaved = foreign.unsaved(self._state, *voted, pending.expected, derived)
         pending.problem = pending.problem or unsaved
 
-    def _save(self, _held: list[Fingerprint], rest: dict[str, Any], _: Path, rescue: bool) -> None:
+    def _save(
+        self, _fingerprints: list[Fingerprint], small_state: dict[str, Any], _: Path, rescue: bool
+    ) -> None:
         """The stepper calls it for every checkpoint, but only a rescue is the audit's own idea."""
         state = self._state
         if not rescue or self.lineage.step == self._first_step:
             return
         with unwatched():
             buffers = {name: local(each).clone() for name, each in state.buffers().items()}
-        chance, self._rescuing = state.chance(), True
+        rng_state, self._rescuing = state.rng_state(), True
         try:
-            state.set_chance(rest["chance"])
-            state.set_buffers(rest["buffers"])
+            state.set_rng_state(small_state["chance"])
+            state.set_buffers(small_state["buffers"])
             self._framework.rescue()
         finally:
             self._rescuing = False
             state.set_buffers(buffers)
-            state.set_chance(chance)
+            state.set_rng_state(rng_state)
 
     def _certify(self, wait: bool) -> None:
         """A collective. Reads back the pending checkpoints that are complete, oldest first."""
         world = self._world
         while self._pending:
             pending, future = self._pending[0], self._pending[0].future
-            if world.side_channel.meet(b"y" * bool(future and not wait and not future.done()), max):
+            if world.side_channel.all_reduce(
+                b"y" * bool(future and not wait and not future.done()), max
+            ):
                 return
             with self._untouched():
                 try:
                     future and future.result()
                 except Exception as error:
                     pending.problem = f"writing it failed: {error!r}"
-                world.side_channel.meet(b"")
+                world.side_channel.barrier()
                 good = foreign.certify(world, pending, self._framework.read, self._state.device)
             del self._pending[0]
             if good and pending.lineage.grade != Grade.tainted:
@@ -322,5 +329,5 @@ class FrameworkAudit(StepAudit):
     def _untouched(self) -> Iterator[None]:
         """For code that only reads the state, perhaps through pointers, and needs no check."""
         tensors = [local(each) for each in self._state.tensors().values()]
-        with self._stepper.checker.paused(), memory.borrowed(tensors):
+        with self._stepper.checker.paused(), memory.reading_by_pointer(tensors):
             yield

@@ -27,12 +27,12 @@ class GlooGroup:
         if not dist.is_initialized():
             raise ValueError("call torch.distributed.init_process_group before the audit starts")
         self.rank, self.size = dist.get_rank(), dist.get_world_size()
-        with peers():
+        with raising_peer_lost():
             self.raw: Any = dist.new_group(backend="gloo", timeout=timedelta(seconds=deadline_s))
 
     def gather(self, item: bytes) -> Sequence[bytes]:
         """PyTorch's object collectives unpickle what peers send, so this uses tensors."""
-        with peers():
+        with raising_peer_lost():
             rows = self._rows(len(item), self.size)
             dist.all_gather(rows, _pack(item, rows[0].numel()), self.raw)
         return list(map(_unpack, rows))
@@ -47,7 +47,7 @@ class GlooGroup:
         total[: len(words)] = words
         first, parent = self.rank * FAN_OUT + 1, (self.rank - 1) // FAN_OUT
         children = range(first, min(first + FAN_OUT, self.size))
-        with peers(), torch._C._DisableTorchDispatch():
+        with raising_peer_lost(), torch._C._DisableTorchDispatch():
             own, parts = torch.from_numpy(total), np.zeros((len(children), len(total)), np.int64)
             _wait(self.raw.recv([torch.from_numpy(parts[c - first])], c, 0) for c in children)
             total += parts.sum(0)
@@ -57,9 +57,9 @@ class GlooGroup:
             _wait(self.raw.send([own], child, 0) for child in children)
         return total[: len(words)]
 
-    def settle(self) -> None:
+    def barrier(self) -> None:
         """Lets gloo's threads drop their last tensors. Doing so as Python exits would abort it."""
-        with peers(), _disable_current_modes():
+        with raising_peer_lost(), _disable_current_modes():
             dist.barrier(self.raw)
 
     def close(self) -> None:
@@ -96,7 +96,7 @@ def _unpack(row: torch.Tensor) -> bytes:
 
 
 @contextlib.contextmanager
-def peers() -> Iterator[None]:
+def raising_peer_lost() -> Iterator[None]:
     """Gloo reports a lost peer as a plain RuntimeError. No dispatch mode sees what is within."""
     try:
         with torch._C._DisableTorchDispatch():

@@ -58,7 +58,9 @@ class SetupError(ValueError):
 def refuse(world: World, reason: str) -> None:
     """A collective. If any rank gives a reason, all of them raise it."""
     mine = f"{world.chip.name}: {reason}".encode() if reason else b""
-    if first := world.side_channel.meet(mine, lambda reasons: next(filter(None, reasons), b"")):
+    if first := world.side_channel.all_reduce(
+        mine, lambda reasons: next(filter(None, reasons), b"")
+    ):
         raise SetupError(first.decode())
 
 
@@ -115,13 +117,13 @@ def holds_back_gradients(state: State) -> bool:
 def clash(world: World, state: State) -> str:
     """A collective. A distributed checkpoint keeps only one whole tensor of each name."""
     whole = state.whole_parameters()
-    prints = resolved([fingerprint(parameter) for parameter in whole.values()])
-    mine = "".join(f"{name} {value}\n" for name, value in zip(whole, prints, strict=True))
+    fingerprints = resolved([fingerprint(parameter) for parameter in whole.values()])
+    mine = "".join(f"{name} {value}\n" for name, value in zip(whole, fingerprints, strict=True))
 
     def distinct(items: list[bytes]) -> bytes:
         return b"".join(sorted({line for item in items for line in item.splitlines(True)}))
 
-    lines = world.side_channel.meet(mine.encode(), distinct).decode().splitlines()
+    lines = world.side_channel.all_reduce(mine.encode(), distinct).decode().splitlines()
     for name, count in Counter(line.rpartition(" ")[0] for line in lines).most_common(1):
         if count > 1:
             return (

@@ -29,8 +29,8 @@ from replayaudit.torch.check.calls import is_plain
 from replayaudit.torch.check.checker import Checker, Plan, Replay
 from replayaudit.torch.check.collectives import Exchanges
 from replayaudit.torch.check.fingerprint import (
-    Care,
     Fingerprint,
+    Rehashing,
     combine,
     fingerprint,
     is_wrapper,
@@ -44,7 +44,7 @@ from replayaudit.torch.checkpoint import saving
 from replayaudit.torch.checkpoint.state import State, fingerprints_of, resolved
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay.batch import Batch
-from replayaudit.torch.replay.disputes import LENT, CallInquest
+from replayaudit.torch.replay.disputes import SCRIPT_MAY_HAVE_WRITTEN, CallInquest
 from replayaudit.torch.replay.replicas import Replicas
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.step_log import Entry, StepLog, advice
@@ -60,7 +60,7 @@ log = logging.getLogger("replayaudit")
 
 
 @dataclass(slots=True)
-class Half:
+class Phase:
     """One run of a step's gradient, or its update, on this rank."""
 
     step: int
@@ -97,40 +97,43 @@ class Stepper:
         self._replicas = Replicas(world, state)
         unheard = [] if settings.verify else rendezvous.open_claims(world)
         votes = [claim for claim in unheard if claim.work.kind == Work.update]
-        self._unheard = [claim for claim in unheard if claim.work.kind != Work.update]
+        self._open_claims = [claim for claim in unheard if claim.work.kind != Work.update]
         self.manager = Manager(world, settings, self._write, votes, bool(step_log.previous))
-        self.manager.spared = "attempt-*-step-0"  # a proof starts there, or from an earlier proof
+        self.manager.keep_pattern = (
+            "attempt-*-step-0"  # a proof starts there, or from an earlier proof
+        )
         self._key, self._first_step = world.folder.key(), world.step
         self._sampling = Sampling(self._key, 1, settings.replay_share, settings.checkpoint_every)
         self._sample_share = 1.0 if settings.replay_share else SAMPLED_SHARE
         #: The fingerprints of the state's tensors, as of the last tally.
-        self.held: list[Fingerprint] = []
-        #: A copy of `state.rest()` as of the committed step, for its checkpoint.
-        self.rest: dict[str, Any] = {}
+        self.state_fingerprints: list[Fingerprint] = []
+        #: A copy of `state.small_state()` as of the committed step, for its checkpoint.
+        self.small_state: dict[str, Any] = {}
         #: What was checked in the last step's gradient, and in all since the last checkpoint.
         self.coverage: Coverage | None = None
         self._coverages: list[Coverage] = []
         # The step whose update is under way or awaits its tally, and what is known of it.
-        self._gradient: Half | None = None
-        self._update: Half | None = None
+        self._gradient: Phase | None = None
+        self._update: Phase | None = None
         self._batch: list[Fingerprint] = []
         self._buffers: list[Fingerprint] = []
-        self._buffer_seals: set[memory.Seal] = set()
+        self._tracked_buffers: set[memory.TrackedStorage] = set()
         self._grade = Grade.pending
         self._voted: set[str] = set()
         self._misuse = ""
         self._has_updated = False
         #: The first step cannot always be run again, and after an alarm more are likely.
-        self._careful_until_step = world.step
+        self._rehash_until_step = world.step
         self._context: contextlib.ExitStack | None = None
         self._to_step: set[int] = set()
         #: The newest step's micro-batches.
         self.current = Gradient(state, 0)
-        self._first_run: Half | None = None
+        self._first_run: Phase | None = None
         #: While a run is under way: what `inner_mode` gave, and the storages that were guarded.
         self._running: tuple[contextlib.ExitStack, Any] | None = None
-        #: Writes a checkpoint's files and reports them, given `held`, `rest`, its path in the run's
-        #: folder, and whether it is a rescue. A framework replaces it, to write its own kind.
+        #: Writes and reports a checkpoint, given `state_fingerprints`, `small_state`, its path in
+        #: the run's folder, and whether it is a rescue. A framework replaces it to write its own
+        #: format.
         self.save: Callable[..., object] = partial(saving.save, world, state)
         # PyTorch's own optimizers do the same on every replica, and send nothing.
         for each in state.optimizers:
@@ -141,7 +144,7 @@ class Stepper:
     def begin_micro_batch(self, function: Callable[..., Any] | None, call: Any) -> None:
         """Checks every call from here on. The caller then runs the micro-batch."""
         if self._first_run:
-            self._seal(self.current.add(function, call))
+            self._track_batch(self.current.add(function, call))
         else:
             self._begin_gradient()
             self.current.add(function, call)
@@ -155,40 +158,44 @@ class Stepper:
 
     def _begin_gradient(self) -> None:
         world = self.world
-        if self._unheard:
+        if self._open_claims:
             inquest = CallInquest(self._witness, "reopened", world.step)
-            inquest.into_kept(self._unheard)
-            self._unheard = []
+            inquest.examine_saved_cases(self._open_claims)
+            self._open_claims = []
             self._respond(inquest.close(), repairable=True)
-        world.side_channel.turn_page()
-        Care.taken = world.step <= self._careful_until_step
-        self._hold_state()
+        world.side_channel.expire_old_posts()
+        Rehashing.enabled = world.step <= self._rehash_until_step
+        self._check_state()
         self.current = Gradient(self._state, world.step + bool(self._update))
 
     def end_gradient(self) -> None:
         """Takes the tally, which commits the step before, and begins the update."""
         assert self._first_run
         gradient, attempt = self.current, self.world.lineage.attempt
-        half, self._first_run = self._first_run, None
+        phase, self._first_run = self._first_run, None
         self.checker.guarded = None
-        self._end_run(gradient, half)
+        self._end_run(gradient, phase)
         if attempt != self.world.lineage.attempt:  # Its tally repaired the weights that it used.
-            half = self._run(gradient, self._plan(gradient.step))
-        half, spoiled = self._sound_gradient(gradient, half)
+            phase = self._run(gradient, self._plan(gradient.step))
+        phase, spoiled = self._sound_gradient(gradient, phase)
         restarted = gradient.step == self._first_step > 1
         if restarted and self._buckets_matter and gradient.repeatable and not spoiled:
             # DDP sums its first step in other buckets than later ones, so an unbroken job's bits
             # come only from a second run.
-            half = self._run(gradient, self._plan(gradient.step))
-            half, spoiled = self._sound_gradient(gradient, half)
-        self._gradient, self._batch, self.coverage = half, gradient.prints, half.log.coverage
-        self._coverages.append(half.log.coverage)
+            phase = self._run(gradient, self._plan(gradient.step))
+            phase, spoiled = self._sound_gradient(gradient, phase)
+        self._gradient, self._batch, self.coverage = (
+            phase,
+            gradient.fingerprints,
+            phase.log.coverage,
+        )
+        self._coverages.append(phase.log.coverage)
         self._grade = min(self._grade, Grade.tainted) if spoiled else self._grade
-        if half.sampled:
-            self._limit_samples(half)
-        if half.step == self._first_step:
-            preflight.warn_of_other_bits(half.log.kernels())
-        self._begin_update(half.step)
+        if phase.sampled:
+            self._limit_samples(phase)
+        if phase.step == self._first_step:
+            preflight.warn_of_other_bits(phase.log.kernels())
+        self._begin_update(phase.step)
 
     def abandon(self) -> None:
         """After an error: leaves whatever context a run or an update has entered."""
@@ -216,47 +223,49 @@ class Stepper:
 
     def tally_state(self) -> None:
         """Takes a tally of the state alone, as a checkpoint and the job's end need."""
-        self._hold_state()
+        self._check_state()
         self._tally(None)
 
-    def _sound_gradient(self, gradient: Gradient, half: Half) -> tuple[Half, bool]:
+    def _sound_gradient(self, gradient: Gradient, phase: Phase) -> tuple[Phase, bool]:
         """Under `repair`, runs the gradient again until it is sound. Also says if it is spoiled."""
         world = self.world
         repairs: dict[int, Replay] = {}
         lasting: set[int] = set()
         for runs in range(MAX_REPAIR_RUNS):
-            if not half.reasons or self.manager.quiet:
-                return half, bool(half.reasons)
-            lasting |= {alarm.work for alarm in half.log.alarms if alarm.lasting}
-            inquest, finding = self._examine_gradient(gradient, half, lasting)
+            if not phase.reasons or self.manager.inquests_paused:
+                return phase, bool(phase.reasons)
+            lasting |= {alarm.work for alarm in phase.log.alarms if alarm.lasting}
+            inquest, finding = self._examine_gradient(gradient, phase, lasting)
             # DDP would sum step 1 in other buckets now, and so leave the unaudited trajectory.
             same_sums = gradient.step > 1 or not self._buckets_matter
             self._respond(finding, gradient.repeatable and same_sums)
             if not finding.spoiled or self._settings.on_error != "repair":
-                return half, finding.spoiled
+                return phase, finding.spoiled
             repairs |= inquest.repairs()
             rendezvous.begin_attempt(
                 world
             )  # The cases on record are about the runs before this one.
             if runs + 1 < MAX_REPAIR_RUNS:
-                half, same_step = self._run_again(gradient, lasting, repairs=repairs)
+                phase, same_step = self._run_again(gradient, lasting, repairs=repairs)
                 if not same_step:
                     break
         self.manager.rescue(last_chance=True)
         raise StoppedError(finding)
 
     def _examine_gradient(
-        self, gradient: Gradient, half: Half, lasting: set[int]
+        self, gradient: Gradient, phase: Phase, lasting: set[int]
     ) -> tuple[CallInquest, Finding]:
-        inquest, alarms = CallInquest(self._witness, half.reasons[0], half.step), half.log.alarms
-        missing = {alarm.work for alarm in alarms if not (alarm.evidence or alarm.lent)}
+        inquest, alarms = CallInquest(self._witness, phase.reasons[0], phase.step), phase.log.alarms
+        missing = {alarm.work for alarm in alarms if not (alarm.evidence or alarm.exposed)}
         confirmed = None
         if gradient.repeatable and inquest.anyone(bool(missing)):
             again, confirmed = self._confirm(gradient, lasting, missing)
             found = {each.work: each.evidence for each in (*again.alarms, *again.requested)}
             for alarm in alarms:
-                alarm.evidence = alarm.evidence or (None if alarm.lent else found.get(alarm.work))
-        finding = self._hear(inquest, half, lambda: None)
+                alarm.evidence = alarm.evidence or (
+                    None if alarm.exposed else found.get(alarm.work)
+                )
+        finding = self._resolve(inquest, phase, lambda: None)
         policy, tainted = self._settings.on_error, self.world.lineage.grade == Grade.tainted
         matters = policy == "continue" or (policy == "stop" and not finding.convicted)
         if not finding.spoiled or tainted or not (matters and gradient.repeatable):
@@ -285,63 +294,65 @@ class Stepper:
         wanted: set[int],
         lasting: set[int] | None = None,
         repairs: dict[int, Replay] | None = None,
-    ) -> tuple[Half, bool]:
+    ) -> tuple[Phase, bool]:
         """Also returns whether it began from what the first run was given, on every rank.
 
         It did not if the state is damaged, or if a `lasting` alarm's work does not come again.
         """
         intact = self._restore_state()
         plan = replace(self._plan(gradient.step), wanted=wanted, repairs=repairs or {})
-        half = self._run(gradient, plan)
-        came_again = (wanted if lasting is None else lasting) <= half.log.results.keys()
-        return half, not self.world.tally.take(differs=not (intact and came_again))["differs"]
+        phase = self._run(gradient, plan)
+        came_again = (wanted if lasting is None else lasting) <= phase.log.results.keys()
+        return phase, not self.world.tally.take(differs=not (intact and came_again))["differs"]
 
-    def _hear(self, inquest: CallInquest, half: Half, vote: Callable[[], None]) -> Finding:
-        alarms = half.log.alarms
-        inquest.into_samples(half.log.samples, half.dispute)
-        inquest.into_alarms(alarms)
+    def _resolve(self, inquest: CallInquest, phase: Phase, vote: Callable[[], None]) -> Finding:
+        alarms = phase.log.alarms
+        inquest.examine_samples(phase.log.samples, phase.dispute)
+        inquest.examine_alarms(alarms)
         vote()
-        lent = any(alarm.lent for alarm in alarms)
+        exposed = any(alarm.exposed for alarm in alarms)
         unheard = [f"{a.operator.name}: {a.reason}" for a in alarms if not a.evidence]
-        unheard += ["too many of its calls failed"] * (half.log.alarm_count > len(alarms))
-        inquest.suspect(LENT if lent else next(iter(unheard), ""))
-        if "exchange" in half.reasons:
-            inquest.blame_exchange(half.exchanges)
+        unheard += ["too many of its calls failed"] * (phase.log.alarm_count > len(alarms))
+        inquest.suspect(SCRIPT_MAY_HAVE_WRITTEN if exposed else next(iter(unheard), ""))
+        if "exchange" in phase.reasons:
+            inquest.blame_exchange(phase.exchanges)
         # In step 1 nothing is lost by stopping, and the script is far likelier to be at fault.
-        if half.step == 1 and (inquest.anyone(lent) or inquest.set_up_in_doubt):
+        if phase.step == 1 and (inquest.anyone(exposed) or inquest.set_up_in_doubt):
             raise preflight.SetupError(inquest.note)
         return inquest.close()
 
-    def _run(self, gradient: Gradient, plan: Plan) -> Half:
+    def _run(self, gradient: Gradient, plan: Plan) -> Phase:
         """Runs the gradient again under the checks, and takes its tally."""
-        half = self._begin_run(gradient, plan)
-        gradient.run_again(self._seal)
-        return self._end_run(gradient, half)
+        phase = self._begin_run(gradient, plan)
+        gradient.run_again(self._track_batch)
+        return self._end_run(gradient, phase)
 
-    def _begin_run(self, gradient: Gradient, plan: Plan) -> Half:
+    def _begin_run(self, gradient: Gradient, plan: Plan) -> Phase:
         checker = self.checker
         torch.utils.deterministic.fill_uninitialized_memory = True  # type: ignore[attr-defined]
         checker.begin(Plan())
         gradient.prepare()
         checker.memory.begin_period(self._own_tensors(self._other_tensors()))
         checker.memory.sparing = False
-        self._seal(gradient.batches[0])
-        half = Half(gradient.step, checker.begin(plan), checker.exchanges, bool(plan.sample_share))
-        self._running, checker.guarded = (self._enter(half.step, "train"), checker.guarded), None
-        return half
+        self._track_batch(gradient.batches[0])
+        phase = Phase(
+            gradient.step, checker.begin(plan), checker.exchanges, bool(plan.sample_share)
+        )
+        self._running, checker.guarded = (self._enter(phase.step, "train"), checker.guarded), None
+        return phase
 
-    def _seal(self, batch: Batch) -> None:
+    def _track_batch(self, batch: Batch) -> None:
         plain = filter(is_plain, batch.tensors())
-        self._take_in([each for each in plain if not memory.is_awaited(each)])
+        self._track_inputs([each for each in plain if not memory.is_awaited(each)])
 
-    def _end_run(self, gradient: Gradient, half: Half) -> Half:
+    def _end_run(self, gradient: Gradient, phase: Phase) -> Phase:
         assert self._running
         checker, state = self.checker, self._state
-        half.exchanges.finish()
+        phase.exchanges.finish()
         if checker.level.memory:
             for each in map(local, state.gradients()):
-                if not checker.memory.is_sealed(memory.View(each)):
-                    half.log.coverage.count_out_of_reach("another thread", each.numel())
+                if not checker.memory.is_tracked(memory.View(each)):
+                    phase.log.coverage.count_out_of_reach("another thread", each.numel())
         (context, checker.guarded), self._running = self._running, None
         with checker.lifted():
             context.close()
@@ -349,27 +360,27 @@ class Stepper:
         if preflight.holds_back_gradients(state):
             self._misuse = "FSDP2 must reduce its gradients in the function's last backward pass"
         with unwatched():
-            added_to = [was.any() for now, was in gradient.stale() if memory.was_taken_in(now)]
-        self._tally(half, added_to)
-        return half
+            added_to = [was.any() for now, was in gradient.stale() if memory.was_read_first(now)]
+        self._tally(phase, added_to)
+        return phase
 
-    def _take_in(self, batch: list[Tensor]) -> None:
+    def _track_inputs(self, batch: list[Tensor]) -> None:
         """Seals a batch, so that a change before its first use shows."""
         with self.checker.lifted():
             for each in batch:
-                self.checker.hold(each)
+                self.checker.check_tensor(each)
 
     def _begin_update(self, step: int) -> None:
         checker, state = self.checker, self._state
         self._buffers = [fingerprint(each) for each in state.buffers().values()]
         plain = filter(is_plain, map(local, state.buffers().values()))
-        self._buffer_seals = {memory.ensure_seal(each.untyped_storage()) for each in plain}
+        self._tracked_buffers = {memory.track(each.untyped_storage()) for each in plain}
         gradients = [local(each) for each in state.gradients()]
         kept = self._own_tensors(gradients)
         checker.memory.begin_period([*kept, *self._other_tensors()])
         # An update works in place and cannot be run again, so its evidence must be taken at once.
         plan = replace(self._plan(step), waits=True)
-        self._update = Half(step, checker.begin(plan), checker.exchanges, bool(plan.sample_share))
+        self._update = Phase(step, checker.begin(plan), checker.exchanges, bool(plan.sample_share))
         if sum(each.nbytes for each in kept) <= self._settings.max_spare_bytes:
             checker.memory.begin_sparing(gradients)
         self._to_step = set(map(id, state.optimizers))
@@ -387,67 +398,69 @@ class Stepper:
             plan.tried = set(self._witness.proven)
         return plan
 
-    def _hold_state(self) -> None:
+    def _check_state(self) -> None:
         """Reads the whole state, as the last part of the update that made it."""
         checker = self.checker
-        if self.held and not self._update:
+        if self.state_fingerprints and not self._update:
             return  # A checkpoint has just read it, and the step's own calls will do so again.
         checker.plan.waits = False
         others = self._other_tensors()
-        memory.forget_if_lent(others)
+        memory.untrack_if_exposed(others)
         with checker.lifted():
-            self.held = [checker.hold(local(each)) for each in self._state.tensors().values()]
+            self.state_fingerprints = [
+                checker.check_tensor(local(each)) for each in self._state.tensors().values()
+            ]
             for each in others:
-                checker.hold(each)
+                checker.check_tensor(each)
         self._guard()
 
-    def _tally(self, gradient: Half | None, added_to: Sequence[Tensor] = ()) -> None:
+    def _tally(self, gradient: Phase | None, added_to: Sequence[Tensor] = ()) -> None:
         """Waits for the device, takes the tally, and commits the last update if there is one."""
         world, update = self.world, self._update
-        halves = {name: h for name, h in (("update", update), ("gradient", gradient)) if h}
+        phases = {name: h for name, h in (("update", update), ("gradient", gradient)) if h}
         with self.checker.paused():
-            sums_ = [h.exchanges.sums for h in halves.values()]
+            sums_ = [h.exchanges.sums for h in phases.values()]
             flags: list[Fingerprint] = [each.wrong() if each else 0 for each in sums_]
             carried: list[Fingerprint] = list(added_to)
-            waiting = [self.held, self._batch, self._buffers, flags, carried]
-            waiting += [each for half in halves.values() for each in half.exchanges.waiting()]
-            resolve(*waiting, *(each for half in halves.values() for each in half.log.waiting()))
+            waiting = [self.state_fingerprints, self._batch, self._buffers, flags, carried]
+            waiting += [each for phase in phases.values() for each in phase.exchanges.waiting()]
+            resolve(*waiting, *(each for phase in phases.values() for each in phase.log.waiting()))
         if any(carried):
             self._misuse = "zero the gradients after each update"
         if self.checker.switches_changed:
             self._misuse = preflight.SWITCHES_CHANGED
         fields = {}
-        for (name, half), wrong_sum in zip(halves.items(), flags, strict=True):
-            half.log.settle()
-            if half.sampled:
-                pairing = draw(self._key, "pairing", half.step)
-                half.dispute = self._witness.cross_check(half.log.samples, half.step, pairing)
-            for alarm in half.log.alarms[:1]:
-                where = f"{world.chip.name}, step {half.step}, {alarm.operator.name}"
+        for (name, phase), wrong_sum in zip(phases.items(), flags, strict=True):
+            phase.log.add_pending()
+            if phase.sampled:
+                pairing = draw(self._key, "pairing", phase.step)
+                phase.dispute = self._witness.cross_check(phase.log.samples, phase.step, pairing)
+            for alarm in phase.log.alarms[:1]:
+                where = f"{world.chip.name}, step {phase.step}, {alarm.operator.name}"
                 log.warning("%s: %s", where, alarm.reason)
-            fields[f"{name} alarms"] = half.log.alarm_count
-            fields[f"{name} disputes"] = bool(half.dispute)
-            fields[f"{name} exchange"] = half.exchanges.imbalance().total() + int(wrong_sum)
-            fields[f"{name} unanswered"] = half.exchanges.unanswered
-            self._misuse = self._misuse or half.exchanges.misuse
-            fields[f"{name} uncovered"] = bool(half.log.coverage.shortfall())
+            fields[f"{name} alarms"] = phase.log.alarm_count
+            fields[f"{name} disputes"] = bool(phase.dispute)
+            fields[f"{name} exchange"] = phase.exchanges.imbalance().total() + int(wrong_sum)
+            fields[f"{name} unanswered"] = phase.exchanges.unanswered
+            self._misuse = self._misuse or phase.exchanges.misuse
+            fields[f"{name} uncovered"] = bool(phase.log.coverage.shortfall())
         if update:
-            fields["update replicas"] = self._replicas.vote(self.held)
+            fields["update replicas"] = self._replicas.vote(self.state_fingerprints)
             if self._replicas.can_vote:
-                fields["update replicas"] += self._replicas.vote_on(update.log.ballot())
-            fields["update strays"] = self._strays(update.step)
+                fields["update replicas"] += self._replicas.vote_on(update.log.voted_digest())
+            fields["update diverged"] = self._diverged(update.step)
         sums, state = self._count(fields)
         if sums["misuse"]:
             refuse(world, self._misuse)
-        if any(sums[f"{name} unanswered"] for name in halves):
+        if any(sums[f"{name} unanswered"] for name in phases):
             refuse(world, "a message that is sent in the gradient or the update must arrive there")
-        for name, half in halves.items():
-            half.reasons = reasons_in({k.removeprefix(f"{name} "): v for k, v in sums.items()})
+        for name, phase in phases.items():
+            phase.reasons = reasons_in({k.removeprefix(f"{name} "): v for k, v in sums.items()})
             if not sums[f"{name} disputes"]:
-                self._witness.proven.update(each.operator.name for each in half.log.samples)
-            if half.reasons:
-                Care.taken, self._careful_until_step = True, world.step + MAX_WINDOW_STEPS
-            if half.sampled and not half.reasons:
+                self._witness.proven.update(each.operator.name for each in phase.log.samples)
+            if phase.reasons:
+                Rehashing.enabled, self._rehash_until_step = True, world.step + MAX_WINDOW_STEPS
+            if phase.sampled and not phase.reasons:
                 self.manager.replays_agreed()
         if update:
             self._note_coverage(update, bool(sums["update uncovered"]))
@@ -462,16 +475,16 @@ class Stepper:
 
     def _count(self, fields: dict[str, int]) -> tuple[dict[str, int], str]:
         """Also returns the fingerprint of the whole job's state."""
-        state = draw(self.world.rank, combine(self.held))
-        sums = self.manager.count(b"", state=state, misuse=bool(self._misuse), **fields)
+        state = draw(self.world.rank, combine(self.state_fingerprints))
+        sums = self.manager.tally_step(b"", state=state, misuse=bool(self._misuse), **fields)
         return sums, f"{sums['state']:016x}"
 
-    def _commit(self, update: Half, state: str) -> None:
+    def _commit(self, update: Phase, state: str) -> None:
         world, gradient = self.world, self._gradient
         assert gradient
-        if open_votes := self.manager.reopen():
+        if open_votes := self.manager.take_open_claims():
             inquest = CallInquest(self._witness, "reopened", update.step)
-            inquest.into_open_votes(open_votes, [gradient.log, update.log], self._replicas.peers)
+            inquest.examine_open_votes(open_votes, [gradient.log, update.log], self._replicas.peers)
             self._respond(inquest.close(), repairable=True)
         if self._replicas.can_vote and not update.reasons:
             agreed = {entry.operator.name for entry in update.log.voted}
@@ -479,21 +492,23 @@ class Stepper:
             self._voted |= agreed if self.checker.level.vote else set()
         else:
             self._voted = set()
-        if update.reasons and (self.manager.quiet or self._examine_update(gradient, update)):
+        if update.reasons and (
+            self.manager.inquests_paused or self._examine_update(gradient, update)
+        ):
             self._grade = Grade.tainted
         if update.reasons:
             state = self._count({})[1]  # which a repair changes
         self._has_updated |= state != world.lineage.state
         world.advance(state, self._grade, state)
-        halves = [
+        phases = [
             (each.log.sound_results(), each.exchanges.record()) for each in (gradient, update)
         ]
         batch, reached = combine(self._batch), self._reached()
-        self.step_log.entries.append(Entry.of(world.lineage.attempt, batch, reached, halves))
+        self.step_log.entries.append(Entry.of(world.lineage.attempt, batch, reached, phases))
         world.spool.note(f"{world.lineage.attempt} {update.step} {world.rank} {reached:016x}\n")
         self._gradient = self._update = None
 
-    def _examine_update(self, gradient: Half, update: Half) -> bool:
+    def _examine_update(self, gradient: Phase, update: Phase) -> bool:
         """Returns whether the job goes on from a wrong state."""
         world, replicas = self.world, self._replicas
         inquest = CallInquest(self._witness, update.reasons[0], update.step)
@@ -507,7 +522,7 @@ class Stepper:
             nobody = "replicas" in update.reasons and not inquest.anyone(differs)
             doubted = differs or unheard or nobody
             if not inquest.explained:
-                inquest.into_logs([gradient.log, update.log], replicas.peers, doubted)
+                inquest.examine_logs([gradient.log, update.log], replicas.peers, doubted)
             if never_agreed and update.reasons == ["replicas"] and not inquest.explained:
                 advice = "replicas differ; sync their gradients inside the audited function"
                 raise preflight.SetupError(inquest.note or advice)
@@ -515,7 +530,7 @@ class Stepper:
             inquest.may_be_at_fault("its update differs from its replicas'" * nobody)
             dissenters.update(world.roster.rank_of[chip.serial] for chip in chips)
 
-        finding = self._hear(inquest, update, vote)
+        finding = self._resolve(inquest, update, vote)
         if finding.spoiled and self._repair_update(update, finding, dissenters):
             finding = Finding(convicted=finding.convicted)
         elif "replicas" in update.reasons:
@@ -523,19 +538,19 @@ class Stepper:
         self._respond(finding, repairable=False)
         return finding.spoiled
 
-    def _repair_update(self, update: Half, finding: Finding, dissenters: set[int]) -> bool:
+    def _repair_update(self, update: Phase, finding: Finding, dissenters: set[int]) -> bool:
         """Makes all replicas' states the majority's, as a new attempt, if that one is right."""
         world, state, replicas = self.world, self._state, self._replicas
         proved = {world.roster.rank_of.get(serial) for serial in finding.convicted}
         if dissenters and (self._settings.on_error != "repair" or not dissenters <= proved):
             return False
         # The error may have spread: to the majority by a collective, or to an average of weights.
-        buffers = [fingerprint(each) for each in self.rest["buffers"].values()]
+        buffers = [fingerprint(each) for each in self.small_state["buffers"].values()]
         resolve(buffers)
         others = state.extra_tensors() or state.stateful_modules() or buffers != self._buffers
         # No replica can mend a buffer, and an alarm that was not kept may have been about one.
         alarms = update.log.alarms
-        others = others or any(self._buffer_seals.intersection(each.broken) for each in alarms)
+        others = others or any(self._tracked_buffers.intersection(each.broken) for each in alarms)
         others = others or (bool(self._buffers) and update.log.alarm_count > len(alarms))
         unsafe = update.exchanges.count or others or not replicas.can_vote
         unsafe = unsafe or not self.current.repeatable
@@ -544,9 +559,9 @@ class Stepper:
             return False
         replicas.restore(dissenters)
         self.checker.begin(Plan())
-        self._hold_state()
-        resolve(self.held)
-        if world.tally.take(replicas=replicas.vote(self.held))["replicas"]:
+        self._check_state()
+        resolve(self.state_fingerprints)
+        if world.tally.take(replicas=replicas.vote(self.state_fingerprints))["replicas"]:
             return False
         update.log.results.clear()  # A proof must not find the error again.
         rendezvous.begin_attempt(world)
@@ -558,7 +573,7 @@ class Stepper:
         for _ in range(2):
             now = [fingerprint(each) for each in tensors]
             resolve(now)
-            if now == self.held:
+            if now == self.state_fingerprints:
                 return True
             memory.restore_spares(tensors)
         return False
@@ -571,9 +586,9 @@ class Stepper:
             return False
         path = world.folder.checkpoint_path(world.lineage.attempt, world.lineage.step)
         self._enter_coverage()
-        with self.checker.paused(), memory.borrowed(self._own_tensors([])):
-            step_log.write(world, path.name, saving.rest_fingerprint(self.rest))
-            self.save(self.held, self.rest, path, rescue)
+        with self.checker.paused(), memory.reading_by_pointer(self._own_tensors([])):
+            step_log.write(world, path.name, saving.small_state_fingerprint(self.small_state))
+            self.save(self.state_fingerprints, self.small_state, path, rescue)
         self.step_log = replace(step_log, previous=path.name, began=world.lineage.state, entries=[])
         return True
 
@@ -585,22 +600,22 @@ class Stepper:
             touched = advice(world, self._settings.run, self.step_log.previous, finding.convicted)
             log.warning("replays went against %s. %s", names, touched)
 
-    def _strays(self, step: int) -> bool:
+    def _diverged(self, step: int) -> bool:
         """Whether the state differs from an earlier run's. Only `verify` has one."""
         return False
 
     def _reached(self) -> int:
-        return combine([*self.held, *self._buffers])
+        return combine([*self.state_fingerprints, *self._buffers])
 
-    def _note_coverage(self, half: Half, short: bool) -> None:
+    def _note_coverage(self, phase: Phase, short: bool) -> None:
         if short and self._grade == Grade.screened:
             self._grade = Grade.sampled
             if self.world.lineage.grade == Grade.screened and (
-                why := half.log.coverage.shortfall()
+                why := phase.log.coverage.shortfall()
             ):
                 name = self.world.chip.name
                 log.warning(
-                    "%s: %s. From step %d on, checkpoints are only `sampled`", name, why, half.step
+                    "%s: %s. From step %d on, checkpoints are only `sampled`", name, why, phase.step
                 )
 
     def _enter_coverage(self) -> None:
@@ -614,16 +629,16 @@ class Stepper:
                 tolerance=statistics.median_low(each.tolerance for each in steps),
             )
             known = [mine, lineage.screening] if lineage.HasField("screening") else [mine]
-            worst = self.world.side_channel.meet(
+            worst = self.world.side_channel.all_reduce(
                 _worst(each.SerializeToString() for each in known), _worst
             )
             lineage.screening.CopyFrom(Screening.FromString(worst))
 
-    def _limit_samples(self, half: Half) -> None:
+    def _limit_samples(self, phase: Phase) -> None:
         """Lowers the share of calls in a sample until they fit in `max_sample_bytes`."""
-        fits = self._settings.max_sample_bytes / max(1, half.log.input_bytes)
+        fits = self._settings.max_sample_bytes / max(1, phase.log.input_bytes)
         mine = f"{min(fits, 1 if self._settings.replay_share else SAMPLED_SHARE):.9f}".encode()
-        self._sample_share = float(self.world.side_channel.meet(mine, min))
+        self._sample_share = float(self.world.side_channel.all_reduce(mine, min))
         self.world.note_replay_share(self._sampling.share * self._sample_share)
 
     def _own_tensors(self, others: Iterable[Tensor]) -> list[Tensor]:

@@ -151,7 +151,7 @@ class AuditedFit(Framework):
             trainer._logger_connector.on_batch_start(kwargs["batch"])
             waits = not last and hasattr(trainer.strategy, "block_backward_sync")
             syncing = trainer.strategy.block_backward_sync() if waits else contextlib.nullcontext()
-            with syncing, self._without_trace():
+            with syncing, self._without_side_effects():
                 return run()
 
         def audited() -> Any:
@@ -166,7 +166,7 @@ class AuditedFit(Framework):
         return closure
 
     @contextlib.contextmanager
-    def _without_trace(self) -> Iterator[None]:
+    def _without_side_effects(self) -> Iterator[None]:
         progress = self._trainer.fit_loop.epoch_loop.automatic_optimization.optim_progress
         counts = progress.state_dict()
         with mock.patch.object(self._trainer, "callbacks", []):
@@ -212,7 +212,7 @@ class AuditedFit(Framework):
             if self.audit.protects(each):
                 self._spared.append(each)
             elif Path(each).is_file():
-                shutil.rmtree(foreign.notes_of(Path(each)), ignore_errors=True)
+                shutil.rmtree(foreign.sidecar_folder(Path(each)), ignore_errors=True)
                 remove(each)
 
     def _log(

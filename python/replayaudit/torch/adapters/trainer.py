@@ -188,7 +188,7 @@ class AuditedTrainer(Framework):
             self._replayed = True
             accelerator.gradient_state._set_sync_gradients(last)
             syncing = contextlib.nullcontext() if last or each_batch else accelerator.no_sync(model)
-            with syncing, self._without_trace():
+            with syncing, self._without_side_effects():
                 return step(model, *args, **kwargs)
 
         loss = audit.micro_batch(micro_batch, *args, **kwargs)
@@ -207,7 +207,7 @@ class AuditedTrainer(Framework):
             total += loss
 
     @contextlib.contextmanager
-    def _without_trace(self) -> Iterator[None]:
+    def _without_side_effects(self) -> Iterator[None]:
         """Subclasses log, and keep metrics and counters in attributes, as they compute the loss."""
         trainer = self._trainer
         owners = trainer, trainer.state, trainer.control

@@ -80,7 +80,7 @@ class Operator:
 
 
 #: Reads a tensor that no operator is about to, such as one that is sent or saved.
-HOLD = Operator("hold", lambda _tensor: None)
+CHECK_TENSOR = Operator("hold", lambda _tensor: None)
 
 
 _operators: dict[int, Operator] = {}
@@ -151,7 +151,7 @@ class Call:
                 self._numbers.append(view.form + value.is_cpu)
             else:
                 if role != READ and (value.is_conj() or value.is_neg()):
-                    memory.unseal(value.untyped_storage())
+                    memory.untrack(value.untyped_storage())
                 self.opaque = True
         elif type(value) in _CONSTANTS:
             # Zeros of either sign are equal, so they would share an entry in the cache.
@@ -183,7 +183,7 @@ class Call:
         numbers.append(_number_for(torch.get_default_dtype()))
         if self.operator.multiplies:
             numbers.append(_number_for(_precisions(self.views[0].tensor.is_cpu)))
-        numbers += [memory.skew_of(view) if view.seal.lent else 0 for view in self.views]
+        numbers += [memory.skew_of(view) if view.tracked.exposed else 0 for view in self.views]
         if random_state is not None:
             numbers.append(xxhash.xxh3_64_intdigest(host_bytes(random_state)))
         return hash(tuple(numbers))

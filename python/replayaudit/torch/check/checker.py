@@ -18,14 +18,14 @@ from torch.utils._python_dispatch import TorchDispatchMode, _pop_mode, _push_mod
 from torch.utils._pytree import tree_map_only
 
 from replayaudit.torch.check import calls, memory, ordered, products, splitting
-from replayaudit.torch.check.calls import HOLD, READ, Call, Kind, Operator
+from replayaudit.torch.check.calls import CHECK_TENSOR, READ, Call, Kind, Operator
 from replayaudit.torch.check.collectives import Exchanges, count_begun
 from replayaudit.torch.check.evidence import Evidence
 from replayaudit.torch.check.execution import Execution
 from replayaudit.torch.check.fingerprint import Fingerprint, resolve, tensors_in, unwatched
 from replayaudit.torch.check.levels import Level
-from replayaudit.torch.check.log import MAX_ALARMS, Entry, Exhibit, Log
-from replayaudit.torch.check.memory import Memory, View
+from replayaudit.torch.check.log import MAX_ALARMS, Entry, Log, RecordedCall
+from replayaudit.torch.check.memory import MemoryTracker, View
 
 #: A product with fewer operations than this costs so little that it gets a shadow as well.
 SMALL_PRODUCT = 1 << 21
@@ -106,7 +106,7 @@ class Checker(TorchDispatchMode):
 
     def __init__(self, level: Level, device: torch.device) -> None:
         super().__init__()  # type: ignore[no-untyped-call]
-        self.level, self.device, self.memory = level, device, Memory(level.memory)
+        self.level, self.device, self.memory = level, device, MemoryTracker(level.memory)
         #: Between steps, only calls that write these storages are checked. None checks all.
         self.guarded: Collection[int] | None = ()
         #: Replace each sum over ranks with copies and ordinary calls.
@@ -201,9 +201,9 @@ class Checker(TorchDispatchMode):
         self.own_s += time.perf_counter() - began_s - self._job_s
         return result
 
-    def hold(self, tensor: Tensor) -> Fingerprint:
+    def check_tensor(self, tensor: Tensor) -> Fingerprint:
         """Checks a tensor against its seal. Returns the fingerprint of its elements, in order."""
-        call = Call(HOLD, [tensor], {})
+        call = Call(CHECK_TENSOR, [tensor], {})
         if call.views[0].whole and tensor.is_contiguous():
             return self._checked(call)[1].entry.found[0]
         in_order = self.memory.fingerprint(call.views[0])
@@ -246,18 +246,18 @@ class Checker(TorchDispatchMode):
 
     def _unchecked(self, call: Call) -> Any:
         operator, views = call.operator, call.views
-        sealed = [view for view in views if self.memory.is_sealed(view)]
+        watched = [view for view in views if self.memory.is_tracked(view)]
         with unwatched():
-            for view in sealed:
+            for view in watched:
                 self.memory.open(view)
-                view.seal.lent |= not operator.own
+                view.tracked.exposed |= not operator.own
         result = operator.run(*call.args, **call.kwargs)
         with unwatched():
-            for view in sealed:
+            for view in watched:
                 self.memory.close(view)
         for view, role in zip(views, call.roles, strict=True):
             if role != READ:
-                memory.unseal(view.storage)
+                memory.untrack(view.storage)
         if self.guarded is None and operator.kind is not Kind.METADATA:
             values = sum(map(Tensor.numel, call.outputs(result, [view.tensor for view in views])))
             if call.opaque or operator.kind is Kind.OPAQUE:
@@ -272,7 +272,7 @@ class Checker(TorchDispatchMode):
             with unwatched():
                 view = View(tensor)
                 self.memory.open(view)
-                view.seal.blank = True
+                view.tracked.blank = True
                 self.memory.close(view)
         return tensor
 
@@ -284,7 +284,7 @@ class Checker(TorchDispatchMode):
         voted = plan.voted is not None and operator.name in plan.voted
         shadowed = (share >= 1 or plan.draws.random() < share) and not voted
         # A shadow also shows whether another thread drew random numbers in the meantime.
-        shadowed = (shadowed or operator.takes_generator) and operator is not HOLD
+        shadowed = (shadowed or operator.takes_generator) and operator is not CHECK_TENSOR
         sampled = plan.sample_share > 0 and self._draw_sample(call)
         arithmetic = _arithmetic(call) if operator.product or operator.attention else 0
         if not level.memory:
@@ -323,7 +323,7 @@ class Checker(TorchDispatchMode):
         if not (local and all(map(calls.is_plain, outputs))):
             return self._give_up(call, outputs, result)
         with unwatched():
-            execution.seal_outputs(result, outputs)
+            execution.fingerprint_outputs(result, outputs)
         if product:
             entry.failed.append(product.check()[0])
             log.tolerances.append(product.tolerance)
@@ -345,7 +345,7 @@ class Checker(TorchDispatchMode):
         if self.guarded is None:
             values = sum(map(Tensor.numel, outputs))
             log.coverage.count(values, arithmetic or values, bool(product or shadowed or voted))
-            if execution.unseen_values and operator is not HOLD:
+            if execution.unseen_values and operator is not CHECK_TENSOR:
                 log.coverage.count_out_of_reach(_UNSEEN, execution.unseen_values)
         return result, execution
 
@@ -353,15 +353,15 @@ class Checker(TorchDispatchMode):
         with unwatched():
             for view, role in zip(call.views, call.roles, strict=True):
                 if role != READ:
-                    memory.unseal(view.storage)
-                view.seal.lent |= not call.operator.own
+                    memory.untrack(view.storage)
+                view.tracked.exposed |= not call.operator.own
                 self.memory.close(view)
         self.log.coverage.count_out_of_reach(call.operator.name, sum(map(Tensor.numel, outputs)))
         return result, None
 
     def _draw_sample(self, call: Call) -> bool:
         plan, name = self.plan, call.operator.name
-        if call.operator is HOLD:
+        if call.operator is CHECK_TENSOR:
             return False
         size_bytes = sum(view.last - view.first for view in call.views)
         self.log.input_bytes += size_bytes
@@ -379,31 +379,31 @@ class Checker(TorchDispatchMode):
         """The slow path, for a call that failed or whose evidence may be wanted."""
         log, plan, entry = self.log, self.plan, execution.entry
         slip = None if entry.sound else execution.take_fingerprints_again()
-        if entry.sealed != entry.found and log.alarm_count < MAX_ALARMS:
+        if entry.as_written != entry.found and log.alarm_count < MAX_ALARMS:
             execution.note_other_writers()
         work, result = entry.work, entry.result()
-        exhibit = log.add(entry)
-        if not exhibit:
-            exhibit = Exhibit(entry.operator, work, result)
+        recorded = log.add(entry)
+        if not recorded:
+            recorded = RecordedCall(entry.operator, work, result)
             if slip is not None:
-                exhibit.reason, exhibit.other_result = "a fingerprint of it was wrong", slip
-                log.raise_alarm(exhibit)
+                recorded.reason, recorded.other_result = "a fingerprint of it was wrong", slip
+                log.raise_alarm(recorded)
             elif work in plan.wanted or plan.expected.get(work, result) != result:
-                log.requested.append(exhibit)
+                log.requested.append(recorded)
             elif sampled and not self.switches_changed:
-                log.samples.append(exhibit)
-                exhibit.evidence = execution.evidence(self._has_usual_kernels())
+                log.samples.append(recorded)
+                recorded.evidence = execution.evidence(self._has_usual_kernels())
                 return
             else:
                 return
-        exhibit.written = [execution.call.views[place].seal for place in execution.changing]
-        if exhibit.damaged is not None:
-            exhibit.damaged = execution.damaged
+        recorded.written = [execution.call.views[place].tracked for place in execution.changing]
+        if recorded.damaged is not None:
+            recorded.damaged = execution.damaged
         kept = [each.evidence for each in (*log.alarms, *log.requested) if each.evidence]
         room = len(kept) < MAX_ALARMS and sum(each.size_bytes for each in kept) < MAX_EVIDENCE_BYTES
-        if room and not exhibit.lent:
-            exhibit.evidence = execution.evidence(self._has_usual_kernels())
-            exhibit.outputs = execution.packed_outputs()
+        if room and not recorded.exposed:
+            recorded.evidence = execution.evidence(self._has_usual_kernels())
+            recorded.outputs = execution.packed_outputs()
 
     def _has_usual_kernels(self) -> bool:
         return not (self.switches_changed or calls.kernels_replaced())

@@ -146,9 +146,9 @@ class Exchanges:
         tensors = list(tensors_in([args, list(kwargs.values())]))
         if name in _WAITS:
             result = func(*args, **kwargs)
-            self._land_those_using(map(View, tensors))
+            self._complete_those_using(map(View, tensors))
             return result
-        self._land_those_using(map(View, tensors))
+        self._complete_those_using(map(View, tensors))
         if checker.guarded is None and not moves_values(func):
             self.misuse = f"replayaudit cannot follow {func}; see docs/pytorch.md"
         if checker.guarded is not None or self.misuse:
@@ -156,9 +156,9 @@ class Exchanges:
             for tensor in tensors:
                 guarded = id(tensor.untyped_storage()) in (checker.guarded or ())
                 # Without a seal, another collective may be using it, and it must be left alone.
-                if guarded and checker.memory.is_sealed(View(tensor)):
-                    checker.hold(tensor)
-                memory.unseal(tensor.untyped_storage())
+                if guarded and checker.memory.is_tracked(View(tensor)):
+                    checker.check_tensor(tensor)
+                memory.untrack(tensor.untyped_storage())
                 if name == "recv_":
                     memory.await_message(tensor)  # It may go on writing while the next step runs.
             return func(*args, **kwargs)
@@ -174,24 +174,24 @@ class Exchanges:
             elif not call.scale:
                 values = sum(map(Tensor.numel, call.sent))
                 checker.log.coverage.count(values, values, checked=False)
-        self._take_off(call, [*call.sent, *call.received])
+        self._mark_in_flight(call, [*call.sent, *call.received])
         result = func(*args, **kwargs)
         if call.fills_result:
             call.received = list(tensors_in(result))
-            self._take_off(call, call.received)
+            self._mark_in_flight(call, call.received)
         with unwatched():
             for view in call.views[len(call.sent) :]:
-                view.seal.filling += ((view.start, view.stop),)
-                clear(view.seal.table, view.start, view.stop)
+                view.tracked.filling += ((view.start, view.stop),)
+                clear(view.tracked.table, view.start, view.stop)
         self._done.append(call)
         if call.pattern != "pair" and not call.functional:
             call.work = _work_in(result)
         elif not call.functional:
             call.message = _work_in(result)
         if not call.received:
-            self._land(call)
+            self._complete(call)
         elif call.named.get("async_op") is False:  # The script is about to wait for it anyway.
-            self._wait_and_land(call)
+            self._wait_and_complete(call)
             return (
                 _already_done(result) if call.pattern == "scatter" and tensors[0].is_cpu else result
             )
@@ -214,12 +214,12 @@ class Exchanges:
                 if each.pattern == "scatter" and each.work and _fills(each, target):
                     each.work = None
                     return True
-        self._land_those_using(call.views)
+        self._complete_those_using(call.views)
         return False
 
     def finish(self) -> None:
         for call in list(dict.fromkeys(c for each in self.in_flight.values() for c in each)):
-            self._wait_and_land(call)
+            self._wait_and_complete(call)
 
     def waiting(self) -> list[list[Fingerprint]]:
         """All its fingerprints that may still be on the device."""
@@ -243,7 +243,7 @@ class Exchanges:
         return groups
 
     def _leaving(self, call: Collective) -> None:
-        held = [self._checker.hold(each) for each in call.sent]
+        held = [self._checker.check_tensor(each) for each in call.sent]
         call.gave += held
         if call.pattern in ("broadcast", "pair", "gather", "deal"):
             self._add(call, held, -call.size if call.pattern == "broadcast" else -1)
@@ -283,64 +283,64 @@ class Exchanges:
     def _of(self, tensors: Sequence[Tensor]) -> list[Fingerprint]:
         return [self._checker.memory.fingerprint(View(each)) for each in tensors]
 
-    def _take_off(self, call: Collective, tensors: Sequence[Tensor]) -> None:
+    def _mark_in_flight(self, call: Collective, tensors: Sequence[Tensor]) -> None:
         with unwatched():
             for view in map(View, tensors):
                 self._checker.memory.open(view)
-                view.seal.in_flight += 1
+                view.tracked.in_flight += 1
                 call.views.append(view)
                 self.in_flight.setdefault(id(view.storage), []).append(call)
 
-    def _land_those_using(self, views: Any) -> None:
+    def _complete_those_using(self, views: Any) -> None:
         for view in views:
             for call in list(self.in_flight.get(id(view.storage), ())):
                 if call.views and _fills(call, view):
                     if call.functional:
                         call.work = None
-                        self._wait_and_land(call)
+                        self._wait_and_complete(call)
                     else:
                         work = call.work or call.message
                         if work and view.tensor.is_cpu and not work.is_completed():
                             for each in call.views:  # The script has not waited, so more may come.
-                                each.seal.lent = True
-                        self._land(call)
+                                each.tracked.exposed = True
+                        self._complete(call)
 
-    def _wait_and_land(self, call: Collective) -> None:
+    def _wait_and_complete(self, call: Collective) -> None:
         with unwatched():
             if call.work:
                 call.work.wait()
             for tensor in call.received if call.functional else ():
                 torch.ops._c10d_functional.wait_tensor(tensor)
-        self._land(call)
+        self._complete(call)
 
-    def _land(self, call: Collective) -> None:
-        seals, views, sent = self._checker.memory, call.views, len(call.sent)
+    def _complete(self, call: Collective) -> None:
+        tracker, views, sent = self._checker.memory, call.views, len(call.sent)
         with unwatched():
             for view in views:
-                view.seal.in_flight -= 1
+                view.tracked.in_flight -= 1
                 self.in_flight[id(view.storage)].remove(call)
                 if not self.in_flight[id(view.storage)]:
                     del self.in_flight[id(view.storage)]
             for view in views[sent:]:
-                filling = list(view.seal.filling)
+                filling = list(view.tracked.filling)
                 filling.remove((view.start, view.stop))
-                view.seal.filling = tuple(filling)
+                view.tracked.filling = tuple(filling)
                 if view.storage.nbytes() >= view.stop:  # or the script has freed it unread
-                    seals.open(view)
-                    made = seals.written(view)
+                    tracker.open(view)
+                    made = tracker.written(view)
                     in_order = view.whole and view.tensor.is_contiguous()
                     call.got.append(made if in_order else fingerprint(view.tensor))
-                    if seals.sparing:
-                        seals.keep_spare(view)
+                    if tracker.sparing:
+                        tracker.keep_spare(view)
             if len(call.got) == len(call.received):
                 self._arrived(call)
             for view in views:
-                seals.close(view)
+                tracker.close(view)
         # No copy shows what went into a sum, so what was sent is checked again after its use.
         if (call.scale or call.pattern == "split") and self._checker.level.memory:
             for view in views[:sent]:
                 if not _fills(call, view):
-                    self._checker.hold(view.tensor)
+                    self._checker.check_tensor(view.tensor)
         call.sent, call.received, call.views, call.named, call.work = [], [], [], {}, None
 
     def _sum_copies(self, func: OpOverload, args: Any, kwargs: dict[str, Any]) -> None:

@@ -9,7 +9,7 @@ import torch
 from torch import Tensor
 
 from replayaudit.torch.check import compiled, memory
-from replayaudit.torch.check.calls import HOLD, Call, Operator, operator_of
+from replayaudit.torch.check.calls import CHECK_TENSOR, Call, Operator, operator_of
 from replayaudit.torch.check.fingerprint import bytes_of, host_bytes, unwatched
 from replayaudit.torch.check.memory import View
 
@@ -86,8 +86,8 @@ class Evidence:
 def operator_named(name: str | list[Any]) -> Operator:
     if isinstance(name, list):
         return compiled.kernel_from(name)
-    if name == HOLD.name:
-        return HOLD
+    if name == CHECK_TENSOR.name:
+        return CHECK_TENSOR
     namespace, operator, overload = name.split(".")
     return operator_of(getattr(getattr(getattr(torch.ops, namespace), operator), overload))
 

@@ -28,7 +28,7 @@ from replayaudit.torch.check.fingerprint import (
     unwatched,
 )
 from replayaudit.torch.check.log import Entry
-from replayaudit.torch.check.memory import Memory, View
+from replayaudit.torch.check.memory import MemoryTracker, View
 
 #: An input of up to this size is copied twice, once for the shadow and once as evidence.
 SMALL_BYTES = 4 << 20
@@ -47,7 +47,7 @@ class Execution:
     inputs_kept = True
     #: Its shadow's tensor arguments, and its outputs.
     _shadow_inputs: list[Tensor] | None = None
-    twins: list[Tensor] = []  # noqa: RUF012
+    shadow_outputs: list[Tensor] = []  # noqa: RUF012
     #: The bytes of each input whose seal was found broken, by its place.
     damaged: dict[int, Tensor] = {}  # noqa: RUF012
     #: The random state after it, if it may draw.
@@ -55,26 +55,36 @@ class Execution:
     #: For a replay, which leaves the job's generators alone: the state that its own one reached.
     drawn_to: Tensor | None = None
 
-    def __init__(self, call: Call, seals: Memory, random_state: Tensor | None) -> None:
-        self.call, self._seals, self.random_state = call, seals, random_state
+    def __init__(self, call: Call, tracker: MemoryTracker, random_state: Tensor | None) -> None:
+        self.call, self._tracker, self.random_state = call, tracker, random_state
         self.inputs = [view.tensor for view in call.views]
         self._versions = _versions_of(call)
         self._read = read = call.places_read()
         self._scans: dict[tuple[int, int, int], tuple[Fingerprint, Fingerprint]] = {}
         #: How many of its input values were written by something that the audit cannot see.
         self.unseen_values = 0
-        computes = call.operator is not calls.HOLD
+        computes = call.operator is not calls.CHECK_TENSOR
         for place, view in enumerate(call.views):
-            had_seal, seal = seals.open(view), view.seal
-            if not had_seal and seal.lent and place in read and view.tensor.is_floating_point():
+            was_tracked, tracked = tracker.open(view), view.tracked
+            if (
+                not was_tracked
+                and tracked.exposed
+                and place in read
+                and view.tensor.is_floating_point()
+            ):
                 self.unseen_values += view.tensor.numel() * (not view.storage.resizable())
-            if seal.taken_in is None:
-                seal.taken_in = call.roles[place] != calls.OVERWRITE and not seal.blank
-            if seal.blank and seal.lent and place in read and view.tensor.is_floating_point():
+            if tracked.read_first is None:
+                tracked.read_first = call.roles[place] != calls.OVERWRITE and not tracked.blank
+            if (
+                tracked.blank
+                and tracked.exposed
+                and place in read
+                and view.tensor.is_floating_point()
+            ):
                 self.unseen_values += view.tensor.numel()
-                seal.blank = False
-            if not had_seal and call.roles[place] == READ and place in read and computes:
-                seals.scan(view)
+                tracked.blank = False
+            if not was_tracked and call.roles[place] == READ and place in read and computes:
+                tracker.scan(view)
         self.entry = Entry(call.operator, call.signature(random_state), [], [], [], [], [])
 
     def prepare(self, shadowed: bool, as_evidence: bool) -> None:
@@ -98,13 +108,13 @@ class Execution:
         with unwatched():
             found = [self.call.views[place].fingerprint_of_blocks() for place in self._read]
         resolve(found)
-        return replace(self.entry, sealed=found).work
+        return replace(self.entry, as_written=found).work
 
-    def seal_outputs(self, result: Any, outputs: list[Tensor]) -> None:
+    def fingerprint_outputs(self, result: Any, outputs: list[Tensor]) -> None:
         self.made = [View(each) for each in outputs]
         for view in self.made:
-            self._seals.open(view)
-        self.entry.outputs = self._seal_made() or [_number_for(result)]
+            self._tracker.open(view)
+        self.entry.outputs = self._fingerprint_made() or [_number_for(result)]
         if self.random_state is not None:
             self.state_after = calls.random_state(self.call.generator())
 
@@ -114,7 +124,7 @@ class Execution:
         if self.changing and copying.expected_outputs(call) == self.entry.outputs:
             self.entry.shadow = list(self.entry.outputs)
             return True
-        if not self.changing and self._agrees_in_own_room():
+        if not self.changing and self._agrees_in_scratch():
             return True
         if self.changing:
             with unwatched():
@@ -124,43 +134,47 @@ class Execution:
             result, after = call.operator.run(*args, **kwargs), None
         else:
             result, after = calls.run_from(self.random_state, call, args, kwargs)
-        self.twins = call.outputs(result, tensors)
+        self.shadow_outputs = call.outputs(result, tensors)
         with unwatched():
             if after is not None and not torch.equal(after, self.state_after):  # type: ignore[arg-type]
                 return False
-            self.entry.shadow = self._fingerprint_twins() or [_number_for(result)]
+            self.entry.shadow = self._fingerprint_shadow_outputs() or [_number_for(result)]
         return True
 
     def check_inputs(self) -> None:
         entry, views = self.entry, self.call.views
         for place in self._read:
-            sealed, found = self._scan(views[place])
-            entry.sealed.append(sealed)
+            as_written, found = self._scan(views[place])
+            entry.as_written.append(as_written)
             entry.found.append(found)
-            entry.seals.append(views[place].seal)
+            entry.storages.append(views[place].tracked)
 
     def close(self) -> None:
-        seals = self._seals
-        if seals.sparing:
-            alike = self.entry.shadow == self.entry.outputs and len(self.twins) == 1
+        tracker = self._tracker
+        if tracker.sparing:
+            alike = self.entry.shadow == self.entry.outputs and len(self.shadow_outputs) == 1
             for view in self.made:
-                seals.keep_spare(view, self.twins[0] if alike and view.whole else None)
+                tracker.keep_spare(view, self.shadow_outputs[0] if alike and view.whole else None)
         foreign = not self.call.operator.own
         for view in (*self.made, *self.call.views):
-            view.seal.lent |= foreign  # It may have kept a pointer.
-            seals.close(view)
+            view.tracked.exposed |= foreign  # It may have kept a pointer.
+            tracker.close(view)
 
     def note_other_writers(self) -> None:
         """Marks as lent any input that another thread has written with an operator meanwhile."""
         time.sleep(WRITER_GRACE_S)
         versions = zip(self.call.views, self._versions, _versions_of(self.call), strict=True)
         for view, before, now in versions:
-            view.seal.lent |= before != now
+            view.tracked.exposed |= before != now
 
     def replace_outputs(self, values: bytes) -> None:
         """Puts a witness's outputs in place of its own."""
         unpack(values, [view.tensor for view in self.made])
-        self.entry.outputs, self.entry.shadow, self.entry.failed = self._seal_made(), None, []
+        self.entry.outputs, self.entry.shadow, self.entry.failed = (
+            self._fingerprint_made(),
+            None,
+            [],
+        )
         resolve(self.entry.outputs)
 
     def take_fingerprints_again(self) -> int | None:
@@ -168,13 +182,13 @@ class Execution:
         the entry, and returns the result that the wrong one would have given."""
         entry, was = self.entry, replace(self.entry, found=list(self.entry.found))
         for index, place in enumerate(self._read):
-            if entry.sealed[index] != entry.found[index] and self._has_input(place):
+            if entry.as_written[index] != entry.found[index] and self._has_input(place):
                 again = [View(self.inputs[place]).fingerprint_of_blocks()]
                 resolve(again)
-                if again[0] == entry.sealed[index] and self._may_trust_input(place):
+                if again[0] == entry.as_written[index] and self._may_trust_input(place):
                     entry.found[index] = again[0]
         if self.made and entry.shadow is not None and entry.shadow != entry.outputs:
-            outputs, shadow = self._seal_made(), self._fingerprint_twins()
+            outputs, shadow = self._fingerprint_made(), self._fingerprint_shadow_outputs()
             resolve(outputs, shadow)
             if outputs == shadow:
                 entry.outputs = entry.shadow = outputs
@@ -186,15 +200,15 @@ class Execution:
         """None unless the inputs that its work was sealed with are still to be had."""
         call, entry, inputs = self.call, self.entry, list(self.inputs)
         for index, place in enumerate(self._read):
-            spare, tensor = call.views[place].seal.spare, call.views[place].tensor
+            spare, tensor = call.views[place].tracked.spare, call.views[place].tensor
             if spare is not None and (
-                entry.sealed[index] != entry.found[index] or not self._has_input(place)
+                entry.as_written[index] != entry.found[index] or not self._has_input(place)
             ):
                 layout = tensor.storage_offset(), tensor.shape, tensor.stride()
                 inputs[place] = tensor.new_empty(0).set_(spare, *layout)
         now = [View(inputs[place]).fingerprint_of_blocks() for place in self._read]
         resolve(now)
-        if now != entry.sealed:
+        if now != entry.as_written:
             return None
         # The default generator is shared, so another thread may have raced with a draw from it.
         raced = self.state_after is not None and not call.operator.takes_generator
@@ -202,7 +216,7 @@ class Execution:
         own = call.operator.own and usual_kernels and not raced
         return Evidence.of(call, inputs, self.random_state, own)
 
-    def _agrees_in_own_room(self) -> bool:
+    def _agrees_in_scratch(self) -> bool:
         """Runs the shadow of a large pointwise call into memory that is cheaper than PyTorch's.
 
         That takes another form of the operator, so only a true shadow's difference is an alarm.
@@ -223,7 +237,7 @@ class Execution:
         with unwatched():
             if [View(twin).fingerprint()] != self.entry.outputs:
                 return False
-        self.twins, self.entry.shadow = [twin], list(self.entry.outputs)
+        self.shadow_outputs, self.entry.shadow = [twin], list(self.entry.outputs)
         return True
 
     def _views_of_inputs(self) -> list[View]:
@@ -235,7 +249,7 @@ class Execution:
 
     def packed_outputs(self) -> list[bytes]:
         """Its outputs and its shadow's, to show a vendor which bits were wrong. None if large."""
-        runs = [view.tensor for view in self.made], self.twins
+        runs = [view.tensor for view in self.made], self.shadow_outputs
         if sum(each.nbytes for each in runs[0]) > MAX_KEPT_OUTPUT_BYTES:
             return []
         return [packed(outputs) for outputs in runs if outputs]
@@ -247,20 +261,20 @@ class Execution:
         """If it is a copy, a shadow that agrees shows that the original had the same values."""
         return place not in self.changing or self.entry.shadow == self.entry.outputs
 
-    def _seal_made(self) -> list[Fingerprint]:
+    def _fingerprint_made(self) -> list[Fingerprint]:
         """A result is its own elements alone. Others may be writing beside it, in its blocks."""
-        sealed = [(view, self._seals.written(view)) for view in self.made]
-        return [blocks if view.whole else view.fingerprint() for view, blocks in sealed]
+        as_written = [(view, self._tracker.written(view)) for view in self.made]
+        return [blocks if view.whole else view.fingerprint() for view, blocks in as_written]
 
-    def _fingerprint_twins(self) -> list[Fingerprint]:
-        return [View(each).fingerprint() for each in self.twins]
+    def _fingerprint_shadow_outputs(self) -> list[Fingerprint]:
+        return [View(each).fingerprint() for each in self.shadow_outputs]
 
     def _scan(self, view: View) -> tuple[Fingerprint, Fingerprint]:
         """Scans each input once, however often it is passed."""
         key = id(view.storage), view.first, view.last
         if key not in self._scans:
-            sealed, found = self._scans[key] = self._seals.scan(view)
-            if type(found) is int and sealed != found:  # on a CPU, where it is known at once
+            as_written, found = self._scans[key] = self._tracker.scan(view)
+            if type(found) is int and as_written != found:  # on a CPU, where it is known at once
                 damaged = bytes_of(view.storage, view.first, view.last).clone()
                 self.damaged = self.damaged | {self.call.views.index(view): damaged}
         return self._scans[key]

@@ -46,11 +46,11 @@ _TABLE, _fold = _ffi.typeof("int64_t[]"), _native.fold
 _address = getattr(Tensor, "const_data_ptr", Tensor.data_ptr)
 
 
-class Care:
+class Rehashing:
     """The chip that hashes is under audit too, and a wrong fingerprint looks like a wrong value."""
 
     #: Take each fingerprint on a CPU twice, and a third time if those differ.
-    taken = False
+    enabled = False
 
 
 @functools.cache
@@ -221,6 +221,6 @@ def _scan_host(
 ) -> tuple[int, int]:
     now = _native.scan(address, size_bytes, table, first, pieces)
     before = table[0] if first else 0
-    if Care.taken and now != _native.scan(address, size_bytes, table, first, pieces):
+    if Rehashing.enabled and now != _native.scan(address, size_bytes, table, first, pieces):
         now = _native.scan(address, size_bytes, table, first, pieces)
     return before, now

@@ -153,9 +153,9 @@ def _scan(
     place = block.to(tl.uint64) * 0x3C6EF372FE94F82A
     tl.atomic_add(_pointer(now, tl.uint64), _mixed(found + place), sem="relaxed")
     if entries != 0:
-        sealed = tl.atomic_xchg(_pointer(entries, tl.uint64) + block, found, sem="relaxed")
-        sealed = tl.where(sealed == 0, found, sealed)
-        tl.atomic_add(_pointer(before, tl.uint64), _mixed(sealed + place), sem="relaxed")
+        as_written = tl.atomic_xchg(_pointer(entries, tl.uint64) + block, found, sem="relaxed")
+        as_written = tl.where(as_written == 0, found, as_written)
+        tl.atomic_add(_pointer(before, tl.uint64), _mixed(as_written + place), sem="relaxed")
 
 
 @triton.jit

@@ -30,9 +30,9 @@ class Entry:
     operator: Operator
     signature: int
     #: For each tensor that it read: by the seal, and as found.
-    sealed: list[Fingerprint]
+    as_written: list[Fingerprint]
     found: list[Fingerprint]
-    seals: list[Any]
+    storages: list[Any]
     outputs: list[Fingerprint]
     #: For a product: whether its checksum failed.
     failed: list[Fingerprint]
@@ -40,12 +40,12 @@ class Entry:
     shadow: list[Fingerprint] | None = None
 
     def waiting(self) -> list[list[Fingerprint]]:
-        return [self.sealed, self.found, self.outputs, self.shadow or [], self.failed]
+        return [self.as_written, self.found, self.outputs, self.shadow or [], self.failed]
 
     @property
     def work(self) -> int:
         # Python's hash of a tuple of integers is the same in every process.
-        return hash((self.signature, *self.sealed))
+        return hash((self.signature, *self.as_written))
 
     def result(self, outputs: list[Fingerprint] | None = None) -> int:
         return hash((*self.found, *(outputs or self.outputs)))
@@ -53,15 +53,15 @@ class Entry:
     @property
     def sound(self) -> bool:
         agrees = self.shadow is None or self.shadow == self.outputs
-        return agrees and self.sealed == self.found and not any(self.failed)
+        return agrees and self.as_written == self.found and not any(self.failed)
 
-    def broken_seals(self) -> list[Any]:
-        triples = zip(self.seals, self.sealed, self.found, strict=True)
-        return [seal for seal, sealed, found in triples if sealed != found]
+    def changed_storages(self) -> list[Any]:
+        triples = zip(self.storages, self.as_written, self.found, strict=True)
+        return [tracked for tracked, as_written, found in triples if as_written != found]
 
 
 @dataclass(slots=True)
-class Exhibit:
+class RecordedCall:
     """A call that other chips may be asked to replay."""
 
     operator: Operator
@@ -86,7 +86,7 @@ class Exhibit:
     #: The seals of the arguments that it writes in place.
     written: Sequence[Any] = ()
     #: The input that changed was in memory that the script can write to.
-    lent: bool = False
+    exposed: bool = False
     #: The input that changed came from before this run, so running it again will not mend it.
     lasting: bool = False
 
@@ -95,11 +95,11 @@ class Log:
     def __init__(self) -> None:
         self.results: dict[int, int] = {}
         self.operators: dict[int, Operator] = {}
-        self.alarms: list[Exhibit] = []
+        self.alarms: list[RecordedCall] = []
         self.alarm_count = 0
-        self.samples: list[Exhibit] = []
+        self.samples: list[RecordedCall] = []
         #: Calls whose results differ from, or were asked for by, an earlier run.
-        self.requested: list[Exhibit] = []
+        self.requested: list[RecordedCall] = []
         #: Calls whose fingerprints are still on the device.
         self.pending: list[Entry] = []
         self.voted: list[Entry] = []
@@ -115,21 +115,21 @@ class Log:
         self.operators[work] = entry.operator
         return self.results.setdefault(work, result) == result
 
-    def add(self, entry: Entry) -> Exhibit | None:
+    def add(self, entry: Entry) -> RecordedCall | None:
         """Takes a call whose fingerprints are resolved. Returns the alarm that it raises."""
         if self.add_if_sound(entry):
             return None
         work, result = entry.work, entry.result()
-        alarm = Exhibit(entry.operator, work, result)
+        alarm = RecordedCall(entry.operator, work, result)
         if entry.sound:  # as when activation checkpointing makes a call again
             alarm.reason = "it gave another result than earlier in the step"
             alarm.other_result, alarm.used_both = self.results[work], True
             self.raise_alarm(alarm)
             return alarm
-        if broken := entry.broken_seals():
+        if broken := entry.changed_storages():
             # A custom operator may write an input without saying so.
-            alarm.lent = any(seal.lent for seal in broken) or not entry.operator.own
-            alarm.lasting = any(seal.taken_in for seal in broken)
+            alarm.exposed = any(tracked.exposed for tracked in broken) or not entry.operator.own
+            alarm.lasting = any(tracked.read_first for tracked in broken)
             alarm.reason = "an input changed while it was in memory"
             alarm.damaged, alarm.broken = {}, broken
         elif any(entry.failed):
@@ -139,13 +139,13 @@ class Log:
             alarm.reason = "it gave another result when it was run again"
         if not broken and entry.shadow not in (None, entry.outputs):
             alarm.other_result = entry.result(entry.shadow)
-        if not alarm.lent:  # or it may have been other work, on inputs that the script gave it
+        if not alarm.exposed:  # or it may have been other work, on inputs that the script gave it
             self.results.setdefault(work, result)
             self.operators[work] = entry.operator
         self.raise_alarm(alarm)
         return alarm
 
-    def raise_alarm(self, alarm: Exhibit) -> None:
+    def raise_alarm(self, alarm: RecordedCall) -> None:
         self.alarm_count += 1
         if len(self.alarms) < MAX_ALARMS:
             self.alarms.append(alarm)
@@ -154,7 +154,7 @@ class Log:
         """All its fingerprints that may still be on the device."""
         return [self.tolerances, *(each for entry in self.pending for each in entry.waiting())]
 
-    def settle(self) -> None:
+    def add_pending(self) -> None:
         """Takes the pending calls, once their fingerprints have been resolved."""
         for entry in self.pending:
             self.add(entry)
@@ -170,7 +170,7 @@ class Log:
     def kernels(self) -> set[str]:
         return {operator.name for operator in set(self.operators.values())}
 
-    def ballot(self) -> int:
+    def voted_digest(self) -> int:
         """A digest of the calls that replicas vote on."""
         return hash(tuple((entry.work, entry.result()) for entry in self.voted))
 

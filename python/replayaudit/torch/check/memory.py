@@ -50,14 +50,14 @@ _madvise = ctypes.CDLL(None).madvise
 
 
 #: Storages whose addresses the script has, so that another storage may lie in their memory.
-on_loan = weakref.WeakSet[torch.UntypedStorage]()
+exposed_storages = weakref.WeakSet[torch.UntypedStorage]()
 
 
-class Seal:
+class TrackedStorage:
     """What is known of one storage. It is an attribute of that storage, and goes when it goes."""
 
     #: Software may hold a pointer to it.
-    lent = False
+    exposed = False
     #: We have set its copy-on-write flag.
     armed = False
     #: Its table of fingerprints counts only while this is the memory's current period.
@@ -67,7 +67,7 @@ class Seal:
     #: It was allocated, and no call has written it.
     blank = False
     #: Whether this period's first call read it or overwrote it. None before that call.
-    taken_in: bool | None = None
+    read_first: bool | None = None
     #: It receives messages that are asked for between steps, and so may come at any time.
     awaited = False
     #: How many collectives are using it, and the bytes that they are writing.
@@ -81,10 +81,10 @@ class View:
     """Where a tensor lies in its storage. All sizes are in bytes."""
 
     __slots__ = (
-        *("dense", "first", "form", "last", "seal"),
+        *("dense", "first", "form", "last", "tracked"),
         *("start", "stop", "storage", "tensor", "whole"),
     )
-    seal: Seal
+    tracked: TrackedStorage
     #: The bounds of its elements, and of the blocks that they touch.
     start: int
     stop: int
@@ -145,7 +145,7 @@ class _Scratch(threading.local):
 _scratch = _Scratch()
 
 
-class Memory:
+class MemoryTracker:
     """Call `open`, then `scan`, then `close`, and all of them `unwatched`."""
 
     def __init__(self, sees_all_calls: bool = True) -> None:
@@ -158,46 +158,46 @@ class Memory:
     def begin_period(self, kept: Iterable[Tensor] = ()) -> None:
         """Drops all seals but those of `kept`. Between steps, loaders may refill any other."""
         self._period += 1
-        for seal in map(_seal_of, kept):
-            if seal and seal.period == self._period - 1:
-                seal.period, seal.taken_in = self._period, None
+        for tracked in map(_tracking_of, kept):
+            if tracked and tracked.period == self._period - 1:
+                tracked.period, tracked.read_first = self._period, None
 
-    def is_sealed(self, view: View) -> bool:
-        seal = view.storage.replayaudit_seal
-        return bool(seal and seal.period == self._period)
+    def is_tracked(self, view: View) -> bool:
+        tracked = view.storage.replayaudit_tracking
+        return bool(tracked and tracked.period == self._period)
 
     def open(self, view: View) -> bool:
         """Readies a storage for a call. Returns whether it had a seal."""
         storage = view.storage
-        view.seal = seal = storage.replayaudit_seal
-        if seal is None:
-            view.seal = seal = ensure_seal(storage)
-        elif seal.armed:
-            seal.armed = False
-            seal.lent |= not _is_copy_on_write(view.tensor)
+        view.tracked = tracked = storage.replayaudit_tracking
+        if tracked is None:
+            view.tracked = tracked = track(storage)
+        elif tracked.armed:
+            tracked.armed = False
+            tracked.exposed |= not _is_copy_on_write(view.tensor)
             _clear_flag(storage)  # Some kernels would fail on doing that from their threads.
         else:
-            seal.lent |= not storage.resizable()  # NumPy has been given it since.
+            tracked.exposed |= not storage.resizable()  # NumPy has been given it since.
         size_bytes = storage.nbytes()
-        if seal.period == self._period and seal.size_bytes == size_bytes:
+        if tracked.period == self._period and tracked.size_bytes == size_bytes:
             return True
-        seal.period, seal.size_bytes = self._period, size_bytes
-        seal.table = fingerprint.new_table(storage, view.tensor.is_cpu)
-        seal.spare = seal.taken_in = None
+        tracked.period, tracked.size_bytes = self._period, size_bytes
+        tracked.table = fingerprint.new_table(storage, view.tensor.is_cpu)
+        tracked.spare = tracked.read_first = None
         return False
 
     def scan(self, view: View) -> tuple[Fingerprint, Fingerprint]:
         """Seals a view's blocks anew. Returns their fingerprint by the old seal, and by the new."""
-        seal = view.seal
-        both = fingerprint.scan(view.storage, view.first, view.last, seal.table)
-        for start, stop in seal.filling:
-            fingerprint.clear(seal.table, start, stop)
+        tracked = view.tracked
+        both = fingerprint.scan(view.storage, view.first, view.last, tracked.table)
+        for start, stop in tracked.filling:
+            fingerprint.clear(tracked.table, start, stop)
         return both
 
     def written(self, view: View) -> Fingerprint:
         """Seals what a call has written, and returns the fingerprint of its blocks."""
-        seal = view.seal
-        seal.blank, seal.taken_in = False, bool(seal.taken_in)
+        tracked = view.tracked
+        tracked.blank, tracked.read_first = False, bool(tracked.read_first)
         return self.scan(view)[1]
 
     def fingerprint(self, view: View) -> Fingerprint:
@@ -219,32 +219,34 @@ class Memory:
 
     def keep_spare(self, view: View, twin: Tensor | None = None) -> None:
         """`twin` is a tensor with the same values, whose memory may be taken over."""
-        seal = view.seal
-        if twin is not None and twin.untyped_storage().nbytes() == seal.size_bytes:
-            seal.spare = twin.untyped_storage()
-            _scratch.give_up(seal.spare)
-        elif seal.spare is None or seal.size_bytes <= BLOCK_BYTES:
-            seal.spare = view.storage.clone()
+        tracked = view.tracked
+        if twin is not None and twin.untyped_storage().nbytes() == tracked.size_bytes:
+            tracked.spare = twin.untyped_storage()
+            _scratch.give_up(tracked.spare)
+        elif tracked.spare is None or tracked.size_bytes <= BLOCK_BYTES:
+            tracked.spare = view.storage.clone()
         else:
             bounds = view.first, view.last
-            bytes_of(seal.spare, *bounds).copy_(bytes_of(view.storage, *bounds))
+            bytes_of(tracked.spare, *bounds).copy_(bytes_of(view.storage, *bounds))
 
     def close(self, view: View) -> None:
-        seal = view.seal
-        seal.lent |= not self._sees_all_calls
-        if not (seal.armed or seal.lent or seal.in_flight) and seal.size_bytes:
+        tracked = view.tracked
+        tracked.exposed |= not self._sees_all_calls
+        if not (tracked.armed or tracked.exposed or tracked.in_flight) and tracked.size_bytes:
             try:
                 _set_copy_on_write(view.tensor)
-                seal.armed = True
+                tracked.armed = True
             except RuntimeError:  # It is not of PyTorch's own allocator.
-                seal.lent = True
+                tracked.exposed = True
 
 
 @contextlib.contextmanager
-def borrowed(tensors: Sequence[Tensor]) -> Iterator[None]:
+def reading_by_pointer(tensors: Sequence[Tensor]) -> Iterator[None]:
     """Lets the audit's own code, which only reads them, take pointers without leaving a mark."""
-    seals = ((each, _seal_of(each)) for each in tensors)
-    armed = [each for each, seal in seals if seal and seal.armed and _is_copy_on_write(each)]
+    tracker = ((each, _tracking_of(each)) for each in tensors)
+    armed = [
+        each for each, tracked in tracker if tracked and tracked.armed and _is_copy_on_write(each)
+    ]
     for tensor in armed:  # Two threads that cleared one flag at once would crash the process.
         _clear_flag(tensor.untyped_storage())
     yield
@@ -253,30 +255,30 @@ def borrowed(tensors: Sequence[Tensor]) -> Iterator[None]:
             _set_copy_on_write(tensor)
 
 
-def was_taken_in(tensor: Tensor) -> bool:
+def was_read_first(tensor: Tensor) -> bool:
     """Whether this period's calls read what the tensor held before the period began."""
-    seal = _seal_of(tensor)
-    return bool(seal and seal.taken_in)
+    tracked = _tracking_of(tensor)
+    return bool(tracked and tracked.read_first)
 
 
-def unseal(storage: Any) -> None:
+def untrack(storage: Any) -> None:
     """For a storage that is about to be written or replaced, and not by a checked call."""
-    if seal := storage.replayaudit_seal:
-        if seal.armed:
+    if tracked := storage.replayaudit_tracking:
+        if tracked.armed:
             with unwatched():
-                seal.lent |= not _is_copy_on_write(bytes_of(storage, 0, 0))
+                tracked.exposed |= not _is_copy_on_write(bytes_of(storage, 0, 0))
             _clear_flag(storage)
-        seal.period, seal.armed, seal.spare = -1, False, None
+        tracked.period, tracked.armed, tracked.spare = -1, False, None
 
 
 def restore_spares(tensors: Sequence[Tensor]) -> None:
     """Undoes whatever has happened to these since a call last wrote them."""
-    with borrowed(tensors), unwatched():
+    with reading_by_pointer(tensors), unwatched():
         for tensor in tensors:
-            storage, seal = tensor.untyped_storage(), _seal_of(tensor)
-            if seal and seal.spare is not None:
-                storage.copy_(seal.spare)
-                fingerprint.scan(storage, 0, seal.size_bytes, seal.table)
+            storage, tracked = tensor.untyped_storage(), _tracking_of(tensor)
+            if tracked and tracked.spare is not None:
+                storage.copy_(tracked.spare)
+                fingerprint.scan(storage, 0, tracked.size_bytes, tracked.table)
 
 
 def only_bits_flipped(right: View, found: Tensor) -> bool:
@@ -288,21 +290,21 @@ def only_bits_flipped(right: View, found: Tensor) -> bool:
 
 
 def await_message(tensor: Tensor) -> None:
-    ensure_seal(tensor.untyped_storage()).awaited = True
+    track(tensor.untyped_storage()).awaited = True
 
 
 def is_awaited(tensor: Tensor) -> bool:
-    seal = _seal_of(tensor)
-    return bool(seal and seal.awaited)
+    tracked = _tracking_of(tensor)
+    return bool(tracked and tracked.awaited)
 
 
-def forget_if_lent(tensors: Iterable[Tensor]) -> None:
+def untrack_if_exposed(tensors: Iterable[Tensor]) -> None:
     """For tensors that a script may well write by its own means between steps."""
     for tensor in tensors:
-        seal = _seal_of(tensor)
-        if seal and (seal.lent or (seal.armed and not _is_copy_on_write(tensor))):
-            unseal(tensor.untyped_storage())
-            seal.lent = True
+        tracked = _tracking_of(tensor)
+        if tracked and (tracked.exposed or (tracked.armed and not _is_copy_on_write(tensor))):
+            untrack(tensor.untyped_storage())
+            tracked.exposed = True
 
 
 def stretches(views: Sequence[View]) -> list[tuple[int, int, list[int]]]:
@@ -384,52 +386,52 @@ def _layout(
     return start, stop, first, last, dense, dense and (start, stop) == (first, last), form
 
 
-def _seal_of(tensor: Tensor) -> Seal | None:
-    return tensor.untyped_storage().replayaudit_seal  # type: ignore[attr-defined,no-any-return]
+def _tracking_of(tensor: Tensor) -> TrackedStorage | None:
+    return tensor.untyped_storage().replayaudit_tracking  # type: ignore[attr-defined,no-any-return]
 
 
-def ensure_seal(storage: Any) -> Seal:
-    if not storage.replayaudit_seal:
-        storage.replayaudit_seal = Seal()
+def track(storage: Any) -> TrackedStorage:
+    if not storage.replayaudit_tracking:
+        storage.replayaudit_tracking = TrackedStorage()
         # NumPy's memory, mapped files and shared memory cannot be resized.
-        storage.replayaudit_seal.lent = not storage.resizable()
-    return storage.replayaudit_seal  # type: ignore[no-any-return]
+        storage.replayaudit_tracking.exposed = not storage.resizable()
+    return storage.replayaudit_tracking  # type: ignore[no-any-return]
 
 
-def _lending(give_pointer: Any) -> Any:
+def _marking_exposed(give_pointer: Any) -> Any:
     @functools.wraps(give_pointer)
     def give(owner: Any, *args: Any, **kwargs: Any) -> Any:
         caller = sys._getframe(1).f_globals.get("__name__", "")
         if caller.startswith("replayaudit.torch.") or _inside_an_operator():
             return give_pointer(owner, *args, **kwargs)
         storage = owner.untyped_storage() if isinstance(owner, Tensor) else owner
-        seal = ensure_seal(storage)
+        tracked = track(storage)
         if not caller.startswith(_NEVER_WRITE):
-            seal.lent |= not seal.armed
-            on_loan.add(storage)
-        elif seal.armed:
+            tracked.exposed |= not tracked.armed
+            exposed_storages.add(storage)
+        elif tracked.armed:
             with unwatched():
                 whole = bytes_of(storage, 0, storage.nbytes())
-            with borrowed([whole]):
+            with reading_by_pointer([whole]):
                 return give_pointer(owner, *args, **kwargs)
         return give_pointer(owner, *args, **kwargs)
 
     return give
 
 
-def _unsealing(resize: Any) -> Any:
+def _untracking(resize: Any) -> Any:
     @functools.wraps(resize)
     def resize_(storage: torch.UntypedStorage, size_bytes: int) -> Any:
-        unseal(storage)
+        untrack(storage)
         return resize(storage, size_bytes)
 
     return resize_
 
 
-torch.UntypedStorage.replayaudit_seal = None  # type: ignore[attr-defined]
+torch.UntypedStorage.replayaudit_tracking = None  # type: ignore[attr-defined]
 # FSDP2 frees and reallocates its gathered weights this way, and no dispatch mode is told.
-torch.UntypedStorage.resize_ = _unsealing(torch.UntypedStorage.resize_)  # type: ignore[method-assign]
+torch.UntypedStorage.resize_ = _untracking(torch.UntypedStorage.resize_)  # type: ignore[method-assign]
 for _owner in (Tensor, torch.UntypedStorage):
-    _owner.data_ptr = _lending(_owner.data_ptr)  # type: ignore[method-assign]
-Tensor.__dlpack__ = _lending(Tensor.__dlpack__)  # type: ignore[method-assign]
-torch.to_dlpack = torch.utils.dlpack.to_dlpack = _lending(torch._C._to_dlpack)  # type: ignore[attr-defined]
+    _owner.data_ptr = _marking_exposed(_owner.data_ptr)  # type: ignore[method-assign]
+Tensor.__dlpack__ = _marking_exposed(Tensor.__dlpack__)  # type: ignore[method-assign]
+torch.to_dlpack = torch.utils.dlpack.to_dlpack = _marking_exposed(torch._C._to_dlpack)  # type: ignore[attr-defined]

@@ -22,7 +22,7 @@ class Sums:
     def __init__(self, device: torch.device) -> None:
         self._device = device
         #: By group: what went in less what came out, and the bound on that.
-        self._books: dict[str, Tensor] = {}
+        self._balances: dict[str, Tensor] = {}
 
     def sent(self, group: str, ranks: int, tensors: Sequence[Tensor], split: int) -> None:
         """`split` says into how many pieces each tensor is cut, one for each rank that gets one."""
@@ -35,7 +35,7 @@ class Sums:
                 rounding = (ranks + 1) * limits.eps + 2 * rows * torch.finfo(torch.float32).eps
                 bound = size * rounding + terms * ranks * limits.tiny
                 bound.masked_fill_(~(size < limits.max / 2 / ranks), torch.inf)
-                self._books_of(group).add_(torch.stack([total, bound]))
+                self._balance_of(group).add_(torch.stack([total, bound]))
 
     def received(
         self, group: str, tensors: Sequence[Tensor], scale: int, share: tuple[int, int] | None
@@ -47,32 +47,32 @@ class Sums:
                 if share:
                     length = -(-tensor.numel() // (_BUCKETS * share[1])) * _BUCKETS
                     own = own[:, share[0] * length :][:, :length]
-                self._books_of(group)[0].sub_(_fold(own)[0].to(self._device), alpha=scale)
+                self._balance_of(group)[0].sub_(_fold(own)[0].to(self._device), alpha=scale)
 
     def wrong(self) -> Fingerprint:
         """A collective of all ranks. On a GPU it does not wait."""
         with unwatched():
-            return _unbalanced(sum(self._books.values(), self._blank()), None)
+            return _unbalanced(sum(self._balances.values(), self._blank()), None)
 
     def wrong_in_own_groups(self) -> bool:
         """A collective, for an inquest."""
         with unwatched():
-            books = sorted(self._books.items())  # so that no two groups wait for each other
-            groups = ((_resolve_process_group(name), each) for name, each in books)  # type: ignore[arg-type]
+            balance = sorted(self._balances.items())  # so that no two groups wait for each other
+            groups = ((_resolve_process_group(name), each) for name, each in balance)  # type: ignore[arg-type]
             return bool(sum(_unbalanced(each.clone(), group) for group, each in groups))
 
-    def _books_of(self, group: str) -> Tensor:
-        if group not in self._books:
-            self._books[group] = self._blank()
-        return self._books[group]
+    def _balance_of(self, group: str) -> Tensor:
+        if group not in self._balances:
+            self._balances[group] = self._blank()
+        return self._balances[group]
 
     def _blank(self) -> Tensor:
         return torch.zeros(2, _BUCKETS, dtype=torch.float64, device=self._device)
 
 
-def _unbalanced(books: Tensor, group: dist.ProcessGroup | None) -> Tensor:
-    dist.all_reduce(books, group=group)
-    excess, bound = books
+def _unbalanced(balance: Tensor, group: dist.ProcessGroup | None) -> Tensor:
+    dist.all_reduce(balance, group=group)
+    excess, bound = balance
     return torch.sum(bound.isfinite() & ~(excess.abs() <= bound))
 
 

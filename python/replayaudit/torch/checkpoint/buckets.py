@@ -34,7 +34,7 @@ def restore(world: World, state: State) -> None:
     text = b""
     with contextlib.suppress(OSError):
         text = (world.folder.path / _NAME).read_bytes() if world.rank == 0 else b""
-    orders = json.loads(world.side_channel.meet(text) or b"[]")
+    orders = json.loads(world.side_channel.all_reduce(text) or b"[]")
     for ddp, order in zip(ddp_wrappers(state.models), orders, strict=False):
         weights = list(ddp.parameters())
         trained = {place for place, weight in enumerate(weights) if weight.requires_grad}

@@ -59,9 +59,9 @@ def agree(
     side_channel: SideChannel,
     chunks: dict[str, Chunk],
     dtypes: dict[str, str],
-    prints: dict[str, int],
+    fingerprints: dict[str, int],
 ) -> Plan:
-    """A collective. Any copy will do for a tensor that is not in `prints`.
+    """A collective. Any copy will do for a tensor that is not in `fingerprints`.
 
     Copies are compared without listing them. Let a copy's value be the sum of a hash of each of its
     chunks, and give each copy a random weight. The plain mean of the values equals their weighted
@@ -71,18 +71,24 @@ def agree(
     weight_of = functools.cache(functools.partial(draw, "copy"))
     for name, chunk in chunks.items():
         first, weight = int(rank == chunk.copy), weight_of(chunk.copy)
-        if name in prints:
+        if name in fingerprints:
             # With the rank's place in its copy in the hash, alike copies have their ranks spaced
             # alike too, so a rank can work out which rank of another copy holds its chunk.
-            value = draw(f"{dtypes[name]} {chunk[:3]} {rank - chunk.copy} {prints[name]}")
+            value = draw(f"{dtypes[name]} {chunk[:3]} {rank - chunk.copy} {fingerprints[name]}")
         else:
             value = first * draw(f"{dtypes[name]} {chunk.whole}")
         # The lowest lot writes. That spreads tensors over the copies, but keeps scalars together.
-        lot = draw(f"{name} {chunk.copy}") // _MAX_RANKS if chunk.whole and name in prints else 0
+        lot = (
+            draw(f"{name} {chunk.copy}") // _MAX_RANKS
+            if chunk.whole and name in fingerprints
+            else 0
+        )
         sums = value, value * weight % PRIME, first, first * weight
         table.append((*sums, lot * _MAX_RANKS + chunk.copy))
     kinds = {name: (dtypes[name], chunk.whole) for name, chunk in chunks.items()}
-    header, totals = _decode(side_channel.meet(_encode(kinds, np.array(table, np.int64)), _merge))
+    header, totals = _decode(
+        side_channel.all_reduce(_encode(kinds, np.array(table, np.int64)), _merge)
+    )
 
     shared, writers = {}, dict.fromkeys(chunks, rank)
     for (name, (dtype, shape)), row in zip(

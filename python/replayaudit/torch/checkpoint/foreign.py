@@ -65,7 +65,7 @@ class Pending:
     future: Any = None
 
 
-def notes_of(path: Path) -> Path:
+def sidecar_folder(path: Path) -> Path:
     """The folder for the audit's own files. A checkpoint may be a folder, or a single file."""
     return path.with_name(path.name + ".audit") if path.is_file() else path
 
@@ -79,8 +79,10 @@ def expect(contents: Mapping[str, Any], rank: int) -> list[Expected]:
     leaves = dict(_leaves("", contents))
     tensors = {key: leaf for key, leaf in leaves.items() if isinstance(leaf, Tensor)}
     expected = [Expected(k, _value_fingerprint(v)) for k, v in leaves.items() if k not in tensors]
-    prints = resolved([fingerprint(each) for each in tensors.values()])
-    for (key, chunk), each in zip(copies.chunks_of(tensors, rank).items(), prints, strict=True):
+    fingerprints = resolved([fingerprint(each) for each in tensors.values()])
+    for (key, chunk), each in zip(
+        copies.chunks_of(tensors, rank).items(), fingerprints, strict=True
+    ):
         if (part := local(tensors[key])).numel():
             place = chunk.offsets, chunk.sizes
             expected.append(Expected(key, int(each), str(part.dtype), *place, part.is_cpu))
@@ -89,7 +91,7 @@ def expect(contents: Mapping[str, Any], rank: int) -> list[Expected]:
 
 def unsaved(
     state: State,
-    held: list[Fingerprint],
+    state_fingerprints: list[Fingerprint],
     buffers: Mapping[str, Tensor],
     expected: list[Expected],
     derived: Callable[[str], bool],
@@ -97,7 +99,7 @@ def unsaved(
     """Says why `expected` does not stand for the state that was voted, or gives ""."""
     listed, tensors = {each.fingerprint for each in expected}, state.tensors()
     frozen = {f"model.{n}" for n, p in state.parameters.items() if id(p) not in state.trained}
-    for (name, tensor), voted in zip(tensors.items(), held, strict=True):
+    for (name, tensor), voted in zip(tensors.items(), state_fingerprints, strict=True):
         # What was listed is right only if the state is still as it was voted.
         if all(resolved([fingerprint(tensor)]) != [voted] for _ in range(_TRIES)):
             return f"{name} changed after the vote"
@@ -118,13 +120,13 @@ def certify(world: World, pending: Pending, read: Reader, device: torch.device) 
     key = f"expected/{world.lineage.attempt}/{world.lineage.step}"
     world.side_channel.post(key, json.dumps(pending.expected).encode())
     names = json.loads(
-        world.side_channel.meet(json.dumps(_names(path)).encode() * (world.rank == 0))
+        world.side_channel.all_reduce(json.dumps(_names(path)).encode() * (world.rank == 0))
     )
     other = world.roster.audited_by(world.rank, 0)
     theirs = [Expected(*each) for each in json.loads(world.side_channel.fetch(other, key))]
     problem = pending.problem or mismatch(path, world.rank, pending.expected, read, device)
     problem = problem or mismatch(path, other, theirs, read, device)
-    problem = world.side_channel.meet(problem.encode(), max).decode()
+    problem = world.side_channel.all_reduce(problem.encode(), max).decode()
     files = _hash_twice(world, path, names)
     problem = problem or next((f"two hosts differ on {f.name}" for f in files if not f.matches), "")
 
@@ -133,21 +135,21 @@ def certify(world: World, pending: Pending, read: Reader, device: torch.device) 
     text = checkpoint.manifest_text(world.lineage, **facts)
     if world.rank == 0:
         with contextlib.suppress(OSError):  # which reading it back will show
-            notes_of(path).mkdir(exist_ok=True)
-            write_file(notes_of(path) / checkpoint.MANIFEST, text)
+            sidecar_folder(path).mkdir(exist_ok=True)
+            write_file(sidecar_folder(path) / checkpoint.MANIFEST, text)
             sync_folder(path.parent)
-    world.side_channel.meet(b"")
+    world.side_channel.barrier()
     [manifest] = _hash_twice(world, path, [checkpoint.MANIFEST])
     manifest.matches &= not problem and manifest.digest == xxhash.xxh3_128_hexdigest(text)
 
     # The service watches the files of a small checkpoint. Ranks check all others at a restart.
     small = sum(file.size_bytes for file in files) <= checkpoint.MAX_WATCHED_BYTES
     watched = [file for file in files if small and "/" not in file.name][: checkpoint.MAX_SHARDS]
-    world.tell("checkpoint", step=world.lineage.step, path=str(path), rescue=pending.rescue)
+    world.notify("checkpoint", step=world.lineage.step, path=str(path), rescue=pending.rescue)
     if world.rank == 0 and not manifest.matches:
         log.warning("%s will be tainted: %s", path, problem or "its manifest was not written")
     saved = Checkpoint(path=str(path), files=[*watched, manifest], rescue=pending.rescue)
-    reporting.vouch(world, saved)
+    reporting.report_checkpoint(world, saved)
     return manifest.matches
 
 
@@ -159,7 +161,7 @@ def mismatch(
         with unwatched():
             found = dict(_leaves("", read(path, rank)))
             for each in expected:
-                takes = (_print_as(each, found[each.key], device) for _ in range(_TRIES))
+                takes = (_fingerprint_as(each, found[each.key], device) for _ in range(_TRIES))
                 if each.fingerprint not in takes:
                     return f"its {each.key} is not that of rank {rank}"
     except Exception as error:  # A damaged file can make a framework's reader raise anything.
@@ -171,7 +173,7 @@ def find_damage(world: World, path: Path) -> str:
     """A collective. Hashes all files before any is loaded. What two hosts find is marked."""
     manifest, problem = {}, ""
     try:
-        manifest = checkpoint.read_manifest(notes_of(path))
+        manifest = checkpoint.read_manifest(sidecar_folder(path))
     except ValueError as error:
         problem = str(error)
     refuse(world, problem)
@@ -184,8 +186,8 @@ def find_damage(world: World, path: Path) -> str:
             )
             damage = f"{file.writer_host} and {file.reader_host} found that {file.name} has changed"
     if damage and world.rank == 0:
-        checkpoint.mark_damaged(notes_of(path), damage)
-    world.side_channel.meet(b"")
+        checkpoint.mark_damaged(sidecar_folder(path), damage)
+    world.side_channel.barrier()
     return damage and str(checkpoint.unusable(path, damage))
 
 
@@ -213,7 +215,7 @@ def _value_fingerprint(value: Any) -> int:
     return draw(repr(value)) if isinstance(value, int | float | str | bytes) else 0
 
 
-def _print_as(expected: Expected, found: Any, device: torch.device) -> int | None:
+def _fingerprint_as(expected: Expected, found: Any, device: torch.device) -> int | None:
     if not expected.dtype:
         return _value_fingerprint(found)
     if callable(found):
@@ -239,9 +241,11 @@ def _hash_twice(world: World, path: Path, names: list[str]) -> list[File]:
     for first in world.rank, world.roster.audited_by(world.rank, 0):
         for name in names[first::size]:
             whole = name == path.name and path.is_file()
-            mine.append(_hash(path if whole else notes_of(path) / name, name, world.chip.host))
+            mine.append(
+                _hash(path if whole else sidecar_folder(path) / name, name, world.chip.host)
+            )
     seen: dict[str, list[File]] = {name: [] for name in names}
-    everyones = world.side_channel.meet(Checkpoint(files=mine).SerializeToString())
+    everyones = world.side_channel.all_reduce(Checkpoint(files=mine).SerializeToString())
     for file in Checkpoint.FromString(everyones).files:
         seen[file.name].append(file)
     for one, other in seen.values():

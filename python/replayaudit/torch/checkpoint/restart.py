@@ -35,7 +35,7 @@ def recommended(world: World, settings: TorchSettings) -> Path | None:
     if world.rank == 0 and (last := _last_untainted(world)):
         path, problem = _ask(settings, _acceptable(settings, last))
     refuse(world, problem)
-    path = world.side_channel.meet(path.encode()).decode()
+    path = world.side_channel.all_reduce(path.encode()).decode()
     return Path(path) if path else None
 
 
@@ -46,7 +46,7 @@ def newest(world: World) -> Path | None:
         each = folder.checkpoint_path(*point)
         if (each / checkpoint.MANIFEST).exists() and not (each / checkpoint.DAMAGED).exists():
             path = str(each)
-    path = world.side_channel.meet(path.encode()).decode()
+    path = world.side_channel.all_reduce(path.encode()).decode()
     return Path(path) if path else None
 
 
@@ -110,11 +110,13 @@ class DataPosition:
         world, settings = self._world, self._settings
         if not (gradient.step == self._first_step > 1 and settings.check_data) or settings.verify:
             return
-        batch, expected = combine(resolved(gradient.prints)), self._read(self._resumed)
+        batch, expected = combine(resolved(gradient.fingerprints)), self._read(self._resumed)
         differs = expected not in (None, batch)
-        began_again = expected is None and batch == self._read("start") and len(gradient.prints) > 1
+        began_again = (
+            expected is None and batch == self._read("start") and len(gradient.fingerprints) > 1
+        )
         mine = json.dumps([[world.chip.host] * differs, differs, began_again]).encode()
-        hosts, ranks, again = json.loads(world.side_channel.meet(mine, _add))
+        hosts, ranks, again = json.loads(world.side_channel.all_reduce(mine, _add))
         # One faulty host may have recorded wrong fingerprints. That must not block every restart.
         wrong = len(hosts) > 1 or ranks == world.group.size
         problem = (
@@ -139,7 +141,10 @@ class DataPosition:
         for name in names if not self._settings.verify else ():
             with contextlib.suppress(OSError):
                 self._path(name).parent.mkdir(parents=True, exist_ok=True)
-                batch = b"%d %d" % (self._world.group.size, combine(resolved(gradient.prints)))
+                batch = b"%d %d" % (
+                    self._world.group.size,
+                    combine(resolved(gradient.fingerprints)),
+                )
                 write_file(self._path(name), batch, sync=False)
 
     def _read(self, name: str) -> int | None:

@@ -53,34 +53,35 @@ NUMPY_GLOBALS += [type(np.dtype(code)) for code in "?bBhHiIlLefd"]
 log = logging.getLogger("replayaudit")
 
 
-def rest_fingerprint(rest: dict[str, Any]) -> int:
-    """The fingerprint of a `State.rest()`."""
-    return combine(resolved(fingerprints_of(rest)))
+def small_state_fingerprint(small_state: dict[str, Any]) -> int:
+    """The fingerprint of a `State.small_state()`."""
+    return combine(resolved(fingerprints_of(small_state)))
 
 
 def save(
     world: World,
     state: State,
-    held: list[Fingerprint],
-    rest: dict[str, Any],
+    state_fingerprints: list[Fingerprint],
+    small_state: dict[str, Any],
     path: Path,
     rescue: bool,
-    rest_is_intact: Callable[[], bool] = lambda: True,
+    small_state_is_intact: Callable[[], bool] = lambda: True,
 ) -> bool:
-    """A collective. Writes a checkpoint, reads it back, and reports it to the service.
+    """Writes a checkpoint, reads it back, and reports it to the service. All ranks call it.
 
-    `held` has the fingerprints of `state.tensors()` that the ranks voted on, and `rest` is
-    `state.rest()` as of then. Returns whether the files hold that state. If they do not, or cannot
-    be written, the checkpoint is tainted and training can go on.
+    `state_fingerprints` are those of `state.tensors()` that the ranks voted on, and `small_state`
+    is `state.small_state()` as of then. Returns whether the files hold that state. If they do not,
+    or cannot be written, the checkpoint is tainted and training can go on.
     """
-    plan, tensors, faithful = _plan(world, state, held, rest)
-    # It is asked only now that `rest` has been pickled and fingerprinted, which is its last use.
-    manifest = _write(world, path, plan, tensors, faithful and rest_is_intact())
+    plan, tensors, faithful = _plan(world, state, state_fingerprints, small_state)
+    # Ask whether `small_state` is intact only after its last use, which is being pickled and
+    # fingerprinted above. Otherwise it could change between the check and the use.
+    manifest = _write(world, path, plan, tensors, faithful and small_state_is_intact())
     files = _read_back(world, state.device, path, plan, manifest)
-    world.tell("checkpoint", step=world.lineage.step, path=str(path), rescue=rescue)
+    world.notify("checkpoint", step=world.lineage.step, path=str(path), rescue=rescue)
     if world.rank == 0 and (wrong := [file.name for file in files if not file.matches]):
         log.warning("%s will be tainted: %s does not hold the job's state", path, wrong[0])
-    reporting.vouch(world, Checkpoint(path=str(path), files=files, rescue=rescue))
+    reporting.report_checkpoint(world, Checkpoint(path=str(path), files=files, rescue=rescue))
     return all(file.matches for file in files)
 
 
@@ -112,8 +113,8 @@ def load(world: World, state: State, path: Path) -> tuple[Lineage, str]:
     return (world.lineage, damage) if damage else _load(world, state, path)
 
 
-def saved_rest(path: Path, rank: int, device: torch.device) -> dict[str, Any]:
-    """Another rank's `State.rest()` in a checkpoint. Empty if it cannot be read."""
+def saved_small_state(path: Path, rank: int, device: torch.device) -> dict[str, Any]:
+    """Another rank's `State.small_state()` in a checkpoint. Empty if it cannot be read."""
     with contextlib.suppress(*_UNREADABLE), open(path / shards.file_name(rank), "rb") as file:
         blob = shards.read(file, shards.read_index(file).records[0])
         return dict(_unpack(blob.numpy().tobytes(), device)[0])
@@ -121,32 +122,36 @@ def saved_rest(path: Path, rank: int, device: torch.device) -> dict[str, Any]:
 
 
 def _plan(
-    world: World, state: State, held: list[Fingerprint], rest: dict[str, Any]
+    world: World, state: State, state_fingerprints: list[Fingerprint], small_state: dict[str, Any]
 ) -> tuple[copies.Plan, list[tuple[Record, Tensor]], bool]:
-    """Also returns what this rank is to write, and whether its `rest` survived pickling."""
+    """Also returns what this rank is to write, and whether its `small_state` survived pickling."""
     tensors = state.tensors()
-    prints = {name: int(each) for name, each in zip(tensors, resolved(list(held)), strict=True)}
-    # Each rank's own buffers are in its `rest`. One copy is also stored under the usual names, for
-    # those who load only the model.
+    fingerprints = {
+        name: int(each)
+        for name, each in zip(tensors, resolved(list(state_fingerprints)), strict=True)
+    }
+    # Each rank's own buffers are in its `small_state`. One copy is also stored under the usual
+    # names, for users who load only the model.
     buffers = {
         name: buffer
         for name, buffer in state.buffers().items()
-        if name in rest["buffers"] and rest["buffers"][name].shape == local(buffer).shape
+        if name in small_state["buffers"]
+        and small_state["buffers"][name].shape == local(buffer).shape
         if buffer.layout == torch.strided
     }
     chunks = copies.chunks_of(tensors | {f"model.{n}": b for n, b in buffers.items()}, world.rank)
-    tensors |= {f"model.{name}": rest["buffers"][name] for name in buffers}
+    tensors |= {f"model.{name}": small_state["buffers"][name] for name in buffers}
     dtypes = {name: str(tensor.dtype) for name, tensor in tensors.items()}
-    plan = copies.agree(world.side_channel, chunks, dtypes, prints)
+    plan = copies.agree(world.side_channel, chunks, dtypes, fingerprints)
 
     sources = {
-        name: (plan.writers[name], name in plan.shared, *chunks[name][:2]) for name in prints
+        name: (plan.writers[name], name in plan.shared, *chunks[name][:2]) for name in fingerprints
     }
-    blob, faithful = _pack(world, state, rest, sources)
+    blob, faithful = _pack(world, state, small_state, sources)
     mine = [(_own_record(f"rank.{world.rank}", blob), blob)]
     for name, tensor in tensors.items():
         if plan.writers[name] == world.rank and (part := local(tensor)).numel():
-            voted = prints[name] if name in prints else _steady_fingerprint(part)
+            voted = fingerprints[name] if name in fingerprints else _steady_fingerprint(part)
             record = _own_record(f"rank.{world.rank}.{name}", part, voted)
             if name in plan.shared:
                 record = record._replace(key=name, offsets=chunks[name].offsets)
@@ -165,14 +170,17 @@ def _steady_fingerprint(tensor: Tensor) -> int:
 
 
 def _pack(
-    world: World, state: State, rest: dict[str, Any], sources: dict[str, Any]
+    world: World, state: State, small_state: dict[str, Any], sources: dict[str, Any]
 ) -> tuple[Tensor, bool]:
     """A collective. Pickles this rank's small things, and refuses what could not be loaded back."""
     blob, problem, faithful = io.BytesIO(), "", False
     try:
-        torch.save([rest, json.dumps(sources), state.layout()], blob)
+        torch.save([small_state, json.dumps(sources), state.layout()], blob)
         again = _unpack(blob.getvalue(), state.device)[0]
-        faithful = any(rest_fingerprint(again) == rest_fingerprint(rest) for _ in range(_TRIES))
+        faithful = any(
+            small_state_fingerprint(again) == small_state_fingerprint(small_state)
+            for _ in range(_TRIES)
+        )
     except (*_UNREADABLE, pickle.PicklingError, TypeError, AttributeError) as error:
         problem = (
             "a restart could not load the optimizer's settings or `extra`; keep to tensors, arrays "
@@ -208,7 +216,7 @@ def _write(
     sums = world.tally.take(
         digests=draw(rank, digest) * faithful, size=size_bytes, first=first_bytes
     )
-    other_bytes = int(world.side_channel.meet(b"%020d" % other_bytes, max))
+    other_bytes = int(world.side_channel.all_reduce(b"%020d" % other_bytes, max))
     slots = Slots(world.group.size, sums["first"], other_bytes)
     facts = {"digests": sums["digests"], "size_bytes": sums["size"] + slots.start(slots.ranks)}
     manifest = checkpoint.manifest_text(world.lineage, ranks=slots.ranks, slots=slots[1:], **facts)
@@ -218,7 +226,7 @@ def _write(
             (path / checkpoint.DAMAGED).unlink(missing_ok=True)
             write_file(path / checkpoint.MANIFEST, manifest)
             sync_folder(path.parent)
-    world.side_channel.meet(b"")
+    world.side_channel.barrier()
     return manifest
 
 
@@ -259,7 +267,9 @@ def _read_back(
         files[-1].matches = complete and files[-1].digest == xxhash.xxh3_128_hexdigest(manifest)
     for each in files:
         each.writer_host, each.reader_host = world.roster.chips[writer].host, world.chip.host
-    listed = world.side_channel.meet(Checkpoint(files=files).SerializeToString(), _merge_files)
+    listed = world.side_channel.all_reduce(
+        Checkpoint(files=files).SerializeToString(), _merge_files
+    )
     return list(Checkpoint.FromString(listed).files)
 
 
@@ -339,7 +349,7 @@ def _check_files(world: World, path: Path, manifest: dict[str, Any], writer: int
         trouble = f"cannot read {path}: {error}"
     refuse(world, trouble)
     total = world.tally.take(digests=draw(writer, digest))["digests"]
-    damage = world.side_channel.meet(damage.encode(), max).decode()
+    damage = world.side_channel.all_reduce(damage.encode(), max).decode()
     return damage or ("" if total == manifest["digests"] else "a file is of another state")
 
 
@@ -347,10 +357,10 @@ def _load(world: World, state: State, path: Path) -> tuple[Lineage, str]:
     try:
         with open(path / shards.file_name(world.rank), "rb") as file:
             blob = shards.read(file, shards.read_index(file).records[0])
-        rest, sources, layout = _unpack(blob.numpy().tobytes(), state.device)
+        small_state, sources, layout = _unpack(blob.numpy().tobytes(), state.device)
         state.set_layout(layout)
         _load_tensors(path, world.rank, state.tensors(), json.loads(sources))
-        state.set_rest(rest)
+        state.set_small_state(small_state)
         return checkpoint.read_lineage(path), ""
     except _UNREADABLE as error:
         return world.lineage, str(checkpoint.unusable(path, error))

@@ -1,7 +1,7 @@
 """The training state that this rank holds: all that a restart needs to go on bit for bit.
 
 It has two parts. `tensors` are the weights and the optimizers' state, which are large, and are
-fingerprinted and saved where they lie. `rest` is a copy of everything else, which is small.
+fingerprinted and saved where they lie. `small_state` is a copy of everything else, which is small.
 """
 
 import copy
@@ -146,7 +146,7 @@ class State:
         """The modules that have `get_extra_state`."""
         return self._stateful
 
-    def chance(self) -> dict[str, Any]:
+    def rng_state(self) -> dict[str, Any]:
         """The state of every global random generator."""
         kind, words, *more = np.random.get_state()
         devices = {"cpu": torch.device("cpu"), self.device.type: self.device}
@@ -156,16 +156,16 @@ class State:
             "numpy": (kind, np.asarray(words).tolist(), *more),
         }
 
-    def set_chance(self, chance: dict[str, Any]) -> None:
-        for name, state in chance["torch"].items():
+    def set_rng_state(self, rng_state: dict[str, Any]) -> None:
+        for name, state in rng_state["torch"].items():
             _generator(torch.device(name)).set_state(state)
-        random.setstate(chance["python"])
-        np.random.set_state(chance["numpy"])
+        random.setstate(rng_state["python"])
+        np.random.set_state(rng_state["numpy"])
 
-    def rest(self) -> dict[str, Any]:
+    def small_state(self) -> dict[str, Any]:
         """A copy of the small things, beside `tensors`, that a restart needs."""
         return {
-            "chance": self.chance(),
+            "chance": self.rng_state(),
             "buffers": {name: local(each).clone() for name, each in self.buffers().items()},
             "settings": copy.deepcopy(self.settings()),
             "numbers": self._optimizers.numbers(),
@@ -180,26 +180,26 @@ class State:
             "extra": {n: copy.deepcopy(each.state_dict()) for n, each in self._extra.items()},
         }
 
-    def set_rest(self, rest: dict[str, Any]) -> None:
-        if rest["extra"].keys() != self._extra.keys():
-            raise ValueError(f"it was written with `extra` for {sorted(rest['extra'])}")
+    def set_small_state(self, small_state: dict[str, Any]) -> None:
+        if small_state["extra"].keys() != self._extra.keys():
+            raise ValueError(f"it was written with `extra` for {sorted(small_state['extra'])}")
         for name, each in self._extra.items():
-            each.load_state_dict(rest["extra"][name])
-        self._optimizers.set_settings(rest["settings"])
-        self._optimizers.set_numbers(rest["numbers"])
-        self._optimizers.set_helper_states(rest.get("helpers", {}))
-        for module, saved in zip(self._stateful, rest["modules"], strict=True):
+            each.load_state_dict(small_state["extra"][name])
+        self._optimizers.set_settings(small_state["settings"])
+        self._optimizers.set_numbers(small_state["numbers"])
+        self._optimizers.set_helper_states(small_state.get("helpers", {}))
+        for module, saved in zip(self._stateful, small_state["modules"], strict=True):
             module.set_extra_state(saved)
         holders = self._gradient_holders()
-        for name, (description, values) in rest["gradients"].items():
+        for name, (description, values) in small_state["gradients"].items():
             gradient = layouts.make(description, holders[name], holders[name].grad)
             holders[name].grad = gradient
             for index, part in enumerate(_local_parts(gradient)):
                 part.copy_(values[index]) if values else part.zero_()
-        self.pending = rest["pending"]
-        self._replace_changed_buffers(rest["buffers"])
-        self.set_buffers(rest["buffers"])
-        self.set_chance(rest["chance"])
+        self.pending = small_state["pending"]
+        self._replace_changed_buffers(small_state["buffers"])
+        self.set_buffers(small_state["buffers"])
+        self.set_rng_state(small_state["chance"])
 
     def set_buffers(self, values: Mapping[str, Tensor]) -> None:
         for name, buffer in self.buffers().items():
@@ -286,9 +286,9 @@ def fingerprints_of(value: Any) -> list[Fingerprint]:
     return [draw(repr(value))] if isinstance(value, int | float | str | bytes) else []
 
 
-def resolved(prints: list[Fingerprint]) -> list[Fingerprint]:
-    resolve(prints)
-    return prints
+def resolved(fingerprints: list[Fingerprint]) -> list[Fingerprint]:
+    resolve(fingerprints)
+    return fingerprints
 
 
 def versions(tensors: Sequence[Tensor]) -> list[tuple[int, StorageWeakRef]]:

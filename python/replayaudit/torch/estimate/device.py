@@ -136,9 +136,9 @@ class Device:
             self.counts["waits"] += 1
             return np.zeros(len(words), np.int64)
 
-        def summed(books: Tensor, group: Any) -> Tensor:
-            self.counts["bytes_sent"] += 2 * books.nbytes  # as in a ring
-            return unbalanced(books, group)
+        def summed(balance: Tensor, group: Any) -> Tensor:
+            self.counts["bytes_sent"] += 2 * balance.nbytes  # as in a ring
+            return unbalanced(balance, group)
 
         def resized(storage: Any, size_bytes: int) -> None:
             resize(storage, size_bytes)
@@ -148,7 +148,7 @@ class Device:
             check_inputs(execution)
             with self._pretending():
                 call = execution.call
-                if call.operator is not calls.HOLD:
+                if call.operator is not calls.CHECK_TENSOR:
                     read = memory.stretches([call.views[place] for place in call.places_read()])
                     size_bytes = sum(last - first for first, last, _ in read)
                     self.evidence_bytes = max(self.evidence_bytes, size_bytes)

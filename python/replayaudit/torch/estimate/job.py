@@ -107,7 +107,7 @@ def _attention(_module: Any, *tensors: Any, scaling: float, **_: Any) -> tuple[A
 def _stand_in_for_other_ranks() -> None:
     """The audit's own group is this rank alone. There are no checkpoints and no sampled replays."""
     imbalance = Exchanges.imbalance
-    alone = SimpleNamespace(rank=0, size=1, gather=lambda item: [item], settle=lambda: None)
+    alone = SimpleNamespace(rank=0, size=1, gather=lambda item: [item], barrier=lambda: None)
     alone.tally = lambda _phase, words: words
     patch("replayaudit.torch.audit.GlooGroup", lambda *_: alone).start()
     patch.object(Exchanges, "imbalance", lambda self: imbalance(self) & Counter()).start()

@@ -10,13 +10,13 @@ from torch import Tensor
 
 from replayaudit.digest import draw
 from replayaudit.torch.check import compiled, memory, products
-from replayaudit.torch.check.calls import HOLD, Call, Operator
+from replayaudit.torch.check.calls import CHECK_TENSOR, Call, Operator
 from replayaudit.torch.check.checker import MAX_EVIDENCE_BYTES, Checker, Plan
 from replayaudit.torch.check.evidence import decode, operator_named
 from replayaudit.torch.check.execution import Execution
 from replayaudit.torch.check.fingerprint import bytes_of, fingerprint, resolve, unwatched
 from replayaudit.torch.check.levels import NO_CHECKS
-from replayaudit.torch.check.log import Exhibit
+from replayaudit.torch.check.log import RecordedCall
 from replayaudit.torch.check.memory import View
 from replayaudit.torch.peer.tape import number_of
 
@@ -35,7 +35,7 @@ class Difference:
     """The first call for which the two chips have different results."""
 
     #: With this chip's result, and the inputs that both chips had sealed.
-    exhibit: Exhibit
+    recorded: RecordedCall
     claimed: int
     execution: Execution
 
@@ -77,7 +77,7 @@ class Mirror(Checker):
         self.lost = ""
         #: Once it has taken over a wrong update: the calls that it alone has got right so far, and
         #: the storages that the audited chip has wrong at the end.
-        self.redone: list[Exhibit] | None = None
+        self.redone: list[RecordedCall] | None = None
         self.wrong: dict[int, Tensor] = {}
         #: Whether the tensors that the section holds are ones that last, and so may come again.
         self.vouches = False
@@ -109,7 +109,7 @@ class Mirror(Checker):
         assert self.difference
         execution, claimed = self.difference.execution, self.difference.claimed
         memory.restore_spares([view.tensor for view in execution.call.views])
-        execution.entry.found = execution.entry.sealed
+        execution.entry.found = execution.entry.as_written
         with unwatched():
             execution.replace_outputs(outputs)
         if execution.made and execution.entry.result() != claimed:
@@ -123,7 +123,7 @@ class Mirror(Checker):
         """Witnesses have borne this chip out. It finishes the update from its own values."""
         assert self.difference
         self.redone = []
-        self._note_redone(self.difference.exhibit, self.difference.execution)
+        self._note_redone(self.difference.recorded, self.difference.execution)
         self.difference = None
 
     def give_up(self, why: str) -> None:
@@ -154,8 +154,8 @@ class Mirror(Checker):
             view = View(bytes_of(self._storages[number], start, start + self._tape["sizes"][blob]))
             self.memory.open(view)
             self._read_blob(blob, view.tensor)
-            sealed = self.memory.written(view)
-            arrived = [sealed if view.whole else view.fingerprint()]
+            as_written = self.memory.written(view)
+            arrived = [as_written if view.whole else view.fingerprint()]
         self._keep_spares([view])
         resolve(arrived)
         if arrived != [self._tape["blobs"][blob]]:
@@ -224,20 +224,20 @@ class Mirror(Checker):
                 evidence = execution.evidence(self._has_usual_kernels())
         if not evidence:
             raise _Lost(f"its peer lost an input of {name}")
-        exhibit = Exhibit(original, entry.work, entry.result(), evidence)
+        recorded = RecordedCall(original, entry.work, entry.result(), evidence)
         if self.redone is None:
-            self.difference = Difference(exhibit, claimed, execution)
+            self.difference = Difference(recorded, claimed, execution)
         else:
-            self._note_redone(exhibit, execution)
+            self._note_redone(recorded, execution)
 
-    def _note_redone(self, exhibit: Exhibit, execution: Execution) -> None:
+    def _note_redone(self, recorded: RecordedCall, execution: Execution) -> None:
         assert self.redone is not None
-        self.redone.append(exhibit)
+        self.redone.append(recorded)
         self._keep_spares(execution.made)
         size_bytes = sum(each.evidence.size_bytes for each in self.redone if each.evidence)
         if not execution.entry.sound or size_bytes > MAX_EVIDENCE_BYTES:
             self.give_up("its peer could not redo the update")
-        elif execution.call.operator is HOLD:
+        elif execution.call.operator is CHECK_TENSOR:
             storage = execution.call.views[0].storage
             number = next(n for n, each in self._storages.items() if each is storage)
             with unwatched():
@@ -249,7 +249,7 @@ class Mirror(Checker):
         call, entry = execution.call, execution.entry
         self._results.append(entry.result())
         self._proven.add(call.operator.name)
-        if self.vouches and call.operator is HOLD and call.views[0].whole:
+        if self.vouches and call.operator is CHECK_TENSOR and call.views[0].whole:
             self.note_vouched(int(entry.found[0]), self._step + 1)
         self._keep_spares(execution.made)
 

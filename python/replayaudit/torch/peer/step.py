@@ -40,17 +40,17 @@ from replayaudit.torch.check.fingerprint import (
     unwatched,
 )
 from replayaudit.torch.check.levels import NO_CHECKS, Level
-from replayaudit.torch.check.log import Exhibit, Log
+from replayaudit.torch.check.log import Log, RecordedCall
 from replayaudit.torch.checkpoint import saving
 from replayaudit.torch.checkpoint.state import State, resolved
 from replayaudit.torch.peer.mirror import Mirror
 from replayaudit.torch.peer.tape import Origin, Recorder, Section
-from replayaudit.torch.replay.disputes import LENT, CallInquest
+from replayaudit.torch.replay.disputes import SCRIPT_MAY_HAVE_WRITTEN, CallInquest
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.step_log import StepLog
 from replayaudit.torch.replay.witness import InnerMode
 from replayaudit.torch.settings import TorchSettings
-from replayaudit.torch.step import Half, Stepper
+from replayaudit.torch.step import Phase, Stepper
 
 #: These round nothing, so every right build gives the same bits, and a chip need not prove its own.
 EXACT_KERNELS = {f"aten.{name}.default" for name in ("cat", "clone", "embedding", "_int_mm")}
@@ -88,7 +88,9 @@ class PeerStepper(Stepper):
         self._tape, self._mirror = self.checker.tape, Mirror(state.device, self._witness.proven)
         self._audited, self._peer = _neighbours(world, settings.peer == "same host")
         self._witness.proven |= EXACT_KERNELS
-        self.save = partial(saving.save, world, state, rest_is_intact=self._rest_is_verified)
+        self.save = partial(
+            saving.save, world, state, small_state_is_intact=self._small_state_is_verified
+        )
         self._update_section: Section | None = None
         #: The tape's section, and the checker's `restoring`, when the present run began.
         self._run_began = 0, False
@@ -106,7 +108,7 @@ class PeerStepper(Stepper):
         # A resumed job's state is held to its certificate by the first tally. Its buffers are in no
         # certificate, so they count as outsiders, and its peer reads them from the checkpoint.
         if step_log.previous:
-            saved = saving.saved_rest(
+            saved = saving.saved_small_state(
                 world.folder.path / step_log.previous, self._audited, state.device
             )
             for each in resolved([fingerprint(each) for each in _tensors_of(saved)]):
@@ -125,7 +127,7 @@ class PeerStepper(Stepper):
     def _plan(self, step: int) -> Plan:
         return Plan()  # No sample is needed where every call is replayed.
 
-    def _limit_samples(self, half: Half) -> None:
+    def _limit_samples(self, phase: Phase) -> None:
         """It takes no samples."""
 
     def _enter_coverage(self) -> None:
@@ -139,12 +141,12 @@ class PeerStepper(Stepper):
         others = map(local, [*state.buffers().values(), *state.gradients(), *extras])
         return [each for each in others if calls.is_plain(each) and not is_wrapper(type(each))]
 
-    def _hold_state(self) -> None:
+    def _check_state(self) -> None:
         self._watch_for_feedback()
-        if self._update or not self.held:
-            super()._hold_state()
+        if self._update or not self.state_fingerprints:
+            super()._check_state()
             with self.checker.lifted():
-                self._verified_others = list(map(self.checker.hold, self._other_tensors()))
+                self._verified_others = list(map(self.checker.check_tensor, self._other_tensors()))
 
     def _watch_for_feedback(self) -> None:
         """No peer redoes an evaluation, so its results must not steer the optimizer."""
@@ -179,7 +181,7 @@ class PeerStepper(Stepper):
         self._tape.random_states.clear()
         super()._begin_gradient()
 
-    def _begin_run(self, gradient: Gradient, plan: Plan) -> Half:
+    def _begin_run(self, gradient: Gradient, plan: Plan) -> Phase:
         if self._update:
             self._update_section = self._tape.cut()
         elif self._tape.section.events:  # so that the state's copy outlasts a spoiled run
@@ -188,19 +190,19 @@ class PeerStepper(Stepper):
         self.checker.restoring, self._runs = False, self._runs + 1
         return super()._begin_run(gradient, plan)
 
-    def _end_run(self, gradient: Gradient, half: Half) -> Half:
+    def _end_run(self, gradient: Gradient, phase: Phase) -> Phase:
         first, restoring = self._run_began
         try:
-            super()._end_run(gradient, half)
+            super()._end_run(gradient, phase)
         finally:
             self.checker.restoring = restoring
-        if half.reasons and not (
-            self._outcomes["gradient"].passed and half.reasons == ["disputes"]
+        if phase.reasons and not (
+            self._outcomes["gradient"].passed and phase.reasons == ["disputes"]
         ):
             self._tape.forget_since(first)
-        return half
+        return phase
 
-    def _take_in(self, batch: list[Tensor]) -> None:
+    def _track_inputs(self, batch: list[Tensor]) -> None:
         """What an earlier step computed is no input, even if it is passed as one."""
         tape = self._tape
         data = [each for each in batch if tape.origin(each.untyped_storage()) is Origin.DATA]
@@ -224,7 +226,7 @@ class PeerStepper(Stepper):
             self._tape.forget_since(first)
         return again, confirmed
 
-    def _tally(self, gradient: Half | None, added_to: Sequence[Tensor] = ()) -> None:
+    def _tally(self, gradient: Phase | None, added_to: Sequence[Tensor] = ()) -> None:
         self._outcomes = {}
         if self._update:
             section, self._update_section = self._update_section or self._tape.cut(), None
@@ -241,18 +243,18 @@ class PeerStepper(Stepper):
                 fields[f"{name} disputes"] += bool(outcome.inquest or not outcome.passed)
         return super()._count(fields)
 
-    def _note_coverage(self, half: Half, short: bool) -> None:
+    def _note_coverage(self, phase: Phase, short: bool) -> None:
         """Sets the step's grade. An update that did not pass is settled by `_examine_update`."""
-        if half is self._update:
+        if phase is self._update:
             self._grade = min(self._grade, self._best)
         else:
             self._grade = self._best if self._outcomes["gradient"].passed else Grade.tainted
 
-    def _hear(self, inquest: CallInquest, half: Half, vote: Callable[[], None]) -> Finding:
-        inquest.take_over(half.early_inquest)
-        return super()._hear(inquest, half, vote)
+    def _resolve(self, inquest: CallInquest, phase: Phase, vote: Callable[[], None]) -> Finding:
+        inquest.take_over(phase.early_inquest)
+        return super()._resolve(inquest, phase, vote)
 
-    def _commit(self, update: Half, state: str) -> None:
+    def _commit(self, update: Phase, state: str) -> None:
         passed = self._outcomes["update"].passed
         super()._commit(update, state)
         if update.reasons and not (passed and update.reasons == ["disputes"]):
@@ -260,23 +262,23 @@ class PeerStepper(Stepper):
             self._tape.start_afresh()
             tensors = self._own_tensors([])
             self._tape.give_state(tensors)
-            for tensor, voted in zip(tensors, self.held, strict=True):
+            for tensor, voted in zip(tensors, self.state_fingerprints, strict=True):
                 self._tape.claim(tensor, voted)
 
     def _write(self, rescue: bool, accused: Sequence[Chip]) -> bool:
         """A checkpoint has copies of the buffers and the like, which no call on the tape made."""
-        if self.world.tally.take(differs=not self._rest_is_verified())["differs"]:
+        if self.world.tally.take(differs=not self._small_state_is_verified())["differs"]:
             step = self.world.lineage.step
             log.warning("no checkpoint at step %d: a buffer or `extra` is not as verified", step)
             return False
         return super()._write(rescue, accused)
 
-    def _rest_is_verified(self) -> bool:
-        found = [fingerprint(each) for each in _tensors_of(self.rest)]
+    def _small_state_is_verified(self) -> bool:
+        found = [fingerprint(each) for each in _tensors_of(self.small_state)]
         resolve(found, self._verified_others)
         return set(found) <= set(self._verified_others)
 
-    def _verify(self, section: Section, half: Half, is_gradient: bool = False) -> Outcome:
+    def _verify(self, section: Section, phase: Phase, is_gradient: bool = False) -> Outcome:
         """A collective. Every chip plays one section of the tape of the chip that it audits."""
         world, mirror, key = self.world, self._mirror, f"tape/{section.number}"
         with self.checker.paused():
@@ -298,15 +300,15 @@ class PeerStepper(Stepper):
             fetch,
             dict(zip(fingerprints, section.blobs, strict=True)),
             [fingerprints[index] for index in section.own_outsiders],
-            half.step,
+            phase.step,
         )
         state_bytes = sum(each.nbytes for each in self._own_tensors([]))
         mirror.keeps_spares = state_bytes <= self._settings.max_spare_bytes
         mirror.vouches = not is_gradient
         # A gradient can be run again. An update works in place, so only the peer can redo it.
-        may_take_over = half is self._update and self._settings.on_error == "repair"
+        may_take_over = phase is self._update and self._settings.on_error == "repair"
         claimed = draw(hash(tuple(entry.result() for entry in section.entries)))
-        step, inquest = half.step, None
+        step, inquest = phase.step, None
         while True:
             with self.checker.lifted(), self._inner_mode(step, "replay"):
                 mirror.play()
@@ -325,7 +327,7 @@ class PeerStepper(Stepper):
                 inquest = inquest or CallInquest(self._witness, "", step)
             if not (inquest and sums["differences"]):
                 break
-            self._hear_differences(inquest, section, half, may_take_over)
+            self._resolve_differences(inquest, section, phase, may_take_over)
         for index in range(len(section.blobs)):  # Every peer has come to that tally.
             world.side_channel.post(f"{key}/{index}", b"")
         if inquest and not passed:
@@ -337,7 +339,7 @@ class PeerStepper(Stepper):
             self._witness.proven.update(entry.operator.name for entry in section.entries)
         if sums["gaps"]:
             self._lower_grade(section.gap, mirror.gap, step)
-        half.early_inquest = inquest
+        phase.early_inquest = inquest
         redone = may_take_over and not passed and self._confirm_redone(key, step)
         return Outcome(passed, inquest, redone)
 
@@ -357,7 +359,7 @@ class PeerStepper(Stepper):
             sound = sound and bool(replay and replay.entry.result() == result)
         return world.tally.take(sound=sound)["sound"] == world.group.size
 
-    def _repair_update(self, update: Half, finding: Finding, dissenters: set[int]) -> bool:
+    def _repair_update(self, update: Phase, finding: Finding, dissenters: set[int]) -> bool:
         """Each chip takes from its peer whatever it has wrong, and the peers verify all of it."""
         world, tape = self.world, self._tape
         if not self._outcomes["update"].redone or "exchange" in update.reasons:
@@ -369,48 +371,50 @@ class PeerStepper(Stepper):
         if world.tally.take(unfit=unfit)["unfit"]:
             return False
         for number in wrong:
-            memory.unseal(storages[number])
+            memory.untrack(storages[number])
             with unwatched():
                 whole = bytes_of(storages[number], 0, storages[number].nbytes())
             unpack(world.side_channel.fetch(self._peer, f"right/{number}"), [whole])
         self.checker.begin(Plan())
         with self.checker.lifted():
-            self.held = list(map(self.checker.hold, tensors))
+            self.state_fingerprints = list(map(self.checker.check_tensor, tensors))
         self._verify_state_alone()
-        resolve(self.held)
+        resolve(self.state_fingerprints)
         update.log.results.clear()  # A proof must not find the error again.
         rendezvous.begin_attempt(world)
         return True
 
-    def _hear_differences(
-        self, inquest: CallInquest, section: Section, half: Half, may_take_over: bool
+    def _resolve_differences(
+        self, inquest: CallInquest, section: Section, phase: Phase, may_take_over: bool
     ) -> None:
         """Each peer that has stopped hands its evidence to the chip that it audits, so that the
         call is heard like a sample of that chip's."""
         world, witness, difference = self.world, self._witness, self._mirror.difference
-        mine, step = None, half.step
+        mine, step = None, phase.step
         if difference:
-            witness.offer(difference.exhibit, step)
-            work = witness.work(difference.exhibit.work, step, self._audited)
-            mine = witness.claim(work, difference.exhibit.result, replay=True)
-        exhibits = [
-            self._own_side(against, section, half.log)
+            witness.offer(difference.recorded, step)
+            work = witness.work(difference.recorded.work, step, self._audited)
+            mine = witness.claim(work, difference.recorded.result, replay=True)
+        recorded_calls = [
+            self._own_side(against, section, phase.log)
             for against in inquest.collect(mine)
             if against.work.rank == world.rank
         ]
-        inquest.may_be_at_fault(LENT * any(each.lent for each in exhibits))
-        heard_before = len(inquest.heard)
-        inquest.into_samples([each for each in exhibits if not each.lent], mine)
-        heard = inquest.heard[heard_before:]
-        outputs = inquest.corrections(heard, mine)
+        inquest.may_be_at_fault(
+            SCRIPT_MAY_HAVE_WRITTEN * any(each.exposed for each in recorded_calls)
+        )
+        decided_before = len(inquest.decided)
+        inquest.examine_samples([each for each in recorded_calls if not each.exposed], mine)
+        decided = inquest.decided[decided_before:]
+        outputs = inquest.corrections(decided, mine)
         if outputs is not None:
             self._mirror.correct(outputs)
-        elif may_take_over and any(mine in ruling.right for _, ruling in heard):
+        elif may_take_over and any(mine in ruling.right for _, ruling in decided):
             self._mirror.take_over()
         elif difference:
-            self._mirror.give_up(f"it and its peer differ in {difference.exhibit.operator.name}")
+            self._mirror.give_up(f"it and its peer differ in {difference.recorded.operator.name}")
 
-    def _own_side(self, against: Claim, section: Section, calls_log: Log) -> Exhibit:
+    def _own_side(self, against: Claim, section: Section, calls_log: Log) -> RecordedCall:
         """This chip's result for a call that its peer disputes, with the peer's evidence."""
         witness, work = self._witness, against.work
         alike = [e for e in section.entries if witness.work(e.work, work.step, work.rank) == work]
@@ -418,25 +422,25 @@ class PeerStepper(Stepper):
         entry = next(others, alike[0])
         earlier = section.entries[: next(i for i, e in enumerate(section.entries) if e is entry)]
         witness.proven.update(each.operator.name for each in earlier)
-        calls_log.settle()
+        calls_log.add_pending()
         alarm = next((each for each in calls_log.alarms if each.work == entry.work), None)
-        if alarm and not alarm.lent:  # It is heard here, and not a second time as an alarm.
+        if alarm and not alarm.exposed:  # It is heard here, and not a second time as an alarm.
             calls_log.alarms.remove(alarm)
             calls_log.alarm_count -= 1
         source = Work()
         source.CopyFrom(work)
         source.rank = self.world.roster.rank_of[against.chip.serial]
-        exhibit = alarm or Exhibit(entry.operator, entry.work, entry.result())
-        raced = any(seal in self._tape.mailboxes for seal in entry.seals)
-        return replace(exhibit, evidence=witness.fetch(source), lent=exhibit.lent or raced)
+        recorded = alarm or RecordedCall(entry.operator, entry.work, entry.result())
+        raced = any(tracked in self._tape.p2p_buffers for tracked in entry.storages)
+        return replace(recorded, evidence=witness.fetch(source), exposed=recorded.exposed or raced)
 
     def _verify_state_alone(self) -> None:
         """There is no step to run again, so the job stops if this fails."""
-        half = Half(self.world.step, self.checker.log, self.checker.exchanges, sampled=False)
-        outcome = self._verify(self._tape.cut(), half)
+        phase = Phase(self.world.step, self.checker.log, self.checker.exchanges, sampled=False)
+        outcome = self._verify(self._tape.cut(), phase)
         if outcome.inquest:
             inquest = CallInquest(self._witness, "disputes", self.world.step)
-            inquest.take_over(half.early_inquest)
+            inquest.take_over(phase.early_inquest)
             finding = inquest.close()
             if not outcome.passed:
                 raise StoppedError(finding)
@@ -446,7 +450,9 @@ class PeerStepper(Stepper):
         world, chips = self.world, self.world.roster.chips
         whose, why = (world.chip, own_gap) if own_gap else (chips[self._audited], audited_gap)
         mine = f"{whose.name}, step {step}: {why}".encode() if why else b""
-        first = world.side_channel.meet(mine, lambda items: next(filter(None, items), b"")).decode()
+        first = world.side_channel.all_reduce(
+            mine, lambda items: next(filter(None, items), b"")
+        ).decode()
         if min(self._best, world.lineage.grade) > Grade.sampled:
             if step <= self._first_step and not self._has_updated:
                 raise preflight.SetupError(f"{first}. To train without `clean`, give peer=None")
@@ -464,10 +470,10 @@ def _setting(value: object) -> object:
     return repr(value) if isinstance(value, Real) and not isinstance(value, Integral) else None
 
 
-def _tensors_of(rest: dict[str, Any]) -> list[Tensor]:
-    """The copies that a `State.rest()` has of `_other_tensors`."""
-    floats = _floats_in([rest.get(name) for name in ("gradients", "modules", "extra")])
-    return [*rest.get("buffers", {}).values(), *floats]
+def _tensors_of(small_state: dict[str, Any]) -> list[Tensor]:
+    """The copies that a `State.small_state()` has of `_other_tensors`."""
+    floats = _floats_in([small_state.get(name) for name in ("gradients", "modules", "extra")])
+    return [*small_state.get("buffers", {}).values(), *floats]
 
 
 def _floats_in(nested: object) -> list[Tensor]:

@@ -42,7 +42,7 @@ from replayaudit.torch.check.fingerprint import (
 )
 from replayaudit.torch.check.levels import NO_CHECKS
 from replayaudit.torch.check.log import Entry, Log
-from replayaudit.torch.check.memory import Memory, View
+from replayaudit.torch.check.memory import MemoryTracker, View
 
 #: `torch.tensor(...)` up to this size counts as a constant of the script, like a plain number.
 MAX_LITERAL_BYTES = 512
@@ -61,7 +61,7 @@ class Mirrored:
 
     def __init__(self, number: int, storage: torch.UntypedStorage, freed: list[int]) -> None:
         self.number, self.size, self.freed = number, storage.nbytes(), freed
-        self.seal: memory.Seal | None = None
+        self.tracked: memory.TrackedStorage | None = None
         #: The last section of the tape that wrote it. -1 if none did, since it holds a batch.
         self.changed_in = -1
         self.was_batch = False
@@ -115,7 +115,7 @@ class Tape:
     def __init__(self) -> None:
         self.section = Section(0)
         self.live = weakref.WeakValueDictionary[int, Mirrored]()
-        self.memory = _LastingSeals(self.live)
+        self.memory = _LastingTracker(self.live)
         #: Whether what this chip computed between steps is still its own work alone.
         self.independent = True
         #: Whether the script has read a number of unverified origin.
@@ -123,7 +123,7 @@ class Tape:
         #: By generator: the states that this step's draws may begin from.
         self.random_states: dict[int, set[int]] = {}
         #: Storages that point-to-point messages fill, at moments that nobody can tell.
-        self.mailboxes = weakref.WeakSet[memory.Seal]()
+        self.p2p_buffers = weakref.WeakSet[memory.TrackedStorage]()
         self._count = 0
         self._freed: list[int] = []
 
@@ -155,7 +155,7 @@ class Tape:
             return False
         return any(
             0 <= storage.data_ptr() - each.data_ptr() < each.nbytes()
-            for each in list(memory.on_loan)
+            for each in list(memory.exposed_storages)
             if each is not storage and self.origin(each) is not Origin.DATA
         )
 
@@ -204,12 +204,12 @@ class Tape:
                     continue
                 with self._opened(view):
                     if id(view.storage) not in given:
-                        given[id(view.storage)] = self._mark_with_room(view)
+                        given[id(view.storage)] = self._mark_and_reserve(view)
                     known = given[id(view.storage)]
                     known.changed_in = self.section.number if whole else -1
                     known.was_batch = not whole
                     start, stop = (0, known.size) if whole else (view.first, view.last)
-                    self._send(view, known, start, stop, seal=True)
+                    self._send(view, known, start, stop, track=True)
 
     def received(self, view: View) -> None:
         """Sends what a collective has written."""
@@ -220,7 +220,7 @@ class Tape:
                     self.note_gap("a collective wrote to a tensor that is not contiguous")
                 _overwrite(known, view)
                 known.blank, known.changed_in = False, self.section.number
-                self._send(view, known, view.start, view.stop, seal=False)
+                self._send(view, known, view.start, view.stop, track=False)
 
     def claim(self, tensor: Tensor, claimed: Fingerprint, event: str = "claim") -> None:
         """Has the peer take the fingerprint of its own copy of a tensor."""
@@ -257,7 +257,7 @@ class Tape:
         product = None
         if operator.product and products.is_exact(operator.func, call.args):
             result = execution.made[0].tensor
-            with unwatched(), memory.borrowed([result]):
+            with unwatched(), memory.reading_by_pointer([result]):
                 copy = result.clone(memory_format=torch.contiguous_format)
             product = self._blob(copy, is_product=True)
         if operator.source:
@@ -291,29 +291,29 @@ class Tape:
         """Sends the whole storage as an outsider, unless the peer has it or will not need it."""
         known = self.find(view.storage)
         if overwritten and view.dense and view.stop - view.start == view.storage.nbytes():
-            return known or self._mark_with_room(view)
+            return known or self._mark_and_reserve(view)
         if known and not known.blank:
             return known
         # What a wrong step has left behind may be wrong on every rank alike.
         again = self.origin(view.storage) is Origin.UNVERIFIED
         own = self.independent and self.origin(view.storage) is Origin.DATA
-        sealed = self.memory.is_sealed(view)
+        was_tracked = self.memory.is_tracked(view)
         with unwatched(), self._opened(view):
             # C++ code fills small tensors through a pointer, as DDP does with its buckets' layout.
-            by_host = bool(known and view.seal.lent)
+            by_host = bool(known and view.tracked.exposed)
             if known and not by_host:
                 return known
-            known = self._mark_with_room(view)
+            known = self._mark_and_reserve(view)
             known.unvouched, known.sent_again = [(0, known.size)], again
-            self._send(view, known, 0, known.size, seal=not sealed or by_host)
+            self._send(view, known, 0, known.size, track=not was_tracked or by_host)
             if own or by_host:
                 self.section.own_outsiders.append(len(self.section.blobs) - 1)
         return known
 
-    def _send(self, view: View, known: Mirrored, start: int, stop: int, seal: bool) -> None:
-        """The view must be open. `seal` seals the bytes first, so that a later change shows."""
+    def _send(self, view: View, known: Mirrored, start: int, stop: int, track: bool) -> None:
+        """The view must be open. `tracked` seals the bytes first, so that a later change shows."""
         raw = bytes_of(view.storage, start, stop)
-        if seal:
+        if track:
             sealing = View(raw)
             self.memory.open(sealing)
             self.memory.scan(sealing)
@@ -325,7 +325,7 @@ class Tape:
         self.section.blob_fingerprints.append(0 if is_product else fingerprint(values))
         return len(self.section.blobs) - 1
 
-    def _mark_with_room(self, view: View) -> Mirrored:
+    def _mark_and_reserve(self, view: View) -> Mirrored:
         known = self._mark(view.storage)
         self._add("room", known.number, known.size, view.storage.device, memory.skew_of(view))
         return known
@@ -333,7 +333,7 @@ class Tape:
     def _mark(self, storage: Any) -> Mirrored:
         self._count += 1
         known = self.live[self._count] = Mirrored(self._count, storage, self._freed)
-        known.changed_in, known.seal = self.section.number, storage.replayaudit_seal
+        known.changed_in, known.tracked = self.section.number, storage.replayaudit_tracking
         vars(storage)["mirrored"] = known
         return known
 
@@ -349,7 +349,7 @@ class Tape:
         self.memory.close(view)
 
 
-class _LastingSeals(Memory):
+class _LastingTracker(MemoryTracker):
     """A storage keeps its seal for as long as the peer has a copy, so that its chip is the first
     to notice a change."""
 
@@ -360,8 +360,8 @@ class _LastingSeals(Memory):
     def begin_period(self, kept: Iterable[Tensor] = ()) -> None:
         super().begin_period(kept)
         for known in list(self._live.values()):
-            if known.seal and known.changed_in >= 0 and known.seal.period == self._period - 1:
-                known.seal.period, known.seal.taken_in = self._period, None
+            if known.tracked and known.changed_in >= 0 and known.tracked.period == self._period - 1:
+                known.tracked.period, known.tracked.read_first = self._period, None
 
 
 class Recorder(Checker):
@@ -390,9 +390,9 @@ class Recorder(Checker):
                 self.tape.give([result], whole=True)
         return result
 
-    def hold(self, tensor: Tensor) -> Fingerprint:
+    def check_tensor(self, tensor: Tensor) -> Fingerprint:
         """Unless a tensor fills its blocks in order, its fingerprint takes a second reading."""
-        held = super().hold(tensor)
+        held = super().check_tensor(tensor)
         if not (View(tensor).whole and tensor.is_contiguous()):
             self.tape.claim(tensor, held, "held")
         return held
@@ -402,7 +402,7 @@ class Recorder(Checker):
         origin = self.tape.origin(tensor.untyped_storage())
         if self.guarded is None or origin is Origin.VERIFIED:
             with self.lifted():
-                self.tape.claim(tensor, self.hold(tensor))
+                self.tape.claim(tensor, self.check_tensor(tensor))
         self.tape.read_unverified |= origin is Origin.UNVERIFIED
 
     def zeroed(self, tensor: Tensor) -> None:
@@ -470,8 +470,8 @@ class _TapedExchanges(Exchanges):
         result = super().run(func, args, kwargs)
         if func._opname == "recv_":
             with unwatched():
-                self._tape.mailboxes.update(
-                    memory.ensure_seal(each.untyped_storage()) for each in tensors_in(args[0])
+                self._tape.p2p_buffers.update(
+                    memory.track(each.untyped_storage()) for each in tensors_in(args[0])
                 )
         if self._recorder.guarded is not None and moves_values(func):
             self._tape.independent = False
@@ -486,7 +486,7 @@ class _TapedExchanges(Exchanges):
                 self._tape.forget(tensor.untyped_storage(), sources + unknown)
         # A message in flight changes memory at a moment that the tape cannot tell.
         if self.count > count and self._done[-1].views and self._done[-1].pattern != "pair":
-            self._wait_and_land(self._done[-1])
+            self._wait_and_complete(self._done[-1])
         return result
 
     def finish(self) -> None:
@@ -553,7 +553,7 @@ def _watch_host_reads() -> None:
         if _is_watched(tensor) and (recorder := _recorder()):
             recorder.read_by_host(tensor)
             recorder.read_by_numpy += [tensor] * recorder.follows_values
-            memory.on_loan.add(tensor.untyped_storage())
+            memory.exposed_storages.add(tensor.untyped_storage())
         return numpy(tensor, **options)
 
     def watched_resize(storage: torch.UntypedStorage, size_bytes: int) -> Any:

@@ -44,8 +44,10 @@ class Batch:
     def fingerprints(self) -> list[Fingerprint]:
         """Of the arrays as they are now, and of all around them."""
         arrays = (array for array, _ in self._kept)
-        prints = [fingerprint(a) if isinstance(a, Tensor) else draw(a.tobytes()) for a in arrays]
-        return [draw(repr(self._outline)), *prints]
+        fingerprints = [
+            fingerprint(a) if isinstance(a, Tensor) else draw(a.tobytes()) for a in arrays
+        ]
+        return [draw(repr(self._outline)), *fingerprints]
 
     def tensors(self) -> list[Tensor]:
         plain = (local(array) for array, _ in self._kept if isinstance(array, Tensor))

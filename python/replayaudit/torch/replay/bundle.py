@@ -23,7 +23,7 @@ from replayaudit.torch.check.checker import Checker, Replay
 from replayaudit.torch.check.evidence import Evidence
 from replayaudit.torch.check.fingerprint import packed
 from replayaudit.torch.check.levels import Level
-from replayaudit.torch.check.log import Exhibit
+from replayaudit.torch.check.log import RecordedCall
 
 FACTS = "call.json"
 PASSED, FAILED, CANNOT_TELL = 0, 1, 2
@@ -31,25 +31,25 @@ PASSED, FAILED, CANNOT_TELL = 0, 1, 2
 log = logging.getLogger("replayaudit")
 
 
-def save_call(path: Path, exhibit: Exhibit, checker: Checker, right: str) -> None:
+def save_call(path: Path, recorded: RecordedCall, checker: Checker, right: str) -> None:
     """Keeps a call that this chip was convicted for. `right` is the witnesses' result."""
-    assert exhibit.evidence
+    assert recorded.evidence
     facts = {
         "format": formats.BUNDLE,
-        "operator": exhibit.operator.name,
-        "noticed": exhibit.reason or "another host's replay differed",
+        "operator": recorded.operator.name,
+        "noticed": recorded.reason or "another host's replay differed",
         "witnesses_result": right,
         "level": asdict(checker.level),
         "device": checker.device.type,
         "switches": _switches(),
-        "blob_bytes": [blob.nbytes for blob in exhibit.evidence.blobs],
+        "blob_bytes": [blob.nbytes for blob in recorded.evidence.blobs],
     }
     try:
         path.parent.mkdir(exist_ok=True)
         with ZipFile(path, "w") as file:
             file.writestr(FACTS, json.dumps(facts))
-            _write_call(file, exhibit.evidence, with_inputs=True)
-            for number, outputs in enumerate(exhibit.outputs):
+            _write_call(file, recorded.evidence, with_inputs=True)
+            for number, outputs in enumerate(recorded.outputs):
                 file.writestr(f"outputs/{number}", outputs)
     except OSError as error:
         log.warning("this chip's verdict will have no reproducer: %s", error)

@@ -1,7 +1,7 @@
 """The inquest of a PyTorch job: who got a wrong result for a call?
 
 Witnesses decide which result is right. Whether a wrong one may be held against its chip is decided
-by one rule, `_is_answerable`, which asks nothing of the script:
+by one rule, `_excuse_for`, which asks nothing of the script:
 
     A chip answers for a call of PyTorch's own code, on inputs that only calls have written, if it
     contradicts itself: it gets two results for that call, fails the call's checksum, finds a change
@@ -23,16 +23,16 @@ from replayaudit.torch.check.calls import kernels_replaced
 from replayaudit.torch.check.checker import Replay
 from replayaudit.torch.check.collectives import Exchanges
 from replayaudit.torch.check.fingerprint import packed, unpack
-from replayaudit.torch.check.log import Exhibit, Log, pack_results, unpack_results
+from replayaudit.torch.check.log import Log, RecordedCall, pack_results, unpack_results
 from replayaudit.torch.check.memory import only_bits_flipped
 from replayaudit.torch.replay.witness import ABSTAINS, CallWitnessPool, Witness
 
-LENT = (
+SCRIPT_MAY_HAVE_WRITTEN = (
     "a tensor changed between two operators, in a way that the script may have caused. Register "
     "custom kernels with torch.library and declare what they write, and do not write to tensors "
     "through NumPy, pointers or other threads. If the job does none of these, suspect this chip"
 )
-NOT_ANSWERABLE = (
+KERNEL_MAY_DIFFER = (
     "its result for {} differs from other hosts', but that code is not PyTorch's own, or has never "
     "given their results on this chip. Its kernels may be others, or it may be broken for good"
 )
@@ -44,9 +44,9 @@ class CallInquest(Inquest):
     def __init__(self, witness: Witness, reason: str, step: int) -> None:
         super().__init__(witness.world, CallWitnessPool(witness), reason)
         self._witness, self._step = witness, step
-        self.heard: list[tuple[CaseFile, Ruling]] = []
+        self.decided: list[tuple[CaseFile, Ruling]] = []
         #: This chip's own calls that are in dispute, by their work's `inputs`.
-        self._exhibits: dict[str, Exhibit] = {}
+        self._recorded_calls: dict[str, RecordedCall] = {}
         #: Chips that did something wrong which no hearing can show.
         self._suspects: list[Chip] = []
         #: Chips that may have, if nothing else explains the step.
@@ -57,10 +57,10 @@ class CallInquest(Inquest):
 
     @property
     def explained(self) -> bool:
-        return self.finding.spoiled or any(ruling.spoils_training for _, ruling in self.heard)
+        return self.finding.spoiled or any(ruling.spoils_training for _, ruling in self.decided)
 
     def anyone(self, mine: bool) -> bool:
-        return bool(self._world.side_channel.meet(b"y" * mine, lambda items: max(items)))
+        return bool(self._world.side_channel.all_reduce(b"y" * mine, lambda items: max(items)))
 
     def collect(self, mine: Claim | None) -> list[Claim]:
         return self._witness_pool.collect([mine] if mine else [])
@@ -68,14 +68,14 @@ class CallInquest(Inquest):
     def take_over(self, earlier: "CallInquest | None") -> None:
         """Adds what an inquest into the same step has heard, if that one was not closed."""
         if earlier:
-            self.heard += earlier.heard
+            self.decided += earlier.decided
             self._suspects += earlier._suspects
             self._bystanders += earlier._bystanders
             self.finding.spoiled |= earlier.finding.spoiled
             self.set_up_in_doubt |= earlier.set_up_in_doubt
             self.note = self.note or earlier.note
 
-    def into_alarms(self, alarms: Sequence[Exhibit]) -> None:
+    def examine_alarms(self, alarms: Sequence[RecordedCall]) -> None:
         """Hears those of this chip's alarms that have their evidence."""
         claims = []
         for alarm in (each for each in alarms if each.evidence):
@@ -89,9 +89,9 @@ class CallInquest(Inquest):
                 work, replay = claims[-1].work, not alarm.used_both
                 claims.append(self._witness.claim(work, alarm.other_result, replay))
                 announce_replay(self._world, work, [self._world.chip] * replay)
-        self.hear(claims)
+        self.resolve_claims(claims)
 
-    def into_samples(self, samples: Sequence[Exhibit], replay: Claim | None) -> None:
+    def examine_samples(self, samples: Sequence[RecordedCall], replay: Claim | None) -> None:
         """`replay` is this chip's, of another's sample, if the two differ."""
         world, claims = self._world, []
         if replay:
@@ -101,20 +101,20 @@ class CallInquest(Inquest):
                 if self._witness.work(sample.work, self._step, world.rank) == against.work:
                     claims = [self._claim(sample), against]
                     break
-        self.hear(claims)
+        self.resolve_claims(claims)
 
-    def into_kept(self, claims: Sequence[Claim]) -> None:
+    def examine_saved_cases(self, claims: Sequence[Claim]) -> None:
         """Hears claims that a crash left open, on the evidence that was kept with them."""
         world = self._world
-        mine = [c for c in claims if c.work.rank == world.rank and self._witness.offer_kept(c)]
+        mine = [c for c in claims if c.work.rank == world.rank and self._witness.offer_saved(c)]
         for case, ruling in self.replayed(mine):
             other = world.side_channel.fetch(case.work.rank, f"other/{case.work.inputs}").decode()
             if all(claim.fingerprint == other for claim in case.claims[1:]):
-                self.heard.append((case, ruling))
+                self.decided.append((case, ruling))
             else:
                 world.folder.close_claim(case.claims[0])
 
-    def into_logs(self, logs: Sequence[Log], peers: Sequence[int], doubted: bool) -> None:
+    def examine_logs(self, logs: Sequence[Log], peers: Sequence[int], doubted: bool) -> None:
         """Finds a call that a `doubted` chip and some of `peers` all made, with other results.
 
         Each peer's own run of that call is a replay of it, so no evidence is needed.
@@ -143,19 +143,19 @@ class CallInquest(Inquest):
             usual = operator.own and not (kernels_replaced() or self._witness.switches_changed)
             usual &= operator.takes_generator or not operator.may_draw
             if number in alarms and self._may_be_software(alarms[number]):
-                return LENT
-            return "" if usual and known else NOT_ANSWERABLE.format(operator.name)
+                return SCRIPT_MAY_HAVE_WRITTEN
+            return "" if usual and known else KERNEL_MAY_DIFFER.format(operator.name)
 
         cases = cases_of([*accused, *self._witness_pool.collect(votes, room=WITNESSES)])
         ruled = [(case, rule(case.claims, world.named)) for case in cases]
-        ruled = [each for each in ruled if self._all_answer(*each, answerable)]
+        ruled = [each for each in ruled if self._may_go_on_record(*each, answerable)]
         for claim in (c for _, ruling in ruled for c in ruling.convicted if c.chip == world.chip):
             world.folder.keep_open(claim)
-        world.side_channel.meet(b"")
+        world.side_channel.barrier()
         for case, _ in ruled:
-            self._hear_replicas(case.claims)
+            self._rule_on_replicas(case.claims)
 
-    def into_open_votes(
+    def examine_open_votes(
         self, claims: Sequence[Claim], logs: Sequence[Log], peers: Sequence[int]
     ) -> None:
         """Holds votes that a crash cut short, on calls that have just been made again."""
@@ -181,29 +181,29 @@ class CallInquest(Inquest):
         A group that was fed a wrong value still sums and copies it rightly, so it is spared.
         """
         mine = exchanges.imbalance()
-        totals = json.loads(self._world.side_channel.meet(json.dumps(mine).encode(), _add))
+        totals = json.loads(self._world.side_channel.all_reduce(json.dumps(mine).encode(), _add))
         wrong = bool(exchanges.sums and exchanges.sums.wrong_in_own_groups())
         reason = "a collective gave a wrong result, and hides whose it is"
         self.may_be_at_fault(reason * (wrong or any(totals[group] for group in mine)))
         self.note = self.note or reason
 
-    def hear(self, mine: Sequence[Claim]) -> None:
+    def resolve_claims(self, mine: Sequence[Claim]) -> None:
         for claim in mine:
-            exhibit = self._exhibits.get(claim.work.inputs)
-            if exhibit and not (
-                claim.replay or exhibit.used_both or self._may_be_software(exhibit)
+            recorded = self._recorded_calls.get(claim.work.inputs)
+            if recorded and not (
+                claim.replay or recorded.used_both or self._may_be_software(recorded)
             ):
-                self._witness.keep(claim, exhibit)
+                self._witness.keep(claim, recorded)
         for case, ruling in self.replayed(mine):
-            if self._all_answer(case, ruling, self._is_answerable):
-                self.heard.append((case, ruling))
+            if self._may_go_on_record(case, ruling, self._excuse_for):
+                self.decided.append((case, ruling))
             else:
                 self._world.folder.close_claim(case.claims[0])
 
     def replayed(self, mine: Sequence[Claim]) -> list[tuple[CaseFile, Ruling]]:
         """Has witnesses replay every rank's disputed calls. It puts nothing on record."""
         world, cases = self._world, self._cases(mine)
-        self._witness_pool.hear(cases, on_record=False)
+        self._witness_pool.replay_cases(cases, on_record=False)
         abstained = world.claim(Work(), ABSTAINS).fingerprint
         cases = cases_of(c for case in cases for c in case.claims if c.fingerprint != abstained)
         return [(case, rule(case.claims, world.named)) for case in cases]
@@ -211,7 +211,7 @@ class CallInquest(Inquest):
     def repairs(self) -> dict[int, Replay]:
         """The witnesses' outputs for the calls that this chip was found to get wrong."""
         world, right = self._world, {}
-        for case, ruling in self.heard:
+        for case, ruling in self.decided:
             ranks = (world.roster.rank_of.get(claim.chip.serial) for claim in ruling.right)
             source = next((r for r in ranks if r not in (None, case.work.rank)), None)
             if source is None or not ruling.spoils_training:
@@ -232,11 +232,11 @@ class CallInquest(Inquest):
         return right
 
     def corrections(
-        self, heard: Sequence[tuple[CaseFile, Ruling]], mine: Claim | None
+        self, decided: Sequence[tuple[CaseFile, Ruling]], mine: Claim | None
     ) -> bytes | None:
         """If `mine` is a replay that alone was wrong in one of these cases, the right outputs."""
         world, right = self._world, None
-        for case, ruling in heard:
+        for case, ruling in decided:
             if not ruling.complete or ruling.spoils_training:
                 continue
             source = world.roster.rank_of[ruling.right[-1].chip.serial]
@@ -251,18 +251,22 @@ class CallInquest(Inquest):
     def close(self) -> Finding:
         world, finding = self._world, self.finding
         # A witness's claim reaches the judge by relay, so all must have told of theirs by then.
-        world.side_channel.meet(b"")
-        convicted = {c.chip.serial for _, ruling in self.heard for c in ruling.convicted}
+        world.side_channel.barrier()
+        convicted = {c.chip.serial for _, ruling in self.decided for c in ruling.convicted}
         if 2 * len(convicted) > len(world.roster.chips):
-            for case, _ in self.heard:
+            for case, _ in self.decided:
                 world.folder.close_claim(case.claims[0])
-            self.heard, self.note = [], "most chips differ from replays; is the job repeatable?"
-        for case, ruling in self.heard:
+            self.decided, self.note = [], "most chips differ from replays; is the job repeatable?"
+        for case, ruling in self.decided:
             self._record(case, ruling)
-        for case, ruling in self.heard if world.chip.serial not in world.named else ():
-            exhibit = self._exhibits.get(case.work.inputs)
-            if exhibit and exhibit.evidence and any(c.chip == world.chip for c in ruling.convicted):
-                self._witness.save_for_vendor(case.work, exhibit, ruling.right[0])
+        for case, ruling in self.decided if world.chip.serial not in world.named else ():
+            recorded = self._recorded_calls.get(case.work.inputs)
+            if (
+                recorded
+                and recorded.evidence
+                and any(c.chip == world.chip for c in ruling.convicted)
+            ):
+                self._witness.save_for_vendor(case.work, recorded, ruling.right[0])
         known = finding.convicted.keys() | set(world.lineage.convicted) if finding.spoiled else ()
         suspects = [chip for chip in self._suspects if chip.serial not in known]
         if suspects or (self.note and not finding.spoiled):
@@ -270,48 +274,50 @@ class CallInquest(Inquest):
             self._record_untraced(self.note, list(distinct.values()))
         return finding
 
-    def _claim(self, exhibit: Exhibit) -> Claim:
-        work = self._witness.offer(exhibit, self._step)
-        self._exhibits[work.inputs] = exhibit
-        return self._witness.claim(work, exhibit.result)
+    def _claim(self, recorded: RecordedCall) -> Claim:
+        work = self._witness.offer(recorded, self._step)
+        self._recorded_calls[work.inputs] = recorded
+        return self._witness.claim(work, recorded.result)
 
     def _vote_on(self, number: int, result: int) -> Claim:
         work = self._witness.work(number, self._step, 0)
         work.kind = Work.update  # which tells the judge that each claim is a replay of the others
         return self._witness.claim(work, result)
 
-    def _is_answerable(self, claim: Claim) -> str:
+    def _excuse_for(self, claim: Claim) -> str:
         """Says why this chip's outvoted claim may be no fault of the chip, or gives ""."""
-        witness, exhibit = self._witness, self._exhibits.get(claim.work.inputs)
+        witness, recorded = self._witness, self._recorded_calls.get(claim.work.inputs)
         evidence = witness.fetch(claim.work)
-        if exhibit and self._may_be_software(exhibit):
-            return LENT
+        if recorded and self._may_be_software(recorded):
+            return SCRIPT_MAY_HAVE_WRITTEN
         if evidence.fact("own"):
-            if exhibit and (exhibit.damaged or exhibit.checksum_failed or exhibit.other_result):
+            if recorded and (recorded.damaged or recorded.checksum_failed or recorded.other_result):
                 return ""
             if again := witness.replay(claim.work, "replay" if claim.replay else "train"):
                 other = witness.claim(claim.work, again.entry.result()).fingerprint
                 known = again.entry.operator.name in witness.proven
                 if other != claim.fingerprint or not again.entry.sound or known:
                     return ""
-        return NOT_ANSWERABLE.format(evidence.fact("name"))
+        return KERNEL_MAY_DIFFER.format(evidence.fact("name"))
 
-    def _may_be_software(self, exhibit: Exhibit) -> bool:
+    def _may_be_software(self, recorded: RecordedCall) -> bool:
         """Whether the script may have written a call's memory.
 
         An extension may have kept a pointer from before the audit, unseen. That shows in step 1,
         where it writes other numbers, and not the same ones with single bits flipped.
         """
-        if exhibit.lent or any(seal.lent for seal in exhibit.written):
+        if recorded.exposed or any(tracked.exposed for tracked in recorded.written):
             return True
-        if exhibit.damaged is None:
+        if recorded.damaged is None:
             return False
-        if not (exhibit.damaged and exhibit.evidence):
+        if not (recorded.damaged and recorded.evidence):
             return True
-        views, damaged = exhibit.evidence.rebuild()[0].views, exhibit.damaged.items()
+        views, damaged = recorded.evidence.rebuild()[0].views, recorded.damaged.items()
         return self._step == 1 and not all(only_bits_flipped(views[i], raw) for i, raw in damaged)
 
-    def _all_answer(self, case: CaseFile, ruling: Ruling, excuse: Callable[[Claim], str]) -> bool:
+    def _may_go_on_record(
+        self, case: CaseFile, ruling: Ruling, excuse: Callable[[Claim], str]
+    ) -> bool:
         """Whether a case may go on record. If not, the chips that it is against become suspects."""
         against = ruling.convicted + (ruling.unproven if ruling.right else [])
         mine = [claim for claim in against if claim.chip == self._world.chip]
@@ -326,7 +332,7 @@ class CallInquest(Inquest):
         chip = chip or self._world.chip
         mine = CaseFile(suspects=[chip], note=f"{chip.name}: {reason}") if reason else CaseFile()
         everyones = CaseFile.FromString(
-            self._world.side_channel.meet(mine.SerializeToString(), _first)
+            self._world.side_channel.all_reduce(mine.SerializeToString(), _first)
         )
         self.note = self.note or everyones.note
         return list(everyones.suspects)

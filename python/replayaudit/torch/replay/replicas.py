@@ -20,16 +20,16 @@ class Replicas:
         self._world, self._state = world, state
         ranks = set(state.replica_ranks)
         #: The ranks that hold what this one holds, itself too, as the roster spreads them.
-        self.ranks: Sequence[int] = [rank for rank in world.roster.spread if rank in ranks]
+        self.ranks: Sequence[int] = [rank for rank in world.roster.interleaved if rank in ranks]
         # Ranks that are no replicas may share some weights, as under tensor parallelism.
         unsplit = [f"model.{name}" for name in state.whole_parameters()] * (len(ranks) == 1)
         self._shared = _shared_weights(world, unsplit)
-        self._ballot, self._covers_all = 0, False
+        self._replicated_fingerprint, self._covers_all = 0, False
 
     @property
     def peers(self) -> Sequence[int]:
         """The ranks that are likely to have made some of the same calls as this one."""
-        return self.ranks if len(self.ranks) > 1 else self._world.roster.spread
+        return self.ranks if len(self.ranks) > 1 else self._world.roster.interleaved
 
     @property
     def can_vote(self) -> bool:
@@ -37,13 +37,13 @@ class Replicas:
         chips, host = self._world.roster.chips, self._world.chip.host
         return self._covers_all and any(chips[rank].host != host for rank in self.ranks[:PANEL])
 
-    def vote(self, held: list[Fingerprint]) -> int:
-        """`held` has the fingerprints of the state's tensors."""
-        by_name = dict(zip(self._state.tensors(), held, strict=True))
+    def vote(self, state_fingerprints: list[Fingerprint]) -> int:
+        """`state_fingerprints` has the fingerprints of the state's tensors."""
+        by_name = dict(zip(self._state.tensors(), state_fingerprints, strict=True))
         replicated = self._state.replicated() if len(self.ranks) > 1 else {}
-        self._ballot = combine([by_name[name] for name in replicated])
-        self._covers_all = len(replicated) == len(held)
-        total = self.vote_on(self._ballot)
+        self._replicated_fingerprint = combine([by_name[name] for name in replicated])
+        self._covers_all = len(replicated) == len(state_fingerprints)
+        total = self.vote_on(self._replicated_fingerprint)
         if self._world.lineage.grade != Grade.tainted:  # or they may have drifted for good
             total += sum(k * draw(name, int(by_name[name])) for name, k in self._shared.items())
         return total
@@ -54,7 +54,7 @@ class Replicas:
     def dissents(self) -> bool:
         """A collective, after a vote that failed. Whether this rank may be why it did."""
         world, key = self._world, f"ballot/{self._world.step}"
-        world.side_channel.post(key, b"%d" % self._ballot)
+        world.side_channel.post(key, b"%d" % self._replicated_fingerprint)
         if len(self.ranks) == 1:
             return bool(self._shared)
         hosts: dict[int, set[str]] = {}
@@ -62,7 +62,7 @@ class Replicas:
             hosts.setdefault(int(world.side_channel.fetch(rank, key)), set()).add(
                 world.roster.chips[rank].host
             )
-        backers = len(hosts.pop(self._ballot, ()))
+        backers = len(hosts.pop(self._replicated_fingerprint, ()))
         return any(len(others) >= backers for others in hosts.values())
 
     def restore(self, dissenters: Collection[int]) -> None:
@@ -74,9 +74,9 @@ class Replicas:
             if world.rank == source:
                 world.side_channel.post(key, partial(packed, [tensor]))
             elif world.rank in dissenters:
-                memory.unseal(tensor.untyped_storage())
+                memory.untrack(tensor.untyped_storage())
                 unpack(world.side_channel.fetch(source, key), [tensor])
-        world.side_channel.meet(b"")
+        world.side_channel.barrier()
 
     def split_off(self, dissenters: Collection[int]) -> None:
         """If the job goes on, those that differ are nobody's replica any more."""
@@ -99,5 +99,5 @@ def _shared_weights(world: World, names: list[str]) -> dict[str, int]:
         return json.dumps(holders).encode()
 
     mine = json.dumps(dict.fromkeys(names, (world.rank, 1))).encode()
-    holders = json.loads(world.side_channel.meet(mine, merge))
+    holders = json.loads(world.side_channel.all_reduce(mine, merge))
     return {name: _factor(world.rank, *holders[name]) for name in names if holders[name][1] > 1}

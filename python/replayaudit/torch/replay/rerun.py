@@ -24,7 +24,7 @@ class Gradient:
         self.batches: list[Batch] = []
         self._functions: list[tuple[Any, dict[str, Any]]] = []
         #: The fingerprints of their arguments.
-        self.prints: list[Fingerprint] = []
+        self.fingerprints: list[Fingerprint] = []
         #: What their functions returned, in the run that counts.
         self.results: list[Any] = []
         #: False if the job ran one itself, and gave no function that could run it again.
@@ -40,8 +40,8 @@ class Gradient:
     def add(self, function: Callable[..., Any] | None, call: Any) -> Batch:
         """Call it just before a micro-batch's first run."""
         self.batches.append(batch := Batch(call, self._state.holders))
-        self._functions.append((function, self._state.chance()))
-        self.prints += batch.fingerprints()
+        self._functions.append((function, self._state.rng_state()))
+        self.fingerprints += batch.fingerprints()
         self.repeatable &= function is not None
         return batch
 
@@ -52,18 +52,18 @@ class Gradient:
             self._rewind()
             self.batches[0].again()
 
-    def run_again(self, seal: Callable[[Batch], None]) -> None:
-        """Call `prepare` first. It calls `seal` with each batch but the first, before its use."""
+    def run_again(self, track: Callable[[Batch], None]) -> None:
+        """Call `prepare` first. It calls `track` with each batch but the first, before its use."""
         self.results = []
-        for batch, (function, chance) in zip(self.batches, self._functions, strict=True):
+        for batch, (function, rng_state) in zip(self.batches, self._functions, strict=True):
             # A batch is put back only now, since a job may load all of them into one buffer.
             for tensor in batch.tensors() if self.results else ():
                 if tensor.layout == torch.strided:
-                    memory.unseal(tensor.untyped_storage())
+                    memory.untrack(tensor.untyped_storage())
             args, kwargs = batch.again() if self.results else batch.call()
             if self.results:
-                seal(batch)
-            self._state.set_chance(chance)
+                track(batch)
+            self._state.set_rng_state(rng_state)
             self.results.append(function(*args, **kwargs))
         self.replaying = False
 
@@ -87,7 +87,7 @@ class Gradient:
         state, parameters = self._state, self._state.parameters.values()
         gradients = [None if p.grad is None else _clone(p.grad) for p in parameters]
         buffers = {name: _clone(local(each)) for name, each in state.buffers().items()}
-        chance, results = state.chance(), self.results
+        rng_state, results = state.rng_state(), self.results
         batches = [batch.now() for batch in self.batches]
         yield
         self.results = results
@@ -99,7 +99,7 @@ class Gradient:
             else:  # in place, because it may be a view of DDP's bucket
                 local(parameter.grad).copy_(local(gradient))
         state.set_buffers(buffers)
-        state.set_chance(chance)
+        state.set_rng_state(rng_state)
 
     def _rewind(self) -> None:
         state = self._state

@@ -44,11 +44,11 @@ class Entry:
 
     @classmethod
     def of(
-        cls, attempt: int, batch: int, reached: int, halves: Sequence[tuple[Mapping[int, int], Any]]
+        cls, attempt: int, batch: int, reached: int, phases: Sequence[tuple[Mapping[int, int], Any]]
     ) -> "Entry":
-        results = {work: result for calls, _ in halves for work, result in calls.items()}
+        results = {work: result for calls, _ in phases for work, result in calls.items()}
         calls = base64.b64encode(pack_results(results)).decode()
-        return cls(attempt, batch, reached, calls, [exchanges for _, exchanges in halves])
+        return cls(attempt, batch, reached, calls, [exchanges for _, exchanges in phases])
 
     def results(self) -> dict[int, int]:
         return unpack_results(base64.b64decode(self.calls))
@@ -63,10 +63,10 @@ class StepLog:
     entries: list[Entry] = field(default_factory=list)
     #: Set as it is written or read.
     lineage: Lineage = field(default_factory=Lineage)
-    rest: int = 0
+    small_state: int = 0
     serials: list[str] = field(default_factory=list)  #: of all chips, in rank 0's trail only
 
-    def write(self, world: World, name: str, rest: int) -> None:
+    def write(self, world: World, name: str, small_state: int) -> None:
         text = checkpoint.manifest_text(
             world.lineage,
             previous=self.previous,
@@ -74,7 +74,7 @@ class StepLog:
             chip=json_format.MessageToDict(self.chip),
             setup=self.setup,
             entries=[vars(entry) for entry in self.entries],
-            rest=rest,
+            rest=small_state,
             serials=[chip.serial for chip in world.roster.chips] if world.rank == 0 else [],
         )
         folder = world.folder.path / "trails" / name

@@ -18,7 +18,7 @@ from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.step_log import VERIFIED, Entry, StepLog, has_proof, unproved
 from replayaudit.torch.replay.witness import InnerMode
 from replayaudit.torch.settings import TorchSettings
-from replayaudit.torch.step import Half, Stepper
+from replayaudit.torch.step import Phase, Stepper
 
 
 class Proof:
@@ -97,29 +97,29 @@ class Verifier(Stepper):
     def _plan(self, step: int) -> Plan:
         return Plan(expected=self._proof.at(step)[1].results(), sums_twice=True)
 
-    def _sound_gradient(self, gradient: Gradient, half: Half) -> tuple[Half, bool]:
-        return half, False
+    def _sound_gradient(self, gradient: Gradient, phase: Phase) -> tuple[Phase, bool]:
+        return phase, False
 
-    def _strays(self, step: int) -> bool:
-        halves = list(filter(None, (self._gradient, self._update)))
-        exchanges = [half.exchanges.record() for half in halves]
+    def _diverged(self, step: int) -> bool:
+        phases = list(filter(None, (self._gradient, self._update)))
+        exchanges = [phase.exchanges.record() for phase in phases]
         if exchanges != self._proof.at(step)[1].exchanges:
             return True
-        return self._reached_another_state(step) or any(half.log.requested for half in halves)
+        return self._reached_another_state(step) or any(phase.log.requested for phase in phases)
 
     def _reached_another_state(self, step: int) -> bool:
         return self._reached() != self._proof.at(step)[1].reached
 
-    def _examine_update(self, gradient: Half, update: Half) -> bool:
-        if "strays" not in update.reasons:
+    def _examine_update(self, gradient: Phase, update: Phase) -> bool:
+        if "diverged" not in update.reasons:
             return False
         step_log, entry = self._proof.at(update.step)
         self.world.lineage.attempt = entry.attempt
-        inquest = CallInquest(self._witness, "strays", update.step)
-        self._hear_contradictions(inquest, step_log, entry, [gradient.log, update.log])
-        if not (inquest.heard or inquest.note):
+        inquest = CallInquest(self._witness, "diverged", update.step)
+        self._resolve_contradictions(inquest, step_log, entry, [gradient.log, update.log])
+        if not (inquest.decided or inquest.note):
             self._find_untraced_error(inquest, step_log, entry, [gradient, update])
-        if not (inquest.heard or inquest.note):
+        if not (inquest.decided or inquest.note):
             if not inquest.anyone(self._reached_another_state(update.step)):
                 return False
             why = "the job's data, random state or code is not what it was, or a verifier erred"
@@ -129,7 +129,7 @@ class Verifier(Stepper):
         finding.unresolved = f"step {update.step} differs from the original run: {inquest.note}"
         raise StoppedError(finding)
 
-    def _hear_contradictions(
+    def _resolve_contradictions(
         self, inquest: CallInquest, step_log: StepLog, entry: Entry, logs: list[Log]
     ) -> None:
         witness, world, original = self._witness, self.world, entry.results()
@@ -147,21 +147,21 @@ class Verifier(Stepper):
                 # The original's machine is gone, so only a match with its trail shows that it had
                 # the same kernel. Without one, the step is spoilt but nobody is named.
                 if inquest.anyone(witness.fetch(case.work).fact("name") in witness.proven):
-                    inquest.heard.append((case, ruling))
+                    inquest.decided.append((case, ruling))
                 else:
                     reason = "other hosts get another result for one of its calls"
                     inquest.suspect(reason * (world.rank == case.work.rank), accused.chip)
 
     def _find_untraced_error(
-        self, inquest: CallInquest, step_log: StepLog, entry: Entry, halves: list[Half]
+        self, inquest: CallInquest, step_log: StepLog, entry: Entry, phases: list[Phase]
     ) -> None:
         """For what no call shows. It counts only if the verifiers' own step was beyond doubt."""
-        own_doubts = any(set(half.reasons) - {"strays"} for half in halves)
+        own_doubts = any(set(phase.reasons) - {"diverged"} for phase in phases)
         if inquest.anyone(own_doubts):
             return
         gave_other, got_other = set(), set()
-        for index, (half, original) in enumerate(zip(halves, entry.exchanges, strict=True)):
-            for group, own in half.exchanges.record().items():
+        for index, (phase, original) in enumerate(zip(phases, entry.exchanges, strict=True)):
+            for group, own in phase.exchanges.record().items():
                 theirs = original.get(group, [])
                 for place, (gave, got) in enumerate(own):
                     key = f"{index}:{group}:{place}"
@@ -170,7 +170,7 @@ class Verifier(Stepper):
                     elif theirs[place][1] != got:
                         got_other.add(key)
         anyones = json.loads(
-            self.world.side_channel.meet(json.dumps(sorted(gave_other)).encode(), _union)
+            self.world.side_channel.all_reduce(json.dumps(sorted(gave_other)).encode(), _union)
         )
         # Gloo's order of addition depends on the ranks alone. NCCL's depends on the network too, so
         # there it must have given the original's results in an earlier step.
@@ -180,7 +180,7 @@ class Verifier(Stepper):
         # At a level that logs only products, the batch is all that shows the step to be the same.
         if not (self._step_log_is_complete or inquest.anyone(entry.batch != combine(self._batch))):
             inquest.may_be_at_fault(
-                "it reached another state" * self._reached_another_state(halves[0].step),
+                "it reached another state" * self._reached_another_state(phases[0].step),
                 step_log.chip,
             )
 

@@ -13,7 +13,7 @@ from replayaudit.job import Outcome
 from replayaudit.replay.witnesses import WitnessPool
 from replayaudit.torch.check.checker import Checker, Replay
 from replayaudit.torch.check.evidence import Evidence
-from replayaudit.torch.check.log import Exhibit
+from replayaudit.torch.check.log import RecordedCall
 from replayaudit.torch.replay import bundle
 
 #: Gives the context that a step's "train", "update" or "replay" work runs in, beneath the audit's
@@ -54,10 +54,10 @@ class Witness:
     def claim(self, work: Work, result: int, replay: bool = False) -> Claim:
         return self.world.claim(work, outcome_of(result), replay)
 
-    def offer(self, exhibit: Exhibit, step: int) -> Work:
-        work = self.work(exhibit.work, step, self.world.rank)
-        if exhibit.evidence:
-            self._post(work, exhibit.evidence)
+    def offer(self, recorded: RecordedCall, step: int) -> Work:
+        work = self.work(recorded.work, step, self.world.rank)
+        if recorded.evidence:
+            self._post(work, recorded.evidence)
         return work
 
     def fetch(self, work: Work) -> Evidence:
@@ -79,7 +79,7 @@ class Witness:
         same = self.work(replay.entry.work, work.step, work.rank).inputs == work.inputs
         return replay if same and not self.switches_changed else None
 
-    def cross_check(self, samples: Sequence[Exhibit], step: int, pairing: int) -> Claim | None:
+    def cross_check(self, samples: Sequence[RecordedCall], step: int, pairing: int) -> Claim | None:
         """A collective. Replays another host's samples. Returns its first replay that differs."""
         world = self.world
         self._rounds += 1
@@ -98,19 +98,22 @@ class Witness:
                 self.proven.add(replay.entry.operator.name)
         return None
 
-    def keep(self, claim: Claim, exhibit: Exhibit) -> None:
+    def keep(self, claim: Claim, recorded: RecordedCall) -> None:
         """Saves a claim with its evidence, so that the next job can hear it if this one dies.
 
         That job's kernels may be others. So it is kept only with another result that this chip got
         for the same call, and counts only if every witness gets that one.
         """
-        folder, evidence = self.world.folder, exhibit.evidence
+        folder, evidence = self.world.folder, recorded.evidence
         if not evidence or evidence.size_bytes > MAX_KEPT_BYTES or not evidence.fact("own"):
             return
-        other = exhibit.other_result
+        other = recorded.other_result
         if other is None and (replay := self.replay(claim.work, "train")):
             other = replay.entry.result()
-        if other in (None, exhibit.result, ~exhibit.result) or folder.evidence_path(claim).exists():
+        if (
+            other in (None, recorded.result, ~recorded.result)
+            or folder.evidence_path(claim).exists()
+        ):
             return
         assert other is not None
         folder.keep_open(claim)
@@ -123,12 +126,12 @@ class Witness:
         except OSError as error:
             log.warning("this case may be lost in a crash: %s", error)
 
-    def save_for_vendor(self, work: Work, exhibit: Exhibit, right: Claim) -> None:
+    def save_for_vendor(self, work: Work, recorded: RecordedCall, right: Claim) -> None:
         """Saves a call that this chip was convicted for, for `replayaudit export`."""
         path = self.world.folder.convicted_call_path(work)
-        bundle.save_call(path, exhibit, self._checker, right.result)
+        bundle.save_call(path, recorded, self._checker, right.result)
 
-    def offer_kept(self, claim: Claim) -> bool:
+    def offer_saved(self, claim: Claim) -> bool:
         """Offers what `keep` saved. Returns whether it is whole."""
         try:
             with ZipFile(self.world.folder.evidence_path(claim)) as file:  # It has checksums.

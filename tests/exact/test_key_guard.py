@@ -143,7 +143,7 @@ def test_two_hosts_with_the_same_damaged_key_do_not_outvote_the_third(
 
 def test_a_chip_whose_keys_cannot_be_restored_is_named(tmp_path, monkeypatch, service):
     def damage(model):
-        for view in model._seal._views[:2]:  # one array and its spare
+        for view in model._key_guard._views[:2]:  # one array and its spare
             view[0] ^= 1
 
     damage_keys(monkeypatch, {2}, damage)

@@ -1,7 +1,7 @@
 """Guards a check's own keys and tables, which lie in the memory of the chip that is being checked.
 
 A check with a damaged key can miss an error, and its checksums differ from every other chip's. So
-a job calls `Seal.restore` *after* each use of its keys, and trusts the result only if they were
+a job calls `KeyGuard.restore` *after* each use of its keys, and trusts the result only if they were
 intact. See docs/self-check.md.
 """
 
@@ -18,7 +18,7 @@ from replayaudit.job import Array, Outcome
 T = TypeVar("T")
 
 
-class Seal:
+class KeyGuard:
     """Holds a digest and a spare copy of arrays that must never change."""
 
     def __init__(self, arrays: Mapping[str, Array]) -> None:
