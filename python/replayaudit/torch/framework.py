@@ -15,13 +15,13 @@ from replayaudit.group import rendezvous
 from replayaudit.job import PeerLostError
 from replayaudit.record import checkpoint
 from replayaudit.record.files import write_file
-from replayaudit.torch.audit import Models, StepAudit
 from replayaudit.torch.check import memory
 from replayaudit.torch.check.fingerprint import Fingerprint, local, unwatched
 from replayaudit.torch.checkpoint import foreign, restart
 from replayaudit.torch.checkpoint.foreign import Pending
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay import step_log
+from replayaudit.torch.step_audit import Models, StepAudit
 
 log = logging.getLogger("replayaudit")
 

@@ -8,6 +8,7 @@ import contextlib
 import logging
 import random
 import statistics
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
@@ -20,13 +21,13 @@ from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Screening, Work
 from replayaudit.group import rendezvous
 from replayaudit.group.world import World
-from replayaudit.manager import Manager, StoppedError
-from replayaudit.replay.inquest import Finding, reasons_in
+from replayaudit.manager import Manager
+from replayaudit.replay.inquest import reasons_in
 from replayaudit.replay.sampling import MAX_WINDOW_STEPS, Sampling
 from replayaudit.torch import preflight
 from replayaudit.torch.check import memory
 from replayaudit.torch.check.calls import is_plain
-from replayaudit.torch.check.checker import Checker, Plan, Replay
+from replayaudit.torch.check.checker import Checker, Plan
 from replayaudit.torch.check.collectives import Exchanges
 from replayaudit.torch.check.fingerprint import (
     Fingerprint,
@@ -41,20 +42,18 @@ from replayaudit.torch.check.fingerprint import (
 from replayaudit.torch.check.levels import Coverage, Level
 from replayaudit.torch.check.log import Log
 from replayaudit.torch.checkpoint import saving
-from replayaudit.torch.checkpoint.state import State, fingerprints_of, resolved
+from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay.batch import Batch
-from replayaudit.torch.replay.disputes import SCRIPT_MAY_HAVE_WRITTEN, CallInquest
+from replayaudit.torch.replay.disputes import CallInquest
 from replayaudit.torch.replay.replicas import Replicas
 from replayaudit.torch.replay.rerun import Gradient
-from replayaudit.torch.replay.step_log import Entry, StepLog, advice
+from replayaudit.torch.replay.step_log import Entry, StepLog
 from replayaudit.torch.replay.witness import InnerMode, Witness
 from replayaudit.torch.settings import TorchSettings
 
 #: Unless `replay_share` asks for more, a sample is this share of one step's calls.
 SAMPLED_SHARE = 1 / 8
-#: Each costs an inquest. A chip that needs more is not worth keeping.
-MAX_REPAIR_RUNS = 5
 
 log = logging.getLogger("replayaudit")
 
@@ -75,7 +74,7 @@ class Phase:
     early_inquest: CallInquest | None = None
 
 
-class Stepper:
+class Stepper(ABC):
     """Every rank makes the same calls, in the same order, with the checker on the mode stack."""
 
     def __init__(
@@ -159,10 +158,7 @@ class Stepper:
     def _begin_gradient(self) -> None:
         world = self.world
         if self._open_claims:
-            inquest = CallInquest(self._witness, "reopened", world.step)
-            inquest.examine_saved_cases(self._open_claims)
-            self._open_claims = []
-            self._respond(inquest.close(), repairable=True)
+            self._reopen_saved_cases()
         world.side_channel.expire_old_posts()
         Rehashing.enabled = world.step <= self._rehash_until_step
         self._check_state()
@@ -226,100 +222,21 @@ class Stepper:
         self._check_state()
         self._tally(None)
 
+    @abstractmethod
     def _sound_gradient(self, gradient: Gradient, phase: Phase) -> tuple[Phase, bool]:
-        """Under `repair`, runs the gradient again until it is sound. Also says if it is spoiled."""
-        world = self.world
-        repairs: dict[int, Replay] = {}
-        lasting: set[int] = set()
-        for runs in range(MAX_REPAIR_RUNS):
-            if not phase.reasons or self.manager.inquests_paused:
-                return phase, bool(phase.reasons)
-            lasting |= {alarm.work for alarm in phase.log.alarms if alarm.lasting}
-            inquest, finding = self._examine_gradient(gradient, phase, lasting)
-            # DDP would sum step 1 in other buckets now, and so leave the unaudited trajectory.
-            same_sums = gradient.step > 1 or not self._buckets_matter
-            self._respond(finding, gradient.repeatable and same_sums)
-            if not finding.spoiled or self._settings.on_error != "repair":
-                return phase, finding.spoiled
-            repairs |= inquest.repairs()
-            rendezvous.begin_attempt(
-                world
-            )  # The cases on record are about the runs before this one.
-            if runs + 1 < MAX_REPAIR_RUNS:
-                phase, same_step = self._run_again(gradient, lasting, repairs=repairs)
-                if not same_step:
-                    break
-        self.manager.rescue(last_chance=True)
-        raise StoppedError(finding)
+        """Deals with a gradient's tally. Returns the run to train on, and whether it is wrong."""
 
-    def _examine_gradient(
-        self, gradient: Gradient, phase: Phase, lasting: set[int]
-    ) -> tuple[CallInquest, Finding]:
-        inquest, alarms = CallInquest(self._witness, phase.reasons[0], phase.step), phase.log.alarms
-        missing = {alarm.work for alarm in alarms if not (alarm.evidence or alarm.exposed)}
-        confirmed = None
-        if gradient.repeatable and inquest.anyone(bool(missing)):
-            again, confirmed = self._confirm(gradient, lasting, missing)
-            found = {each.work: each.evidence for each in (*again.alarms, *again.requested)}
-            for alarm in alarms:
-                alarm.evidence = alarm.evidence or (
-                    None if alarm.exposed else found.get(alarm.work)
-                )
-        finding = self._resolve(inquest, phase, lambda: None)
-        policy, tainted = self._settings.on_error, self.world.lineage.grade == Grade.tainted
-        matters = policy == "continue" or (policy == "stop" and not finding.convicted)
-        if not finding.spoiled or tainted or not (matters and gradient.repeatable):
-            return inquest, finding
-        if self._confirm(gradient, lasting)[1] if confirmed is None else confirmed:
-            rendezvous.begin_attempt(self.world)  # The case on record is about the first run.
-            finding = Finding(convicted=finding.convicted)
-        return inquest, finding
+    @abstractmethod
+    def _examine_update(self, gradient: Phase, update: Phase) -> bool:
+        """Deals with an update that failed its tally. Returns whether the state stays wrong."""
 
-    def _confirm(
-        self, gradient: Gradient, lasting: set[int], wanted: Iterable[int] = ()
-    ) -> tuple[Log, bool]:
-        """Runs the gradient again, and leaves all as it was. Returns that run's log, and whether
-        it was sound and left the very same bytes: then what failed in the first did no harm."""
-        with gradient.keep():
-            left = [fingerprint(each) for each in gradient.outputs()]
-            again, same_step = self._run_again(gradient, {*lasting, *wanted}, lasting)
-            now = [fingerprint(each) for each in gradient.outputs()]
-        resolve(left, now)
-        differs = self.world.tally.take(differs=left != now)["differs"]
-        return again.log, same_step and not (differs or again.reasons)
+    @abstractmethod
+    def _reopen_saved_cases(self) -> None:
+        """Decides the cases that a crash left open, from the inputs that were saved with them."""
 
-    def _run_again(
-        self,
-        gradient: Gradient,
-        wanted: set[int],
-        lasting: set[int] | None = None,
-        repairs: dict[int, Replay] | None = None,
-    ) -> tuple[Phase, bool]:
-        """Also returns whether it began from what the first run was given, on every rank.
-
-        It did not if the state is damaged, or if a `lasting` alarm's work does not come again.
-        """
-        intact = self._restore_state()
-        plan = replace(self._plan(gradient.step), wanted=wanted, repairs=repairs or {})
-        phase = self._run(gradient, plan)
-        came_again = (wanted if lasting is None else lasting) <= phase.log.results.keys()
-        return phase, not self.world.tally.take(differs=not (intact and came_again))["differs"]
-
-    def _resolve(self, inquest: CallInquest, phase: Phase, vote: Callable[[], None]) -> Finding:
-        alarms = phase.log.alarms
-        inquest.examine_samples(phase.log.samples, phase.dispute)
-        inquest.examine_alarms(alarms)
-        vote()
-        exposed = any(alarm.exposed for alarm in alarms)
-        unheard = [f"{a.operator.name}: {a.reason}" for a in alarms if not a.evidence]
-        unheard += ["too many of its calls failed"] * (phase.log.alarm_count > len(alarms))
-        inquest.suspect(SCRIPT_MAY_HAVE_WRITTEN if exposed else next(iter(unheard), ""))
-        if "exchange" in phase.reasons:
-            inquest.blame_exchange(phase.exchanges)
-        # In step 1 nothing is lost by stopping, and the script is far likelier to be at fault.
-        if phase.step == 1 and (inquest.anyone(exposed) or inquest.set_up_in_doubt):
-            raise preflight.SetupError(inquest.note)
-        return inquest.close()
+    @abstractmethod
+    def _reopen_votes(self, claims: Sequence[Claim], gradient: Phase, update: Phase) -> None:
+        """Finishes the votes that a crash cut short, now that their step has run again."""
 
     def _run(self, gradient: Gradient, plan: Plan) -> Phase:
         """Runs the gradient again under the checks, and takes its tally."""
@@ -483,9 +400,7 @@ class Stepper:
         world, gradient = self.world, self._gradient
         assert gradient
         if open_votes := self.manager.take_open_claims():
-            inquest = CallInquest(self._witness, "reopened", update.step)
-            inquest.examine_open_votes(open_votes, [gradient.log, update.log], self._replicas.peers)
-            self._respond(inquest.close(), repairable=True)
+            self._reopen_votes(open_votes, gradient, update)
         if self._replicas.can_vote and not update.reasons:
             agreed = {entry.operator.name for entry in update.log.voted}
             self._witness.proven |= agreed
@@ -507,65 +422,6 @@ class Stepper:
         self.step_log.entries.append(Entry.of(world.lineage.attempt, batch, reached, phases))
         world.spool.note(f"{world.lineage.attempt} {update.step} {world.rank} {reached:016x}\n")
         self._gradient = self._update = None
-
-    def _examine_update(self, gradient: Phase, update: Phase) -> bool:
-        """Returns whether the job goes on from a wrong state."""
-        world, replicas = self.world, self._replicas
-        inquest = CallInquest(self._witness, update.reasons[0], update.step)
-        dissenters: set[int] = set()
-        never_agreed = self._first_step == 1 and not self._has_updated
-
-        def vote() -> None:
-            differs = "replicas" in update.reasons and replicas.dissents()
-            unheard = any(not alarm.evidence for alarm in update.log.alarms)
-            # If all states are alike, then calls differed, and a collective hid that.
-            nobody = "replicas" in update.reasons and not inquest.anyone(differs)
-            doubted = differs or unheard or nobody
-            if not inquest.explained:
-                inquest.examine_logs([gradient.log, update.log], replicas.peers, doubted)
-            if never_agreed and update.reasons == ["replicas"] and not inquest.explained:
-                advice = "replicas differ; sync their gradients inside the audited function"
-                raise preflight.SetupError(inquest.note or advice)
-            chips = inquest.may_be_at_fault("its state differs from its replicas'" * differs)
-            inquest.may_be_at_fault("its update differs from its replicas'" * nobody)
-            dissenters.update(world.roster.rank_of[chip.serial] for chip in chips)
-
-        finding = self._resolve(inquest, update, vote)
-        if finding.spoiled and self._repair_update(update, finding, dissenters):
-            finding = Finding(convicted=finding.convicted)
-        elif "replicas" in update.reasons:
-            replicas.split_off(dissenters)
-        self._respond(finding, repairable=False)
-        return finding.spoiled
-
-    def _repair_update(self, update: Phase, finding: Finding, dissenters: set[int]) -> bool:
-        """Makes all replicas' states the majority's, as a new attempt, if that one is right."""
-        world, state, replicas = self.world, self._state, self._replicas
-        proved = {world.roster.rank_of.get(serial) for serial in finding.convicted}
-        if dissenters and (self._settings.on_error != "repair" or not dissenters <= proved):
-            return False
-        # The error may have spread: to the majority by a collective, or to an average of weights.
-        buffers = [fingerprint(each) for each in self.small_state["buffers"].values()]
-        resolve(buffers)
-        others = state.extra_tensors() or state.stateful_modules() or buffers != self._buffers
-        # No replica can mend a buffer, and an alarm that was not kept may have been about one.
-        alarms = update.log.alarms
-        others = others or any(self._tracked_buffers.intersection(each.broken) for each in alarms)
-        others = others or (bool(self._buffers) and update.log.alarm_count > len(alarms))
-        unsafe = update.exchanges.count or others or not replicas.can_vote
-        unsafe = unsafe or not self.current.repeatable
-        numbers = combine(resolved(fingerprints_of([state.settings(), state.counters()])))
-        if any(world.tally.take(unsafe=bool(unsafe), numbers=replicas.vote_on(numbers)).values()):
-            return False
-        replicas.restore(dissenters)
-        self.checker.begin(Plan())
-        self._check_state()
-        resolve(self.state_fingerprints)
-        if world.tally.take(replicas=replicas.vote(self.state_fingerprints))["replicas"]:
-            return False
-        update.log.results.clear()  # A proof must not find the error again.
-        rendezvous.begin_attempt(world)
-        return True
 
     def _restore_state(self) -> bool:
         """Whether the state is that of the last tally, taken from its spare copy if need be."""
@@ -591,14 +447,6 @@ class Stepper:
             self.save(self.state_fingerprints, self.small_state, path, rescue)
         self.step_log = replace(step_log, previous=path.name, began=world.lineage.state, entries=[])
         return True
-
-    def _respond(self, finding: Finding, repairable: bool) -> None:
-        world = self.world
-        self.manager.respond(finding, repairable)
-        if finding.convicted and world.rank == 0:  # a job that stops says so in its error
-            names = ", ".join(chip.name for chip in finding.convicted.values())
-            touched = advice(world, self._settings.run, self.step_log.previous, finding.convicted)
-            log.warning("replays went against %s. %s", names, touched)
 
     def _diverged(self, step: int) -> bool:
         """Whether the state differs from an earlier run's. Only `verify` has one."""

@@ -21,9 +21,9 @@ from typing import Any, NamedTuple
 import torch
 from torch.optim.optimizer import register_optimizer_step_pre_hook
 
-from replayaudit.torch.audit import StepAudit
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.settings import is_report_only
+from replayaudit.torch.step_audit import StepAudit
 
 log = logging.getLogger("replayaudit")
 

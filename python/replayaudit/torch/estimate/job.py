@@ -109,7 +109,7 @@ def _stand_in_for_other_ranks() -> None:
     imbalance = Exchanges.imbalance
     alone = SimpleNamespace(rank=0, size=1, gather=lambda item: [item], barrier=lambda: None)
     alone.tally = lambda _phase, words: words
-    patch("replayaudit.torch.audit.GlooGroup", lambda *_: alone).start()
+    patch("replayaudit.torch.step_audit.GlooGroup", lambda *_: alone).start()
     patch.object(Exchanges, "imbalance", lambda self: imbalance(self) & Counter()).start()
     patch.object(Manager, "checkpoint_is_due", lambda *_: False).start()
     patch.object(Stepper, "_plan", lambda *_: Plan()).start()

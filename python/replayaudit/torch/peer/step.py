@@ -45,12 +45,13 @@ from replayaudit.torch.checkpoint import saving
 from replayaudit.torch.checkpoint.state import State, resolved
 from replayaudit.torch.peer.mirror import Mirror
 from replayaudit.torch.peer.tape import Origin, Recorder, Section
+from replayaudit.torch.recovery import RecoveringStepper
 from replayaudit.torch.replay.disputes import SCRIPT_MAY_HAVE_WRITTEN, CallInquest
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.step_log import StepLog
 from replayaudit.torch.replay.witness import InnerMode
 from replayaudit.torch.settings import TorchSettings
-from replayaudit.torch.step import Phase, Stepper
+from replayaudit.torch.step import Phase
 
 #: These round nothing, so every right build gives the same bits, and a chip need not prove its own.
 EXACT_KERNELS = {f"aten.{name}.default" for name in ("cat", "clone", "embedding", "_int_mm")}
@@ -70,7 +71,7 @@ class Outcome:
     redone: bool = False
 
 
-class PeerStepper(Stepper):
+class PeerStepper(RecoveringStepper):
     checker: Recorder
 
     def __init__(

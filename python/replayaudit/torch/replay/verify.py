@@ -13,12 +13,13 @@ from replayaudit.torch.check.fingerprint import combine
 from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.log import Log
 from replayaudit.torch.checkpoint.state import State
+from replayaudit.torch.recovery import RecoveringStepper
 from replayaudit.torch.replay.disputes import CallInquest
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.step_log import VERIFIED, Entry, StepLog, has_proof, unproved
 from replayaudit.torch.replay.witness import InnerMode
 from replayaudit.torch.settings import TorchSettings
-from replayaudit.torch.step import Phase, Stepper
+from replayaudit.torch.step import Phase
 
 
 class Proof:
@@ -70,7 +71,7 @@ class Proof:
         return "it has been named; leave it out" if world.chip.serial in world.named else ""
 
 
-class Verifier(Stepper):
+class Verifier(RecoveringStepper):
     """A proof needs only the same state after each step, so its own alarms do not stop it.
 
     If a state differs, the question is whose error that is. A call whose result differs from the
