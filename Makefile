@@ -63,6 +63,33 @@ demo: all
 demo-llama: torch
 	.venv/bin/replayaudit drill scenarios/demo-llama.toml --out out/demo-llama $(if $(STAY),--stay)
 
+# The documentation site, in build/site. A broken link or anchor fails it. To browse: make docs SERVE=1
+.PHONY: docs dist check-dist
+docs: build/docs-tools/.installed
+	NO_MKDOCS_2_WARNING=1 build/docs-tools/bin/mkdocs $(if $(SERVE),serve,build) --strict
+
+build/docs-tools/.installed: requirements-docs.lock
+build/dist-tools/.installed: requirements-dist.txt
+build/docs-tools/.installed build/dist-tools/.installed:
+	$(PYTHON) -m venv --clear $(@D)
+	$(@D)/bin/pip install -q --disable-pip-version-check -r $<
+	touch $@
+
+# An sdist, and a wheel that is built from it. Zig links the C kernels against glibc 2.17, and
+# auditwheel gives the wheel its manylinux tag only if nothing in it needs a newer one.
+DIST_TOOLS := $(CURDIR)/build/dist-tools/bin
+ARCH := $(shell uname -m)
+dist: build/dist-tools/.installed
+	rm -rf dist build/dist
+	CC='$(DIST_TOOLS)/python -m ziglang cc -target $(ARCH)-linux-gnu.2.17' $(DIST_TOOLS)/python -m build --outdir build/dist
+	PATH=$(DIST_TOOLS):$$PATH auditwheel repair --plat manylinux_2_17_$(ARCH) --only-plat -w dist build/dist/*.whl
+	mv build/dist/*.tar.gz dist/
+	$(DIST_TOOLS)/twine check --strict dist/*
+
+# Installs that wheel where there is no Go and no compiler, and runs the demo's drill with it.
+check-dist: dist
+	PYTHON=$(PYTHON) tests/deployment/wheel.sh dist/*.whl
+
 proto: .venv/.locked
 	proto/generate.sh
 

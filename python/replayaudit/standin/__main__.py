@@ -18,7 +18,7 @@ from replayaudit.standin.worker import BAD_INPUT, FINISHED, Host, Line, Worker
 
 
 def parse() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(prog="python -m standin", description=__doc__)
+    parser = argparse.ArgumentParser(prog="python -m replayaudit.standin", description=__doc__)
     add = parser.add_argument
     add("job", type=Path, help="the job, as JSON")
     add("--host", help="this machine's name")

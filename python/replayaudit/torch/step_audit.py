@@ -71,7 +71,7 @@ class StepAudit:
         folder: the run's folder, which every host must see.
         chip: how to name this rank's chip. By default its host's name and its UUID are used.
         observer: is told of alarms, replays and checkpoints as they happen.
-        beneath: gives a context to enter beneath the checks. It is for a fault injector.
+        inner_mode: gives a context to enter beneath the checks. It is for a fault injector.
         options: the fields of `TorchSettings`, of which `run` is required.
     """
 

@@ -1,0 +1,95 @@
+# The documentation site: `make docs`. Paths are from the repository's root; see docs/site_hooks.py.
+site_name: replayaudit
+site_description: Detects silent data corruption in distributed training, and names the faulty machine
+site_dir: build/site
+use_directory_urls: false  # so that the pages open straight from the disk
+hooks: [docs/site_hooks.py]
+
+nav:
+  - Start:
+      - Overview: README.md
+      - Tutorial: docs/tutorial.md
+      - docs/limits.md
+      - docs/glossary.md
+      - All documents: docs/README.md
+  - Guides:
+      - Trainer and other frameworks: docs/frameworks.md
+      - Your own PyTorch loop: docs/pytorch.md
+      - examples/README.md
+      - Clean while training: docs/clean.md
+      - Int8 layers: docs/int8.md
+      - A trainer without PyTorch: docs/integration.md
+  - Operate:
+      - docs/operations.md
+      - docs/deployment.md
+      - docs/runbook.md
+      - docs/ledger.md
+      - docs/security.md
+      - docs/upgrades.md
+      - docs/vendor.md
+  - Reference:
+      - Commands and HTTP API: docs/api.md
+      - Python API: docs/python-api.md
+      - docs/drills.md
+      - docs/standin.md
+      - CHANGELOG.md
+      - SECURITY.md
+  - Design:
+      - docs/architecture.md
+      - docs/protocol.md
+      - The screen: docs/screen.md
+      - Checksums of products: docs/products.md
+      - The exact self-check: docs/self-check.md
+      - Checkpoints: docs/checkpoints.md
+      - CONTRIBUTING.md
+      - tests/README.md
+  - Evidence:
+      - docs/results.md
+      - Promises and their tests: docs/promises.md
+      - PyTorch's cost: docs/pytorch-cost.md
+      - A 70B prediction: docs/70b.md
+      - The stand-in's cost: docs/measurements.md
+      - Scale: docs/scale.md
+      - Injections: docs/campaign.md
+      - Bit flips: docs/bitflips.md
+  - Journal:
+      - journal/README.md  # its entries follow, in the order in which it lists them
+
+validation:
+  omitted_files: warn
+  absolute_links: warn
+  unrecognized_links: warn
+  anchors: warn
+
+theme:
+  name: material
+  font: false  # fetch none
+  features: [navigation.tabs, navigation.footer, content.code.copy]
+  palette:
+    - { media: "(prefers-color-scheme: light)", scheme: default }
+    - { media: "(prefers-color-scheme: dark)", scheme: slate }
+
+markdown_extensions:
+  - toc:
+      permalink: true
+      slugify: !!python/object/apply:pymdownx.slugs.slugify { kwds: { case: lower } }  # as GitHub does
+  - pymdownx.superfences:
+      custom_fences:
+        - { name: mermaid, class: mermaid, format: !!python/name:pymdownx.superfences.fence_code_format "" }
+
+plugins:
+  - search
+  - mkdocstrings:
+      handlers:
+        python:
+          paths: [python]
+          options:
+            extensions: [griffe_sphinx]  # reads the `#:` comments of settings
+            heading_level: 3
+            members_order: source
+            filters: ["!^_"]
+            merge_init_into_class: true
+            separate_signature: true
+            show_root_heading: true
+            show_signature_annotations: true
+            show_source: false

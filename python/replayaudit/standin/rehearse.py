@@ -1,0 +1,98 @@
+"""Rehearses silent data corruption in your own training script, on one machine.
+
+    torchrun --nproc-per-node 3 -m replayaudit.standin.rehearse [--rank 1] [--step 5] SCRIPT ARGS
+
+It runs the script as `replayaudit.launch` does, with two differences. Each rank poses as a host of
+its own, since it takes three hosts to name a chip. And one rank flips one bit in the result of one
+matrix product. The audit is not told where or when.
+
+Give the script a new output folder. The verdict stays there, and no other service hears of it.
+"""
+
+import argparse
+import json
+import os
+import sys
+import tempfile
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+from replayaudit import StoppedError, launch
+from replayaudit.standin.torch_injector import TorchInjector
+from replayaudit.torch import StepAudit
+
+HOSTS = "rehearsal{rank}"
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        prog="replayaudit.standin.rehearse",
+        description=__doc__,
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    parser.add_argument("--rank", type=int, default=1, help="the faulty rank (default: 1)")
+    parser.add_argument("--step", type=int, default=5, help="the step that it spoils (default: 5)")
+    parser.add_argument("-m", dest="is_module", action="store_true", help="SCRIPT is a module")
+    parser.add_argument("script", metavar="SCRIPT")
+    parser.add_argument("args", metavar="ARGS", nargs=argparse.REMAINDER)
+    args, ranks = parser.parse_args(), int(os.environ.get("WORLD_SIZE", 1))
+    if ranks < 3 or str(ranks) != os.environ.get("LOCAL_WORLD_SIZE"):
+        parser.error("start it on one machine, with torchrun --nproc-per-node 3 or more")
+    if not 0 <= args.rank < ranks:
+        parser.error(f"--rank must be from 0 to {ranks - 1}")
+    if args.step < 2:
+        parser.error("--step must be 2 or more: the audit spends step 1 on checking the set-up")
+    return args
+
+
+def say(text: str) -> None:
+    print(f"rehearsal: {text}", file=sys.stderr, flush=True)
+
+
+def main() -> None:
+    args, rank = parse(), int(os.environ["RANK"])
+    os.environ["REPLAYAUDIT_HOST"] = HOSTS
+    host = HOSTS.format(rank=rank)
+    flips: list[int] = []
+    folders: list[Path] = []
+
+    def note_flip(step: int, buffer: str, **_: Any) -> None:
+        flips.append(step)
+        say(f"flipped one bit in the result of `{buffer}`, on {host}, in step {step}")
+
+    start_audit = StepAudit.__init__
+
+    def start_audit_on_a_faulty_chip(audit: StepAudit, *given: Any, **options: Any) -> None:
+        # A GPU is known by its serial number, so a real run's ledger would hold the flip against
+        # a healthy chip. A rehearsal therefore gets a service of its own, in a new folder.
+        folder = Path(options["folder"]).absolute()
+        if folder not in folders and any(folder.glob("*")):
+            sys.exit(f"rehearsal: {folder} holds a run already. Use a new output folder")
+        folders.append(folder)
+        options.pop("spool", None)
+        options |= {"service": "", "embedded": True, "inner_mode": injector.working}
+        start_audit(audit, *given, **options)
+
+    # Bit 22 is the top of a float32's mantissa: the number is wrong, but looks plausible.
+    flip = {"steps": [args.step], "output": "activation", "bits": [22]}
+    with tempfile.TemporaryDirectory() as scratch:
+        plan = Path(scratch) / "plan.json"
+        plan.write_text(json.dumps({"corruptions": [flip | {"chips": [f"rank{args.rank}"]}]}))
+        injector = TorchInjector(plan, f"rank{rank}", emit=note_flip)
+        outcome = "the script ran to its end"
+        try:
+            with mock.patch.object(StepAudit, "__init__", start_audit_on_a_faulty_chip):
+                launch.main(["-m"] * args.is_module + [args.script, *args.args])
+        except StoppedError as stop:
+            outcome = f"the audit stopped the job: {stop}"
+
+    if rank == args.rank:
+        say(outcome)
+        if not flips:
+            sys.exit(f"rehearsal: nothing was flipped, as step {args.step} did not run. See --step")
+        say(f"to see the verdict: replayaudit verdicts {folders[-1]}")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,34 @@
+#!/usr/bin/env bash
+# Checks that a wheel is all that a user needs: it installs with no Go and no compiler on the PATH,
+# adds one package and one command, and runs the demo's drill. Usage: wheel.sh WHEEL
+set -euo pipefail
+wheel=$(realpath "$1")
+scenario=$(realpath "$(dirname "$0")/../../scenarios/demo.toml")
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+cd "$scratch"
+
+[[ $wheel == *manylinux* ]] || { echo "$wheel is not a manylinux wheel"; exit 1; }
+"${PYTHON:-python3}" -m venv venv
+bare() { env -u PYTHONPATH -u CC PATH="$scratch/venv/bin" "$@"; }
+bare pip install -q --disable-pip-version-check --only-binary :all: "$wheel"
+
+bare python - <<'PYTHON'
+import ctypes
+from importlib.metadata import distribution
+
+installed = distribution("replayaudit")
+tops = {str(file) if file.parts[0] == ".." else file.parts[0] for file in installed.files}
+expected = {"replayaudit", f"replayaudit-{installed.version}.dist-info", "../../../bin/replayaudit"}
+assert tops == expected, f"the wheel installs {tops}"
+
+# The drill does not use the PyTorch audit's kernels, so see at least that each library loads.
+sources = [file.locate() for file in installed.files if file.suffix == ".c"]
+assert sources
+for source in sources:
+    ctypes.CDLL(source.with_name(f"lib{source.stem}.so"))
+PYTHON
+
+bare replayaudit --version
+bare replayaudit drill "$scenario" --out drill
+echo "The wheel installs and runs without Go or a compiler."
