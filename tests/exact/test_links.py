@@ -11,9 +11,9 @@ import pytest
 
 from replayaudit import Relays
 from replayaudit.evidence_pb2 import Work
-from replayaudit.exact import links
 from replayaudit.group.connection import Connection
 from replayaudit.group.side_channel import SideChannel
+from replayaudit.replay import links
 from replayaudit.standin.exchange import Butterfly
 from replayaudit.standin.worker import FINISHED, STOPPED
 from tests.exact.test_audit import Run, fault

@@ -134,6 +134,20 @@ def test_a_value_at_rest_changes_between_its_write_and_its_last_read(tmp_path):
     assert moments == {(True, True, True), (False, True, True), (False, False, True)}
 
 
+def test_a_value_at_rest_is_not_struck_in_a_part_that_was_read_for_the_last_time(tmp_path):
+    struck_rows = set()
+    for seed in range(30):
+        injector, _ = faulty(tmp_path, seed=seed, steps=[2], when="at_rest", buffer="exp")
+        for step in (1, 2):
+            source = torch.randn(3, 64)
+            with injector.working(step):
+                reads = [row * 1 for row in source.exp()]
+        wrong = (torch.stack(reads) != source.exp()).any(1)
+        assert wrong.sum() == 1
+        struck_rows.add(int(wrong.nonzero()))
+    assert struck_rows == {0, 1, 2}
+
+
 def test_a_product_that_is_rounded_out_of_sight_is_struck_where_it_rests(tmp_path):
     injector, _ = faulty(tmp_path, output="activation", when="at_rest", steps=[2], bits=[12])
     for step in (1, 2):

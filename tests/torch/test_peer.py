@@ -139,3 +139,31 @@ def test_what_no_peer_verified_is_never_clean(tmp_path):
     }
     for found in on_ranks(4, scripts, tmp_path, list(expected)):
         assert {h: found[h] for h in found if expected[h] not in found[h]} == {}
+
+
+@pytest.mark.parametrize(
+    ("parallel", "output", "keys"),
+    [
+        ("ddp", "sent", {"on_named": "repair"}),
+        ("fsdp", "received", {"on_named": "repair"}),
+        ("fsdp", "sent", {"on_named": "continue", "hosts": 4}),
+    ],
+)
+def test_a_chip_that_damages_messages_is_named(tmp_path, service, parallel, output, keys):
+    job = Job(tmp_path, service, parallel, arithmetic="int8", micro_batches=1, steps=6, **keys)
+    record = job.train(fault("h1w0", 0, output=output, bits=[0]) | {"steps": [2, 3, 5]})
+    assert job.named == [("h1w0", 5)]
+    assert final(record) == job.unaudited()
+    assert set(job.grades.values()) == {"clean"}
+
+
+def test_the_search_for_a_chip_that_damages_messages_outlasts_restarts(tmp_path, service):
+    job = Job(tmp_path, service, "ddp", arithmetic="int8", micro_batches=1, steps=6)
+    resume = None
+    for attempt, step in enumerate((3, 4, 5), 1):
+        damage = fault("h2w0", step, output="received", bits=[0])
+        assert job.train(damage, resume=resume).codes == {STOPPED}
+        resume = f"attempt-{attempt}-step-{step - 1}"
+    assert job.named == [("h2w0", 5)]
+    assert final(job.train(resume=resume)) == job.unaudited()
+    assert set(job.grades.values()) == {"clean"}

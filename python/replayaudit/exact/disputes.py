@@ -6,7 +6,6 @@ import numpy as np
 
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Work
-from replayaudit.exact.messages import Messages
 from replayaudit.exact.replaying import ExactWitnessPool, hop_outcome
 from replayaudit.exact.world import ExactWorld
 from replayaudit.job import PRIME, Array, Gradient, Hop, Outcome, TracedGroup
@@ -18,7 +17,8 @@ from replayaudit.replay.inquest import (
     majority_of,
     raise_alarm,
 )
-from replayaudit.replay.ruling import Ruling, rule
+from replayaudit.replay.messages import Messages
+from replayaudit.replay.ruling import Ruling
 from replayaudit.replay.witnesses import announce_replay
 
 
@@ -56,7 +56,9 @@ class ExactInquest(Inquest):
         """Examines every gradient, sampled replay, hop, copy and link. Several may be wrong."""
         world, group = self._world, self._world.group
         transfers = group.transfers() if isinstance(group, TracedGroup) else []
-        messages = Messages(world, [] if sum_is_right else transfers)
+        messages = Messages(
+            world, world.links, [] if sum_is_right else transfers, f"message/{world.step}"
+        )
         in_total = [each for each in messages.changed if np.may_share_memory(each.values, total)]
         own = [
             *self._own_gradient(gradient),
@@ -70,7 +72,7 @@ class ExactInquest(Inquest):
         self._copies(total, claimed_checksum, reopened, changed=bool(in_total))
         if not sum_is_right:
             for case in messages.accuse_links(own_fault=bool(own or messages.changed)):
-                self._record_link(case)
+                self.record_link(case, world.links)
 
     def preserve(self, gradient: Gradient) -> None:
         """For an exchange that broke off: raises the alarms that its tally would have led to."""
@@ -176,24 +178,6 @@ class ExactInquest(Inquest):
     def _hops(self) -> Sequence[Hop]:
         group = self._world.group
         return group.hops() if isinstance(group, TracedGroup) else []
-
-    def _record_link(self, case: CaseFile) -> None:
-        """Closes the case of a damaged message, and adds it to the finding."""
-        world, finding, link = self._world, self.finding, case.links[0]
-        finding.spoiled = True
-        finding.damaged_link = (
-            f"a message from {link.sender.name} reached {link.receiver.name} damaged"
-        )
-        if world.roster.host_count < 3:
-            finding.unresolved = case.note = "too few hosts to be witnesses"
-        if any(already_convicted(world, [end]) for end in (link.sender, link.receiver)):
-            return
-        if chip := world.links.blamed(world, case):
-            arrived = Claim(work=case.work, chip=chip, fingerprint=link.arrived)
-            ruling = rule([arrived, *case.claims], world.named)
-            if arrived in ruling.convicted and ruling.right[0].fingerprint == link.sent:
-                finding.convicted[chip.serial] = chip
-        self._witness_pool.close(case)
 
     def _can_reopen(self, claim: Claim) -> bool:
         """The rank whose work it was brings it up, if it has just had the same inputs again."""

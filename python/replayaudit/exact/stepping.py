@@ -56,7 +56,7 @@ class Stepper:
         """A sound step waits for its peers once, at the tally, when all its work is done."""
         world, job, step = self.world, self.world.job, self.world.step
         world.side_channel.expire_old_posts()
-        world.links.arrange_relays(world)
+        world.links.arrange_relays(world, world.step)
         gradient = job.gradient(step, world.rank)
         whole, failed = gradient.whole, gradient.whole.checks == Claim.failed
         world.spool.note(f"{world.lineage.attempt} {step} {world.rank} {whole.fingerprint.hex()}\n")

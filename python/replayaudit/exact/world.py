@@ -7,10 +7,10 @@ import numpy as np
 
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Lineage, Work
-from replayaudit.exact.links import AccusedLinks
 from replayaudit.group.rendezvous import HeldState
 from replayaudit.group.world import World
 from replayaudit.job import Array, Group, Job, PeerLostError
+from replayaudit.replay.links import AccusedLinks
 
 
 @dataclass(slots=True, kw_only=True)

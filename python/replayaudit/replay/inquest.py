@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Grade, Work
 from replayaudit.group.world import World
+from replayaudit.replay.links import AccusedLinks
 from replayaudit.replay.ruling import REPLICATED, Ruling, rule
 from replayaudit.replay.witnesses import WitnessPool, cases_of
 
@@ -56,6 +57,24 @@ class Inquest:
         self.finding = Finding()
         if reason and world.rank == 0:
             world.notify("alarm", reason=REASONS[reason])
+
+    def record_link(self, case: CaseFile, links: AccusedLinks) -> None:
+        """Closes the case of a damaged message, and adds it to the finding."""
+        world, finding, link = self._world, self.finding, case.links[0]
+        finding.spoiled = True
+        finding.damaged_link = (
+            f"a message from {link.sender.name} reached {link.receiver.name} damaged"
+        )
+        if world.roster.host_count < 3:
+            finding.unresolved = case.note = "too few hosts to be witnesses"
+        if any(already_convicted(world, [end]) for end in (link.sender, link.receiver)):
+            return
+        if chip := links.blamed(world, case):
+            arrived = Claim(work=case.work, chip=chip, fingerprint=link.arrived)
+            ruling = rule([arrived, *case.claims], world.named)
+            if arrived in ruling.convicted and ruling.right[0].fingerprint == link.sent:
+                finding.convicted[chip.serial] = chip
+        self._witness_pool.close(case)
 
     def _cases(self, mine: Iterable[Claim]) -> list[CaseFile]:
         """Everyone's disputed work that is worth a hearing, given this worker's."""

@@ -41,7 +41,17 @@ class _Buffer:
     position: int  #: among that work's results
     state_index: int | None  #: if it is a weight or optimizer state, which
     written_at: int
-    last_read_at: int = 0
+    #: When it was read, and which bytes of its storage.
+    reads: list[tuple[int, range]] = field(default_factory=list)
+
+    @property
+    def last_read_at(self) -> int:
+        return self.reads[-1][0] if self.reads else 0
+
+    def bytes_read_from(self, time: int) -> range:
+        """The stretch of its storage that is still to be read at that time."""
+        later = [span for at, span in self.reads if at >= time]
+        return range(min(span.start for span in later), max(span.stop for span in later))
 
     def fits(self, corruption: Corruption) -> bool:
         narrowed = not corruption.buffer or re.fullmatch(corruption.buffer, self.operator)
@@ -68,6 +78,7 @@ class _Fault:
     skip: int = 0  #: pieces of work of its kind to let by
     choice: int = 0  #: which of that work's fitting results
     delay: int = 1  #: at rest: the time from the write to the strike
+    live_bytes: range | None = None  #: at rest: what is read after that, where it is known
     # The rest is for a fault at rest, once its buffer has been written.
     strike: _Strike | None = None
     victim: _Buffer | None = None
@@ -211,6 +222,7 @@ class TorchInjector:
             fault.moment, fault.place = int(rng.integers(buffer.written_at)), memory.Place(tensor)
         elif at_rest:
             fault.delay = int(rng.integers(buffer.last_read_at - buffer.written_at + 1))
+            fault.live_bytes = buffer.bytes_read_from(buffer.written_at + fault.delay)
         return fault
 
     def _concerns(self, work: Work) -> bool:
@@ -298,7 +310,7 @@ class TorchInjector:
         if now.unrounded and (rounded := now.unrounded.pop(memory.first_bytes(tensor), None)):
             now.live[storage] = rounded
         if buffer := now.live.get(storage):
-            buffer.last_read_at = now.time
+            buffer.reads.append((now.time, memory.span(tensor)))
             for fault in now.faults:
                 if fault.victim is buffer and not fault.place:
                     fault.place = memory.Place(tensor)
@@ -307,9 +319,9 @@ class TorchInjector:
         for fault in list(self._round.faults):
             if fault.strike and fault.place and fault.moment <= self._round.time:
                 if (tensor := fault.place.find()) is not None:
-                    self._fire(fault, fault.strike, [tensor])
+                    self._fire(fault, fault.strike, [memory.narrowed(tensor, fault.live_bytes)])
                 fault.strike = fault.victim = fault.place = None  # if it failed, take the next
-                fault.delay = 1
+                fault.delay, fault.live_bytes = 1, None
 
     def _fire(self, fault: _Fault, strike: _Strike, tensors: Sequence[Tensor]) -> None:
         if self._damage(strike, tensors, first=True):

@@ -30,6 +30,25 @@ def storage_of(tensor: Tensor) -> StorageWeakRef:
     return StorageWeakRef(tensor.untyped_storage())
 
 
+def span(tensor: Tensor) -> range:
+    """The bytes of its storage from its first element to the end of its last."""
+    last = sum((n - 1) * stride for n, stride in zip(tensor.shape, tensor.stride(), strict=True))
+    first, size = int(tensor.storage_offset()), tensor.element_size()
+    return range(first * size, (first + last + 1) * size)
+
+
+def narrowed(tensor: Tensor, to_bytes: range | None) -> Tensor:
+    """The part of a contiguous tensor that lies in these bytes of its storage, if any does."""
+    whole, size = span(tensor), tensor.element_size()
+    if to_bytes is None or not tensor.is_contiguous():
+        return tensor
+    start, stop = max(whole.start, to_bytes.start) // size, min(whole.stop, to_bytes.stop) // size
+    if not 0 < stop - start < tensor.numel():
+        return tensor
+    with torch._C._DisableTorchDispatch():
+        return tensor.as_strided([stop - start], [1], start)
+
+
 def bits(tensor: Tensor) -> Array:
     """The tensor's elements as unsigned integers: on a CPU its own memory, elsewhere a copy."""
     size = tensor.element_size()

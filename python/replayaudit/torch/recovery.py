@@ -186,11 +186,15 @@ class RecoveringStepper(Stepper):
         unheard += ["too many of its calls failed"] * (phase.log.alarm_count > len(alarms))
         inquest.suspect(SCRIPT_MAY_HAVE_WRITTEN if exposed else next(iter(unheard), ""))
         if "exchange" in phase.reasons:
-            inquest.blame_exchange(phase.exchanges)
+            self._examine_exchange(inquest, phase)
         # In step 1 nothing is lost by stopping, and the script is far likelier to be at fault.
         if phase.step == 1 and (inquest.anyone(exposed) or inquest.set_up_in_doubt):
             raise preflight.SetupError(inquest.note)
         return inquest.close()
+
+    def _examine_exchange(self, inquest: CallInquest, phase: Phase) -> None:
+        """For a phase in which a collective gave a wrong result."""
+        inquest.blame_exchange(phase.exchanges)
 
     def _respond(self, finding: Finding, repairable: bool) -> None:
         world = self.world

@@ -169,7 +169,7 @@ class Checker(TorchDispatchMode):
                 return func._op_dk(calls.key_of_parts(func), *args, **kwargs)
         if kind is Kind.COLLECTIVE:
             if self.ordered_sums and (collective := ordered.sum_in(func, args, kwargs)):
-                with self:
+                with self, self.exchanges.ordered_sum():
                     return ordered.run(func, collective)
             return self.exchanges.run(func, args, kwargs)
         if kind is Kind.ALLOCATION:

@@ -7,7 +7,7 @@ over ranks has no such fingerprint, and is held to a bound (sums.py).
 
 import contextlib
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import TYPE_CHECKING, Any
 
 import torch
@@ -18,6 +18,7 @@ from torch.distributed.distributed_c10d import _resolve_process_group, _world
 from torch.utils._pytree import tree_map_only
 
 from replayaudit.digest import draw
+from replayaudit.job import Transfer
 from replayaudit.torch.check import memory
 from replayaudit.torch.check.calls import Call
 from replayaudit.torch.check.fingerprint import (
@@ -134,6 +135,18 @@ class Exchanges:
         self.misuse = ""
         #: Messages sent, less messages received. Over all ranks it must come to 0.
         self.unanswered = 0
+        #: Whether the collectives that are being made are the parts of an ordered sum.
+        self.in_ordered_sum = False
+        #: The messages that were traced; see peer/relays.py.
+        self.transfers: list[Transfer] = []
+
+    @contextlib.contextmanager
+    def ordered_sum(self) -> Iterator[None]:
+        self.in_ordered_sum = True
+        try:
+            yield
+        finally:
+            self.in_ordered_sum = False
 
     @property
     def count(self) -> int:

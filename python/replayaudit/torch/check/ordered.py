@@ -59,7 +59,11 @@ def sum_in(func: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> Collective
 def run(func: OpOverload, call: Collective) -> Any:
     """Does the collective at once, and returns what `func` would have."""
     sent = [torch.cat([each.flatten() for each in call.sent])] if call.sends_pieces else call.sent
-    results = [_reduce(call, each.detach()) for each in sent]
+    return finish(func, call, [_reduce(call, each.detach()) for each in sent])
+
+
+def finish(func: OpOverload, call: Collective, results: list[Tensor]) -> Any:
+    """Puts a collective's results where it would have, and returns what `func` would have."""
     if call.fills_result:
         return results if "coalesced" in func._opname else results[0]
     for target, result in zip(call.received, results, strict=True):

@@ -38,16 +38,19 @@ class Plan(NamedTuple):
 
 
 def chunks_of(tensors: dict[str, Tensor], rank: int) -> dict[str, Chunk]:
+    """Says which part of each tensor this rank holds."""
     chunks = {}
-    known: dict[Any, Chunk] = {}  # asking a DTensor is slow, and a model has few shapes
     for name, tensor in tensors.items():
         shape = list(tensor.shape)
         if not isinstance(tensor, DTensor):
             chunks[name] = Chunk(shape, [0] * len(shape), shape, rank)
             continue
-        key = id(tensor.device_mesh), tensor.placements, tensor.shape
-        if key not in known:
-            mesh, (part, *_) = tensor.device_mesh, tensor.__create_chunk_list__()
+        mesh = tensor.device_mesh
+        # Asking a DTensor is slow. The answer also comes from a tensor, the mesh's table of ranks,
+        # which no check covers. So it is asked once, as the job starts or resumes.
+        known = vars(mesh).setdefault("replayaudit_chunks", {})
+        if (key := (tensor.placements, tensor.shape)) not in known:
+            part = tensor.__create_chunk_list__()[0]
             places = zip(tensor.placements, mesh.get_coordinate() or (), strict=True)
             first = tuple(at if p.is_replicate() or p.is_partial() else 0 for p, at in places)
             known[key] = Chunk(shape, list(part.offsets), list(part.sizes), int(mesh.mesh[first]))

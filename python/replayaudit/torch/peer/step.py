@@ -44,6 +44,7 @@ from replayaudit.torch.check.log import Log, RecordedCall
 from replayaudit.torch.checkpoint import saving
 from replayaudit.torch.checkpoint.state import State, resolved
 from replayaudit.torch.peer.mirror import Mirror
+from replayaudit.torch.peer.relays import Tracer
 from replayaudit.torch.peer.tape import Origin, Recorder, Section
 from replayaudit.torch.recovery import RecoveringStepper
 from replayaudit.torch.replay.disputes import SCRIPT_MAY_HAVE_WRITTEN, CallInquest
@@ -88,6 +89,7 @@ class PeerStepper(RecoveringStepper):
         )
         self._tape, self._mirror = self.checker.tape, Mirror(state.device, self._witness.proven)
         self._audited, self._peer = _neighbours(world, settings.peer == "same host")
+        self._tracer = self.checker.tracer = Tracer(world, settings.links_to_name)
         self._witness.proven |= EXACT_KERNELS
         self.save = partial(
             saving.save, world, state, small_state_is_intact=self._small_state_is_verified
@@ -189,6 +191,7 @@ class PeerStepper(RecoveringStepper):
             self._verify_state_alone()
         self._run_began = self._tape.section.number, self.checker.restoring
         self.checker.restoring, self._runs = False, self._runs + 1
+        self._tracer.begin_step(gradient.step)
         return super()._begin_run(gradient, plan)
 
     def _end_run(self, gradient: Gradient, phase: Phase) -> Phase:
@@ -254,6 +257,15 @@ class PeerStepper(RecoveringStepper):
     def _resolve(self, inquest: CallInquest, phase: Phase, vote: Callable[[], None]) -> Finding:
         inquest.take_over(phase.early_inquest)
         return super()._resolve(inquest, phase, vote)
+
+    def _examine_exchange(self, inquest: CallInquest, phase: Phase) -> None:
+        """A chip that has been found to spoil its own buffers explains the copies that differ."""
+        tracer, transfers = self._tracer, phase.exchanges.transfers
+        cases = [] if inquest.explained else tracer.accuse_links(transfers, phase.step)
+        for case in cases:
+            inquest.record_link(case, tracer.links)
+        if not cases:
+            super()._examine_exchange(inquest, phase)
 
     def _commit(self, update: Phase, state: str) -> None:
         passed = self._outcomes["update"].passed

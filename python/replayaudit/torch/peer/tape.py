@@ -43,6 +43,7 @@ from replayaudit.torch.check.fingerprint import (
 from replayaudit.torch.check.levels import NO_CHECKS
 from replayaudit.torch.check.log import Entry, Log
 from replayaudit.torch.check.memory import MemoryTracker, View
+from replayaudit.torch.peer.relays import Tracer
 
 #: `torch.tensor(...)` up to this size counts as a constant of the script, like a plain number.
 MAX_LITERAL_BYTES = 512
@@ -375,6 +376,7 @@ class Recorder(Checker):
         self.restoring = False
         #: NumPy may read these at any time, so they are checked again as the half of a step ends.
         self.read_by_numpy: list[Tensor] = []
+        self.tracer: Tracer | None = None
         _watch_host_reads()
 
     def begin(self, plan: Plan) -> Log:
@@ -466,6 +468,11 @@ class _TapedExchanges(Exchanges):
         self._tape, self._recorder = recorder.tape, recorder
 
     def run(self, func: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> Any:
+        recorder = self._recorder
+        tracer = recorder.tracer if recorder.guarded is None else None
+        if tracer and (call := tracer.collective_to_trace(func, args, kwargs, self.in_ordered_sum)):
+            with recorder:
+                return tracer.run(func, call, self.transfers)
         count = self.count
         result = super().run(func, args, kwargs)
         if func._opname == "recv_":

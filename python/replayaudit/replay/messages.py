@@ -9,8 +9,9 @@ from dataclasses import dataclass
 
 from replayaudit.digest import digest, draw
 from replayaudit.evidence_pb2 import CaseFile, Claim, Link, Work
-from replayaudit.exact.world import ExactWorld
+from replayaudit.group.world import World
 from replayaudit.job import Array, PeerLostError, Transfer
+from replayaudit.replay.links import AccusedLinks
 from replayaudit.replay.witnesses import (
     CANDIDATES,
     MAX_MERGED_BYTES,
@@ -37,8 +38,11 @@ class Arrival:
 class Messages:
     """Fingerprints them at once. Check their buffers afterwards, so that no change is missed."""
 
-    def __init__(self, world: ExactWorld, transfers: Sequence[Transfer]) -> None:
-        self._world = world
+    def __init__(
+        self, world: World, links: AccusedLinks, transfers: Sequence[Transfer], name: str
+    ) -> None:
+        """`name` keeps these apart from other exchanges' messages on the side channel."""
+        self._world, self._links, self._name = world, links, name
         self._sent: dict[int, list[bytes]] = defaultdict(list)
         self._received: dict[int, list[Arrival]] = defaultdict(list)
         for transfer in transfers:
@@ -74,11 +78,11 @@ class Messages:
         )
         if not found.links:
             return []
-        world.links.accuse(world, found.links)
+        self._links.accuse(world, found.links)
         on_relays = [self._case(link) for link in found.links if _is_on_relay(link)]
         others = [link for link in found.links if not _is_on_relay(link)]
         # If some went unheard, a relay's other links may be among them, so none may name a chip.
-        if telling := [c for c in on_relays if not found.note and world.links.blamed(world, c)]:
+        if telling := [c for c in on_relays if not found.note and self._links.blamed(world, c)]:
             self._replay(telling)
         return on_relays + [self._case(link) for link in others[:MAX_CASES]]
 
@@ -92,14 +96,14 @@ class Messages:
             sent = self._fingerprints(peer, world.rank)
             pairs = zip(sent, (each.fingerprint for each in arrivals), strict=False)
             if wrong := next((pair for pair in pairs if pair[0] != pair[1]), None):
-                links.append(world.links.link(world, peer, *wrong))
+                links.append(self._links.link(world, peer, *wrong))
         return links
 
     def _case(self, link: Link) -> CaseFile:
         world, ends = self._world, [link.sender, link.receiver]
         sender, receiver = (world.roster.rank_of[end.serial] for end in ends)
         work = world.work(Work.message, bytes.fromhex(link.sent), sender, receiver)
-        return CaseFile(work=work, links=world.links.around(link), suspects=ends)
+        return CaseFile(work=work, links=self._links.around(link), suspects=ends)
 
     def _replay(self, cases: Sequence[CaseFile]) -> None:
         """Witnesses have the sender send the message again, and claim what reached them."""
@@ -143,7 +147,7 @@ class Messages:
         return [raw[at : at + _DIGEST_BYTES] for at in range(0, len(raw), _DIGEST_BYTES)]
 
     def _key(self, receiver: int, number: int | str) -> str:
-        return f"message/{self._world.step}/{receiver}/{number}"
+        return f"{self._name}/{receiver}/{number}"
 
 
 def _is_on_relay(link: Link) -> bool:

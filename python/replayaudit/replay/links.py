@@ -80,7 +80,7 @@ class AccusedLinks:
     def __init__(self, links: Iterable[Link], links_to_name: int) -> None:
         self._links_to_name = links_to_name
         self._links = list(links)  # oldest first
-        self._relays = Relays({}, {})
+        self.relays = Relays({}, {})
         self._chosen = Point()
         # Relays are chosen again when a chip is named, or from this step on.
         self._named_count = self._choose_at_step = 0
@@ -91,21 +91,23 @@ class AccusedLinks:
         links = CaseFile.FromString(world.side_channel.all_reduce(saved.SerializeToString())).links
         return cls(links, min(links_to_name, max(2, world.roster.host_count - 1)))
 
-    def arrange_relays(self, world: World) -> None:
-        """Call it before each exchange. It does nothing unless something has changed."""
-        if world.step < self._choose_at_step and len(world.named) == self._named_count:
+    def arrange_relays(self, world: World, step: int) -> None:
+        """Call it before each step's exchange. It does nothing unless something has changed."""
+        if step < self._choose_at_step and len(world.named) == self._named_count:
             return
-        self._keep(world, [x for x in self._links if world.step <= x.at.step + REMEMBERED_STEPS])
-        oldest = min((link.at.step for link in self._links), default=world.step)
+        self._keep(world, [x for x in self._links if step <= x.at.step + REMEMBERED_STEPS])
+        oldest = min((link.at.step for link in self._links), default=step)
         self._named_count, self._choose_at_step = len(world.named), oldest + REMEMBERED_STEPS + 1
-        self._relays = self._choose_relays(world)
-        self._chosen = Point(attempt=world.lineage.attempt, step=world.lineage.step)
+        self.relays = self._choose_relays(world)
+        # A step may be run again within its attempt, after a link was accused in it.
+        before = Point(attempt=world.lineage.attempt, step=step - 1)
+        self._chosen = max([before, *(link.at for link in self._links)], key=_order)
         if isinstance(world.group, TracedGroup):
-            world.group.reroute(self._relays)
+            world.group.reroute(self.relays)
 
     def link(self, world: World, sender: int, sent: bytes, arrived: bytes) -> Link:
         """The record of a message that has just reached this worker damaged."""
-        relays = self._relays
+        relays = self.relays
         return Link(
             at=Point(attempt=world.lineage.attempt, step=world.step),
             sender=world.roster.chips[sender],
