@@ -18,6 +18,7 @@ nav:
       - examples/README.md
       - Clean while training: docs/clean.md
       - Int8 layers: docs/int8.md
+      - docs/adapters.md
       - A trainer without PyTorch: docs/integration.md
   - Operate:
       - docs/operations.md
@@ -28,6 +29,7 @@ nav:
       - docs/upgrades.md
       - docs/vendor.md
   - Reference:
+      - docs/settings.md
       - Commands and HTTP API: docs/api.md
       - Python API: docs/python-api.md
       - docs/drills.md
