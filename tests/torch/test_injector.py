@@ -148,6 +148,21 @@ def test_a_value_at_rest_is_not_struck_in_a_part_that_was_read_for_the_last_time
     assert struck_rows == {0, 1, 2}
 
 
+@pytest.mark.parametrize("before", [0, 3])
+def test_a_value_at_rest_is_still_read_in_a_step_unlike_the_last(tmp_path, before):
+    for seed in range(20):
+        injector, _ = faulty(tmp_path, seed=seed, steps=[2], when="at_rest", buffer="exp")
+        for step, (ahead, between) in enumerate([(0, 9), (before, 0)], 1):
+            source, others = torch.randn(64), torch.randn(21, 4)
+            with injector.working(step):
+                _ = [each.sin() for each in others[:ahead]]
+                victim = source.exp()
+                _ = [each.cos() for each in others[:between]]
+                read = victim * 1
+                _ = [each.tan() for each in others]
+        assert not torch.equal(read, source.exp())
+
+
 def test_a_product_that_is_rounded_out_of_sight_is_struck_where_it_rests(tmp_path):
     injector, _ = faulty(tmp_path, output="activation", when="at_rest", steps=[2], bits=[12])
     for step in (1, 2):

@@ -77,13 +77,34 @@ class _Fault:
     corruption: Corruption
     skip: int = 0  #: pieces of work of its kind to let by
     choice: int = 0  #: which of that work's fitting results
-    delay: int = 1  #: at rest: the time from the write to the strike
-    live_bytes: range | None = None  #: at rest: what is read after that, where it is known
+    #: At rest: the buffer that was drawn in an earlier step, and the time from write to strike.
+    like: _Buffer | None = None
+    delay: int = 0
     # The rest is for a fault at rest, once its buffer has been written.
     strike: _Strike | None = None
     victim: _Buffer | None = None
     place: memory.Place | None = None
     moment: int = 0
+
+    def rests_in(self, buffer: _Buffer) -> None:
+        """An earlier step says nothing about a buffer that is not where it was then."""
+        like, self.victim, self.moment = self.like, buffer, buffer.written_at + self.delay
+        if like and (like.operator, like.written_at) != (buffer.operator, buffer.written_at):
+            self.like = None
+
+    def is_due(self, time: int) -> bool:
+        """It never lets the last read go by. With nothing to go by, it waits for the first."""
+        if not self.victim:
+            return self.moment <= time
+        if not self.like:
+            return bool(self.victim.reads)
+        return self.moment <= time or len(self.victim.reads) >= len(self.like.reads)
+
+    def live_bytes(self) -> range | None:
+        """The part of its buffer that is still to be read. None for the training state."""
+        if self.victim and self.like:
+            return self.like.bytes_read_from(self.moment)
+        return self.victim.bytes_read_from(0) if self.victim else None
 
 
 @dataclass(slots=True)
@@ -222,7 +243,7 @@ class TorchInjector:
             fault.moment, fault.place = int(rng.integers(buffer.written_at)), memory.Place(tensor)
         elif at_rest:
             fault.delay = int(rng.integers(buffer.last_read_at - buffer.written_at + 1))
-            fault.live_bytes = buffer.bytes_read_from(buffer.written_at + fault.delay)
+            fault.like = buffer
         return fault
 
     def _concerns(self, work: Work) -> bool:
@@ -300,7 +321,8 @@ class TorchInjector:
                 self._stale[strike] = before
             if corruption.when == "at_rest" and computed:
                 tensor = written[buffer.position]
-                fault.strike, fault.victim, fault.moment = strike, buffer, now.time + fault.delay
+                fault.strike = strike
+                fault.rests_in(buffer)
                 fault.place = None if work.rounding(tensor) else memory.Place(tensor)
             else:
                 self._fire(fault, strike, written[buffer.position :])
@@ -317,11 +339,14 @@ class TorchInjector:
 
     def _strike_resting(self) -> None:
         for fault in list(self._round.faults):
-            if fault.strike and fault.place and fault.moment <= self._round.time:
-                if (tensor := fault.place.find()) is not None:
-                    self._fire(fault, fault.strike, [memory.narrowed(tensor, fault.live_bytes)])
-                fault.strike = fault.victim = fault.place = None  # if it failed, take the next
-                fault.delay, fault.live_bytes = 1, None
+            if not (fault.strike and fault.place):
+                continue
+            tensor = fault.place.find()
+            if tensor is None or fault.is_due(self._round.time):
+                if tensor is not None:
+                    self._fire(fault, fault.strike, [memory.narrowed(tensor, fault.live_bytes())])
+                # If it was freed unread, or no bit changed, the next buffer is taken.
+                fault.strike = fault.victim = fault.place = fault.like = None
 
     def _fire(self, fault: _Fault, strike: _Strike, tensors: Sequence[Tensor]) -> None:
         if self._damage(strike, tensors, first=True):
