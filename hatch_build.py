@@ -30,7 +30,8 @@ def has_go(root):
 
 
 def build_kernels(root):
-    compiler = c_compiler() or [sys.executable, "-m", "ziglang", "cc"]
+    # Unlike other compilers, Zig would by default use every instruction of the machine it runs on.
+    compiler = c_compiler() or [sys.executable, "-m", "ziglang", "cc", "-mcpu=baseline"]
     for source in sorted(root.glob("python/**/*.c")):
         library = source.with_name(f"lib{source.stem}.so")
         # A running worker has the old file mapped, so replace it and never write into it.

@@ -1,5 +1,7 @@
 """A stock script for Hugging Face's Trainer, under the launcher."""
 
+import os
+
 import pytest
 
 from tests.support.framework_jobs import EXAMPLES, Job, fault
@@ -77,6 +79,21 @@ def test_report_only_trains_on_and_retention_spares_the_last_good_checkpoint(job
     offer = job.service.command("resume", job.run, "--accept", "screened").stdout
     assert offer == f"{output / 'checkpoint-4'}\n"
     assert not (output / "checkpoint-6").exists()
+
+
+def forget_use_cpu():
+    """A script that was written for GPUs, on a machine that has none."""
+    import transformers
+
+    os.environ["CUDA_VISIBLE_DEVICES"] = ""
+    arguments = transformers.TrainingArguments
+    transformers.TrainingArguments = lambda use_cpu, **others: arguments(**others)
+
+
+def test_processes_that_do_not_train_together_are_refused_with_advice(tmp_path, service):
+    job = Job(tmp_path, service, EXAMPLES / "trainer.py", forget_use_cpu, ranks=2)
+    for ending in job.train(tmp_path / "out"):
+        assert ending.error.startswith("SetupError") and "ACCELERATE_USE_CPU" in ending.error
 
 
 def use_mixtral_with_a_buffer():

@@ -2,6 +2,8 @@
 #include <stdint.h>
 #include <string.h>
 
+#include "../cpu.h"
+
 #define PRIME ((1ULL << 61) - 1)
 #define MALFORMED (1ULL << 63)
 #define WIDE_BITS 22    // A key is two limbs for multiplying 32-bit values,
@@ -77,7 +79,6 @@ INLINE __int128 rest_of_row(const int32_t *row, int64_t from, int64_t columns, i
 #include "kernel_loops.h"
 
 #ifdef __x86_64__
-#include <cpuid.h>
 #include <immintrin.h>
 
 #define KERNEL(name) name##_avx2
@@ -103,16 +104,8 @@ INLINE __int128 rest_of_row(const int32_t *row, int64_t from, int64_t columns, i
 #include "kernel_loops.h"
 #endif
 
-// An index into the names in kernels.py. Built by Zig, __builtin_cpu_supports finds nothing.
+// An index into the names in kernels.py. The AVX-512 kernels need VNNI too.
 int best_instruction_set(void) {
-#ifdef __x86_64__
-    unsigned a, b, c, d, saved;  // `saved` has a bit for each kind of register that the system saves.
-    if (!__get_cpuid(1, &a, &b, &c, &d) || !(c & bit_OSXSAVE) || !(c & bit_FMA)) return 0;
-    if (!__get_cpuid_count(7, 0, &a, &b, &c, &d)) return 0;
-    __asm__ volatile("xgetbv" : "=a"(saved), "=d"(d) : "c"(0));
-    unsigned avx512 = bit_AVX512F | bit_AVX512DQ | bit_AVX512BW | bit_AVX512VL;
-    if ((saved & 0xe6) == 0xe6 && (b & avx512) == avx512 && (c & bit_AVX512VNNI)) return 2;
-    if ((saved & 0x06) == 0x06 && (b & bit_AVX2)) return 1;
-#endif
-    return 0;
+    enum instruction_set best = cpu_instruction_set();
+    return best == ISA_AVX512_VNNI ? 2 : best >= ISA_AVX2;
 }

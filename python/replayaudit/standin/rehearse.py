@@ -18,6 +18,8 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
+import torch
+
 from replayaudit import StoppedError, launch
 from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.torch import StepAudit
@@ -53,6 +55,8 @@ def say(text: str) -> None:
 def main() -> None:
     args, rank = parse(), int(os.environ["RANK"])
     os.environ["REPLAYAUDIT_HOST"] = HOSTS
+    if not torch.cuda.is_available():  # `Trainer` would otherwise not start DDP
+        os.environ.setdefault("ACCELERATE_USE_CPU", "true")
     host = HOSTS.format(rank=rank)
     flips: list[int] = []
     folders: list[Path] = []
@@ -90,7 +94,7 @@ def main() -> None:
     if rank == args.rank:
         say(outcome)
         if not flips:
-            sys.exit(f"rehearsal: nothing was flipped, as step {args.step} did not run. See --step")
+            sys.exit(f"rehearsal: nothing was flipped: no matrix product ran in step {args.step}")
         say(f"to see the verdict: replayaudit verdicts {folders[-1]}")
 
 

@@ -146,6 +146,11 @@ class AuditedTrainer(Framework):
         sharded = trainer.is_fsdp_enabled or trainer.is_distributed_loading_by_transformers
         if sharded or trainer.is_deepspeed_enabled or args.n_gpu > 1:
             return "Trainer can be audited only with one device in each process, alone or under DDP"
+        if args.world_size != torch.distributed.get_world_size():
+            return (
+                "Trainer has not started DDP, so each process would train a model of its own. On a "
+                "machine without a GPU, set ACCELERATE_USE_CPU=true, or use_cpu=True in the script"
+            )
         if args.auto_find_batch_size or trainer.hp_search_backend:
             return "auto_find_batch_size and hyperparameter searches begin training more than once"
         if args.save_only_model:

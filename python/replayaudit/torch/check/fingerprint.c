@@ -6,6 +6,8 @@
 #include <immintrin.h>
 #endif
 
+#include "../../cpu.h"
+
 #define BLOCK_BYTES 65536
 #define ROW_BYTES 64
 #define ROWS_PER_ROUND 16
@@ -89,9 +91,9 @@ void prepare(uintptr_t gomp_parallel, uintptr_t get_thread_num, uintptr_t get_nu
             keys[i][j] = mix((i * 8 + j + 1) * ODD);
     hash_block = hash_plain;
 #ifdef __x86_64__
-    if (__builtin_cpu_supports("avx2"))
+    if (cpu_instruction_set() >= ISA_AVX2)
         hash_block = hash_avx2;
-    if (__builtin_cpu_supports("avx512dq"))
+    if (cpu_instruction_set() >= ISA_AVX512)
         hash_block = hash_avx512;
 #endif
 }
