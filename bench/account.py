@@ -50,9 +50,15 @@ def meter_everything():
         "sketch",
         lambda of, tile: (f"check: sketch {of.matrix.dtype}", of.matrix[tile].nbytes),
     )
-    meter(Kernels, "project", lambda of, _, tile: ("check: project", of.matrix[tile].nbytes))
-    meter(Kernels, "dot", lambda a, b: ("check: dot", a.nbytes + b.nbytes))
-    meter(Kernels, "requantised", lambda *_: ("check: requantise", 0))
+    meter(Kernels, "dots", lambda *_: ("check: dots", 0))
+    meter(Kernels, "read", describe_pass)
+
+
+def describe_pass(what, tile, _results):
+    first = what.readings[0]
+    kind = "cast" if first.op else "micro-batch" if first.of.matrix.dtype.kind == "f" else "update"
+    matrices = [each.matrix for r in what.readings for each in (r.of, r.source) if each]
+    return f"check: {kind}", sum(matrix[tile].nbytes for matrix in matrices)
 
 
 def stepper(config):

@@ -87,8 +87,8 @@ class Sweep:
         self._at_moment: Callable[[Sequence[Array]], None] = lambda _: None
         self._on_write: Callable[[str, Array, slice], None] = lambda *_: None
         model._chip = Chip(lambda *write: self._on_write(*write), lambda r: self._at_moment(r))
-        for name in "sketch", "project", "requantised":
-            setattr(model._kernels, name, self._after_a_moment(getattr(model._kernels, name)))
+        model._kernels.sketch = self._after_a_moment(model._kernels.sketch)
+        model._kernels.read = self._one_by_one(self._after_a_moment(model._kernels.read))
         for step in range(1, STEP):
             self._step(step)
         self._fields = [(owner, dict(vars(owner))) for owner in (model, model._network)]
@@ -105,6 +105,15 @@ class Sweep:
 
     def _after_a_moment(self, kernel):
         return lambda *arguments: (self._at_moment(()), kernel(*arguments))[1]
+
+    def _one_by_one(self, read):
+        """Takes a pass apart, so that there is a moment between any two of its readings."""
+
+        def each(what: exact.Pass, tile: slice, results: Array) -> None:
+            for reading in what.readings:
+                read(exact.Pass([reading]), tile, results)
+
+        return each
 
     def _step(self, step: int) -> tuple[bool, Claims]:
         """Returns whether a check failed, and all that peers would compare with their own."""

@@ -6,14 +6,19 @@ import pytest
 from replayaudit.evidence_pb2 import Claim
 from replayaudit.exact import (
     ALL,
+    ENERGY,
     INSTRUCTION_SETS,
+    SKETCH,
+    WRONG,
     Check,
+    Dots,
     Kernels,
     Key,
     Keyed,
+    Pass,
     Projections,
+    Reading,
     Requantise,
-    Requantised,
     checksum,
     draw_key,
 )
@@ -42,6 +47,14 @@ def keys(shape):
     return draw_key(b"run", "rows", shape[0]), draw_key(b"run", "columns", shape[1])
 
 
+def read(isa, reading, tiles=(ALL,)):
+    """The results of one reading, and then those of its source."""
+    results = np.zeros(6, np.uint64)
+    for tile in tiles:
+        Kernels(isa).read(Pass([reading]), tile, results)
+    return results.tolist()
+
+
 def extreme_keys(shape):
     for value in 2**43 - 1, -(2**43), -1:
         yield tuple(Key(np.full(side, value)) for side in shape)
@@ -64,7 +77,8 @@ def test_project(isa, shape):
         for matrix in integers(shape, 127, np.float32), *matrices:
             keyed, into = Keyed(matrix, rows, columns), Projections(matrix)
             halves = slice(0, shape[0] // 2), slice(shape[0] // 2, shape[0])
-            found = sum(Kernels(isa).project(keyed, into, tile) for tile in halves) % PRIME
+            into.left[:] = into.right[:] = 7  # as an earlier run left them
+            found = read(isa, Reading(keyed, 0, into), halves)[SKETCH]
             right, left = into.right, into.left
             assert right.tolist() == list(big(matrix) @ big(columns.values))
             assert left.tolist() == list(big(rows.values) @ big(matrix))
@@ -77,14 +91,17 @@ def test_a_malformed_value_is_seen_wherever_it_is(isa, value):
     for at in range(9 * 35):
         matrix = np.zeros((9, 35), np.float32)
         matrix.flat[at] = value
-        assert kernels.project(Keyed(matrix, rows, columns), Projections(matrix), ALL) & MALFORMED
+        assert read(isa, Reading(Keyed(matrix, rows, columns), 0, Projections(matrix)))[WRONG]
         if value in NOT_INTEGERS:
             assert kernels.sketch(Keyed(matrix, rows, columns), ALL) & MALFORMED
+            assert read(isa, Reading(Keyed(matrix, rows, columns), 0))[WRONG]
 
 
 def test_dot(isa):
     a, b = integers(1001, 2**63 - 1, np.int64), integers(1001, 2**63 - 1, np.int64)
-    assert Kernels(isa).dot(a, b) == big(a) @ big(b) % PRIME
+    results = np.zeros(2, np.uint64)
+    Kernels(isa).dots(Dots([(a, b, 1)]), results)
+    assert results.item(1) == big(a) @ big(b) % PRIME
 
 
 @shapes
@@ -122,8 +139,11 @@ def test_requantise(isa, shape, operands, shift):
     ]
 
     def check(into):
-        keyed = Keyed(source, rows, others), Keyed(op.result, rows, columns)
-        return Kernels(isa).requantised(Requantised(op, *keyed, into), ALL)
+        found = read(
+            isa,
+            Reading(Keyed(op.result, rows, columns), 0, into, op, Keyed(source, rows, others), 3),
+        )
+        return -1 if found[WRONG] else found[ENERGY], found[3 + SKETCH], found[SKETCH]
 
     assert check(None) == check(into := Projections(op.result)) == (energy, *sketches)
     assert into.right.tolist() == list(big(expected) @ big(columns.values))
@@ -207,12 +227,27 @@ def test_a_product_is_checked_as_the_docstring_shows(isa, error):
     rows, inner, columns = (draw_key(b"run", *named) for named in [("r", 24), ("i", 50), ("c", 24)])
     check = Check(Kernels(isa))
     a, b = check.operand(x, rows, inner), check.operand(w, inner, columns)
-    a.read(ALL)
-    b.read(ALL)
-    x[5, 5] += error == "operand"
-    y = (x @ w).T.copy() if error == "transposed" else x @ w
-    y[7, 7] += error == "one"
-    c = check.sketch(y, rows, columns)
-    c.read(ALL)
+    c = check.sketch(y := np.zeros((24, 24), np.float32), rows, columns)
     check.product(c, a.left, b.right)
-    assert check.outcome(c.value).checks == (Claim.passed if error == "none" else Claim.failed)
+    reader = check.reader(a, b, c)
+
+    def run():
+        check.begin()
+        reader.read(ALL)
+        return check.finish().outcome(check.value(c)).checks
+
+    y[...] = x @ w
+    assert run() == run() == Claim.passed
+    x[5, 5] += error == "operand"
+    y[...] = y.T.copy() if error == "transposed" else y
+    y[7, 7] += error == "one"
+    assert run() == (Claim.passed if error == "none" else Claim.failed)
+
+
+def test_a_check_whose_description_is_damaged_fails(isa):
+    check = Check(Kernels(isa))
+    reader = check.reader(check.sketch(np.zeros((9, 35), np.int32), *keys((9, 35))))
+    reader.what.native[0].rows = 8  # The last row would never be read again.
+    check.begin()
+    reader.read(ALL)
+    assert check.finish().failed

@@ -1,39 +1,47 @@
 """Building blocks for checking exact arithmetic. docs/self-check.md has the method and the proof.
 
-A trainer makes one `Check` for each piece of work, and a reader for each buffer. It shows the
-readers each tile of rows just after writing it, while the tile is in cache, and then states what
-must hold between them:
+A trainer describes a `Check` once for each kind of work: its buffers, and what must hold between
+them. It then runs that check every time that it has done the work, in a few calls into C:
 
     check = Check(Kernels())
     a, b = check.operand(x, rows, inner), check.operand(w, inner, columns)
-    c = check.sketch(x @ w, rows, columns)
-    for reader in a, b, c:
-        reader.read(ALL)
+    c = check.sketch(y, rows, columns)
     check.product(c, a.left, b.right)
-    outcome = check.outcome(c.value)
+    reader = check.reader(a, b, c)
 
-A reading vouches for a buffer only up to that moment. If the trainer uses the buffer later, read it
-`again` after the last use. Do not count on a later product to show a change: rounding can hide it.
+    np.matmul(x, w, out=y)
+    check.begin()
+    reader.read(ALL)
+    outcome = check.finish().outcome(check.value(c))
+
+A reading vouches for a buffer only up to that moment, so read each after the trainer's last use of
+it. Do not count on a later product to show a change: rounding can hide it.
 """
 
 import hashlib
 import struct
+from collections.abc import Sequence
 from functools import cache
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import numpy as np
 import xxhash
 
 from replayaudit.evidence_pb2 import Claim
 from replayaudit.exact.kernels import (
+    ENERGY,
     KEY_BITS,
     MALFORMED,
+    SKETCH,
+    WRONG,
+    Dots,
     Kernels,
     Key,
     Keyed,
+    Pass,
     Projections,
+    Reading,
     Requantise,
-    Requantised,
 )
 from replayaudit.job import PRIME, Array, Outcome
 
@@ -75,135 +83,49 @@ class Reader(Protocol):
         """Takes in these rows. Each row must be read exactly once."""
 
 
-class Sketch(Keyed):
-    """`rows @ matrix @ columns` modulo the prime: one number that any error changes."""
+class RunningSketch:
+    """The sketch of one buffer, outside any `Check`."""
 
-    __slots__ = ("_check", "by_tile", "malformed", "row_key", "value")
+    __slots__ = ("_kernels", "_of", "malformed", "value")
 
-    def __init__(self, check: "Check", matrix: Array, rows: Key, columns: Key) -> None:
-        super().__init__(matrix, rows, columns)
-        self._check, self.row_key = check, rows
-        self.value, self.malformed = 0, False
-        self.by_tile: dict[int, int] = {}  #: each tile's share of `value`, by its first row
+    def __init__(self, kernels: Kernels, of: Keyed) -> None:
+        self._kernels, self._of, self.value, self.malformed = kernels, of, 0, False
 
     def read(self, tile: slice) -> None:
-        self._add(self._check.kernels.sketch(self, tile), tile)
-
-    def _add(self, found: int, tile: slice) -> None:
-        if found & MALFORMED:
-            self.malformed = True
-            self._check.reject(self.matrix[tile])
-        self.by_tile[tile.start] = found
-        self.value = (self.value + found) % PRIME
-
-
-class Operand(Sketch):
-    """A float32 matrix of 8-bit integers that enters products: its sketch and both projections."""
-
-    __slots__ = ("left", "projections", "right")
-
-    def __init__(self, check: "Check", matrix: Array, rows: Key, columns: Key) -> None:
-        super().__init__(check, matrix, rows, columns)
-        self.projections = Projections(matrix)
-        self.left, self.right = self.projections.left, self.projections.right
-
-    def read(self, tile: slice) -> None:
-        if self._check.relations:
-            self._add(self._check.kernels.project(self, self.projections, tile), tile)
-        else:
-            super().read(tile)
-
-
-class Relation:
-    """Checks an elementwise operation, and reads its source and result for their sketches.
-
-    Read its other inputs after it.
-    """
-
-    __slots__ = ("_check", "_op", "_result", "_source", "energy")
-
-    def __init__(self, check: "Check", op: Requantise, source: Sketch, result: Sketch) -> None:
-        self._check, self._source, self._result = check, source, result
-        into = result.projections if isinstance(result, Operand) else None
-        self._op = Requantised(op, source, result, into)
-        self.energy = 0  #: the sum of the squares of a `Requantise`'s result
-
-    def read(self, tile: slice) -> None:
-        source, result = self._source, self._result
-        if not self._check.relations:
-            result.read(tile)
-            source.read(tile)
-            return
-        energy, of_source, of_result = self._check.kernels.requantised(self._op, tile)
-        if energy < 0:
-            self._check.reject(source.matrix[tile], result.matrix[tile])
-        self.energy += energy
-        source._add(of_source, tile)
-        result._add(of_result, tile)
+        found = self._kernels.sketch(self._of, tile)
+        self.malformed |= found >= MALFORMED
+        self.value = (self.value + found % MALFORMED) % PRIME
 
 
 class CheckBeforeOverwrite:
     """Holds a buffer to an earlier reading, tile by tile, just before each is overwritten.
 
-    That costs less than `Check.again`, as the write would have to fetch the tile anyway. The tiles
-    must be those of the earlier reading. One that was seen already is taken to be overwritten.
+    That costs less than a pass of its own, as the write would have to fetch the tile anyway.
+    `by_tile` has each tile's sketch, by its first row. A tile is only compared the first time.
     """
 
-    def __init__(self, kernels: Kernels, first: Sketch) -> None:
-        self._kernels, self._first, self._unread = kernels, first, dict(first.by_tile)
+    def __init__(self, kernels: Kernels, of: Keyed, by_tile: dict[int, int]) -> None:
+        self._kernels, self._of, self._unread = kernels, of, dict(by_tile)
         self.changed = False
 
     def read(self, tile: slice) -> None:
-        if (expected := self._unread.pop(tile.start, None)) is not None:
+        expected, sketch = self._unread.pop(tile.start, None), self._kernels.sketch
+        if expected is not None and sketch(self._of, tile) != expected:
             # This is the only chance to tell a changed tile from a slip in its sketch.
-            looks = (self._kernels.sketch(self._first, tile) for _ in range(2))
-            self.changed |= expected not in looks
+            self.changed |= sketch(self._of, tile) != expected
 
 
-class Check:
-    """The self-check and the fingerprint of one piece of work.
+class Findings:
+    """What one piece of work's checks have found: whether any failed, and what to fingerprint.
 
-    Without `relations` it gives the same fingerprint, and checks nothing.
+    Without `relations` it gives the same fingerprint, and `require` checks nothing.
     """
 
+    __slots__ = ("_recorded", "failed", "kernels", "relations")
+
     def __init__(self, kernels: Kernels, relations: bool = True) -> None:
-        self.kernels, self.relations = kernels, relations
-        self.failed = False
-        self._sketches: list[Sketch] = []
+        self.kernels, self.relations, self.failed = kernels, relations, False
         self._recorded: list[int] = []
-        self._rereadings: list[tuple[Sketch, Sketch]] = []
-
-    def sketch(self, matrix: Array, rows: Key, columns: Key) -> Sketch:
-        self._sketches.append(sketch := Sketch(self, matrix, rows, columns))
-        return sketch
-
-    def operand(self, matrix: Array, rows: Key, columns: Key) -> Operand:
-        self._sketches.append(operand := Operand(self, matrix, rows, columns))
-        return operand
-
-    def again(self, first: Sketch) -> Sketch:
-        """A second reader of the same buffer, for after its last use. It must find the same bits.
-
-        `first` may belong to another check. A change fails this one even without `relations`.
-        """
-        second = self.sketch(first.matrix, first.row_key, first.columns)
-        self._rereadings.append((first, second))
-        return second
-
-    def requantise(self, op: Requantise, source: Sketch, result: Sketch) -> Relation:
-        """The two sketches must have the same key for rows. The relation reads them both."""
-        return Relation(self, op, source, result)
-
-    def dot(self, a: Array, b: Array) -> int:
-        """The sketch that a product must have, from a projection of each factor."""
-        if len(a) != len(b):
-            raise ValueError(f"projections of {len(a)} and {len(b)} numbers make no product")
-        return self.kernels.dot(a, b)
-
-    def product(self, result: Sketch, a: Array, b: Array) -> None:
-        """Freivalds' check."""
-        if self.relations:
-            self.equal(result.value, self.dot(a, b))
 
     def equal(self, a: int, b: int) -> None:
         self.require((a - b) % PRIME == 0)
@@ -212,9 +134,9 @@ class Check:
         if self.relations and not holds:
             self.failed = True
 
-    def reject(self, *tiles: Array) -> None:
+    def reject(self, buffer: Array) -> None:
         """For values that a sketch cannot tell apart: two faulty chips must not seem to agree."""
-        self.record(*(xxhash.xxh3_64_intdigest(tile.data) for tile in tiles))
+        self.record(xxhash.xxh3_64_intdigest(buffer.data))
         self.require(False)
 
     def record(self, *words: int) -> None:
@@ -223,17 +145,127 @@ class Check:
 
     def include(self, other: Outcome) -> None:
         """Makes this outcome cover work that was checked apart."""
-        self.record(*struct.unpack("<2Q", other.fingerprint))
+        self._recorded += struct.unpack("<2Q", other.fingerprint)
         self.failed |= other.checks == Claim.failed
 
     def outcome(self, checksum: int) -> Outcome:
-        for sketch in self._sketches:
-            if isinstance(sketch, Operand):
-                # A projection that went wrong must not pass for a right one in a later product.
-                self.product(sketch, sketch.rows, sketch.right)
-                self.product(sketch, sketch.left, sketch.columns.values)
-        self.failed |= any(a.value != b.value or b.malformed for a, b in self._rereadings)
-        words = [sketch.value for sketch in self._sketches] + self._recorded
+        words = self._recorded
         fingerprint = self.kernels.digest(struct.pack(f"<{len(words)}Q", *words))
         passed = Claim.passed if self.relations else Claim.unchecked
         return Outcome(fingerprint, checksum % PRIME, Claim.failed if self.failed else passed)
+
+
+class Sketch(Keyed):
+    """A buffer in a `Check`, whose sketch is `rows @ matrix @ columns` modulo the prime."""
+
+    __slots__ = ("at",)
+
+    def __init__(self, matrix: Array, rows: Key, columns: Key, at: int) -> None:
+        super().__init__(matrix, rows, columns)
+        self.at = at  #: where its results begin, among those of its check
+
+
+class Operand(Sketch):
+    """A float32 matrix of 8-bit integers that enters products: its sketch and both projections."""
+
+    __slots__ = ("left", "projections", "right")
+
+    def __init__(self, matrix: Array, rows: Key, columns: Key, at: int) -> None:
+        super().__init__(matrix, rows, columns, at)
+        self.projections = Projections(matrix)
+        self.left, self.right = self.projections.left, self.projections.right
+
+
+class Relation(NamedTuple):
+    """An elementwise operation to check. Its source and result have the same key for rows."""
+
+    op: Requantise
+    source: Sketch
+    result: Sketch
+
+
+class _PassReader(NamedTuple):
+    check: "Check"
+    what: Pass
+
+    def read(self, tile: slice) -> None:
+        self.check.kernels.read(self.what, tile, self.check.results)
+
+
+class Check:
+    """The self-check and the fingerprint of one kind of work. Describe it once, and run it often.
+
+    Without `relations` it gives the same fingerprint, and checks nothing.
+    """
+
+    def __init__(self, kernels: Kernels, relations: bool = True) -> None:
+        self.kernels, self.relations = kernels, relations
+        self._size = 0  # of `results`
+        self._sketches: list[Sketch] = []
+        self._passes: list[Pass] = []
+        self._terms: list[tuple[Array, Array, int]] = []
+        self._equalities: list[tuple[int, int]] = []
+        self._dots: Dots | None = None
+
+    def sketch(self, matrix: Array, rows: Key, columns: Key) -> Sketch:
+        self._sketches.append(sketch := Sketch(matrix, rows, columns, self._reserve(ENERGY + 1)))
+        return sketch
+
+    def operand(self, matrix: Array, rows: Key, columns: Key) -> Operand:
+        self._sketches.append(operand := Operand(matrix, rows, columns, self._reserve(ENERGY + 1)))
+        # A projection that went wrong must not pass for a right one in a later product.
+        self.product(operand, operand.rows, operand.right)
+        self.product(operand, operand.left, columns.values)
+        return operand
+
+    def dot(self, a: Array, b: Array) -> int:
+        """Asks for an inner product. Returns its place in `found`, where `finish` puts it."""
+        self._terms.append((a, b, at := self._reserve(1)))
+        return at
+
+    def product(self, result: Sketch, a: Array, b: Array) -> None:
+        """Freivalds' check, from a projection of each factor."""
+        self._equalities.append((result.at + SKETCH, self.dot(a, b)))
+
+    def reader(self, *items: Sketch | Relation) -> Reader:
+        """Reads these buffers, and checks these relations, in one pass."""
+        self._passes.append(Pass([each for item in items for each in self._readings(item)]))
+        return _PassReader(self, self._passes[-1])
+
+    def begin(self) -> None:
+        """Starts a run. Then show every reader all its rows, in order, and call `finish`."""
+        self.results: Array = np.zeros(self._size, np.uint64)
+
+    def finish(self) -> Findings:
+        findings = Findings(self.kernels, self.relations)
+        if self.relations and self._terms:
+            self._dots = self._dots or Dots(self._terms)
+            self.kernels.dots(self._dots, self.results)
+            findings.failed = not self._dots.intact()
+        self.found: list[int] = self.results.tolist()
+        found = self.found
+        findings.failed |= not all(map(Pass.intact, self._passes))
+        findings.require(not [a for a, b in self._equalities if found[a] != found[b]])
+        findings.record(*[found[sketch.at] for sketch in self._sketches])
+        for sketch in self._sketches:
+            if found[sketch.at + WRONG]:
+                findings.reject(sketch.matrix)
+        return findings
+
+    def value(self, sketch: Sketch) -> int:
+        """Its sketch, after `finish`."""
+        return self.found[sketch.at + SKETCH]
+
+    def _reserve(self, count: int) -> int:
+        self._size += count
+        return self._size - count
+
+    def _readings(self, item: Sketch | Relation) -> Sequence[Reading]:
+        if isinstance(item, Sketch):
+            into = item.projections if self.relations and isinstance(item, Operand) else None
+            return [Reading(item, item.at, into)]
+        op, source, result = item
+        [reading] = self._readings(result)
+        if not self.relations:
+            return [reading, *self._readings(source)]
+        return [reading._replace(op=op, source=source, source_at=source.at)]

@@ -27,8 +27,8 @@ TARGET uint64_t KERNEL(sketch)(TILE, const int32_t *matrix, int is_float, const 
     return reduce(sum) | (malformed ? MALFORMED : 0);
 }
 
-TARGET uint64_t KERNEL(project)(TILE, const int32_t *matrix, int is_float, const int64_t *row_key, const Key *key,
-                                int64_t *right, int64_t *left) {
+TARGET static uint64_t KERNEL(project)(TILE, const int32_t *matrix, int is_float, const int64_t *row_key, const Key *key,
+                                       int64_t *right, int64_t *left) {
     CLIP_TILE;
     int32_t malformed = 0;
     for (int64_t top = start, height; top < stop; top += height) {
@@ -74,8 +74,8 @@ TARGET static int64_t KERNEL(relation)(TILE, Requantise op) {
 }
 
 // As `relation`, and puts the sketches of the source and the result in `found`. The result is projected if `right` is given.
-TARGET int64_t KERNEL(requantised)(TILE, const Requantise *given, const int64_t *row_key, const Key *source_key,
-                                   const Key *result_key, int64_t *right, int64_t *left, uint64_t found[2]) {
+TARGET static int64_t KERNEL(requantised)(TILE, const Requantise *given, const int64_t *row_key, const Key *source_key,
+                                          const Key *result_key, int64_t *right, int64_t *left, uint64_t found[2]) {
     CLIP_TILE;
     Requantise op = *given;
     __int128 source_sum = 0;
@@ -108,6 +108,39 @@ TARGET int64_t KERNEL(requantised)(TILE, const Requantise *given, const int64_t 
     found[0] = reduce(source_sum + (source & ~MALFORMED));
     found[1] = right ? dot(right + start, row_key + start, stop - start) : result & ~MALFORMED;
     return wrong || squares < 0 || (source | result) & MALFORMED ? -1 : energy + squares;
+}
+
+// Adds the rows `start` to `stop` of one reading to `results`. Its first row starts the projections afresh.
+TARGET static void KERNEL(read_block)(const Reading *r, int64_t start, int64_t stop, uint64_t *results) {
+    if (start >= r->rows) return;
+    if (start == 0 && r->right) {
+        memset(r->right, 0, r->rows * sizeof *r->right);
+        memset(r->left, 0, r->columns * sizeof *r->left);
+    }
+    uint64_t found[2], *mine = results + r->at;
+    if (r->op.source) {
+        int64_t energy = KERNEL(requantised)(start, stop, r->rows, r->columns, &r->op, r->row_key, r->source_key, r->key,
+                                             r->right, r->left, found);
+        results[r->source_at + SKETCH] = (results[r->source_at + SKETCH] + found[0]) % PRIME;
+        if (energy < 0) mine[WRONG] = results[r->source_at + WRONG] = 1;
+        else mine[ENERGY] += energy;
+    } else if (r->right) {
+        found[1] = KERNEL(project)(start, stop, r->rows, r->columns, r->op.result, 1, r->row_key, r->key, r->right, r->left);
+    } else {
+        found[1] = KERNEL(sketch)(start, stop, r->rows, r->columns, r->op.result, r->is_float, r->row_key, r->key);
+    }
+    if (found[1] & MALFORMED) mine[WRONG] = 1;
+    mine[SKETCH] = (mine[SKETCH] + (found[1] & ~MALFORMED)) % PRIME;
+}
+
+TARGET void KERNEL(read)(const Reading *readings, int64_t count, int64_t start, int64_t stop, uint64_t *results) {
+    int64_t rows = 0, height = BLOCK_ELEMENTS / readings->columns / 8 * 8;
+    for (int64_t i = 0; i < count; i++) rows = readings[i].rows > rows ? readings[i].rows : rows;
+    CLIP_TILE;
+    height = count == 1 ? rows : height ? height : 8;
+    for (int64_t top = start; top < stop; top += height)
+        for (int64_t i = 0; i < count; i++)
+            KERNEL(read_block)(readings + i, top, top + height < stop ? top + height : stop, results);
 }
 
 #undef KERNEL

@@ -31,6 +31,27 @@ typedef struct {
     int32_t is_float, shift, low, high, target_shift;
 } Requantise;
 
+// One matrix's share of a pass, as `Reading` in kernels.py describes it. The matrix is `op.result`.
+typedef struct {
+    Requantise op;  // Without a source, there is no relation to check.
+    int64_t rows, columns, is_float;
+    const int64_t *row_key;
+    const Key *key, *source_key;
+    int64_t *right, *left;
+    int64_t at, source_at;  // where the results go
+} Reading;
+
+// The results of a reading, from `at` on.
+enum { SKETCH, WRONG, ENERGY };
+
+// A pass reads all its matrices in blocks of about this size, so that one that two relations share is fetched once.
+#define BLOCK_ELEMENTS (1 << 14)
+
+typedef struct {
+    const int64_t *a, *b;
+    int64_t count, at;
+} Dot;
+
 INLINE uint64_t reduce(__int128 value) {
     // 2^61 is 1 modulo the prime, so the value is congruent to the sum of its 61-bit digits.
     int64_t sum = (int64_t)(value & PRIME) + (int64_t)((value >> 61) & PRIME) + (int64_t)(value >> 122);
@@ -64,6 +85,10 @@ uint64_t dot(const int64_t *a, const int64_t *b, int64_t count) {
         sum += (product & PRIME) + (product >> 61);
     }
     return reduce(sum);
+}
+
+void dots(const Dot *each, int64_t count, uint64_t *results) {
+    for (; count--; each++) results[each->at] = dot(each->a, each->b, each->count);
 }
 
 // A row times the column key, from column `from` on, one element at a time.

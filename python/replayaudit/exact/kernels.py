@@ -1,13 +1,14 @@
 """The self-check's arithmetic, as calls into kernels.c. Every instruction set gives the same bits.
 
-An operation finds its buffers' addresses once, which makes a call for one tile cheap.
+A `Pass` finds its buffers' addresses once, and one call then reads them all.
 """
 
 import os
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from time import perf_counter
-from typing import Any
+from typing import Any, NamedTuple
 
 import cffi
 import numpy as np
@@ -29,14 +30,19 @@ _ffi.cdef(
         void *source, *result, *bias, *target, *gate;
         int32_t is_float, shift, low, high, target_shift;
     } Requantise;
+    typedef struct {
+        Requantise op;
+        int64_t rows, columns, is_float;
+        void *row_key, *key, *source_key, *right, *left;
+        int64_t at, source_at;
+    } Reading;
+    typedef struct { void *a, *b; int64_t count, at; } Dot;
     int best_instruction_set(void);
-    uint64_t dot(void *, void *, int64_t);"""
+    void dots(Dot *, int64_t, void *);"""
     + "".join(
         f"""
         uint64_t sketch_{name}({C_TILE}, void *, int, void *, Key *);
-        uint64_t project_{name}({C_TILE}, void *, int, void *, Key *, void *, void *);
-        int64_t requantised_{name}(
-            {C_TILE}, Requantise *, void *, Key *, Key *, void *, void *, uint64_t *);"""
+        void read_{name}(Reading *, int64_t, int64_t, int64_t, void *);"""
         for name in _NAMES
     )
 )
@@ -50,6 +56,10 @@ INSTRUCTION_SETS = _NAMES[: _library.best_instruction_set() + 1]
 MALFORMED = 1 << 63
 
 KEY_BITS = 44
+
+#: The results of a `Reading`, as offsets from its `at`: the sketch; 1 if a value is malformed or a
+#: relation fails; and the sum of the squares of a relation's result (0 for an int32 source).
+SKETCH, WRONG, ENERGY = range(3)
 
 #: An operand's projections are exact in 64 bits up to this many rows and columns, unless every
 #: key is the lowest possible.
@@ -164,26 +174,64 @@ class Requantise:
         )
 
 
-class Requantised:
-    """A `Requantise` with the keys of its source and result, which share the one for rows."""
+class Reading(NamedTuple):
+    """What a `Pass` takes from one matrix: its sketch, and its projections if `into` is given.
 
-    __slots__ = ("arguments", "found", "into")
+    With an `op` whose result is this matrix, it also checks that relation and sketches `source`.
+    The two must have the same key for rows.
+    """
 
-    def __init__(
-        self, op: Requantise, source: Keyed, result: Keyed, into: Projections | None
-    ) -> None:
-        if source.matrix is not op.source or result.matrix is not op.result:
-            raise ValueError("give the sketches of this operation's own source and result")
-        height, width, *fields = op.arguments
-        given, is_float, made, shift, low, high, bias, target, target_shift, gate = fields
-        native = [given, made, bias, target, gate, is_float, shift, low, high, target_shift]
-        self.into, self.found = into, _ffi.new("uint64_t[2]")
-        self.arguments = (
-            *(height, width, _ffi.new("Requantise *", native), _at(result.rows)),
-            *(source.columns.native, result.columns.native),
-            *(into.arguments if into else (_ffi.NULL, _ffi.NULL)),
-            self.found,
-        )
+    of: Keyed
+    at: int  #: where its results begin
+    into: Projections | None = None
+    op: Requantise | None = None
+    source: Keyed | None = None
+    source_at: int = 0
+
+    def native(self) -> list[Any]:
+        """The fields of the C struct."""
+        height, width, matrix, is_float, row_key, key = self.of.arguments
+        op, source_key = [_ffi.NULL, matrix], _ffi.NULL
+        if self.op and self.source:
+            if self.source.matrix is not self.op.source or self.of.matrix is not self.op.result:
+                raise ValueError("give the sketches of this operation's own source and result")
+            source, floats, _, shift, low, high, bias, target, up, gate = self.op.arguments[2:]
+            op = [source, matrix, bias, target, gate, floats, shift, low, high, up]
+            source_key = self.source.columns.native
+        into = self.into.arguments if self.into else (_ffi.NULL, _ffi.NULL)
+        keys = row_key, key, source_key
+        return [op, height, width, is_float, *keys, *into, self.at, self.source_at]
+
+
+class _Native:
+    """An array of C structs. It may be kept for many steps, so it can tell if it has changed."""
+
+    def __init__(self, struct: str, fields: list[list[Any]]) -> None:
+        self.native, self.count = _ffi.new(f"{struct}[]", fields), len(fields)
+        self._bytes = _ffi.buffer(self.native)
+        self._digest = xxhash.xxh3_64_intdigest(self._bytes)
+
+    def intact(self) -> bool:
+        return xxhash.xxh3_64_intdigest(self._bytes) == self._digest
+
+
+class Pass(_Native):
+    """Readings that one call makes together, a few rows of each matrix at a time."""
+
+    def __init__(self, readings: Sequence[Reading]) -> None:
+        super().__init__("Reading", [reading.native() for reading in readings])
+        self.readings = readings
+
+
+class Dots(_Native):
+    """Inner products that one call makes: two int64 vectors each, and where the result goes."""
+
+    def __init__(self, terms: Sequence[tuple[Array, Array, int]]) -> None:
+        for a, b, _ in terms:
+            if len(a) != len(b):
+                raise ValueError(f"projections of {len(a)} and {len(b)} numbers make no product")
+        super().__init__("Dot", [[_at(a), _at(b), len(a), at] for a, b, at in terms])
+        self.terms = terms
 
 
 class Kernels:
@@ -192,8 +240,7 @@ class Kernels:
     def __init__(self, isa: str | None = None) -> None:
         isa = isa or instruction_set()
         self._sketch = getattr(_library, f"sketch_{isa}")
-        self._project = getattr(_library, f"project_{isa}")
-        self._requantised = getattr(_library, f"requantised_{isa}")
+        self._read = getattr(_library, f"read_{isa}")
 
     def sketch(self, keyed: Keyed, tile: slice) -> int:
         """These rows' share of `rows @ matrix @ columns` modulo the prime; perhaps MALFORMED."""
@@ -202,28 +249,18 @@ class Kernels:
         audit_time.spent_s += perf_counter() - began_s
         return value
 
-    def project(self, keyed: Keyed, into: Projections, tile: slice) -> int:
-        """The same for 8-bit integers, adding these rows' share of both projections too."""
-        began_s = perf_counter()
-        value: int = self._project(tile.start, tile.stop, *keyed.arguments, *into.arguments)
-        audit_time.spent_s += perf_counter() - began_s
-        return value
+    def read(self, what: Pass, tile: slice, results: Array) -> None:
+        """Adds these rows' share of every reading to the uint64 `results`, and to the projections.
 
-    def dot(self, a: Array, b: Array) -> int:
-        """The inner product of two int64 vectors, modulo the prime."""
-        value: int = _library.dot(_at(a), _at(b), len(a))
-        return value
-
-    def requantised(self, op: Requantised, tile: slice) -> tuple[int, int, int]:
-        """Checks these rows, and sketches and projects them, in one pass where the shape allows.
-
-        Returns the sum of the result's squares (0 for an int32 source), then the sketches of the
-        source and the result. The first is -1 if the result is wrong or a value is malformed.
+        Tiles must come in order, as the one that starts at row 0 clears the projections.
         """
         began_s = perf_counter()
-        squares = self._requantised(tile.start, tile.stop, *op.arguments)
+        self._read(what.native, what.count, tile.start, tile.stop, _at(results))
         audit_time.spent_s += perf_counter() - began_s
-        return squares, op.found[0], op.found[1]
+
+    def dots(self, what: Dots, results: Array) -> None:
+        """Stores each inner product, modulo the prime, in the uint64 `results`."""
+        _library.dots(what.native, what.count, _at(results))
 
     def digest(self, record: bytes) -> bytes:
         return xxhash.xxh3_128_digest(record)

@@ -1,15 +1,15 @@
 """What must hold between the stand-in's buffers, said with `replayaudit.exact`.
 
 One rule covers every buffer: it is read for the check *after the trainer's last use of it*, and
-must then be, bit for bit, what the relations say. A buffer that had to be read earlier, for a
-relation, is read again. `tests/exact/sweep.py` damages each buffer at each moment to prove this.
+must then be, bit for bit, what the relations say. `tests/exact/sweep.py` damages each buffer at
+each moment to prove this.
 
-Each method that returns readers is called before a kernel, and the trainer shows them every tile as
-it goes. Their order matters: a relation, then its other inputs.
+A micro-batch's buffers all outlast it, so they are read once, when it is done. The cast and the
+update are read tile by tile, while each tile is in cache.
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
@@ -18,23 +18,28 @@ import xxhash
 from replayaudit.evidence_pb2 import Claim
 from replayaudit.exact import (
     ALL,
+    ENERGY,
+    WRONG,
     Check,
     CheckBeforeOverwrite,
+    Findings,
     Key,
+    Keyed,
     Operand,
     Reader,
     Relation,
     Requantise,
+    RunningSketch,
     Sketch,
     draw_key,
     tiles,
 )
 from replayaudit.job import PRIME, Array, Outcome, Update
-from replayaudit.standin.chip import Descent
 from replayaudit.standin.config import Config
-from replayaudit.standin.data import Dataset, Rows
+from replayaudit.standin.data import Batch, Dataset, Rows
 from replayaudit.standin.layout import Layout
 from replayaudit.standin.scales import Scales
+from replayaudit.standin.state import State
 
 Readers = Sequence[Reader]
 
@@ -93,101 +98,158 @@ class StateSketch:
     momentum: int
     exponents: list[int]
 
-    def outcome(self, check: Check, data: DataSums) -> Outcome:
-        summary = Check(check.kernels, check.relations)
+    def outcome(self, findings: Findings, data: DataSums) -> Outcome:
+        """The state's fingerprint. Of `findings` it takes only whether a check failed."""
+        summary = Findings(findings.kernels, findings.relations)
         summary.record(self.weights, self.momentum, data.digest, *_words(self.exponents))
-        summary.failed = check.failed
+        summary.failed = findings.failed
         return summary.outcome(self.weights + self.momentum)
 
 
-class WeightsCheck:
-    """The weights and biases as used are the accepted state's, rounded."""
+class PartOps(NamedTuple):
+    """The elementwise operations of a micro-batch. Between them they name all its buffers."""
 
-    def __init__(self, check: Check, keys: Keys) -> None:
-        self._check, self._keys = check, keys
+    activations: list[Requantise]  #: of each layer but the last
+    errors: list[Requantise]  #: of each layer
+
+
+class WeightsCheck:
+    """The weights and biases as used are the accepted state's, rounded.
+
+    It serves every step that has the same buffers and the same `exponents`.
+    """
+
+    def __init__(
+        self,
+        check: Check,
+        keys: Keys,
+        config: Config,
+        exponents: list[int],
+        casts: Sequence[Requantise],
+    ) -> None:
+        """`casts` has each layer's weights and then its bias."""
+        self._check, self._shifts = check, Scales(config, exponents).shifts()
         self._masters: list[Sketch] = []
+        self._readers: list[Reader] = []
+        self._results: list[Sketch] = []
         self.weights: list[Operand] = []
         self.biases: list[Sketch] = []
+        #: The checks of micro-batches that use these weights, by what sets one apart.
+        self.parts: dict[object, PartCheck] = {}
+        for number, op in enumerate(casts):
+            layer, bias = divmod(number, 2)
+            rows = (keys.biases if bias else keys.inputs)[layer]
+            if bias:
+                self.biases.append(result := check.sketch(op.result, rows, keys.outputs))
+            else:
+                self.weights.append(result := check.operand(op.result, rows, keys.outputs))
+            self._masters.append(master := check.sketch(op.source, rows, keys.outputs))
+            self._readers.append(check.reader(Relation(op, master, result)))
+            self._results.append(result)
 
-    def cast(self, layer: int, bias: bool, op: Requantise) -> Readers:
-        check, columns = self._check, self._keys.outputs
-        if bias:
-            rows = self._keys.biases[layer]
-            self.biases.append(result := check.sketch(op.result, rows, columns))
-        else:
-            rows = self._keys.inputs[layer]
-            self.weights.append(result := check.operand(op.result, rows, columns))
-        self._masters.append(master := check.sketch(op.source, rows, columns))
-        return (check.requantise(op, master, result),)
+    def begin(self) -> None:
+        self._check.begin()
+        #: For each cast, the running sketch of its result after each tile.
+        self._so_far: list[dict[int, int]] = [{} for _ in self._readers]
 
-    def finish(self, config: Config, state: StateSketch, scales: Scales) -> None:
-        check = self._check
-        check.equal(sum(master.value for master in self._masters), state.weights)
-        check.require(scales.wanted == state.exponents)
-        check.require(scales.shifts() == Scales(config, state.exponents).shifts())
-        check.record(*scales.shifts(), *_words(scales.wanted))
-        self.outcome = check.outcome(0)
+    def read(self, number: int, tile: slice) -> None:
+        """Call it after each tile of each cast."""
+        self._readers[number].read(tile)
+        self._so_far[number][tile.start] = self._check.results.item(self._results[number].at)
+
+    def finish(self, state: StateSketch, scales: Scales) -> None:
+        check, shifts = self._check, scales.shifts()
+        findings = check.finish()
+        findings.equal(sum(map(check.value, self._masters)), state.weights)
+        findings.require(scales.wanted == state.exponents and shifts == self._shifts)
+        findings.record(*shifts, *_words(scales.wanted))
+        self.bias_sketches = list(map(check.value, self.biases))
+        self.outcome = findings.outcome(0)
 
     def last_looks(self) -> list[CheckBeforeOverwrite]:
         """The weights as used serve a whole step, until the update overwrites them."""
-        passed = self.outcome.checks != Claim.failed  # If not, there is an alarm already.
-        return [
-            CheckBeforeOverwrite(self._check.kernels, weights) for weights in self.weights if passed
-        ]
+        if self.outcome.checks == Claim.failed:  # There is an alarm already.
+            return []
+        looks = []
+        for weights, so_far in zip(self.weights, self._so_far[::2], strict=True):
+            before, by_tile = 0, {}
+            for top, value in so_far.items():
+                before, by_tile[top] = value, (value - before) % PRIME
+            looks.append(CheckBeforeOverwrite(self._check.kernels, weights, by_tile))
+        return looks
 
 
 class PartCheck:
-    """One micro-batch, from its rows in the dataset to its gradient."""
+    """One micro-batch, from its rows in the dataset to its gradient.
 
-    def __init__(self, check: Check, keys: Keys, data: DataSums, weights: WeightsCheck) -> None:
-        self._check, self._keys, self._data, self._weights = check, keys, data, weights
-        self._inputs: list[Operand] = []
-        self._errors: dict[int, Operand] = {}
-        self._energies: dict[int, Relation] = {}
-        self._products: list[tuple[Sketch, Array, Array]] = []
-        self._layers = len(keys.inputs)
+    It serves every micro-batch that has the same operations.
+    """
 
-    def batch(self, rows: Rows, buffer: Array) -> None:
-        """The batch is held to the dataset's checksums, so it needs only `after_last_use`."""
-        batch = self._check.operand(buffer, self._keys.examples, self._keys.inputs[0])
-        self._inputs.append(batch)
-        self._products.append((batch, batch.rows, self._data.of(rows)))
+    def __init__(
+        self, check: Check, keys: Keys, weights: WeightsCheck, ops: PartOps, gradient: Array
+    ) -> None:
+        self._check, self._keys = check, keys
+        self._gradient_buffer = Keyed(gradient, keys.parameters, keys.outputs)
+        self._is_large = len(tiles(*gradient.shape)) > 1
+        examples, last, batch = keys.examples, len(ops.errors) - 1, ops.errors[-1].target
+        assert batch is not None
+        inputs = [check.operand(batch, examples, keys.inputs[0])]
+        loaded: list[Sketch] = [inputs[0]]
+        relations = []
 
-    def activation(self, layer: int, op: Requantise, mask: Rows | None) -> Readers:
-        check, keys = self._check, self._keys
-        self._inputs.append(
-            result := check.operand(op.result, keys.examples, keys.inputs[layer + 1])
-        )
-        source = self._forward(layer, op.source)
-        self._energies[layer + 1] = relation = check.requantise(op, source, result)
-        readers: list[Reader] = [relation]
-        if mask is not None and op.gate is not None:
-            readers.append(gate := check.sketch(op.gate, keys.examples, keys.inputs[0]))
-            self._products.append((gate, gate.rows, self._data.of(mask)))
-        return readers
+        def forward(layer: int, op: Requantise) -> Sketch:
+            product = check.sketch(op.source, examples, keys.outputs)
+            check.product(product, inputs[layer].left, weights.weights[layer].right)
+            return product
 
-    def error(self, layer: int, op: Requantise) -> Readers:
-        check, keys = self._check, self._keys
-        self._errors[layer] = result = check.operand(op.result, keys.examples, keys.outputs)
-        inputs: Readers = ()
-        if op.target is not None:  # The target is the batch, which has a later use.
-            source = self._forward(layer, op.source)
-        else:  # The gate is the activation, in its last use.
-            inputs = (check.again(self._inputs[layer + 1]),)
-            source = check.sketch(op.source, keys.examples, keys.inputs[layer + 1])
-            above = self._errors[layer + 1].left, self._weights.weights[layer + 1].left
-            self._products.append((source, *above))
-        self._energies[self._layers + layer] = relation = check.requantise(op, source, result)
-        return relation, *inputs
+        for layer, op in enumerate(ops.activations):
+            inputs.append(check.operand(op.result, examples, keys.inputs[layer + 1]))
+            relations.append(Relation(op, forward(layer, op), inputs[-1]))
+            if op.gate is not None:
+                loaded.append(check.sketch(op.gate, examples, keys.inputs[0]))
+        errors = [check.operand(op.result, examples, keys.outputs) for op in ops.errors]
+        for layer, op in enumerate(ops.errors):
+            if layer == last:
+                source = forward(layer, op)
+            else:
+                source = check.sketch(op.source, examples, keys.inputs[layer + 1])
+                check.product(source, errors[layer + 1].left, weights.weights[layer + 1].left)
+            relations.append(Relation(op, source, errors[layer]))
 
-    def gradient(self, buffer: Array, summed: bool) -> Readers:
+        # The batch and the masks are held to the dataset's checksums, which `read` copies here.
+        self._data_sums = [np.zeros(len(batch), np.int64) for _ in loaded]
+        for sketch, sums in zip(loaded, self._data_sums, strict=True):
+            check.product(sketch, sketch.rows, sums)
+        self._biases = [
+            check.sketch(bias.matrix, rows, keys.outputs)
+            for bias, rows in zip(weights.biases, keys.biases, strict=True)
+        ]
+        self._reader = check.reader(*loaded, *relations, *self._biases)
+        self._energies = [relation.result.at + ENERGY for relation in relations]
+        # A large gradient's sketch is predicted twice, so that a slip in one shows at once.
+        ones = np.ones(len(batch), np.int64)
+        self._predictions = [
+            [
+                (check.dot(given.right, error.right), check.dot(ones, error.right), key.values)
+                for given, error, key in zip(inputs, errors, keys.biases, strict=True)
+            ]
+            for _ in range(1 + self._is_large)
+        ]
+
+    def read(self, batch: Batch, data: DataSums) -> None:
+        """Reads all buffers but the gradient. Call it when the trainer has done with them."""
+        for sums, rows in zip(self._data_sums, (batch.inputs, *batch.masks), strict=True):
+            sums[:] = data.of(rows)
+        self._check.begin()
+        self._reader.read(ALL)
+
+    def gradient(self, summed: bool) -> Readers:
         """A large gradient that goes into a sum is not read here.
 
         Its outcome carries the sketch that it must have, and the sum is held to the sum of those.
         """
-        check, keys = self._check, self._keys
-        self._gradient = check.sketch(buffer, keys.parameters, keys.outputs)
-        self._deferred = summed and check.relations and len(tiles(*buffer.shape)) > 1
+        self._gradient = RunningSketch(self._check.kernels, self._gradient_buffer)
+        self._deferred = summed and self._is_large and self._check.relations
         return () if self._deferred else (self._gradient,)
 
     def doubt_gradient(self) -> None:
@@ -196,46 +258,37 @@ class PartCheck:
             self._deferred = False
             self._gradient.read(ALL)
 
-    def after_last_use(self) -> None:
-        """Reads the buffers whose last use is a product, and the biases."""
-        self._inputs[0].read(ALL)
-        for first in *reversed(self._errors.values()), *self._weights.biases:
-            self._check.again(first).read(ALL)
-
-    def outcome(self) -> Outcome:
-        check = self._check
+    def outcome(self, weights: WeightsCheck) -> Outcome:
+        check, gradient = self._check, self._gradient
+        findings = check.finish()
+        if self._deferred:
+            gradient.read(self._keys.statistics_rows)
+            gradient.value = (gradient.value + self._predicted(1)) % PRIME
         if check.relations:
-            for product in self._products:
-                check.product(*product)
-            if self._deferred:  # Predicted twice, so that a slip in the prediction shows now.
-                self._gradient.read(self._keys.statistics_rows)
-                self._gradient.value = (self._gradient.value + self._expected_gradient()) % PRIME
-            expected = self._expected_gradient() + self._expected_statistics()
-            check.equal(self._gradient.value, expected)
-        check.include(self._weights.outcome)
-        return check.outcome(self._gradient.value)
+            findings.equal(gradient.value, self._predicted(0) + self._expected_statistics())
+        findings.record(gradient.value)
+        if gradient.malformed:
+            findings.reject(self._gradient_buffer.matrix)
+        # Biases that changed since their cast fail the check even without relations.
+        for bias, as_cast in zip(self._biases, weights.bias_sketches, strict=True):
+            findings.failed |= check.value(bias) != as_cast or bool(check.found[bias.at + WRONG])
+        findings.include(weights.outcome)
+        return findings.outcome(gradient.value)
 
-    def _forward(self, layer: int, product: Array) -> Sketch:
-        sketch = self._check.sketch(product, self._keys.examples, self._keys.outputs)
-        self._products.append(
-            (sketch, self._inputs[layer].left, self._weights.weights[layer].right)
-        )
-        return sketch
-
-    def _expected_gradient(self) -> int:
-        check, keys = self._check, self._keys
-        ones, expected = np.ones(len(self._inputs[0].rows), np.int64), 0
-        for layer, error in self._errors.items():
-            expected += check.dot(self._inputs[layer].right, error.right)
-            expected += check.dot(ones, error.right) * keys.biases[layer].values.item()
-        return expected
+    def _predicted(self, which: int) -> int:
+        """The sketch that the gradients of the weights and biases must have."""
+        found, predicted = self._check.found, 0
+        for of_weights, of_bias, bias_key in self._predictions[which]:
+            predicted += found[of_weights] + found[of_bias] * bias_key.item()
+        return predicted
 
     def _expected_statistics(self) -> int:
-        keys, (rows, width), expected = self._keys, self._inputs[0].matrix.shape, 0
-        statistics = {at: relation.energy // width for at, relation in self._energies.items()}
-        for at, value in (statistics | {2 * self._layers: rows}).items():
-            row, column = divmod(at, width)
-            expected += value * keys.statistics.values.item(row) * keys.outputs.values.item(column)
+        """The sketch of the statistics: a zero for the batch, the energies, and the row count."""
+        found, rows, expected = self._check.found, len(self._data_sums[0]), 0
+        row_key, column_key = self._keys.statistics.values, self._keys.outputs.values
+        width = len(column_key)
+        for at, value in enumerate([*[found[at] // width for at in self._energies], rows], 1):
+            expected += value * row_key.item(at // width) * column_key.item(at % width)
         return expected
 
 
@@ -254,44 +307,43 @@ class UpdateCheck:
     replica replays the whole update, so checking it here again only costs time.
     """
 
-    def __init__(self, check: Check, keys: Keys, used: Sequence[CheckBeforeOverwrite]) -> None:
+    def __init__(
+        self,
+        check: Check,
+        keys: Keys,
+        used: Sequence[CheckBeforeOverwrite],
+        total: Array,
+        state: State,
+        spare: State,
+    ) -> None:
         """`used` has each layer's weights as used, if the next momentum is to overwrite them."""
         self._check, self._keys, self._used = check, keys, used
-        self._weights: list[Sketch] = []
-        self._momentum: list[Sketch] = []
-        self._old_momentum: list[Sketch] = []
-        self._total: list[Sketch] = []
+        rows = keys.statistics_rows.start
+        buffers = state.weights[:rows], spare.momentum[:rows], state.momentum[:rows], total
+        self._sketches = [check.sketch(each, keys.parameters, keys.outputs) for each in buffers]
+        self._reader = check.reader(*self._sketches)
+        check.begin()
 
     def before_descent(self, layer: int, bias: bool) -> Readers:
         """These must be shown each tile before the kernel writes it."""
         return () if bias else self._used[layer : layer + 1]
 
-    def descent(self, layer: int, bias: bool, op: Descent) -> Readers:
-        assert op.next_momentum is not None, "the old momentum must outlast its use"
-        check, keys = self._check, self._keys
-        rows = keys.biases[layer] if bias else keys.inputs[layer]
-        groups = self._weights, self._momentum, self._old_momentum, self._total
-        buffers = op.weights, op.next_momentum, op.momentum, op.gradient
-        for group, buffer in zip(groups, buffers, strict=True):
-            group.append(check.sketch(buffer, rows, keys.outputs))
-        return [group[-1] for group in groups]
+    def read(self, rows: slice) -> None:
+        """Call it after these rows of the parameters are updated."""
+        self._reader.read(rows)
 
     def finish(
-        self, accepted: StateSketch, data: DataSums, total: Array, exponents: Exponents
+        self, accepted: StateSketch, data: DataSums, exponents: Exponents
     ) -> tuple[StateSketch, Update]:
-        check, keys = self._check, self._keys
-        self._total.append(check.sketch(total[keys.statistics_rows], keys.statistics, keys.outputs))
-        self._total[-1].read(ALL)
-        after = StateSketch(_sum(self._weights), _sum(self._momentum), exponents.next)
-        check.equal(after.weights + after.momentum, accepted.weights)
-        check.require(exponents.next == exponents.expected)
+        self.read(self._keys.statistics_rows)
+        findings = self._check.finish()
+        weights, momentum, old_momentum, total = map(self._check.value, self._sketches)
+        after = StateSketch(weights, momentum, exponents.next)
+        findings.equal(weights + momentum, accepted.weights)
+        findings.require(exponents.next == exponents.expected)
         # The decay of the momentum and the clamps on the exponents can hide a change to either.
-        as_read = replace(accepted, momentum=_sum(self._old_momentum), exponents=exponents.old)
+        as_read = StateSketch(accepted.weights, old_momentum, exponents.old)
         intact = as_read == accepted and not any(look.changed for look in self._used)
-        damage = b"" if intact else as_read.outcome(check, data).fingerprint
-        check.failed |= bool(damage)
-        return after, Update(after.outcome(check, data), _sum(self._total), damage)
-
-
-def _sum(sketches: Sequence[Sketch]) -> int:
-    return sum(sketch.value for sketch in sketches) % PRIME
+        damage = b"" if intact else as_read.outcome(findings, data).fingerprint
+        findings.failed |= bool(damage)
+        return after, Update(after.outcome(findings, data), total, damage)

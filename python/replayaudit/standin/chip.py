@@ -163,12 +163,6 @@ class Chip:
 class IdleChip(Chip):
     """Computes nothing. Running the trainer on it shows the checks the stored buffers again."""
 
-    def product(self, name: str, a: Array, b: Array, result: Array) -> None:
-        pass
-
-    def load(self, name: str, source: Array, result: Array) -> None:
-        pass
-
     def requantise(self, name: str, op: Requantise, tile: slice, sums: Array | None) -> int:
         return 0
 

@@ -13,7 +13,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.lib.array_utils import byte_bounds
 
-from replayaudit.exact import ALL, Kernels, Keyed, Projections, Requantised
+from replayaudit.exact import ALL, ENERGY, Dots, Kernels, Keyed, Pass
 from replayaudit.job import Array
 from replayaudit.standin.buffers import Buffer
 from replayaudit.standin.config import Config
@@ -372,23 +372,27 @@ class FaultyKernels(Kernels):
     def sketch(self, keyed: Keyed, tile: slice) -> int:
         return self._offer("sketch", super().sketch(keyed, tile), np.uint64)
 
-    def project(self, keyed: Keyed, into: Projections, tile: slice) -> int:
-        value = super().project(keyed, into, tile)
-        self._offer_projections(into, tile)
-        return self._offer("sketch", value, np.uint64)
+    def read(self, what: Pass, tile: slice, results: Array) -> None:
+        super().read(what, tile, results)
+        if not self._injector.watches_checks:
+            return
+        offer = self._injector.computed
+        for reading in what.readings:
+            if tile.start >= len(reading.of.matrix):
+                continue
+            if reading.into:
+                offer("right_projection", reading.into.right[tile])
+                offer("left_projection", reading.into.left)
+            if reading.op:
+                offer("relation", results[reading.at + ENERGY :][:1].view(np.int64))
+                offer("sketch", results[reading.source_at :][:1])
+            offer("sketch", results[reading.at :][:1])
 
-    def dot(self, a: Array, b: Array) -> int:
-        return self._offer("dot", super().dot(a, b), np.uint64)
-
-    def requantised(self, op: Requantised, tile: slice) -> tuple[int, int, int]:
-        energy, source, result = super().requantised(op, tile)
-        if op.into:
-            self._offer_projections(op.into, tile)
-        return (
-            self._offer("relation", energy, np.int64),
-            self._offer("sketch", source, np.uint64),
-            self._offer("sketch", result, np.uint64),
-        )
+    def dots(self, what: Dots, results: Array) -> None:
+        super().dots(what, results)
+        if self._injector.watches_checks:
+            for *_, at in what.terms:
+                self._injector.computed("dot", results[at : at + 1])
 
     def digest(self, record: bytes) -> bytes:
         if not self._injector.watches_checks:
@@ -396,11 +400,6 @@ class FaultyKernels(Kernels):
         words = np.frombuffer(super().digest(record), np.uint32).copy()
         self._injector.computed("fingerprint", words)
         return words.tobytes()
-
-    def _offer_projections(self, into: Projections, tile: slice) -> None:
-        if self._injector.watches_checks:
-            self._injector.computed("right_projection", into.right[tile])
-            self._injector.computed("left_projection", into.left)
 
     def _offer(self, name: str, value: int, dtype: type) -> int:
         if not self._injector.watches_checks:

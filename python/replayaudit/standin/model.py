@@ -10,7 +10,17 @@ import numpy as np
 
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import Claim
-from replayaudit.exact import ALL, Check, Kernels, KeyGuard, Sketch, checksum
+from replayaudit.exact import (
+    ALL,
+    Check,
+    Findings,
+    Kernels,
+    Keyed,
+    KeyGuard,
+    Requantise,
+    RunningSketch,
+    checksum,
+)
 from replayaudit.job import PRIME, Array, Gradient, Outcome, Update
 from replayaudit.standin.buffers import catalogue
 from replayaudit.standin.checks import (
@@ -18,6 +28,8 @@ from replayaudit.standin.checks import (
     Exponents,
     Keys,
     PartCheck,
+    PartOps,
+    Readers,
     StateSketch,
     UpdateCheck,
     WeightsCheck,
@@ -32,6 +44,12 @@ from replayaudit.standin.scales import Scales, input_exponent
 from replayaudit.standin.state import State, initial_state
 
 _NO_OUTCOME = Outcome(bytes(16), 0, Claim.unchecked)
+
+#: Raise it when the same work gets another fingerprint. It is part of every assignment, so a claim
+#: is never compared with a replay by another version.
+_FINGERPRINT_FORMAT = 2
+#: Three buffers take turns to hold the weights as used, and the scales move among a few values.
+_MAX_KEPT_CHECKS = 24
 
 
 class Model:
@@ -71,6 +89,7 @@ class Model:
         self._next: tuple[State, StateSketch] | None = None
         self._scales: Scales | None = None  # None when `_used` is not the state's weights.
         self._weights_check: WeightsCheck | None = None
+        self._kept_checks: dict[object, WeightsCheck] = {}
         if self._audited:
             self._network.probe(self._chip, self._used)
         self.adopt()
@@ -96,7 +115,7 @@ class Model:
     def fingerprint(self) -> bytes:
         return (
             self._key_guard.with_intact_keys(self._sketch_state)
-            .outcome(Check(Kernels()), self._sums)
+            .outcome(Findings(Kernels()), self._sums)
             .fingerprint
         )
 
@@ -105,14 +124,14 @@ class Model:
         self._scales, self._accepted = None, self._key_guard.with_intact_keys(self._sketch_state)
         if not self._key_guard.intact:
             raise RuntimeError("this chip's memory does not keep the audit's keys; replace it")
-        return self._accepted.outcome(Check(Kernels()), self._sums).fingerprint
+        return self._accepted.outcome(Findings(Kernels()), self._sums).fingerprint
 
     def assignment(self, step: int, rank: int) -> bytes:
         config = self._config
         shape = config.width, config.layers, config.rows, config.micro_batches, config.chips
         anomaly = config.anomalies.get(step)
         data = config.model_seed, self._data.seed, anomaly, step, rank
-        tables = self._sealed, self._key_guard.digests.get(f"sums_{anomaly}")
+        tables = _FINGERPRINT_FORMAT, self._sealed, self._key_guard.digests.get(f"sums_{anomaly}")
         described = repr((shape, sorted(config.features), data, tables))
         return hashlib.blake2b(described.encode(), digest_size=16).digest()
 
@@ -163,21 +182,21 @@ class Model:
         # The two large buffers are dead by now, so keeping the old state takes no memory.
         spare = State(self._network.part.view(np.int32), self._used, self._spare_exponents)
         for chip in self._chip, self._idle:
-            check = UpdateCheck(self._check(), self._keys, used)
+            check = UpdateCheck(self._check(), self._keys, used, total, state, spare)
             self._network.descend(chip, check, total, state, spare)
             accepted = Scales(self._config, self._accepted.exponents)
             expected = accepted.adapted(self._network.statistics(total).tolist())
             stored = state.exponents.tolist(), spare.exponents.tolist()
             exponents = Exponents(*stored, expected.exponents())
-            sketch, update = check.finish(self._accepted, self._sums, total, exponents)
+            sketch, update = check.finish(self._accepted, self._sums, exponents)
             if self._key_guard.restore():
                 update = replace(update, outcome=self._key_guard.fail_if_damaged(update.outcome))
             if update.outcome.checks != Claim.failed:
                 break
-        self._state = replace(spare, weights=state.weights)
+        self._state = State(state.weights, spare.momentum, spare.exponents)
         self._next = self._state, sketch
-        self._replace_state(replace(state, weights=spare.weights))
-        return replace(update, total_checksum=self._stored(update.total_checksum))
+        self._replace_state(State(spare.weights, state.momentum, state.exponents))
+        return Update(update.outcome, self._stored(update.total_checksum), update.damage)
 
     def commit(self) -> None:
         if self._next:
@@ -218,18 +237,41 @@ class Model:
         return self._injector.replay(step, rank, work, parts) if self._injector else nullcontext()
 
     def _cast(self) -> None:
-        self._scales = Scales(self._config, self._chip.fetch(self._state.exponents))
-        for chip in self._chip, self._idle:
-            if self._cast_on(chip, self._scales):
-                break
+        self._scales = scales = Scales(self._config, self._chip.fetch(self._state.exponents))
+        ops = self._network.casts(self._state.weights, scales, self._used.view(np.float32))
+        if not self._audited:
+            self._network.cast(self._chip, None, ops)
+        elif not self._cast_on(self._chip, scales, ops, self._kept_check(ops)):
+            self._check_cast_again(scales)
 
-    def _cast_on(self, chip: Chip, scales: Scales) -> bool:
-        check = WeightsCheck(self._check(), self._keys) if self._audited else None
-        self._network.cast(chip, check, self._state.weights, scales, self._used.view(np.float32))
+    def _cast_on(
+        self, chip: Chip, scales: Scales, ops: list[Requantise], check: WeightsCheck
+    ) -> bool:
+        """Returns whether the check passed."""
         self._weights_check = check
-        if check:
-            check.finish(self._config, self._accepted, scales)
-        return not check or check.outcome.checks != Claim.failed
+        check.begin()
+        self._network.cast(chip, check, ops)
+        check.finish(self._accepted, scales)
+        return check.outcome.checks != Claim.failed
+
+    def _check_cast_again(self, scales: Scales) -> bool:
+        """With a new check, as the fault may have been in one that was kept."""
+        self._kept_checks = {}
+        ops = self._network.casts(self._state.weights, scales, self._used.view(np.float32))
+        return self._cast_on(self._idle, scales, ops, self._new_check(ops))
+
+    def _kept_check(self, ops: list[Requantise]) -> WeightsCheck:
+        """Describing a check costs more than running it on a small model, so they are kept."""
+        buffers = self._state.weights, self._used, self._network.part
+        key = *[id(buffer.base) for buffer in buffers], *self._accepted.exponents
+        if key not in self._kept_checks:
+            if len(self._kept_checks) == _MAX_KEPT_CHECKS:
+                del self._kept_checks[next(iter(self._kept_checks))]
+            self._kept_checks[key] = self._new_check(ops)
+        return self._kept_checks[key]
+
+    def _new_check(self, ops: list[Requantise]) -> WeightsCheck:
+        return WeightsCheck(self._check(), self._keys, self._config, self._accepted.exponents, ops)
 
     def _cast_for_replay(self) -> None:
         assert not self._next, "a replay would overwrite the next state"
@@ -239,7 +281,7 @@ class Model:
 
     def _all_parts(self, step: int, rank: int, into: Array) -> Gradient:
         parts, keys, last = [], self._keys, self.micro_batches - 1
-        summed = self._check().sketch(into, keys.parameters, keys.outputs)
+        summed = RunningSketch(self._kernels, Keyed(into, keys.parameters, keys.outputs))
         for part in range(self.micro_batches):
             parts.append(self._part(step, rank, part, into, [summed] * (part == last)))
         if not self._audited:
@@ -247,12 +289,12 @@ class Model:
         claimed, expected = summed.value, sum(part.checksum for part in parts) % PRIME
         if claimed != expected:
             claimed = self.checksum(into)
-        check = self._check()
-        check.failed = claimed != expected
+        findings = Findings(self._kernels, self._config.audit == "full")
+        findings.failed = claimed != expected
         for outcome in parts:
-            check.include(outcome)
-        check.record(claimed)
-        *parts, whole = self._vouch([*parts, check.outcome(claimed)])
+            findings.include(outcome)
+        findings.record(claimed)
+        *parts, whole = self._vouch([*parts, findings.outcome(claimed)])
         return Gradient(into.reshape(-1), parts, whole)
 
     def _vouch(self, outcomes: Sequence[Outcome]) -> list[Outcome]:
@@ -262,25 +304,33 @@ class Model:
             self._scales = None  # so that a replay projects the weights afresh
         return [self._key_guard.fail_if_damaged(outcome) for outcome in outcomes]
 
-    def _part(
-        self, step: int, rank: int, part: int, into: Array | None, more: Sequence[Sketch]
-    ) -> Outcome:
+    def _part(self, step: int, rank: int, part: int, into: Array | None, more: Readers) -> Outcome:
         assert self._scales
         if self._injector:
             self._injector.part = part
         batch = self._data.batch(step, rank, part)
-        check = self._differentiate(self._chip, batch, self._scales)
-        self._network.collect(self._chip, check, into, part == 0, more)
-        outcome = check.outcome() if check else _NO_OUTCOME
-        if outcome.checks == Claim.failed and self._cast_on(self._idle, self._scales):
-            check = self._differentiate(self._idle, batch, self._scales)
-            self._network.collect(self._idle, check, None, False, ())
-            if check and (again := check.outcome()).checks != Claim.failed:
+        ops = self._network.differentiate(
+            self._chip, batch, self._scales, self._used.view(np.float32)
+        )
+        if not self._audited:
+            self._network.collect(self._chip, None, into, part == 0, ())
+            return _NO_OUTCOME
+        outcome = self._collect(batch, ops, into, part == 0, more)
+        if outcome.checks == Claim.failed and self._check_cast_again(self._scales):
+            again = self._collect(batch, ops, None, False, ())
+            if again.checks != Claim.failed:
                 return again
         return outcome
 
-    def _differentiate(self, chip: Chip, batch: Batch, scales: Scales) -> PartCheck | None:
-        weights = self._weights_check
-        check = PartCheck(self._check(), self._keys, self._sums, weights) if weights else None
-        self._network.differentiate(chip, check, batch, scales, self._used.view(np.float32))
-        return check
+    def _collect(
+        self, batch: Batch, ops: PartOps, into: Array | None, first: bool, more: Readers
+    ) -> Outcome:
+        """Checks the micro-batch that was just computed, and adds its gradient to `into`."""
+        weights, key = self._weights_check, (len(ops.errors[0].result), batch.weightless)
+        assert weights
+        if not (check := weights.parts.get(key)):
+            check = PartCheck(self._check(), self._keys, weights, ops, self._network.part)
+            weights.parts[key] = check
+        check.read(batch, self._sums)
+        self._network.collect(self._chip, check, into, first, more)
+        return check.outcome(weights)

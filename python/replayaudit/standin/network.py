@@ -1,14 +1,14 @@
 """A ReLU autoencoder in exact arithmetic: small integers, held in float32 for the BLAS.
 
-Each pass runs on a chip, and shows its check every tile while that is in cache. With no check,
-buffers are not cut into tiles and no audit code runs.
+The cast and the update show their check every tile while that is in cache. With no check, buffers
+are not cut into tiles and no audit code runs.
 """
 
 import numpy as np
 
 from replayaudit.exact import ALL, Requantise, tiles
 from replayaudit.job import Array
-from replayaudit.standin.checks import PartCheck, Readers, UpdateCheck, WeightsCheck
+from replayaudit.standin.checks import PartCheck, PartOps, Readers, UpdateCheck, WeightsCheck
 from replayaudit.standin.chip import Chip, Descent, allocate
 from replayaudit.standin.config import BIAS_LIMIT, Config
 from replayaudit.standin.data import Batch, Dataset
@@ -17,19 +17,8 @@ from replayaudit.standin.scales import MASTER_BITS, Scales
 from replayaudit.standin.state import State
 
 
-def _tiles(buffer: Array, readers: Readers) -> tuple[slice, ...]:
-    return tiles(*buffer.shape) if readers else (ALL,)
-
-
-def _requantise(
-    chip: Chip, name: str, op: Requantise, readers: Readers, sums: Array | None = None
-) -> int:
-    energy = 0
-    for tile in _tiles(op.result, readers):
-        energy += chip.requantise(name, op, tile, sums)
-        for reader in readers:
-            reader.read(tile)
-    return energy
+def _tiles(buffer: Array, checked: object) -> tuple[slice, ...]:
+    return tiles(*buffer.shape) if checked else (ALL,)
 
 
 class Network:
@@ -59,44 +48,46 @@ class Network:
             chip.probe(inputs, square.T, errors)
             chip.probe(inputs.T, errors, square)
 
-    def cast(
-        self, chip: Chip, check: WeightsCheck | None, master: Array, scales: Scales, used: Array
-    ) -> None:
-        """Rounds the master weights to the weights as used."""
+    def casts(self, master: Array, scales: Scales, used: Array) -> list[Requantise]:
+        """The operations that round the master weights to the weights as used."""
+        ops = []
         for layer, bias, rows in self._layout.tensors:
             shift, limit = (scales.bias[layer], BIAS_LIMIT) if bias else (MASTER_BITS, self._limit)
-            op = Requantise(master[rows], used[rows], shift, -limit, limit)
-            name = f"{'bias' if bias else 'weights'}_as_used{layer}"
-            _requantise(chip, name, op, check.cast(layer, bias, op) if check else ())
+            ops.append(Requantise(master[rows], used[rows], shift, -limit, limit))
+        return ops
 
-    def differentiate(
-        self, chip: Chip, check: PartCheck | None, batch: Batch, scales: Scales, used: Array
-    ) -> None:
-        """Leaves one micro-batch's gradient for `collect`."""
+    def cast(self, chip: Chip, check: WeightsCheck | None, ops: list[Requantise]) -> None:
+        for number, op in enumerate(ops):
+            name = f"{'bias' if number % 2 else 'weights'}_as_used{number // 2}"
+            for tile in _tiles(op.result, check):
+                chip.requantise(name, op, tile, None)
+                if check:
+                    check.read(number, tile)
+
+    def differentiate(self, chip: Chip, batch: Batch, scales: Scales, used: Array) -> PartOps:
+        """Leaves one micro-batch's gradient for `collect`, and returns how it was made."""
         layout, limit, last = self._layout, self._limit, self._config.layers - 1
         source = self._data.read(batch.inputs)
         rows, width = source.shape
         inputs = [buffer[:rows] for buffer in self._inputs]
         errors = [buffer[:rows] for buffer in self._errors]
         weights = [used[span] for span in layout.weights]
-        energies = [0] * (2 * last + 2)
+        energies, ops = [0] * (2 * last + 2), PartOps([], [])
 
         chip.load("batch", source, inputs[0])
-        if check:
-            check.batch(batch.inputs, inputs[0])
         for layer in range(last + 1):
             product, bias = self._products[layer][:rows], used[layout.biases[layer].start]
             chip.product(f"product{layer}", inputs[layer], weights[layer], product)
             if layer == last:
                 break
-            mask = gate = None
+            gate = None
             if batch.masks:
-                mask, gate = batch.masks[layer], self._masks[layer][:rows]
-                chip.load(f"mask{layer}", self._data.read(mask), gate)
+                gate = self._masks[layer][:rows]
+                chip.load(f"mask{layer}", self._data.read(batch.masks[layer]), gate)
             shift = scales.forward[layer]
             op = Requantise(product, inputs[layer + 1], shift, 0, limit, bias, gate=gate)
-            readers = check.activation(layer, op, mask) if check else ()
-            energies[layer + 1] = _requantise(chip, f"relu{layer}", op, readers)
+            energies[layer + 1] = chip.requantise(f"relu{layer}", op, ALL, None)
+            ops.activations.append(op)
 
         for layer in range(last, -1, -1):
             reach = 0 if batch.weightless else limit
@@ -108,24 +99,22 @@ class Network:
                 chip.product(f"back_product{layer}", errors[above], weights[above].T, product)
                 op = Requantise(product, errors[layer], *rounding, gate=inputs[above])
             sums = self.part[layout.biases[layer]]
-            readers = check.error(layer, op) if check else ()
-            energies[last + 1 + layer] = _requantise(chip, f"error{layer}", op, readers, sums)
+            energies[last + 1 + layer] = chip.requantise(f"error{layer}", op, ALL, sums)
+            ops.errors.insert(0, op)
             chip.wrote(f"bias_gradient{layer}", sums, ALL)
-            # Before the layer below, whose gate is then the last use of this layer's input.
             gradient = self.part[layout.weights[layer]]
             chip.product(f"weight_gradient{layer}", inputs[layer].T, errors[layer], gradient)
 
         tail = self.part[layout.parameter_rows :].reshape(-1)
         statistics = [energy // width for energy in energies] + [rows]
         chip.store("statistics", statistics + [0] * (len(tail) - len(statistics)), tail)
-        if check:
-            check.after_last_use()
+        return ops
 
     def collect(
         self, chip: Chip, check: PartCheck | None, into: Array | None, first: bool, more: Readers
     ) -> None:
         """Adds the micro-batch's gradient to `into`, if given. `more` also reads every tile."""
-        readers = (*check.gradient(self.part, summed=into is not None), *more) if check else ()
+        readers = (*check.gradient(summed=into is not None), *more) if check else ()
         exact = True
         for tile in _tiles(self.part, readers):
             if into is not None:
@@ -158,13 +147,12 @@ class Network:
             kind = "bias" if bias else "weights"
             names = f"{kind}{layer}", f"{kind}_momentum{layer}"
             before = check.before_descent(layer, bias) if check else ()
-            readers = check.descent(layer, bias, op) if check else ()
-            for tile in _tiles(gradient, readers):
+            for tile in _tiles(gradient, check):
                 for reader in before:
                     reader.read(tile)
                 chip.descend(names, op, tile)
-                for reader in readers:
-                    reader.read(tile)
+                if check:
+                    check.read(slice(rows.start + tile.start, rows.start + tile.stop))
         adapted = scales.adapted(chip.fetch(self.statistics(total)))
         chip.store("scales", adapted.exponents(), (spare or state).exponents)
 
