@@ -1,7 +1,7 @@
 """`make bench`: what the audit adds to training time. See docs/measurements.md. Needs Linux.
 
 A round runs the scenario's job once for each variant, all at once and by turns (turns.py). On one
-machine the audited job's agents and service share its 8 cores and its turns. For separate
+machine the audited job's agents and service share its cores and its turns. For separate
 machines, start this on each, with --slot, --hosts, --coordinator, --service and --folder.
 """
 
@@ -27,7 +27,6 @@ from turns import Team, take_turns
 
 HERE = Path(__file__).parent
 BINARY = Path(sys.executable).with_name("replayaudit")
-CORES = 8
 #: Checks on the method: unaudited jobs with this many seconds of work planted in every step.
 CONTROLS = {"off-again": 0, "planted-50ms": 0.05}
 TABLES = {"CPU s": "cpu_s", "peak MiB": "peak_mib", "a worker's CPU ms a step": "phases_ms"}
@@ -140,12 +139,14 @@ def shortest(exchanges: list[list[float]]) -> list[float]:
 
 
 def run_rounds(args: argparse.Namespace) -> list[dict]:
-    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:CORES])
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: args.cores])
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
     scenario = tomllib.loads(args.scenario.read_text())
     job, results = scenario["run"][0], []
     if args.width:
         job |= {"width": args.width}
+    if args.rows:
+        job |= {"rows": args.rows}
     if args.steps:
         job |= {"steps": args.steps, "checkpoint_every": args.steps}
     if args.hosts:
@@ -250,6 +251,8 @@ def main() -> int:
     add("--scenario", type=Path, default=HERE.parent / "scenarios" / "overhead.toml")
     add("--variants", nargs="+", choices=VARIANTS | CONTROLS, default=["off", "shipped"])
     add("--width", type=int, help="instead of the scenario's")
+    add("--rows", type=int, help="in a micro-batch, instead of the scenario's")
+    add("--cores", type=int, default=8, help="how many the jobs share")
     add("--steps", type=int, help="instead of the scenario's; one checkpoint")
     add("--rounds", type=int, default=3, help="each runs every variant once")
     add("--first-round", type=int, default=1, help="to share rounds out")

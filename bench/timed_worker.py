@@ -7,6 +7,7 @@ import json
 import runpy
 import sys
 import time
+from pathlib import Path
 
 from replayaudit.standin.chip import Chip
 from replayaudit.standin.exchange import Butterfly
@@ -55,11 +56,14 @@ def commit(model: Model) -> None:
 
 for each in spans:
     meter(each)
-account(Chip, "product")
-account(Butterfly, "exchange")
-for each in "gradient", "replay_part", "update", "checksum":
-    account(Model, each)
-Model.commit = commit
+# On a small model the clock's own calls would slow both jobs, and so flatter the audit.
+if json.loads(Path(sys.argv[1]).read_text())["width"] >= 1024:
+    account(Chip, "product")
+    account(Butterfly, "exchange")
+    for each in "gradient", "replay_part", "update", "checksum":
+        account(Model, each)
+if PLANTED_S:
+    Model.commit = commit
 try:
     runpy.run_module("replayaudit.standin", run_name="__main__")
 finally:

@@ -159,6 +159,20 @@ def test_requantise(isa, shape, operands, shift):
             source.flat[at] = right
 
 
+@pytest.mark.parametrize("operand", ["gate", "target"])
+def test_a_large_result_is_streamed_with_the_same_bits(isa, operand):
+    shape = 520, 4096
+    source, bias = integers(shape, 2**13, np.float32), integers(shape[1], 99, np.float32)
+    more = {operand: integers(shape, 2, np.float32)}
+    in_place, results = source.copy(), []
+    for given, result in (source, allocate(*shape, np.float32)), (in_place, in_place):
+        sums = np.ones(shape[1], np.float32)
+        op = Requantise(given, result, 6, -44, 44, bias, **more)
+        energy = Chip(isa=isa).requantise("", op, ALL, sums if operand == "target" else None)
+        results.append((energy, result.tobytes(), sums.tobytes()))
+    assert results[0] == results[1]
+
+
 @pytest.mark.parametrize("shape", [*SHAPES, (65, 4096)], ids=str)  # the last is streamed
 @pytest.mark.parametrize(
     ("cap", "up", "down", "decay"),

@@ -84,11 +84,12 @@ TARGET static int64_t KERNEL(requantised)(TILE, const Requantise *given, const i
 #ifdef LANES
     for (; right && top + 8 <= stop && columns % LANES == 0 && op.low >= -128 && op.high < 128; top += 8) {
         __int128 sums[8] = {0};
+        // A cast of integers is read tile by tile, and all else when it has left the cache.
         // One loop for each usual choice of operands, so that none tests a pointer for every element.
 #define WITH(floats, with_bias, with_target, with_gate)                                                           \
     if (op.is_float == floats && !!op.bias == with_bias && !!op.target == with_target && !!op.gate == with_gate) \
-    KERNEL(narrow_rows)(0, top, columns, row_key, result_key, right, left, &wrong, &op, source_key, sums, &energy, \
-                        (stop - start) * columns)
+    KERNEL(narrow_rows)(op.result, top, columns, row_key, result_key, right, left, &wrong, &op, source_key, sums, &energy, \
+                        floats ? 0 : (stop - start) * columns)
         WITH(0, 0, 0, 0);
         else WITH(1, 1, 0, 0);
         else WITH(1, 1, 0, 1);

@@ -5,6 +5,10 @@ typedef float KERNEL(Floats) __attribute__((vector_size(4 * LANES)));
 // Steps between emptying the accumulators: 512 products of 53 bits, or of 22, in each lane.
 #define RUN (256 * LANES)
 
+// For a loop that walks `height` rows side by side: how far from column `c` it will be in a moment.
+// The processor's own prefetcher loses track at the end of every row and page.
+#define AHEAD(c, height) (PREFETCH_ELEMENTS + ((c) + PREFETCH_ELEMENTS < columns ? 0 : ((height) - 1) * columns))
+
 TARGET INLINE VECTOR KERNEL(load)(const void *from) {
     VECTOR vector;
     memcpy(&vector, from, sizeof vector);
@@ -55,8 +59,10 @@ TARGET INLINE int64_t KERNEL(wide_rows)(const int32_t *block, int height, int64_
     for (int64_t start = 0; start < whole; start += RUN) {
         VECTOR by_limb[4][2] = {{{0}}};
         for (int64_t c = start, stop = start + RUN < whole ? start + RUN : whole; c < stop; c += LANES)
-            UNROLL for (int r = 0; r < height; r++)
+            UNROLL for (int r = 0; r < height; r++) {
+                __builtin_prefetch(block + r * columns + c + AHEAD(c, height));
                 KERNEL(wide_add)(by_limb[r], KERNEL(integers)(block + r * columns + c, is_float, &bad), key, c);
+            }
         UNROLL for (int r = 0; r < height; r++) sums[r] += KERNEL(wide_sum)(by_limb[r]);
     }
     *malformed |= KERNEL(any)(bad);
@@ -92,8 +98,8 @@ TARGET INLINE VECTOR KERNEL(expected)(const Requantise *op, VECTOR source, int64
 // Both projections of eight rows of 8-bit values. Two rows are packed into one vector of 16-bit lanes.
 //
 // If they are the result of an `op`, the same pass checks that, and adds each row of its source times
-// `source_key` to `source_sums`, and the result's squares to `energy`. That is so much arithmetic for
-// each line that fetching the source's next tile meanwhile, `next_tile` elements on, is nearly free.
+// `source_key` to `source_sums`, and the result's squares to `energy`. If the rows are in cache,
+// `next_tile` says how many elements on the source's next tile begins, and that is fetched meanwhile.
 TARGET INLINE int64_t KERNEL(narrow_rows)(const int32_t *matrix, int64_t top, int64_t columns, const int64_t *row_key,
                                           const Key *key, int64_t *right, int64_t *left, int32_t *malformed,
                                           const Requantise *op, const Key *source_key, __int128 *source_sums,
@@ -119,11 +125,13 @@ TARGET INLINE int64_t KERNEL(narrow_rows)(const int32_t *matrix, int64_t top, in
                 UNROLL for (int pair = 0; pair < PAIRS; pair++) {
                     VECTOR values[2];
                     UNROLL for (int r = 2 * pair; r < 2 * pair + 2; r++) {
-                        int64_t row = (top + 2 * first + r) * columns;
+                        int64_t row = (top + 2 * first + r) * columns, ahead = AHEAD(c, 2 * PAIRS);
+                        __builtin_prefetch(matrix + row + c + ahead);
                         if (op) {
                             VECTOR source = KERNEL(integers)(op->source + row + c, op->is_float, &bad);
                             KERNEL(wide_add)(by_limb[r], source, &source_keys, c);
-                            __builtin_prefetch(op->source + row + c + next_tile, 0, 2);
+                            if (next_tile) __builtin_prefetch(op->source + row + c + next_tile, 0, 2);
+                            else __builtin_prefetch(op->source + row + c + ahead);
                             values[r % 2] = KERNEL(expected)(op, source, row, c, &bad);
                         } else {
                             values[r % 2] = KERNEL(integers)(matrix + row + c, 1, &bad);
@@ -161,3 +169,4 @@ TARGET INLINE int64_t KERNEL(narrow_rows)(const int32_t *matrix, int64_t top, in
 }
 
 #undef RUN
+#undef AHEAD

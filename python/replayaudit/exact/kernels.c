@@ -9,6 +9,7 @@
 #define WIDE_BITS 22    // A key is two limbs for multiplying 32-bit values,
 #define NARROW_BITS 15  // and three for multiplying 8-bit ones.
 #define SHIFTED(value, left) ((int32_t)((uint32_t)(value) << (left)))
+#define PREFETCH_ELEMENTS 256
 #define UNROLL _Pragma("GCC unroll 8")
 #define INLINE static inline __attribute__((always_inline))
 

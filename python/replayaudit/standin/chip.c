@@ -11,29 +11,39 @@
 
 #define LINE 16                    // 32-bit values in a cache line
 #define CACHED_ELEMENTS (1 << 18)  // Buffers smaller than this stay in cache from step to step.
+#define STREAMED_ELEMENTS (1 << 21)  // Results this large leave the cache before they are read.
+#define MAX_STAGED (16 * LINE)
 
 // Adding this and taking it away again rounds to the nearest integer, and never gives -0.0.
 #define ROUNDER 12582912.0f
 
+// Copies `count` values, a whole number of lines, past the cache.
+typedef void Stream(int32_t *to, const int32_t *from, int64_t count);
+
+// With `stream`, the result goes past the cache in runs of `staging`, so that its lines need not be fetched first.
 INLINE int64_t requantise_as(TILE, const void *source, int is_float, float *result, int shift, float low, float high,
                              const float *bias, const float *target, int target_shift, const float *gate,
-                             float *restrict sums) {
-    float scale = 1.0f / (float)(1 << shift), target_scale = (float)(1 << target_shift);
-    int64_t energy = 0;
+                             float *restrict sums, Stream *stream, int64_t staging) {
+    float scale = 1.0f / (float)(1 << shift), target_scale = (float)(1 << target_shift), staged[MAX_STAGED];
+    int64_t energy = 0, run = stream ? staging : columns;
     EACH(at, columns) {
         uint32_t squares = 0;
+        for (int64_t first = 0; first < columns; first += run) {
 #pragma GCC ivdep
-        for (int64_t c = 0; c < columns; c++) {
-            float value = is_float ? ((const float *)source)[at + c] : (float)((const int32_t *)source)[at + c];
-            if (bias) value += bias[c];
-            if (target) value -= target[at + c] * target_scale;
-            value = (value + 0.5f) * scale;  // The half breaks ties upwards.
-            CLAMP(value, low, high);
-            value = (value + ROUNDER) - ROUNDER;
-            if (gate) value = gate[at + c] > 0.0f ? value : 0.0f;
-            result[at + c] = value;
-            if (sums) sums[c] += value;
-            if (is_float) squares += (uint32_t)(int32_t)(value * value);
+            for (int64_t c = first; c < first + run; c++) {
+                float value = is_float ? ((const float *)source)[at + c] : (float)((const int32_t *)source)[at + c];
+                if (bias) value += bias[c];
+                if (target) value -= target[at + c] * target_scale;
+                value = (value + 0.5f) * scale;  // The half breaks ties upwards.
+                CLAMP(value, low, high);
+                value = (value + ROUNDER) - ROUNDER;
+                if (gate) value = gate[at + c] > 0.0f ? value : 0.0f;
+                if (stream) staged[c - first] = value;
+                else result[at + c] = value;
+                if (sums) sums[c] += value;
+                if (is_float) squares += (uint32_t)(int32_t)(value * value);
+            }
+            if (stream) stream((int32_t *)result + at + first, (const int32_t *)staged, staging);
         }
         energy += squares;
     }
@@ -68,6 +78,7 @@ INLINE void descend_by(int64_t count, const int32_t *restrict gradient, int32_t 
 #define TARGET __attribute__((target("avx2")))
 #define LANES 8
 #define STREAM(to, from) _mm256_stream_si256(to, _mm256_loadu_si256(from))
+#define STAGING MAX_STAGED
 #define BURST (16 * LINE)  // Zen 3 streams best in bursts of many lines.
 #include "chip_loops.h"
 
@@ -75,6 +86,7 @@ INLINE void descend_by(int64_t count, const int32_t *restrict gradient, int32_t 
 #define TARGET __attribute__((target("avx512f,avx512dq,avx512bw,avx512vl")))
 #define LANES 16
 #define STREAM(to, from) _mm512_stream_si512(to, _mm512_loadu_si512(from))
+#define STAGING (4 * LINE)
 #define BURST LINE
 #include "chip_loops.h"
 #endif

@@ -1,11 +1,30 @@
 // Included by chip.c once for each instruction set.
 
+#ifdef STREAM
+TARGET static inline void KERNEL(stream)(int32_t *to, const int32_t *from, int64_t count) {
+    for (int i = 0; i < count; i += LANES) {
+        STREAM((void *)(to + i), (const void *)(from + i));
+        __asm__ volatile("" ::: "memory");  // The compiler must keep a burst together, and in order.
+    }
+}
+#endif
+
 TARGET int64_t KERNEL(requantise)(TILE, const void *source, int is_float, float *result, int shift, int32_t low,
                                   int32_t high, const float *bias, const float *target, int target_shift,
                                   const float *gate, float *sums) {
-#define AS(is_float, bias, target, gate, sums)                                                          \
+#define WITH(is_float, bias, target, gate, sums, ...)                                                   \
     requantise_as(start, stop, rows, columns, source, is_float, result, shift, low, high, bias, target, \
-                  target_shift, gate, sums)
+                  target_shift, gate, sums, __VA_ARGS__)
+#ifdef STREAM
+    // A large result that does not overwrite its source.
+    int streamed = is_float && source != result && rows * columns >= STREAMED_ELEMENTS && columns % STAGING == 0 &&
+                   (uintptr_t)result % 64 == 0;
+    int64_t energy;
+#define AS(...) \
+    (streamed ? (energy = WITH(__VA_ARGS__, KERNEL(stream), STAGING), _mm_sfence(), energy) : WITH(__VA_ARGS__, 0, 0))
+#else
+#define AS(...) WITH(__VA_ARGS__, 0, 0)
+#endif
     if (!is_float && !bias && !target && !gate && !sums) return AS(0, 0, 0, 0, 0);
     if (is_float && bias && !target && !gate && !sums) return AS(1, bias, 0, 0, 0);
     if (is_float && bias && !target && gate && !sums) return AS(1, bias, 0, gate, 0);
@@ -13,6 +32,7 @@ TARGET int64_t KERNEL(requantise)(TILE, const void *source, int is_float, float 
     if (is_float && !bias && !target && gate && sums) return AS(1, 0, 0, gate, sums);
     return AS(is_float, bias, target, gate, sums);
 #undef AS
+#undef WITH
 }
 
 TARGET void KERNEL(widen)(TILE, const int8_t *restrict source, float *restrict result) {
@@ -31,15 +51,6 @@ TARGET int KERNEL(accumulate)(TILE, const float *restrict part, int32_t *restric
     return !inexact;
 }
 
-#ifdef STREAM
-TARGET INLINE void KERNEL(stream)(int32_t *to, const int32_t *from) {
-    for (int i = 0; i < BURST; i += LANES) {
-        STREAM((void *)(to + i), (const void *)(from + i));
-        __asm__ volatile("" ::: "memory");  // The compiler must keep a burst together, and in order.
-    }
-}
-#endif
-
 // If given `kept_weights` and `next_momentum`, it copies the old weights to the first, and leaves `momentum` as it is.
 TARGET void KERNEL(descend)(TILE, const int32_t *restrict gradient, int32_t *restrict weights,
                             int32_t *restrict momentum, int32_t cap, int up, int down, int decay, int32_t limit,
@@ -54,7 +65,7 @@ TARGET void KERNEL(descend)(TILE, const int32_t *restrict gradient, int32_t *res
     int aligned = ((uintptr_t)kept_weights | columns * sizeof(int32_t)) % 64 == 0;
     if (aligned && rows * columns >= CACHED_ELEMENTS) {
         for (; at + BURST <= end; at += BURST) {
-            KERNEL(stream)(kept_weights + at, weights + at);
+            KERNEL(stream)(kept_weights + at, weights + at, BURST);
             descend_by(BURST, gradient + at, weights + at, momentum + at, next_momentum + at, cap, up, down, decay, limit);
         }
         _mm_sfence();
@@ -67,5 +78,6 @@ TARGET void KERNEL(descend)(TILE, const int32_t *restrict gradient, int32_t *res
 #undef STREAM
 #undef LANES
 #undef BURST
+#undef STAGING
 #undef KERNEL
 #undef TARGET
