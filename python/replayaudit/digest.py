@@ -1,4 +1,7 @@
-"""Digests of small values and raw bytes. The fault model is broken hardware, not forgery."""
+"""Fast hashes of small values and raw bytes.
+
+They are not cryptographic: the audit guards against broken hardware, not against forgery.
+"""
 
 import xxhash
 
@@ -11,7 +14,7 @@ def raw_bytes(value: bytes | Array) -> memoryview:
 
 
 def digest(*items: bytes | str | int | Array) -> bytes:
-    """Sixteen bytes that depend on every item, and on where one ends and the next begins."""
+    """Returns a 16-byte hash of the items. Lengths count, so ("ab", "c") is not ("a", "bc")."""
     state = xxhash.xxh3_128()
     for item in items:
         raw = str(item).encode() if isinstance(item, str | int) else raw_bytes(item)
@@ -21,5 +24,8 @@ def digest(*items: bytes | str | int | Array) -> bytes:
 
 
 def draw(*items: bytes | str | int) -> int:
-    """A number below PRIME that looks random, and is the same wherever the items are."""
+    """Hashes the items to a number below PRIME.
+
+    Ranks use it as a shared random number: all that pass the same items get the same one.
+    """
     return int.from_bytes(digest(*items), "little") % PRIME

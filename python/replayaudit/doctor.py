@@ -1,4 +1,8 @@
-"""The checks of `replayaudit doctor`, run as a worker starts."""
+"""Checks, as a worker starts, that this host can send evidence to the service.
+
+It runs the `replayaudit doctor` command, so that a wrong address or credential fails the job at
+once, and not hours later when no checkpoint has been certified.
+"""
 
 import json
 import logging
@@ -9,7 +13,7 @@ from replayaudit.evidence_pb2 import Chip
 from replayaudit.record.spool import find_command
 from replayaudit.settings import Settings
 
-#: A start waits no longer than this for a service that is away.
+#: How long to wait for the service. Training must be able to start while it is down.
 NODES_TIMEOUT = "1s"
 COMMAND_TIMEOUT_S = 30
 
@@ -17,10 +21,10 @@ log = logging.getLogger("replayaudit")
 
 
 def check_set_up(settings: Settings, chip: Chip) -> None:
-    """Raises ValueError if this host's evidence could never count, and logs lesser problems.
+    """Raises ValueError if the service could never accept this host's evidence.
 
-    A job that names no service leaves shipping to an agent that was started apart, and is not
-    checked. That the run's folder is shared is checked when the workers meet.
+    Lesser problems are logged. A job with no `service` is not checked, since its agent is started
+    separately. Whether all hosts see the same run folder is checked later, at the rendezvous.
     """
     if not settings.service:
         return

@@ -1,4 +1,7 @@
-"""The service for a job on one machine that was given none. See internal/embedded."""
+"""Starts a private, one-node service for a single-machine job that was not given one.
+
+So a first try needs no deployment. The service itself is in internal/embedded.
+"""
 
 import contextlib
 import logging
@@ -13,12 +16,12 @@ log = logging.getLogger("replayaudit")
 
 
 def spools_of(folder: Path) -> Path:
-    """Where each host's spool lies. The service ships them itself, so no agent is started."""
+    """The folder of the hosts' spools. The embedded service reads them itself, with no agent."""
     return folder / "service" / "spools"
 
 
 class EmbeddedService:
-    """Runs beside one rank, and ends with it. Nothing waits for it to be ready."""
+    """A child process of rank 0 that ends with it. Training does not wait for it to start."""
 
     def __init__(self, folder: Path) -> None:
         with open(spools_of(folder).with_name("service.log"), "w") as output:

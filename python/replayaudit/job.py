@@ -1,4 +1,9 @@
-"""What the audit needs from a trainer. The protocol is written once, against these interfaces."""
+"""The interfaces that an exact trainer implements, and the values that it returns to the audit.
+
+`Job` is the model and its optimizer, and `Group` is the communication between ranks. The audit runs
+a step by calling them. docs/integration.md has a complete example. PyTorch jobs implement none of
+this, but their audit shares `Outcome`, `Ranks` and `PeerLostError`.
+"""
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
@@ -16,93 +21,205 @@ PRIME = 2**61 - 1
 
 @dataclass(frozen=True, slots=True)
 class Outcome:
-    """What came of one piece of work. The same work gives the same outcome on any healthy chip."""
+    """The result of one piece of work, in brief. The same work gives the same outcome on any
+    healthy chip.
 
-    fingerprint: bytes  #: 16 bytes that cover every intermediate result
-    checksum: int  #: the linear checksum of the output alone
+    Attributes:
+        fingerprint: 16 bytes that depend on the output and on every intermediate result.
+        checksum: The linear checksum of the output alone.
+        checks: Whether the work passed its self-check, failed it, or was not checked.
+    """
+
+    fingerprint: bytes
+    checksum: int
     checks: Claim.Checks
 
 
 @dataclass(frozen=True, slots=True)
 class Gradient:
-    """One rank's gradient for one step."""
+    """One rank's gradient for one step.
+
+    Attributes:
+        values: The gradient, summed over this rank's micro-batches.
+        parts: The outcome of each micro-batch.
+        whole: The outcome of all micro-batches and of their sum. Its checksum is that of `values`.
+    """
 
     values: Array
-    parts: Sequence[Outcome]  #: one for each micro-batch
-    whole: Outcome  #: covers the parts and their sum; its checksum is that of `values`
+    parts: Sequence[Outcome]
+    whole: Outcome
 
 
 @dataclass(frozen=True, slots=True)
 class Update:
-    """The next state, as one replica computed it."""
+    """The result of an optimizer step on one replica, before it is committed.
 
-    outcome: Outcome  #: its fingerprint is what `Job.adopt` would return for the next state
-    total_checksum: int  #: of the summed gradient, best taken while the update has it in cache
-    #: Empty, unless the old state, or the weights as used, changed while the step was using them.
-    #: It then goes into the update's claim: it is evidence even if the next state came out right.
+    Attributes:
+        outcome: Its fingerprint must be what `Job.adopt` would return for the next state.
+        total_checksum: The checksum of the summed gradient that was applied. It is cheapest to take
+            while the update has that gradient in cache.
+        damage: Normally empty. If the old state or the weights changed in memory while the step
+            used them, a digest of that change. It is evidence against the chip even if the next
+            state came out right.
+    """
+
+    outcome: Outcome
+    total_checksum: int
     damage: bytes = b""
 
 
 class Job(Protocol):
-    """A data-parallel trainer. Nothing changes its state but `commit` and writes to `state()`."""
+    """A data-parallel trainer in exact arithmetic, as the audit drives it.
+
+    In each step the audit calls `gradient`, sums the result over all ranks, and calls `update`. If
+    the step was sound it calls `commit`, and otherwise `discard`. Only `commit`, and the audit's
+    writes to the arrays of `state()`, may change the state.
+
+    Attributes:
+        micro_batches: How many micro-batches each rank computes in a step.
+        data_order: All that `assignment` depends on besides the step and the rank, such as a seed.
+            To replay a step of an earlier attempt, the audit briefly sets it to what it was then.
+    """
 
     micro_batches: int
-    #: All that `assignment` depends on but the step and the rank, such as a seed. The audit sets it
-    #: to what it was in an earlier attempt, for one step, to hear a case about that attempt.
     data_order: str
 
     def state(self) -> Mapping[str, Array]:
-        """The committed training state, as writable contiguous arrays."""
+        """Gives access to the committed weights and optimizer state.
+
+        Returns:
+            Writable, contiguous arrays by name. They must be the state itself, and not copies.
+        """
 
     def fingerprint(self) -> bytes:
-        """Reads all that `state()` now holds, without accepting it."""
+        """Fingerprints what the arrays of `state()` hold now, and changes nothing.
+
+        Returns:
+            The fingerprint, computed from all of their bytes and not from a cache.
+        """
 
     def adopt(self) -> bytes:
-        """Accepts what `state()` now holds, reading all of it, and returns its fingerprint."""
+        """Makes what the arrays of `state()` hold now the job's state.
+
+        The audit calls it at the start, and after it has written to those arrays. Rebuild here
+        whatever the job derives from its state.
+
+        Returns:
+            The state's fingerprint.
+        """
 
     def assignment(self, step: int, rank: int) -> bytes:
-        """Names the data and settings that `rank` is given in `step`."""
+        """Identifies the inputs of one rank's work, so that replays can be matched with it.
+
+        Args:
+            step: The step, counted from 1.
+            rank: Any rank.
+
+        Returns:
+            Bytes that differ whenever the data or settings do, and are the same on every worker.
+        """
 
     def gradient(self, step: int, rank: int) -> Gradient:
-        """Computes this worker's own gradient. It is the first call of every step."""
+        """Computes and checks this worker's own gradient. It is the first call of every step.
+
+        Args:
+            step: The step, counted from 1.
+            rank: This worker's rank.
+
+        Returns:
+            The gradient and its outcomes.
+        """
 
     def replay_part(self, step: int, rank: int, part: int) -> Outcome:
-        """Redoes one micro-batch of any rank, leaving this worker's own gradient as it is."""
+        """Computes one micro-batch of any rank again, leaving this worker's own gradient as it is.
+
+        Args:
+            step: The step in progress.
+            rank: The rank whose data to use.
+            part: The micro-batch, counted from 0.
+
+        Returns:
+            The outcome that a healthy chip has in `Gradient.parts` for it.
+        """
 
     def replay_gradient(self, step: int, rank: int) -> Gradient:
-        """Redoes all micro-batches of any rank, into a new buffer."""
+        """Computes the whole gradient of any rank again, into a new buffer.
+
+        Args:
+            step: The step in progress.
+            rank: The rank whose data to use.
+
+        Returns:
+            What `gradient` returns on that rank if its chip is healthy.
+        """
 
     def checksum(self, values: Array) -> int:
-        """The linear checksum of a gradient, a sum of gradients, or any flat slice of either."""
+        """Takes a linear checksum, so that the checksum of a sum is the sum of the checksums.
+
+        Args:
+            values: A gradient, a sum of gradients, or a flat slice of either.
+
+        Returns:
+            The checksum, modulo `PRIME`.
+        """
 
     def add(self, step: int, pieces: Sequence[Array]) -> Array:
-        """Redoes a hop of the exchange."""
+        """Replays a `Hop`: one of the sums that make up the gradient exchange.
+
+        Args:
+            step: The step in progress.
+            pieces: What the disputed rank received.
+
+        Returns:
+            Their sum, in their own dtype.
+        """
 
     def update(self, step: int, total: Array) -> Update:
-        """Computes the next state beside the old one. `total` and the gradient stay as they are.
+        """Computes the next state, and keeps the old one until `commit` or `discard`.
 
-        Nothing is replayed until the next state has been committed or discarded.
+        The audit asks for no replay between this call and one of those two.
+
+        Args:
+            step: The step in progress.
+            total: The sum of all ranks' gradients. Leave it, and this rank's gradient, unchanged.
+
+        Returns:
+            The outcome of the update.
         """
 
     def proposed(self) -> Mapping[str, Array]:
-        """The next state, between `update` and `commit`, laid out like `state()`."""
+        """Gives access to the next state. Valid between `update` and `commit` or `discard`.
 
-    def commit(self) -> None:
-        """Makes the next state the state."""
-
-    def discard(self) -> None:
-        """Drops the next state, so that `state()` is again what it was before `update`.
-
-        It does nothing if there is no next state.
+        Returns:
+            Arrays with the names and shapes of `state()`.
         """
 
+    def commit(self) -> None:
+        """Replaces the state with the one that `update` computed."""
+
+    def discard(self) -> None:
+        """Drops the state that `update` computed, if there is one, and keeps the old one."""
+
     def export(self, step: int, piece: Array) -> Array:
-        """Brings a slice of the state to host memory, for checkpoint `step`."""
+        """Copies a slice of the state from the chip to host memory, to be written to a checkpoint.
+
+        Args:
+            step: The checkpoint's step.
+            piece: A flat slice of one of the arrays of `state()`.
+
+        Returns:
+            The same values in host memory. A job on CPUs can return `piece` itself.
+        """
 
 
 @dataclass(frozen=True, slots=True)
 class Hop:
-    """A sum that this worker made for everyone in the last exchange."""
+    """One sum that this worker computed as its part of the last gradient exchange.
+
+    Attributes:
+        received: The pieces that it added up.
+        sent: The sum that it passed on.
+    """
 
     received: Sequence[Array]
     sent: Array
@@ -110,27 +227,48 @@ class Hop:
 
 @dataclass(frozen=True, slots=True)
 class Transfer:
-    """Messages that this worker sent and received at one time in the last exchange, by peer.
+    """The messages that this worker sent and received in one round of the last exchange.
 
-    The arrays are the worker's own buffers, which must stay as they are until the next exchange.
+    The arrays are the worker's own buffers, which must stay unchanged until the next exchange.
+
+    Attributes:
+        sent: What it sent, by the receiver's rank.
+        received: What it received, by the sender's rank.
+        fingerprints: `replayaudit.digest.digest` of received messages, taken as they arrived. With
+            it, later damage is blamed on this chip and not on the link. The inputs of a `Hop` need
+            none.
     """
 
     sent: Mapping[int, Array]
     received: Mapping[int, Array]
-    #: `replayaudit.digest.digest` of received messages, taken on arrival. With it, damage after
-    #: that is blamed on this chip at once, and not on the link. A hop's inputs need none.
     fingerprints: Mapping[int, bytes]
 
 
 @dataclass(frozen=True, slots=True)
 class Relays:
-    """Detours that tell an accused link's ends apart. Each maps a suspect's rank to a relay's."""
+    """Detours for the exchange, which show which end of a faulty link is to blame.
 
-    outgoing: Mapping[int, int]  #: all that the suspect sends goes to its relay first
-    incoming: Mapping[int, int]  #: all that it receives comes from its relay
+    A damaged message may be the sender's fault or the receiver's. So each suspect's traffic is
+    routed through a relay on another host. The next fault then involves only the guilty one.
+
+    Attributes:
+        outgoing: By a suspect's rank, the relay that all its messages go to first.
+        incoming: By a suspect's rank, the relay that all its messages come from.
+    """
+
+    outgoing: Mapping[int, int]
+    incoming: Mapping[int, int]
 
     def path(self, sender: int, receiver: int) -> tuple[int, int, int, int]:
-        """The ranks that hold a message before and after each of three legs, which may be empty."""
+        """Gives the route of a message.
+
+        Args:
+            sender: The rank that the message starts from.
+            receiver: The rank that it is for.
+
+        Returns:
+            The four ranks that hold it in turn. Where two neighbours are equal, nothing is sent.
+        """
         first, last = self.outgoing.get(sender, sender), self.incoming.get(receiver, receiver)
         if first == receiver or last == sender:
             return sender, sender, receiver, receiver
@@ -138,38 +276,95 @@ class Relays:
 
 
 class PeerLostError(ConnectionError):
-    """A peer died, fell silent past the deadline, or is in another phase."""
+    """Another rank died, did not answer within the deadline, or is at another point in the
+    protocol.
+    """
 
 
 class Ranks(Protocol):
-    """The collectives that the audit itself needs. Each raises `PeerLostError` and never hangs."""
+    """The collectives that the audit needs for its own messages.
+
+    Each must raise `PeerLostError` when a rank fails, and never hang.
+
+    Attributes:
+        rank: This worker's rank, from 0.
+        size: The number of workers.
+    """
 
     rank: int
     size: int
 
     def gather(self, item: bytes) -> Sequence[bytes]:
-        """Every rank's item. Used only when the group forms."""
+        """An all-gather of bytes. The audit uses it only as the group forms and as it ends.
+
+        Args:
+            item: This rank's bytes. Lengths may differ between ranks.
+
+        Returns:
+            Every rank's item, in the order of the ranks.
+
+        Raises:
+            PeerLostError: If a rank fails.
+        """
 
     def tally(self, phase: int, words: Array) -> Array:
-        """Sums a short int64 vector. All ranks must give the same `phase`."""
+        """An all-reduce (sum) of a short int64 vector. The audit calls it in every step.
+
+        Args:
+            phase: A number that is the same on all ranks that are making the same call. The group
+                may use it to notice a rank that is out of step.
+            words: This rank's vector.
+
+        Returns:
+            The sum of all ranks' vectors.
+
+        Raises:
+            PeerLostError: If a rank fails.
+        """
 
 
 class Group(Ranks, Protocol):
-    """The collectives of an exact job, whose gradient exchange the audit calls too."""
+    """The collectives of an exact job: those of `Ranks`, and the gradient exchange."""
 
     def exchange(self, step: int, gradient: Array) -> Array:
-        """Sums the gradients into a flat buffer of its own, leaving `gradient` as it is."""
+        """An all-reduce (sum) of the gradients.
+
+        Args:
+            step: The step in progress.
+            gradient: This rank's gradient. Leave it unchanged.
+
+        Returns:
+            The sum, in a flat buffer of the group's own.
+
+        Raises:
+            PeerLostError: If a rank fails.
+        """
 
 
 @runtime_checkable
 class TracedGroup(Protocol):
-    """What a `Group` adds so that a wrong sum can be traced to a chip. Or all are suspects."""
+    """Optional methods of a `Group`, with which a wrong sum can be traced to one chip.
+
+    Without them a wrong sum is still detected, but every chip is a suspect.
+    """
 
     def hops(self) -> Sequence[Hop]:
-        """The sums that this worker made in the last exchange."""
+        """Lists the sums that this worker computed in the last exchange.
+
+        Returns:
+            The hops, in order.
+        """
 
     def transfers(self) -> Sequence[Transfer]:
-        """This worker's messages in the last exchange, in order. Relayed ones are among them."""
+        """Lists this worker's messages in the last exchange, including those that it relayed.
+
+        Returns:
+            The transfers, in order.
+        """
 
     def reroute(self, relays: Relays) -> None:
-        """Sends the messages of later exchanges along `relays.path`. All ranks call it alike."""
+        """Changes the routes of later exchanges. All ranks call it together, between exchanges.
+
+        Args:
+            relays: Each message must now follow `relays.path`.
+        """

@@ -1,5 +1,8 @@
-"""What every kind of job does around its steps: it counts its workers, acts on what inquests find,
-and writes checkpoints and reports. Every worker makes the same calls, in the same order."""
+"""Manages what happens around each step, for both kinds of job.
+
+It takes the step's tally, decides after an inquest whether the job stops, and decides when to write
+checkpoints, delete old ones and report to the service.
+"""
 
 from collections.abc import Callable, Sequence
 
@@ -12,21 +15,33 @@ from replayaudit.replay.inquest import Finding
 from replayaudit.replay.sampling import MAX_WINDOW_STEPS
 from replayaudit.settings import Settings
 
+#: The most convicted chips that a lineage lists.
 MAX_CONVICTED = 1024
-#: After this many unresolved inquests in a row, a tainted job holds them ever more rarely.
+#: A tainted job whose inquests end unresolved this many times in a row is probably not
+#: deterministic. It then pauses its inquests, for twice as long each time.
 MAX_UNRESOLVED_STREAK = 3
 MAX_PAUSED_STEPS = 1000
 
-#: Writes the committed state, given whether it is a rescue and which chips stand accused. Returns
-#: whether it could.
+#: Writes a checkpoint of the committed state, given whether it is a rescue and which chips are
+#: accused. Returns whether it did.
 Writer = Callable[[bool, Sequence[Chip]], bool]
 
 
 class StoppedError(RuntimeError):
-    """An inquest found an error, and the job stopped before applying it."""
+    """The audit found a wrong result, and stopped the job before training on it.
+
+    It is raised on every rank. Restart the job without the faulty host, from the checkpoint that
+    `replayaudit resume` gives.
+
+    Args:
+        finding: What the inquest concluded.
+
+    Attributes:
+        convicted: The names of the chips that replays showed to be wrong. It is empty if the error
+            could not be traced. The service decides independently whether to name them.
+    """
 
     def __init__(self, finding: Finding) -> None:
-        #: The chips that the workers found wrong. The service has the last word.
         self.convicted = sorted(chip.name for chip in finding.convicted.values())
         found = f"replays went against {', '.join(self.convicted)}" if self.convicted else ""
         reason = found or finding.unresolved or finding.damaged_link
@@ -34,12 +49,14 @@ class StoppedError(RuntimeError):
 
 
 class Manager:
+    """Every rank has one, and calls the same methods on it in the same order."""
+
     def __init__(
         self, world: World, settings: Settings, write: Writer, open_claims: list[Claim], saved: bool
     ) -> None:
-        """`saved` says that the state is on disk already."""
+        """`open_claims` were left undecided by a crash. `saved` says that the state is on disk."""
         self._world, self._settings, self._write = world, settings, write
-        #: A pattern for checkpoints that retention spares, beside those that the service pins.
+        #: A glob for checkpoints that are never deleted, besides those that the service pins.
         self.keep_pattern = ""
         self._open_claims: dict[int, list[Claim]] = {}  # by step
         for claim in open_claims:
@@ -49,8 +66,9 @@ class Manager:
         self._chips_counted = self._unresolved_streak = self._paused_until_step = 0
 
     def tally_step(self, data: bytes, /, **fields: int) -> dict[str, int]:
-        """A step's tally. `data` names the step's data, where the job can tell it."""
-        # Workers that differ in these would take each other's right answers for wrong ones.
+        """Sums `fields` over all ranks. `data` identifies the step's data, if the job knows it."""
+        # Ranks with another history or other data would get other right answers, and would accuse
+        # each other's healthy chips. So check that all of them agree on both.
         tally, premises = self._world.tally, draw(self._world.lineage.SerializeToString(), data)
         sums = tally.take(chips=1, premises=premises, **fields)
         if not tally.unanimous(sums["premises"], premises):
@@ -59,19 +77,22 @@ class Manager:
         return sums
 
     def take_open_claims(self) -> list[Claim]:
-        """Takes the claims from before a crash that this step may let us hear."""
+        """Removes and returns the claims about this step that a crash left undecided."""
         return self._open_claims.pop(self._world.step, [])
 
     @property
     def inquests_paused(self) -> bool:
-        """Whether to hold no inquest. Only ever so in a tainted job, with nothing to certify."""
+        """Whether to skip inquests. That happens only in a tainted job, with nothing to certify."""
         return self._world.step < self._paused_until_step
 
     def replays_agreed(self) -> None:
+        """Notes that sampled replays matched, which shows that the job is deterministic."""
         self._unresolved_streak = 0
 
     def respond(self, finding: Finding, repairable: bool) -> None:
-        """Remembers the finding, rescues the last finished step, and stops the job if it should."""
+        """Acts on an inquest's finding: saves a rescue checkpoint, and raises StoppedError if the
+        job must stop.
+        """
         self._remember(finding)
         present = not self._world.roster.rank_of.keys().isdisjoint(finding.convicted)
         if not (finding.spoiled or present):
@@ -83,6 +104,10 @@ class Manager:
             raise StoppedError(finding)
 
     def rescue(self, accused: Sequence[Chip] = (), last_chance: bool = False) -> None:
+        """Checkpoints the last finished step after an alarm, so that no good work is lost.
+
+        It does so at most once in a window, unless the job is about to stop (`last_chance`).
+        """
         lineage = self._world.lineage
         needless = lineage.grade == Grade.tainted or lineage.step == self._saved_step
         due = last_chance or lineage.step >= self._rescued_step + MAX_WINDOW_STEPS
@@ -93,11 +118,17 @@ class Manager:
         return step % self._settings.checkpoint_every == 0 and step != self._saved_step
 
     def save(self, rescue: bool = False, accused: Sequence[Chip] = ()) -> bool:
+        """Writes a checkpoint, and deletes those that are no longer needed.
+
+        Returns whether it could.
+        """
         world, settings = self._world, self._settings
         if not self._write(rescue, accused):
             return False
         self._saved_step = world.lineage.step
         if world.rank == 0 and settings.checkpoint_keep:
+            # If the service can never certify this job's checkpoints, waiting for certificates
+            # before deleting any would fill the disk.
             certifiable = world.roster.host_count > 1 or (
                 world.lineage.grade == Grade.screened and world.folder.always_on_one_host()
             )
@@ -109,7 +140,7 @@ class Manager:
         return True
 
     def end_window(self) -> None:
-        """Reports the committed step if it ends a window, unless its checkpoint has done so."""
+        """Reports progress to the service at the end of a window, unless a checkpoint just did."""
         step = self._world.lineage.step
         if step % MAX_WINDOW_STEPS == 0 and step != self._saved_step:
             reporting.report(self._world, self._chips_counted)

@@ -1,4 +1,4 @@
-"""What a job can choose about its audit."""
+"""The settings that every kind of job has. PyTorch jobs have more, in torch/settings.py."""
 
 import re
 from dataclasses import dataclass
@@ -8,32 +8,51 @@ from typing import Literal
 
 @dataclass(frozen=True, kw_only=True)
 class Settings:
-    #: The run's name. A run is its name and its folder: keep both across restarts.
+    """How a job is audited. Apart from `spool`, `service` and `listen_host`, all ranks must agree.
+
+    Attributes:
+        run: The run's name: up to 128 letters, digits, ".", "_" and "-". A run is identified by its
+            name and its folder, so keep both across restarts.
+        folder: The run's folder, for checkpoints and the audit's files. Every host must see it.
+        spool: A folder on this host's own disk, where evidence waits to be sent to the service. All
+            workers of the host share it.
+        service: The service's nodes, as "host:port,host:port". If it is empty, the job starts no
+            agent to send its evidence.
+        listen_host: The address at which other hosts can reach this one, for the audit's own
+            messages.
+        replay_share: The share of micro-batches, from 0 to 1, that another host replays as a spot
+            check. Even with 0, there is one sample in every 50 steps.
+        on_error: What to do when a step is found to be wrong. "stop" raises `StoppedError` before
+            the step is applied. "continue" applies it, and all later checkpoints are tainted.
+            "repair" replaces the wrong result with the one that other hosts computed, and stops
+            only if it cannot.
+        checkpoint_every: The number of steps between checkpoints.
+        checkpoint_keep: How many of the newest checkpoints to keep. 0 keeps all.
+        honour_pin: Also keep older checkpoints that the service may recommend resuming from. With
+            False, `checkpoint_keep` can delete the last clean one.
+        rescue: On an alarm, also checkpoint the last finished step, so that no good work is lost.
+        links_to_name: To or from how many hosts a chip must have damaged messages before it is
+            named: 2 or 3. With 2 its second fault names it, but two faulty chips can occasionally
+            get a healthy third one named. With 3 they cannot.
+        deadline_s: How many seconds to wait for another rank before giving it up for lost. It must
+            be well over the time of a step.
+
+    Raises:
+        ValueError: If a value is out of range.
+    """
+
     run: str
-    #: Where checkpoints go. Every host must see it.
     folder: Path
-    #: A folder on this host's own disk, shared by its workers and its agent.
     spool: Path
-    #: The service's nodes, as "host:port,host:port". Leave it empty to start no agent.
     service: str = ""
-    #: The address of this host at which other workers can reach the side channel.
     listen_host: str = "127.0.0.1"
-    #: The share of micro-batches to replay. At least one is in every window of 50 steps.
     replay_share: float = 0.0
-    #: After an inquest that finds an error: stop before the update; continue, tainted; or repair
-    #: the step with the witnesses' result, and stop only if there is none.
     on_error: Literal["stop", "continue", "repair"] = "stop"
     checkpoint_every: int = 200
-    #: Older checkpoints are deleted, unless one may be the resume point. 0 keeps all.
     checkpoint_keep: int = 0
-    #: False deletes the oldest checkpoint whatever it is.
     honour_pin: bool = True
-    #: Also checkpoint on an alarm, so that no finished step is lost.
     rescue: bool = True
-    #: On how many hosts a chip must have damaged messages before it is named. With 2, the second
-    #: fault names it, but two faulty chips can now and then frame a third. With 3 they cannot.
     links_to_name: int = 2
-    #: How long to wait for a peer on the side channel. It must be well over a step.
     deadline_s: float = 300.0
 
     def __post_init__(self) -> None:

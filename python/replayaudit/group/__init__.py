@@ -1,1 +1,9 @@
-"""How the ranks of a job find each other and talk, apart from its own collectives."""
+"""How the ranks of a job find each other and exchange the audit's messages.
+
+1. world.py: `World`, the object through which the rest of the library reaches all of this.
+2. rendezvous.py: builds it as the job starts.
+3. roster.py: which chip has which rank, and on which host.
+4. tally.py: the few numbers that are summed over all ranks in every step.
+5. side_channel.py: messages between ranks that bypass the chips and the job's collectives.
+6. connection.py: the authenticated TCP connection beneath the side channel.
+"""

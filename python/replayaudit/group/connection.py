@@ -20,16 +20,16 @@ _NUMBER = struct.Struct("<Q")
 
 
 class BadMessageError(ConnectionError):
-    """A message did not match its tag. The channel is of no more use."""
+    """A message failed authentication. The connection cannot be used again."""
 
 
 class Connection:
-    """Messages in both directions. Every failure, a forgery included, raises OSError."""
+    """Sends and receives whole messages. Every failure, including a forgery, raises OSError."""
 
     def __init__(
         self, peer: socket.socket, secret: bytes, listener: Address, dialled: bool
     ) -> None:
-        """Both ends make one, and wait for each other's nonce."""
+        """Does the handshake. `dialled` is True at the end that opened the connection."""
         self._peer, self._sent, self._received = peer, 0, 0
         peer.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         mine = os.urandom(_NONCE_BYTES)
@@ -64,7 +64,7 @@ class Connection:
         self._verify(buffer, tag)
 
     def send_unsigned(self, message: memoryview) -> None:
-        """Only the length is authenticated. It is for bulk that the receiver checks by itself."""
+        """Authenticates only the length. It is for bulk data that the receiver checks itself."""
         self.send(_NUMBER.pack(len(message)))
         self._peer.sendall(message)
 

@@ -1,4 +1,8 @@
-"""Forming a crew: who is here, and which state do we all go on from?"""
+"""The rendezvous at the start of a job: ranks learn who is present, and which state each holds.
+
+It also starts attempts. An attempt is one stretch of training without a rollback. Step numbers are
+used again after a restart or a repair, so work is identified by its attempt and its step.
+"""
 
 import json
 import logging
@@ -23,8 +27,9 @@ _CRC_OF_INTACT = 0x2144DF1C
 
 log = logging.getLogger("replayaudit")
 
-#: What state a worker has: 2 if it trained it itself, 1 if it loaded it, 0 if it is new; its
-#: attempt; its step; and a digest of it and its lineage.
+#: Describes the training state that a worker holds: where it came from (2 trained here, 1 loaded, 0
+#: new), its attempt, its step, and a digest. Of two such tuples, the greater is the better one to
+#: go on from.
 HeldState = tuple[int, int, int, str]
 
 
@@ -43,14 +48,15 @@ def form_world(
     holds: HeldState | None = None,
     data: bytes = b"",
 ) -> tuple[World, dict[HeldState, list[int]]]:
-    """Also returns the ranks that hold each state. `holds` is None if this worker's is damaged.
+    """Meets all other ranks. Returns the world, and the ranks that hold each state.
 
-    `data` names the order of the data, where the job can tell it.
+    `holds` is None if this worker's state is damaged. `data` identifies the order of the data, if
+    the job knows it. Raises ValueError if the ranks differ in their settings, data or folder.
     """
     folder = RunFolder(settings.folder)
     spool.overflow_to(folder.overflow_spool(chip.host))
     key, shared = folder.key(), replace(settings, spool=Path(), service="", listen_host="")
-    # Each host has heard the same from the service, or will; a few of them may speak for all.
+    # All hosts get the same list of named chips from the service, so a few ranks can send it.
     named = list(spool.feedback().named) if group.rank < 64 else []
     plan = digest(key, repr(shared), data).hex()[:16]
     terms = json.dumps([plan, holds, named], separators=(",", ":"))
@@ -78,7 +84,7 @@ def form_world(
 
 
 def _gather_intact(group: Ranks, item: bytes) -> list[bytes]:
-    """Greetings cross the job's own links. A damaged one could give a chip another's name."""
+    """An all-gather with a CRC, since a damaged greeting could give a chip another's name."""
     items = group.gather(item + zlib.crc32(item).to_bytes(4, "little"))
     if any(zlib.crc32(each) != _CRC_OF_INTACT for each in items):
         raise PeerLostError("a worker's greeting was damaged on its way")
@@ -86,7 +92,10 @@ def _gather_intact(group: Ranks, item: bytes) -> list[bytes]:
 
 
 def _compare_terms(roster: Roster) -> tuple[dict[HeldState, list[int]], set[str]]:
-    """Nearly all workers say the same, so each different thing is decoded once."""
+    """Returns the ranks that hold each state, and all named chips that any rank knows of.
+
+    Nearly all ranks send the same terms, so each distinct value is decoded only once.
+    """
     holders: dict[HeldState, list[int]] = {}
     named: set[str] = set()
     plans: set[str] = set()
@@ -106,7 +115,10 @@ def _compare_terms(roster: Roster) -> tuple[dict[HeldState, list[int]], set[str]
 
 
 def begin_attempt(world: World) -> None:
-    """Starts a new attempt from the committed state, because its next step may run again."""
+    """Starts a new attempt from the committed state.
+
+    All ranks call it before a step is run again.
+    """
     lineage, number = world.lineage, b""
     if world.rank == 0:
         known = max(lineage.attempt, world.spool.feedback().attempt)
@@ -131,7 +143,7 @@ def begin_attempt(world: World) -> None:
 
 
 def open_claims(world: World) -> list[Claim]:
-    """Disputed claims that a crash left unheard."""
+    """Gives every rank the disputed claims that a crash left undecided."""
     mine = world.folder.open_claims() if world.rank == 0 else []
     return list(
         CaseFile.FromString(

@@ -1,7 +1,7 @@
-"""Which chip holds which rank, and on which host.
+"""The roster: which chip has which rank, and on which host.
 
-Every worker has the whole roster but needs few of its chips. So the greetings stay as they came,
-and a chip is decoded when it is asked for.
+Every rank has the whole roster, which may list 100,000 chips, but looks at few of them. So the
+greetings are kept as bytes, and each is decoded only when it is needed.
 """
 
 from collections import defaultdict
@@ -21,7 +21,7 @@ T = TypeVar("T")
 
 
 def greeting(chip: Chip, side_channel: Address, terms: str) -> bytes:
-    """What a worker tells the others as the group forms."""
+    """What a rank sends to all others at the rendezvous. `terms` are its settings and state."""
     fields = chip.host, chip.serial, chip.name, side_channel[0], str(side_channel[1]), terms
     if "\0" in "".join(fields):
         raise ValueError(f"chip {chip.name!r}: its host, name and serial must not contain NUL")
@@ -29,6 +29,8 @@ def greeting(chip: Chip, side_channel: Address, terms: str) -> bytes:
 
 
 class Roster:
+    """Built from all ranks' greetings. `chips` and `side_channels` are indexed by rank."""
+
     def __init__(self, greetings: Sequence[bytes]) -> None:
         self._greetings = greetings
         self.chips: Sequence[Chip] = _Decoded(
@@ -40,9 +42,9 @@ class Roster:
 
         hosts = self._ranks_by(lambda each: each.partition(b"\0")[0]).values()
         self.host_count = len(hosts)
-        #: The first rank of each host, which reports for it, and that host's number.
+        #: The first rank of each host, which sends that host's reports, mapped to the host's index.
         self.reporters = {ranks[0]: number for number, ranks in enumerate(hosts)}
-        #: All ranks, such that any stretch of them lies on as many hosts as it can.
+        #: All ranks, taking one from each host in turn, so that any slice covers many hosts.
         self.interleaved = [r for row in zip_longest(*hosts) for r in row if r is not None]
         self._ring = [rank for ranks in hosts for rank in ranks]
         self._place = np.argsort(self._ring)
@@ -55,20 +57,29 @@ class Roster:
 
     @cached_property
     def rank_of(self) -> dict[str, int]:
-        """By serial. Only an inquest asks."""
+        """Each chip's rank by its serial.
+
+        It is built on first use, since only an inquest needs it.
+        """
         return {each.split(b"\0", 2)[1].decode(): rank for rank, each in enumerate(self._greetings)}
 
     def ranks_by_terms(self) -> dict[bytes, list[int]]:
         return self._ranks_by(lambda each: each.rpartition(b"\0")[2])
 
     def audited_by(self, auditor: int, draw: int) -> int:
-        """The rank that `auditor` replays. For one draw, every rank is some other host's task."""
+        """Returns the rank whose work `auditor` replays, given a random number that all ranks
+        share.
+
+        Ranks stand in a ring, host after host, and each audits the one a fixed distance ahead. That
+        distance is at least the size of the largest host, so every rank has one auditor, on another
+        host.
+        """
         size, largest = len(self._ring), self._largest_host
-        if self.host_count == 1:  # any other chip, or its own
+        if self.host_count == 1:  # Then any other chip will do, or the same one if it is alone.
             largest = min(1, size // 2)
         shift = largest + draw % (size - 2 * largest + 1)
         place = int(self._place[auditor]) % size
-        if self._ring[place] != auditor:  # A damaged table would leave some chip with no auditor.
+        if self._ring[place] != auditor:  # A bit flip in `_place` must not leave a chip unaudited.
             place = self._ring.index(auditor)
         return self._ring[(place + shift) % size]
 

@@ -1,9 +1,10 @@
-"""The side channel: each worker posts values on its own board, and any peer can fetch them.
+"""The side channel: each rank posts values under keys, and any other rank can fetch them.
 
-It runs over the hosts' ordinary network, away from the chips and the job's collectives. Posting
-costs a dictionary entry, so a sound step pays nothing. Inquests are held here, which lets
-witnesses work at their own pace, and keeps a damaged tally from deciding who meets whom.
-Only those who know the run's secret can ask or answer; see `channel`.
+It uses plain TCP between the hosts, and so bypasses the chips and the job's collectives, which are
+the things under suspicion. Posting only adds a dictionary entry, so a healthy step pays almost
+nothing. Inquests are held over it, which lets each witness work at its own pace.
+
+Only processes that know the run's secret can fetch or answer; see connection.py.
 """
 
 import contextlib
@@ -19,11 +20,12 @@ from replayaudit.digest import raw_bytes
 from replayaudit.group.connection import Address, BadMessageError, Connection
 from replayaudit.job import Array, PeerLostError
 
+#: The children of each rank in the tree that `all_reduce` uses.
 FAN_OUT = 8
 MAX_CONNECTIONS = 64
-#: A reply that arrives damaged is asked for again, this many times in all.
+#: How many times in all to ask for a reply that arrives damaged.
 MAX_TRIES = 3
-#: Bulk is fetched over several connections at once, if each gets at least this much.
+#: A large value is fetched over several connections at once, if each gets at least this much.
 MIN_STREAM_BYTES = 1 << 20
 
 _REQUEST = struct.Struct("<96sqq?")  # key, first byte, end or -1, whether to sign the reply
@@ -33,6 +35,11 @@ Post = bytes | Array | Callable[[], bytes | Array]
 
 
 class SideChannel:
+    """One rank's end: a server thread for its own posts, and a client for other ranks' posts.
+
+    Every call that waits for another rank raises PeerLostError after `deadline_s`.
+    """
+
     def __init__(self, listen_host: str, secret: bytes, deadline_s: float) -> None:
         self._secret = secret
         self._deadline_s = deadline_s
@@ -50,6 +57,7 @@ class SideChannel:
         threading.Thread(target=self._accept, daemon=True).start()
 
     def set_peers(self, rank: int, peers: Sequence[Address]) -> None:
+        """Sets this rank's number, and every rank's address, once the rendezvous has found them."""
         self.rank, self._peers = rank, peers
 
     @property
@@ -63,16 +71,20 @@ class SideChannel:
         return range(first, min(first + FAN_OUT, len(self._peers)))
 
     def post(self, key: str, value: Post) -> None:
-        """Offers a value. An array is not copied, so it must not change while peers may read it.
+        """Makes a value available to other ranks.
 
-        A function is called, on another thread, only if a peer asks.
+        An array is not copied, so it must not change while they may read it. A function is called,
+        on another thread, only if a rank asks for the value.
         """
         with self._changed:
             self._posts[key] = value
             self._changed.notify_all()
 
     def expire_old_posts(self) -> None:
-        """Forgets all but the last step's posts. No peer can be further behind than that."""
+        """Call it once a step.
+
+        It keeps the last step's posts, since a rank may be one step behind.
+        """
         with self._changed:
             self._older_posts, self._posts = self._posts, {}
 
@@ -87,61 +99,65 @@ class SideChannel:
                     self._hang_up(rank)
             return self._ask(rank, request)
         except OSError as error:
-            raise PeerLostError(f"rank {rank} did not give {key}: {error}") from error
+            raise PeerLostError(f"rank {rank} did not send {key}: {error}") from error
 
     def fetch_into(
         self, rank: int, key: str, into: Array, streams: int = 1, signed: bool = True
     ) -> None:
-        """Like `fetch`, for gigabytes: the bytes go straight into a contiguous array.
+        """Like `fetch`, for large values: the bytes go straight into a contiguous array.
 
-        Authenticating them costs more than moving them. A caller may do without, if it has a check
-        of its own that holds against a forger.
+        Authenticating bytes costs more than moving them. Pass `signed=False` only if the caller has
+        a check of its own that a forger could not pass.
         """
         buffer = raw_bytes(into)
         count = max(1, min(streams, MAX_CONNECTIONS, len(buffer) // MIN_STREAM_BYTES))
         cuts = [len(buffer) * stream // count for stream in range(count + 1)]
         receive = Connection.receive_into if signed else Connection.receive_unsigned
         try:
-            channels = [self._channel(rank, stream) for stream in range(count)]
-            for channel, (start, stop) in zip(channels, pairwise(cuts), strict=True):
-                channel.send(_REQUEST.pack(key.encode(), start, stop, signed))
+            connections = [self._connection(rank, stream) for stream in range(count)]
+            for connection, (start, stop) in zip(connections, pairwise(cuts), strict=True):
+                connection.send(_REQUEST.pack(key.encode(), start, stop, signed))
             first, *parts = (buffer[start:stop] for start, stop in pairwise(cuts))
             with ThreadPoolExecutor(count) as pool:
-                others = pool.map(receive, channels[1:], parts)
-                receive(channels[0], first)
+                others = pool.map(receive, connections[1:], parts)
+                receive(connections[0], first)
                 list(others)
         except OSError as error:
             for stream in range(count):
                 self._hang_up(rank, stream)
             if not isinstance(error, BadMessageError):
-                raise PeerLostError(f"rank {rank} did not give {key}: {error}") from error
+                raise PeerLostError(f"rank {rank} did not send {key}: {error}") from error
             buffer[:] = self.fetch(rank, key)
 
     def ask_children(self, key: str) -> list[bytes]:
         """Fetches `key` from all children at once. Any thread may call it."""
         try:
             with contextlib.ExitStack() as stack:
-                channels = []
-                for peer, channel in map(self._connect, self._children):
+                connections = []
+                for peer, connection in map(self._connect, self._children):
                     stack.enter_context(peer)
-                    channel.send(_REQUEST.pack(key.encode(), 0, -1, True))
-                    channels.append(channel)
-                return [channel.receive() for channel in channels]
+                    connection.send(_REQUEST.pack(key.encode(), 0, -1, True))
+                    connections.append(connection)
+                return [connection.receive() for connection in connections]
         except OSError as error:
-            raise PeerLostError(f"a rank below {self.rank} did not give {key}: {error}") from error
+            raise PeerLostError(f"a rank below {self.rank} did not send {key}: {error}") from error
 
     def all_reduce(self, item: bytes, merge: Callable[[list[bytes]], bytes] = b"".join) -> bytes:
-        """Merges every rank's item up the tree, and gives all ranks the same result."""
+        """Merges every rank's item, and gives all ranks the same result. All ranks must call it.
+
+        Items are merged up a tree, so `merge` must be associative. The default concatenates them.
+        That is an all-gather, or a broadcast if all ranks but one pass b"".
+        """
         self._rounds += 1
-        up, down = f"meeting/{self._rounds}/up", f"meeting/{self._rounds}/down"
+        up, down = f"round/{self._rounds}/up", f"round/{self._rounds}/down"
         merged = merge([item, *(self.fetch(child, up) for child in self._children)])
         if self.rank > 0:
             self.post(up, merged)
             merged = self.fetch(self.parent, down)
         self.post(down, merged)
-        with self._changed:  # Every rank has come to this meeting, so it has left the last.
+        with self._changed:  # Every rank has joined this round, so none needs the last one's posts.
             for way in "up", "down":
-                self._posts.pop(f"meeting/{self._rounds - 1}/{way}", None)
+                self._posts.pop(f"round/{self._rounds - 1}/{way}", None)
         return merged
 
     def barrier(self) -> None:
@@ -153,7 +169,7 @@ class SideChannel:
         return self._closed
 
     def close(self) -> None:
-        """Hangs up on everyone, so that peers who wait for this worker fail at once."""
+        """Closes all connections, so that ranks that are waiting for this one fail at once."""
         with self._changed:
             self._closed = True
             self._changed.notify_all()
@@ -164,17 +180,20 @@ class SideChannel:
             each.close()
 
     def _ask(self, rank: int, request: bytes) -> bytes:
-        channel = self._channel(rank)
-        channel.send(request)
-        return channel.receive()
+        connection = self._connection(rank)
+        connection.send(request)
+        return connection.receive()
 
-    def _channel(self, rank: int, stream: int = 0) -> Connection:
-        """Connections stay open. The one that has been idle longest makes room for a new one."""
+    def _connection(self, rank: int, stream: int = 0) -> Connection:
+        """Reuses an open connection if there is one.
+
+        The least recently used is closed at the limit.
+        """
         known = self._dialled.pop((rank, stream), None)
         if len(self._dialled) >= MAX_CONNECTIONS:
             self._hang_up(*next(iter(self._dialled)))
-        self._dialled[rank, stream] = _, channel = known or self._connect(rank)
-        return channel
+        self._dialled[rank, stream] = _, connection = known or self._connect(rank)
+        return connection
 
     def _hang_up(self, rank: int, stream: int = 0) -> None:
         if known := self._dialled.pop((rank, stream), None):
@@ -198,13 +217,14 @@ class SideChannel:
         with self._changed:
             self._served.add(peer)
         with peer, contextlib.suppress(OSError):
-            peer.settimeout(self._deadline_s)  # a stranger may not hold a thread for good
-            channel = Connection(peer, self._secret, self.address, dialled=False)
+            # so that an unauthenticated client cannot tie up a thread
+            peer.settimeout(self._deadline_s)
+            connection = Connection(peer, self._secret, self.address, dialled=False)
             while not self._closed:
-                key, start, stop, signed = _REQUEST.unpack(channel.receive())
+                key, start, stop, signed = _REQUEST.unpack(connection.receive())
                 peer.settimeout(None)
                 value = self._await(key.rstrip(b"\0").decode(errors="replace"))
-                send = channel.send if signed else channel.send_unsigned
+                send = connection.send if signed else connection.send_unsigned
                 send(value[start:] if stop < 0 else value[start:stop])
         with self._changed:
             self._served.discard(peer)
@@ -222,7 +242,11 @@ class SideChannel:
 
 
 def dial(address: Address, timeout_s: float) -> socket.socket:
-    """Connects. Jobs on one machine can each take a loopback address, and use only its ports."""
+    """Opens a TCP connection.
+
+    To a loopback address, it connects from that same address. Many jobs on one machine can then
+    each take their own, and not run out of ports.
+    """
     peer = socket.socket()
     try:
         if address[0].startswith("127.") and sys.platform == "linux":

@@ -1,8 +1,9 @@
-"""The tally: a few numbers summed over all workers, which tell each whether a step was sound.
+"""The tally: a few numbers that are summed over all ranks, and tell each whether a step was sound.
 
-The sum crosses the same hardware that is under audit. So it carries a keyed linear check word, and
-a worker whose copy fails that check gets the true sums over the side channel. Every worker thus
-acts on the same numbers, whatever was damaged on the way.
+The sum runs on the same hardware that is being audited, so it could itself be corrupted. It
+therefore carries a check word, which is a keyed linear checksum of the other words. A rank whose
+copy fails that check gets the true sums over the side channel. So all ranks act on the same
+numbers, whatever was damaged on the way.
 """
 
 from functools import partial
@@ -15,7 +16,8 @@ from replayaudit.group.side_channel import SideChannel
 from replayaudit.job import PRIME, Array, PeerLostError, Ranks
 
 MAX_FIELDS = 16
-_LIMB_BITS = 31  # so that 2^32 workers can add their limbs in an int64
+# Values are sent as two limbs, so that the sum over 2^32 ranks still fits in an int64.
+_LIMB_BITS = 31
 
 
 class Tally:
@@ -25,7 +27,7 @@ class Tally:
         self._taken = 0
 
     def take(self, **fields: int) -> dict[str, int]:
-        """Sums each field over all workers, modulo PRIME."""
+        """Sums each field over all ranks, modulo PRIME. All ranks must pass the same names."""
         self._taken += 1
         phase = draw(self._key, self._taken, " ".join(fields))
         words = [limb for value in fields.values() for limb in _limbs(value)]
@@ -42,18 +44,22 @@ class Tally:
             )
             sums = self._verified(total, phase)
         if sums is None:
-            raise PeerLostError("the tally is damaged even when counted again")
+            raise PeerLostError("the step's tally failed its checksum, even when summed again")
         self._side_channel.post(f"tally/{self._taken}/total", total.tobytes())
         return dict(zip(fields, sums, strict=True))
 
     def unanimous(self, total: int, mine: int) -> bool:
-        """Whether all workers gave the random-looking value `mine`. All get the same answer."""
+        """Whether every rank contributed the hash `mine` to `total`.
+
+        All ranks get the same answer.
+        """
         return total == mine * self._group.size % PRIME
 
     def _check_word(self, words: list[int], salt: int) -> int:
         return int(sum(map(mul, words, self._weights), salt)) % PRIME
 
     def _verified(self, total: Array, phase: int) -> list[int] | None:
+        """The sums in `total`, or None if its check word is wrong."""
         words = total.tolist()
         *sums, check = [
             (low + (high << _LIMB_BITS)) % PRIME
@@ -63,11 +69,17 @@ class Tally:
         return sums if check == self._check_word(words[:-2], phase * self._group.size) else None
 
     def _ask_parent(self) -> bytes:
-        """It has either a sound copy or the same problem. The root adds anew."""
+        """Gets the parent's copy.
+
+        If that is damaged too, the parent asks its own, and rank 0 sums again.
+        """
         return self._side_channel.fetch(self._side_channel.parent, f"tally/{self._taken}/total")
 
     def _add_branch(self, key: str, mine: bytes) -> bytes:
-        """Sums this worker and all below it. Their boards do that for workers that have gone on."""
+        """Sums the words of this rank and of all below it in the tree, over the side channel.
+
+        Ranks whose own copy was intact have moved on, so their server threads do this for them.
+        """
         shares = [mine, *self._side_channel.ask_children(key)]
         return bytes(np.sum([np.frombuffer(share, np.int64) for share in shares], 0))
 

@@ -1,4 +1,4 @@
-"""The workers of one job as one of them sees them, from when they form a group until it breaks."""
+"""`World`: one rank's view of the whole job, from the rendezvous until the group breaks or ends."""
 
 import contextlib
 from collections.abc import Callable
@@ -14,12 +14,14 @@ from replayaudit.job import Outcome, PeerLostError, Ranks
 from replayaudit.record.folder import RunFolder
 from replayaudit.record.spool import Spool
 
-#: Told of events as they happen, with the kinds and fields that docs/standin.md lists.
+#: Is called with the kind and the fields of each event, such as an alarm. See docs/standin.md.
 Observer = Callable[[str, dict[str, Any]], None]
 
 
 @dataclass(slots=True)
 class World:
+    """The ways to reach other ranks and the disk, and the facts that all ranks agree on."""
+
     group: Ranks
     side_channel: SideChannel
     tally: Tally
@@ -27,13 +29,14 @@ class World:
     spool: Spool
     folder: RunFolder
     observer: Observer
-    #: The committed state. It is the same on every worker, like `named`.
+    #: The committed state's step, fingerprint, grade and history. It is the same on every rank.
     lineage: Lineage
-    #: Serials of chips that were named before this group formed, or convicted since.
+    #: The serials of chips that the service has named, or that this job has convicted. The same on
+    #: every rank.
     named: set[str]
-    #: The last step in which a hearing convicted anyone.
+    #: The last step in which an inquest convicted a chip.
     conviction_step: int = 0
-    #: The job's, where it has one. The run's folder keeps it with each attempt.
+    #: `Job.data_order`, for an exact job. The run's folder records it for each attempt.
     data_order: str = ""
 
     @property
@@ -50,6 +53,7 @@ class World:
         return self.lineage.step + 1
 
     def notify(self, kind: str, **fields: Any) -> None:
+        """Passes an event to the job's observer."""
         self.observer(kind, {"attempt": self.lineage.attempt, "step": self.step, **fields})
 
     def advance(self, state: str, grade: Grade, *evidence: bytes | int | str) -> None:
@@ -62,26 +66,29 @@ class World:
         lineage.state, lineage.step = state, self.step
 
     def leave(self) -> None:
-        """Waits until the evidence is on its way and no peer needs this worker, and hangs up."""
+        """Waits until the evidence is on disk and no other rank needs this one, and disconnects."""
         self.spool.drain()
-        # A peer with a damaged tally may still be asking for ours, so part by the group alone.
+        # Wait on the job's own group, and not on the side channel, where a rank with a damaged
+        # tally may still be asking for ours.
         with contextlib.suppress(PeerLostError):
             self.group.gather(b"")
         self.side_channel.close()
 
     def note_replay_share(self, share: float) -> None:
-        """A lineage that rests on samples is as weak as the thinnest of them."""
+        """Records the lowest share of sampled replays that the lineage has ever had."""
         lineage = self.lineage
         earlier = lineage.replay_share if lineage.step and lineage.grade == Grade.sampled else 1
         lineage.replay_share = min(earlier, share)
 
     def work(self, kind: Work.Kind, inputs: bytes, rank: int = 0, part: int = 0) -> Work:
+        """Identifies a piece of work in this step. Claims with equal work are compared."""
         attempt, step = self.lineage.attempt, self.step
         return Work(
             attempt=attempt, step=step, kind=kind, rank=rank, part=part, inputs=inputs.hex()
         )
 
     def claim(self, work: Work, outcome: Outcome, replay: bool = False) -> Claim:
+        """This chip's statement of what it got for a piece of work."""
         return Claim(
             work=work,
             chip=self.chip,

@@ -1,4 +1,8 @@
-"""A checkpoint on disk: a manifest, and shards that each hold a slice of every array."""
+"""Reads and writes checkpoint manifests, and the shards of an exact job's checkpoint.
+
+A checkpoint is a folder. Its manifest has the lineage, and each shard has one slice of every array.
+PyTorch jobs use the same manifest with other files; see torch/checkpoint/.
+"""
 
 import contextlib
 import json
@@ -22,7 +26,7 @@ MAX_SHARDS = 64
 #: The service and `replayaudit resume` hash a checkpoint up to this size themselves. A larger one
 #: is checked by the ranks that load it. internal/checkpoint has the same limit.
 MAX_WATCHED_BYTES = 1 << 30
-#: Ranks that find rot leave this file in the checkpoint. It is not offered while the file is there.
+#: Ranks leave this file in a checkpoint that they find damaged. It is then no longer recommended.
 DAMAGED = "damaged.txt"
 _READ_BYTES = 1 << 18
 
@@ -40,9 +44,9 @@ class NewerFormatError(ValueError):
 def contents(
     state: Mapping[str, Array], lineage: Lineage, shard: int, shards: int, key: bytes = b""
 ) -> dict[str, list[Array]]:
-    """The files that the writer of `shard` is to write, each as a list of pieces.
+    """The files that the writer of `shard` must write, each as a list of pieces.
 
-    `key` is the run's, on which the state's fingerprint may depend.
+    `key` is the run's key. The manifest records it, since the state's fingerprint may depend on it.
     """
     files = {_shard_name(shard): _pieces(state, shard, shards)}
     if shard == 0:
@@ -119,10 +123,10 @@ def load(path: Path, job: Job, key: bytes = b"") -> Lineage:
 
 
 def report_damage(path: Path, host: str) -> None:
-    """For a worker that is in no group yet, after `load` has raised DamageError.
+    """Notes that this host found a checkpoint damaged, before it has joined a group.
 
-    The worker's own chip may be at fault, so it takes two hosts to mark the checkpoint. A small one
-    is left to the service, which reads it too.
+    The host's own chip may be at fault, so the checkpoint is marked only once two hosts have said
+    so. A small checkpoint is left to the service, which reads it too.
     """
     with contextlib.suppress(OSError):
         if sum(each.stat().st_size for each in path.glob("shard-*")) > MAX_WATCHED_BYTES:
@@ -136,10 +140,11 @@ def mark_damaged(path: Path, reason: str) -> None:
     try:
         write_file(path / DAMAGED, reason.encode())
     except OSError as error:
-        log.warning("%s has rotted, and cannot be marked; remove it by hand: %s", path, error)
+        log.warning("%s is damaged, and cannot be marked; remove it by hand: %s", path, error)
 
 
 def read_manifest(path: Path, name: str = MANIFEST) -> dict[str, Any]:
+    """Raises ValueError if the manifest is missing, damaged, or from a newer release."""
     try:
         manifest = dict(json.loads((path / name).read_bytes()))
     except (OSError, ValueError, TypeError) as error:

@@ -1,4 +1,4 @@
-"""Files that appear whole or not at all."""
+"""Atomic, durable file writes: after a crash, a file is either complete or absent."""
 
 import os
 from pathlib import Path

@@ -1,4 +1,12 @@
-"""The run's folder, on storage that every host sees. It holds what must outlive the workers."""
+"""The run's folder, on storage that every host sees. It holds all that must survive a restart.
+
+attempt-A-step-S/   checkpoints
+attempts/           one file for each attempt, so that no number is used twice
+open-claims/        disputed claims whose cases are not yet decided
+evidence/           the calls that chips were convicted for
+spools/             evidence that did not fit in a host's own spool
+key, secret         random bytes, which are made once for the run
+"""
 
 import contextlib
 import hashlib
@@ -36,6 +44,15 @@ log = logging.getLogger("replayaudit")
 
 
 class RunFolder:
+    """The run's shared folder.
+
+    A trainer needs it only for `key`, from which its self-check draws its own keys, and for
+    `secret`. The audit uses the other methods.
+
+    Args:
+        path: `Settings.folder`. It is created if it does not exist.
+    """
+
     def __init__(self, path: Path | str) -> None:
         self.path = Path(path).absolute()
         self._attempts, self._open = self.path / "attempts", self.path / "open-claims"
@@ -44,11 +61,19 @@ class RunFolder:
             each.mkdir(parents=True, exist_ok=True)
 
     def key(self) -> bytes:
-        """The run's random key. Checks and samples come from it, so it is not kept secret."""
+        """Reads the run's random key, making it on first use.
+
+        Returns:
+            16 bytes that seed the checks and the choice of samples. They are not secret.
+        """
         return self._random_file("key", 16)
 
     def secret(self) -> bytes:
-        """Whoever can read this is a member of the run, so only the job's own user may."""
+        """Reads the run's secret, making it on first use.
+
+        Returns:
+            32 bytes that prove membership of the run. Only the job's own user can read the file.
+        """
         return self._random_file("secret", 32, mode=0o600)
 
     def identify(self, name: str) -> tuple[str, Membership]:
@@ -71,9 +96,10 @@ class RunFolder:
         return new["run"], Membership(folder=folder, token=token)
 
     def new_attempt(self, data_order: str = "", after: int = 0) -> int:
-        """A number that no attempt of this run has had, however often the job has died.
+        """Reserves and returns a number that no attempt of this run has had.
 
-        `after` is an attempt that is known of otherwise, since a folder can be new or rolled back.
+        It is also greater than `after`, the newest attempt known from elsewhere, since the folder
+        may be new or restored from a backup.
         """
         attempt = max([after, *self._taken()]) + 1
         try:
@@ -90,7 +116,7 @@ class RunFolder:
         (self._attempts / f"{attempt}.one-host").touch()
 
     def always_on_one_host(self) -> bool:
-        """If a run has had more, the service no longer hears a job on one host."""
+        """Once a run has had several hosts, the service ignores any later job on just one."""
         return all(map(self._had_one_host, self._taken()))
 
     def note_training(self, attempt: int) -> None:
@@ -105,13 +131,14 @@ class RunFolder:
         return {self.data_order(attempt) for attempt in self._taken() if attempt >= first_attempt}
 
     def keep_open(self, claim: Claim) -> None:
-        """Saves a disputed claim, so that its case can be heard even if the whole job dies now."""
+        """Saves a disputed claim, so that its case can be decided even if the whole job dies now."""
         try:
             write_file(self._claim_path(claim), claim.SerializeToString())
         except OSError as error:
             log.warning("this case cannot be reopened after a crash: %s", error)
 
     def close_claim(self, claim: Claim) -> None:
+        """Deletes what `keep_open` saved, and the evidence that goes with it."""
         for path in self.evidence_path(claim), self._claim_path(claim):
             with contextlib.suppress(OSError):
                 path.unlink()
@@ -129,7 +156,7 @@ class RunFolder:
         for path in sorted(self._open.glob("*.claim"), reverse=True)[:MAX_OPEN_CLAIMS]:
             with contextlib.suppress(OSError, DecodeError):
                 claim = Claim.FromString(path.read_bytes())
-                if self._claim_path(claim) == path:  # the name is a digest, so rot shows
+                if self._claim_path(claim) == path:  # The name is a digest of the contents.
                     claims.append(claim)
         return claims
 
@@ -138,7 +165,7 @@ class RunFolder:
         return self._spools / quote(host, safe="")
 
     def keep_accused_links(self, links: Sequence[Link]) -> None:
-        """Saves them, so that a link's second fault names a chip even after a restart."""
+        """Saves the links that damaged a message, so that a restart does not forget them."""
         body = CaseFile(links=links).SerializeToString()
         try:
             write_file(self.path / "accused-links", digest(body) + body)
@@ -146,7 +173,7 @@ class RunFolder:
             log.warning("a restart will forget which links are accused: %s", error)
 
     def accused_links(self) -> list[Link]:
-        """None if the file is damaged, which costs one more fault before a naming."""
+        """Empty if the file is damaged. A faulty chip is then named one fault later."""
         with contextlib.suppress(OSError):
             raw = (self.path / "accused-links").read_bytes()
             if raw[:16] == digest(raw[16:]):
@@ -175,14 +202,16 @@ class RunFolder:
         return sorted((int(name[1]), int(name[2])) for name in names if name)
 
     def prune(self, keep: int, feedback: Feedback | None, lineage: Lineage) -> None:
-        """Deletes all but the newest `keep` checkpoints, sparing any that may be a resume point.
+        """Deletes all but the newest `keep` checkpoints, and any that may be needed to resume.
 
-        Those are the pinned ones, and all newer ones whose certificate may be on its way. So old
-        feedback only spares more. A pinned one may be lost before the feedback says so, so the two
-        newest that are not tainted stay too. With no feedback at all the job is blind.
+        With the service's `feedback`, it also keeps:
 
-        Even a blind job spares `unrelated_checkpoints`: its own can never stand in for them. For
-        the same reason a job on one host spares the untainted checkpoints of jobs that had more.
+        - those that the service has pinned;
+        - newer ones, whose certificates may be on their way (so old feedback only keeps more);
+        - the two newest untainted ones, in case a pinned one is lost before the feedback says so.
+
+        With or without feedback, it keeps those that this job's own can never replace:
+        `unrelated_checkpoints`, and for a job on one host, the untainted ones of larger jobs.
         """
         points = self.checkpoints()
         spared = {*points[-keep:], *self.unrelated_checkpoints(lineage)}
@@ -198,9 +227,10 @@ class RunFolder:
                 _delete(self.checkpoint_path(*point))
 
     def unrelated_checkpoints(self, lineage: Lineage) -> list[tuple[int, int]]:
-        """Untainted work from another start at step 0, as a job finds that was not told to resume.
+        """Untainted checkpoints that have no attempt in common with `lineage`.
 
-        A checkpoint is related to a lineage if the two have an attempt in common.
+        They exist if a job was started from step 0, perhaps by mistake, in a folder with earlier
+        work.
         """
         attempts = _attempts_of(lineage)
 
@@ -229,7 +259,9 @@ class RunFolder:
         return [int(name) for name in os.listdir(self._attempts) if name.isdigit()]
 
     def _outdated(self, point: tuple[int, int], feedback: Feedback) -> bool:
-        """After a rollback, that takes a newer certified checkpoint that has also got as far."""
+        """Whether a certified checkpoint is both newer and, since jobs roll back, at least as far
+        on.
+        """
         newest = feedback.certified
         about_this_folder = any(Path(each).parent == self.path for each in feedback.pinned)
         overtaken = point < (newest.attempt, newest.step) and point[1] <= newest.step
@@ -245,7 +277,7 @@ def _attempts_of(lineage: Lineage) -> set[int]:
 
 
 def _delete(path: Path) -> None:
-    """A large job has a file for each rank, and training should not wait for thousands of them."""
+    """Deletes a checkpoint. One with thousands of files is deleted in the background."""
     remove = threading.Thread(target=shutil.rmtree, args=(path, True))
     try:
         large = read_manifest(path).get("ranks", 0) > MAX_SHARDS

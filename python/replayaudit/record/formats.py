@@ -1,6 +1,7 @@
-"""The formats that this release writes, and the newest that it reads. See docs/upgrades.md.
+"""The version numbers of the file formats that this release writes. See docs/upgrades.md.
 
-The command has the same numbers in internal/version. Whatever has no number is of format 1.
+It reads these and older ones. A file without a number is of format 1. The Go side has the same
+numbers in internal/version.
 """
 
 SPOOL = 1

@@ -1,4 +1,8 @@
-"""Reports: each host's word on the committed state, and on the checkpoint that holds it."""
+"""Reports to the service on the job's progress and its checkpoints.
+
+One rank of each host sends them. The service certifies a checkpoint only when several hosts have
+reported the same thing, so no single faulty host can get one certified.
+"""
 
 import threading
 import time
@@ -15,7 +19,7 @@ HEARTBEAT_S = 2.0
 
 
 def report_checkpoint(world: World, saved: Checkpoint) -> None:
-    """Closes the window with a tally of what was saved, and reports it."""
+    """Checks with a tally that all ranks agree on what was saved, and reports it."""
     view = draw(world.lineage.SerializeToString(), saved.SerializeToString())
     sums = world.tally.take(chips=1, checkpoint=view)
     if not world.tally.unanimous(sums["checkpoint"], view):
@@ -30,7 +34,11 @@ def report_checkpoint(world: World, saved: Checkpoint) -> None:
 
 
 def _hosts_that_agree(world: World, mine: Report | None) -> list[str]:
-    """With no host to spare, each relays the others' word, so that one may be cut off."""
+    """The other hosts whose report is the same as `mine`.
+
+    A job with exactly three hosts needs all three reports. So each host also speaks for the others,
+    and the checkpoint is certified even if one is cut off from the service.
+    """
     word = digest(mine.SerializeToString()) if mine else b""
     shown = f"{word.hex()}{world.chip.host}\0".encode() if mine else b""
     others = (each for each in world.side_channel.all_reduce(shown).decode().split("\0") if each)
@@ -58,17 +66,19 @@ def start_heartbeat(world: World) -> None:
 
 
 def report_end(world: World) -> None:
-    """Tells the service that the job has finished or stopped on purpose, so silence will follow."""
+    """Tells the service that the job has ended on purpose, so that its silence raises no alert."""
     report_own_end(world, world.tally.take(chips=1)["chips"])
 
 
 def report_own_end(world: World, chips_counted: int) -> None:
+    """Like `report_end`, but it waits for no other rank."""
     if mine := _report_of(world, chips_counted, None):
         mine.ended = True
         world.spool.report(mine)
 
 
 def report(world: World, chips_counted: int) -> None:
+    """Reports the committed step, without a checkpoint."""
     if mine := _report_of(world, chips_counted, None):
         world.spool.report(mine)
 

@@ -1,8 +1,8 @@
-"""The host's spool: evidence waits here, on local disk, until the agent has shipped it.
+"""The spool: a queue on each host's own disk, where evidence waits until the agent has sent it.
 
-Nothing in it ever stops training. A record that does not fit is counted, and goes to the host's
-second spool in the run's folder, which the same agent ships. If that is full too, it waits in
-memory, up to a bound, for room.
+The agent is a separate process, so training never waits for the service. Nor does a full disk stop
+training. A record that does not fit goes to the host's second spool, in the run's folder. If that
+is full too, a bounded number of records wait in memory.
 """
 
 import contextlib
@@ -39,7 +39,7 @@ from replayaudit.record.folder import RunFolder
 from replayaudit.settings import Settings
 
 MAX_RECORDS = 20_000
-#: Reports stop short of the limit. A later report replaces a lost one, but not a lost claim.
+#: Room that reports may not use. A later report replaces a lost one, but nothing replaces a claim.
 RESERVED_FOR_CASES = 4_000
 MAX_REPEATED_CASE_FILES = 64
 MAX_WAITING_RECORDS = 1024
@@ -56,10 +56,13 @@ def find_command() -> str:
 
 
 class Spool:
+    """One worker's handle on its host's spool. It also starts the host's agent when needed."""
+
     def __init__(
         self, folder: Path, run: str, chip: Chip, service: str, membership: Membership | None = None
     ) -> None:
-        #: The share of training time that this worker spends on the audit. Records carry it along.
+        #: The share of training time that this worker spends on the audit. It is sent with each
+        #: record.
         self.audit_share = 0.0
         self._membership = membership
         self._folder, self._run, self._chip, self._service = folder, run, chip, service
@@ -87,12 +90,15 @@ class Spool:
         return cls(settings.spool, run, chip, settings.service, membership)
 
     def overflow_to(self, folder: Path) -> None:
-        """Sets the second spool, and tells the agent where it is while there is room to do so."""
+        """Sets the second spool, and tells the agent of it now, while the disk still has room."""
         self._overflow = folder
         self._signal_overflow(folder)
 
     def note(self, line: str) -> None:
-        """Adds to this chip's log of recent claims, which stays on the host."""
+        """Appends a line to this chip's log of recent steps.
+
+        It is for debugging, and is never sent.
+        """
         if self._waiting and time.monotonic() >= self._retry_at_s:
             self._retry()
         with contextlib.suppress(OSError):
@@ -114,6 +120,7 @@ class Spool:
         return path is not None
 
     def report(self, report: Report, relayed_for: Sequence[str] = ()) -> None:
+        """Queues a report. A progress report replaces the previous one, if that is still unsent."""
         progress = not report.HasField("checkpoint")
         if not progress and report.lineage.grade != Grade.tainted:
             self._repeat_case_files()
@@ -125,7 +132,7 @@ class Spool:
                 if self._last_progress:
                     with contextlib.suppress(OSError):
                         self._last_progress.unlink()
-                # The last report of an attempt stays: those of the next do not repeat it.
+                # Keep an attempt's final report, since the next attempt's reports do not repeat it.
                 self._last_progress = None if report.ended else path
             self.ensure_agent()
 
@@ -137,7 +144,7 @@ class Spool:
             self._retry()
 
     def feedback(self) -> Feedback:
-        """What the agent last heard from the service. It may be old, or empty."""
+        """What the agent last got from the service, such as named chips. It may be old or empty."""
         try:
             text = (self._folder / "runs" / f"{self._run}.json").read_text()
             return json_format.Parse(text, Feedback(), ignore_unknown_fields=True)
@@ -145,7 +152,7 @@ class Spool:
             return Feedback()
 
     def ensure_agent(self) -> None:
-        """Starts an agent unless one holds the lock. If two start at once, one gives up."""
+        """Starts the host's agent unless one is running. If two start at once, one exits."""
         self._ensure_agent(self._folder)
         # On a full disk the first agent may be unable to start, or to learn of the second spool.
         if self._overflow and self._overflowed:
@@ -155,8 +162,8 @@ class Spool:
         if not self._service or (folder in self._agents and self._agents[folder].poll() is None):
             return
         try:
-            # An earlier job's agent that does not get through is replaced, once, by one with this
-            # job's credential and addresses.
+            # If an earlier job's agent cannot reach the service (agent.error), replace it, once,
+            # with one that has this job's credential and addresses.
             if folder in self._agents or not (folder / "agent.error").exists():
                 with open(folder / "agent.lock", "a") as lock:
                     fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
@@ -181,7 +188,11 @@ class Spool:
             self._agentless.add(folder)
 
     def _repeat_case_files(self) -> None:
-        """If an alarm reached the judge and its case file was lost, nothing later is certified."""
+        """Queues recent case files again, unless they are still waiting or a certificate covers
+        them.
+
+        If the judge got an alarm but its case file was lost, it would never certify again.
+        """
         case_files, certified = list(self._case_files), self.feedback().certified
         self._case_files.clear()
         for case_file, path in case_files:
@@ -194,7 +205,10 @@ class Spool:
                 self.case_file(case_file)
 
     def _write(self, evidence: Evidence, max_records: int, keep: bool = True) -> Path | None:
-        """A record to `keep` is synced, and waits in memory while it cannot be written."""
+        """Returns the record's path, or None if it is not on disk.
+
+        With `keep` the record is synced, and waits in memory if it cannot be written.
+        """
         with self._lock:
             try:
                 return self._store(self._folder, evidence, max_records, keep)
@@ -219,7 +233,10 @@ class Spool:
         return path
 
     def _signal_overflow(self, overflow: Path) -> None:
-        """Touches the link by which the agent finds the second spool. That needs no room."""
+        """Touches the symlink by which the agent finds the second spool.
+
+        That works on a full disk.
+        """
         link = self._folder / "overflow" / digest(str(overflow)).hex()
         with contextlib.suppress(OSError):
             link.parent.mkdir(exist_ok=True)
@@ -241,10 +258,11 @@ class Spool:
         return path
 
     def _tags(self, record: bytes) -> str:
-        """Every host can write to a second spool, so a record's name there shows which host did.
+        """HMACs for a record's file name, which show the agent that this host wrote it.
 
-        It has an HMAC under each key that this worker shares with its agent. Those of a credential
-        need no room on the disk, and an agent that was started apart leaves its own in the spool.
+        They are needed in the second spool, since every host can write there. There is one for
+        each key that the agent may have: the credential's, and the one that a separately started
+        agent leaves in the spool.
         """
         keys, tags = [self._folder / "agent.key"], ""
         if credential := os.environ.get("REPLAYAUDIT_CREDENTIAL"):

@@ -1,7 +1,8 @@
-"""The inquest: what every kind of job does with disputed work, once a tally is not sound.
+"""The inquest: what all ranks do together when a step's tally shows that something is wrong.
 
-Which work is in dispute, and how a witness redoes it, depends on the job: see exact/disputes.py
-and torch/disputes.py. Every worker makes the same calls, in the same order.
+This is the base class, which records cases and holds votes among replicas. Which work is in
+dispute, and how to replay it, depends on the job: see exact/disputes.py and
+torch/replay/disputes.py. Every rank makes the same calls, in the same order.
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -14,14 +15,16 @@ from replayaudit.replay.links import AccusedLinks
 from replayaudit.replay.ruling import REPLICATED, Ruling, rule
 from replayaudit.replay.witnesses import WitnessPool, cases_of
 
-#: Replicas whose claims stand for the majority, so that only dissenters need to speak.
+#: In a vote, this many replicas (the panel) publish their results. Every other replica compares
+#: itself with them, and speaks up only if it differs. So a vote's cost does not grow with the job.
 PANEL = 16
 MAX_SUSPECTS = 64
 #: The judge takes no case file of more than 512 claims.
 MAX_DISSENTERS = 480
+#: See `already_convicted`.
 RECONVICT_AFTER_STEPS = 200
 
-#: What a tally can show. The first that holds is given as the reason for the inquest.
+#: The problems that a tally can show, by field. The first that applies is reported as the reason.
 REASONS = {
     "alarms": "a self-check failed",
     "changed": "a gradient changed after it was claimed",
@@ -35,12 +38,12 @@ REASONS = {
 
 @dataclass(slots=True)
 class Finding:
-    """The same on every worker."""
+    """What an inquest concluded. It is the same on every rank."""
 
     convicted: dict[str, Chip] = field(default_factory=dict)  #: by serial
     spoiled: bool = False  #: this step's result is wrong, or may be
-    unresolved: str = ""  #: why it cannot be said whose fault that is
-    damaged_link: str = ""  #: describes a link that spoiled it, which a repair can avoid
+    unresolved: str = ""  #: why the error could not be traced to a chip
+    damaged_link: str = ""  #: describes a link that damaged a message, which a repair can avoid
     witnesses_disagree: bool = False
 
 
@@ -52,7 +55,11 @@ class Inquest:
         reason: str,
         on_accused: Callable[[list[Chip]], None] = lambda _chips: None,
     ) -> None:
-        """`on_accused` is called on every worker, once claims are on disk and before witnesses."""
+        """`reason` is a key of REASONS, or "".
+
+        `on_accused` is called on every rank with the accused chips, after their claims are on disk
+        and before any replay starts.
+        """
         self._world, self._witness_pool, self._on_accused = world, witness_pool, on_accused
         self.finding = Finding()
         if reason and world.rank == 0:
@@ -77,7 +84,9 @@ class Inquest:
         self._witness_pool.close(case)
 
     def _cases(self, mine: Iterable[Claim]) -> list[CaseFile]:
-        """Everyone's disputed work that is worth a hearing, given this worker's."""
+        """Gathers all ranks' disputed claims into cases, leaving out chips that are already
+        convicted.
+        """
         return self._worth_replaying(self._witness_pool.collect(mine))
 
     def _worth_replaying(self, everyones: Iterable[Claim]) -> list[CaseFile]:
@@ -85,51 +94,60 @@ class Inquest:
         fresh = [case for case in cases if not already_convicted(world, [case.claims[0].chip])]
         self.finding.spoiled |= len(fresh) < len(cases)
         if fresh:
-            # Each worker asks only whether it is among them.
+            # Chips whose cases come in a later batch count as accused too. A rank needs to know
+            # that only of itself.
             later = [world.chip] * (world.rank in self._witness_pool.accused_ranks)
             self._on_accused([claim.chip for case in fresh for claim in case.claims] + later)
         return fresh
 
     def _panel_of(self, replicas: Sequence[int]) -> list[int]:
-        """`replicas` must be in the order of the roster's `interleaved`."""
+        """Picks a panel, preferring chips that are not named.
+
+        `replicas` are in `Roster.interleaved` order.
+        """
         chips, named = self._world.roster.chips, self._world.named
         nearby = replicas[: PANEL + len(named)]
         return sorted(nearby, key=lambda rank: chips[rank].serial in named)[:PANEL]
 
     def _vote(self, mine: Claim, panel: Sequence[Claim]) -> None:
-        """Hears replicas that differ from their panel. One that had other inputs has no vote."""
+        """Opens a case for the replicas whose result differs from the panel's majority.
+
+        A replica that had other inputs is not accused, since its result may be right for those.
+        """
         world, majority = self._world, majority_of(panel)
         failed = mine.checks == Claim.failed
         wrong = mine.work == majority.work and (failed or mine.fingerprint != majority.fingerprint)
         if wrong and not failed:  # or it has raised its alarm already
             raise_alarm(world, mine)
         dissenters = self._witness_pool.collect([mine] if wrong else [])[:MAX_DISSENTERS]
-        if dissenters:  # A sharded job has a panel for each shard, and only theirs need speak.
+        # A sharded job has a panel for each shard. Only the dissenters' own panels are needed.
+        if dissenters:
             speaks = mine == majority and any(claim.work == mine.work for claim in dissenters)
             voters = self._witness_pool.collect(c for c in panel if speaks and c.work == mine.work)
             for case in cases_of([*voters, *dissenters]):
                 self._rule_on_replicas(case.claims)
 
     def _vote_again(self, mine: Claim, replicas: Sequence[int], reopened: Sequence[Claim]) -> None:
-        """Hears cases from before a crash, if replicas have just had the same inputs again."""
+        """Finishes votes that a crash cut short, if the replicas have just redone the same work."""
         for case in cases_of(claim for claim in reopened if claim.work.kind == mine.work.kind):
-            sits = self._world.rank in self._panel_of(replicas)
+            on_panel = self._world.rank in self._panel_of(replicas)
             panel = self._witness_pool.collect(
-                [mine] * (sits and mine.work.inputs == case.work.inputs)
+                [mine] * (on_panel and mine.work.inputs == case.work.inputs)
             )
             if not panel:
                 continue
             for claim in panel:
                 claim.work.CopyFrom(case.work)
             accused = [claim.chip for claim in case.claims]
-            # Whoever bears an accused out is heard too, however few they are.
+            # Include any replica that agrees with an accused chip, even a lone one, since that is
+            # evidence in the chip's favour.
             sides = {c.fingerprint for c in case.claims if c.checks != Claim.failed}
             sides.add(majority_of(panel).fingerprint)
             witnesses = [c for c in panel if c.fingerprint in sides and c.chip not in accused]
             self._rule_on_replicas([*case.claims[:MAX_DISSENTERS], *witnesses])
 
     def _rule_on_replicas(self, claims: Sequence[Claim]) -> None:
-        """Hears work that every replica did. The replays have been made already."""
+        """Rules on work that every replica did. Their own results serve as the replays."""
         world, ruling = self._world, rule(claims, self._world.named)
         if ruling.right and already_convicted(
             world, [c.chip for c in ruling.convicted + ruling.unproven]
@@ -143,12 +161,13 @@ class Inquest:
                     world.notify("replay_started", attempt=claim.work.attempt, of=None)
                 world.notify("replayed", attempt=claim.work.attempt, of=None)
                 world.spool.claim(claim)
-        # A witness's claim may reach the judge by relay, so all must have told of theirs by then.
+        # Other hosts are about to send these claims to the judge. So first wait until every witness
+        # has told its observer of its replay.
         world.side_channel.barrier()
         self._record(CaseFile(work=claims[0].work, claims=claims), ruling)
 
     def _record(self, case: CaseFile, ruling: Ruling) -> None:
-        """Closes a case, and adds it to the finding."""
+        """Sends a case to the service, and adds its ruling to the finding."""
         world, finding, work = self._world, self.finding, case.work
         finding.convicted.update((claim.chip.serial, claim.chip) for claim in ruling.convicted)
         if ruling.unresolved:
@@ -165,10 +184,13 @@ class Inquest:
         )
         finding.unresolved = finding.unresolved or case.note
         if self._witness_pool.overflowed:
-            finding.unresolved = "too many chips raised an alarm for all to be heard"
+            finding.unresolved = "too many chips raised an alarm to replay the work of all"
 
     def _record_untraced(self, note: str, suspects: Sequence[Chip]) -> None:
-        """The step is wrong, and nothing that was heard explains it. No suspects means all."""
+        """Records that the step is wrong, though no case shows why.
+
+        Without `suspects`, all chips are.
+        """
         world = self._world
         self.finding.spoiled, self.finding.unresolved = True, note
         work = world.work(Work.exchange, digest(world.lineage.state))
@@ -179,16 +201,19 @@ class Inquest:
 
 
 def reasons_in(signs: Mapping[str, object]) -> list[str]:
+    """The keys of REASONS whose values are set in `signs`, in that order."""
     return [name for name in REASONS if signs.get(name)]
 
 
 def hosts_behind(claim: Claim, panel: Sequence[Claim]) -> list[str]:
-    """The host of each claim that has the same result from the same inputs."""
+    """The hosts of the panel's claims that have the same work and result as `claim`."""
     alike = (c for c in panel if (c.work, c.fingerprint) == (claim.work, claim.fingerprint))
     return [other.chip.host for other in alike]
 
 
 def majority_of(panel: Sequence[Claim]) -> Claim:
+    """The best-supported claim: one that passed its checks, with the most hosts behind it."""
+
     def standing(claim: Claim) -> tuple[bool, int, int]:
         alike = hosts_behind(claim, panel)
         return claim.checks != Claim.failed, len(set(alike)), len(alike)
@@ -197,16 +222,17 @@ def majority_of(panel: Sequence[Claim]) -> Claim:
 
 
 def raise_alarm(world: World, claim: Claim) -> None:
-    """Puts this worker's claim on record at once, whatever happens to the tally or to the job."""
+    """Writes this rank's claim to disk at once, so that it survives a bad tally or a crash."""
     if not already_convicted(world, [claim.chip]):
         world.folder.keep_open(claim)
         world.spool.claim(claim)
 
 
 def already_convicted(world: World, chips: Sequence[Chip]) -> bool:
-    """A job that runs on tainted with a convicted chip need not prove that again in every step.
+    """Whether to skip a case, because a tainted job has recently convicted these chips.
 
-    It does so now and then, in case the evidence never reached the judge.
+    A job that goes on with a faulty chip would otherwise hold an inquest in every step. It still
+    holds one now and then, in case the evidence never reached the judge.
     """
     lineage, recent = world.lineage, world.step < world.conviction_step + RECONVICT_AFTER_STEPS
     known = all(chip.serial in lineage.convicted for chip in chips)

@@ -1,7 +1,8 @@
-"""What the claims about one piece of work add up to, by the rules of docs/protocol.md.
+"""Decides which of the claims about one piece of work are right, by the rules of docs/protocol.md.
 
-Workers need this to decide what the job does next, without waiting for the service. It names
-nobody: the judge does that, from the same raw claims.
+A chip is convicted only if replays on two other hosts agree against it. The job uses this ruling to
+decide what to do next, without waiting for the service. Only the service's judge names a chip, and
+it does so from the raw claims, without trusting this ruling.
 """
 
 from collections.abc import Collection, Sequence
@@ -15,17 +16,22 @@ REPLICATED = (Work.copy, Work.update)
 
 @dataclass(frozen=True, slots=True)
 class Ruling:
-    right: list[Claim]  #: sound claims that agree across hosts; empty if none do, or rivals do too
+    """The claims of one case, sorted by what was shown about them."""
+
+    #: The claims whose checks did not fail, and whose result at least two hosts share. Empty if
+    #: there is no such result, or more than one.
+    right: list[Claim]
     convicted: list[Claim]
-    unproven: list[Claim]  #: neither borne out nor convicted
+    unproven: list[Claim]  #: neither confirmed nor convicted
 
     @property
     def complete(self) -> bool:
-        """More replays would add nothing."""
+        """Whether every claim is decided, so that more replays would add nothing."""
         return bool(self.right) and not self.unproven
 
     @property
     def spoils_training(self) -> bool:
+        """Whether a wrong result went into training, as opposed to a wrong replay."""
         return any(not claim.replay and not self._misreported(claim) for claim in self.convicted)
 
     @property
@@ -33,14 +39,16 @@ class Ruling:
         return not self.complete and not self.spoils_training
 
     def _misreported(self, claim: Claim) -> bool:
-        """It passed its exact checks and witnesses got its result, so only the digest is wrong."""
+        """Whether only the fingerprint was wrong: exact checks passed, and witnesses got the same
+        output.
+        """
         gradient = claim.work.kind in (Work.micro_batch, Work.gradient)
         confirmed = any(witness.result == claim.result for witness in self.right)
         return gradient and claim.checks == Claim.passed and confirmed
 
 
 def rule(claims: Sequence[Claim], named: Collection[str]) -> Ruling:
-    """`named` holds the serials of chips that cannot be witnesses."""
+    """Rules on one case. `named` has the serials of chips that do not count as witnesses."""
     sound = [claim for claim in claims if claim.checks != Claim.failed]
     hosts: dict[str, set[str]] = {}
     for claim in sound:

@@ -1,7 +1,8 @@
-"""Which micro-batches are replayed as a matter of course.
+"""Chooses the micro-batches that are replayed as a spot check, without any alarm.
 
-All workers replay in the same step of each window. If each drew its own, someone would be replaying
-in every step, and the whole job would wait for them.
+Steps are divided into windows, and one random step of each window has a sample. All ranks replay in
+that same step. If each chose its own, some rank would be replaying in every step, and the whole job
+would wait for it.
 """
 
 import math
@@ -14,11 +15,15 @@ MAX_WINDOW_STEPS = 50
 
 @dataclass(frozen=True, slots=True)
 class Sample:
+    """What to replay in one step: the numbers of the micro-batches, and who replays whose."""
+
     parts: list[int]
-    pairing: int  #: the draw that decides who audits whom
+    pairing: int  #: for `Roster.audited_by`
 
 
 class Sampling:
+    """The schedule. It depends only on the run's key and settings, so all ranks agree on it."""
+
     def __init__(self, key: bytes, micro_batches: int, share: float, checkpoint_every: int) -> None:
         self._key, self._micro_batches, self._period = key, micro_batches, checkpoint_every
         wanted = share * micro_batches  # replays a step

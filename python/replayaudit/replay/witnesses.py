@@ -1,4 +1,4 @@
-"""Hearings: witnesses replay disputed work, and everyone gets the same claims to rule on."""
+"""Chooses witnesses to replay disputed work, and gives every rank all of their claims."""
 
 from abc import ABC, abstractmethod
 from collections import Counter
@@ -13,40 +13,47 @@ from replayaudit.group.world import World
 from replayaudit.job import Outcome
 from replayaudit.replay.ruling import Ruling, rule
 
-#: Two would do. But the whole job is waiting anyway, so more cost no time, and a witness that dies,
-#: stalls or errs has been replaced before anyone notices.
+#: Witnesses for each case in each round. Two would be enough. But the whole job is waiting anyway,
+#: so more cost no time, and they stand in for one that is itself faulty.
 WITNESSES = 4
 MAX_ROUNDS = 3
+#: Witnesses are chosen from among this many ranks, so that choosing is quick in a large job.
 CANDIDATES = 64
 #: Hosts that spool each case file. The judge needs two of them.
 RELAYS = 5
-#: About 5,000 alarms. Only an inquest that has so many pays for them. More take several sittings.
+#: The most claims that are gathered at once: about 5,000. More are handled in batches.
 MAX_MERGED_BYTES = 1 << 20
 
 
 class WitnessPool(ABC):
-    """Sits for one inquest. Every worker makes the same calls, in the same order."""
+    """Runs the replays of one inquest. Every rank makes the same calls, in the same order.
+
+    A subclass says how to replay a piece of work.
+    """
 
     def __init__(self, world: World) -> None:
         self._world = world
         self._accused: set[str] = set()
-        #: Chips that failed their checks or were outvoted here. The judge may have named them by
-        #: the time that it weighs their replays, and then those count for nothing.
+        #: Chips that failed their checks or were outvoted in this inquest. The judge may have named
+        #: them by the time that it reads their replays, and would then ignore those.
         self._discredited: set[str] = set()
         self._load: Counter[int] = Counter()
-        #: So many workers spoke that some went unheard.
+        #: Whether some claims were dropped, because there were too many.
         self.overflowed = False
-        #: If there are several sittings, the ranks that stand accused in any of them.
+        #: If the claims come in several batches: the ranks that are accused in any of them.
         self.accused_ranks: set[int] = set()
 
     def collect(self, mine: Iterable[Claim], room: int = 1) -> list[Claim]:
-        """Everyone's claims. Only those who have one speak, and it travels along the tree."""
+        """Gathers all ranks' claims, up to `room` times the usual limit."""
         gathered = self._gather_claims(mine, room)
         self.overflowed |= bool(gathered.note)
         return list(gathered.claims)
 
     def batches(self, mine: Sequence[Claim]) -> Iterator[list[Claim]]:
-        """Everyone's claims, a meeting's worth at a time. Those about one rank come together."""
+        """Gathers all ranks' claims in batches that fit the limit.
+
+        One rank's work is never split.
+        """
         waiting = [range(self._world.group.size)]
         while waiting:
             ranks = waiting.pop()
@@ -62,7 +69,10 @@ class WitnessPool(ABC):
                 yield list(gathered.claims)
 
     def replay_cases(self, cases: Sequence[CaseFile], on_record: bool = True) -> list[Ruling]:
-        """Has the cases replayed until each is decided or no witness is left."""
+        """Adds witnesses' claims to the cases until each is decided, or MAX_ROUNDS have passed.
+
+        With `on_record`, each witness also sends its own claim to the service.
+        """
         world = self._world
         self._accused |= {claim.chip.serial for case in cases for claim in case.claims}
         by_work = {case.work.SerializeToString(): case for case in cases}
@@ -76,12 +86,13 @@ class WitnessPool(ABC):
             mine = [
                 self._replay(case, on_record) for case, ranks in assignments if world.rank in ranks
             ]
-            for claim in self.collect(mine, room=2 * WITNESSES):  # for every case that got in
+            for claim in self.collect(mine, room=2 * WITNESSES):  # enough for all cases of a batch
                 by_work[claim.work.SerializeToString()].claims.append(claim)
             rulings = self._weigh(cases)
         return rulings
 
     def close(self, case: CaseFile) -> None:
+        """Has a few hosts send a case to the service, and then deletes its saved claims."""
         world = self._world
         stored = world.roster.reporters.get(world.rank, RELAYS) < RELAYS and world.spool.case_file(
             case
@@ -93,7 +104,7 @@ class WitnessPool(ABC):
                 world.folder.close_claim(claim)
 
     def _weigh(self, cases: Sequence[CaseFile]) -> list[Ruling]:
-        """Rules on the cases as they stand, and notes whom that discredits."""
+        """Rules on the cases as they stand, and notes which chips that discredits."""
         rulings = [rule(case.claims, self._world.named) for case in cases]
         for case, ruling in zip(cases, rulings, strict=True):
             failed = [claim for claim in case.claims if claim.checks == Claim.failed]
@@ -106,7 +117,10 @@ class WitnessPool(ABC):
         return CaseFile.FromString(self._world.side_channel.all_reduce(item, merge))
 
     def _ranks_with_claims(self, mine: Sequence[Claim]) -> set[int]:
-        """A bit for each rank, so that a chip whose own case comes later is no witness before."""
+        """Gathers the ranks of the chips in all ranks' claims, as a bitmap.
+
+        It keeps a chip whose own case is in a later batch from being a witness in an earlier one.
+        """
         world, serials = self._world, {claim.chip.serial for claim in mine}
         bits = np.zeros(world.group.size, bool)
         bits[[world.roster.rank_of[each] for each in serials if each in world.roster.rank_of]] = (
@@ -118,21 +132,24 @@ class WitnessPool(ABC):
         return set(np.flatnonzero(np.unpackbits(everyones)).tolist())
 
     def _witnesses(self, case: CaseFile, round_: int) -> list[int]:
+        """Chooses the ranks that replay a case in this round. Every rank computes the same list."""
         world, chips, interleaved = (
             self._world,
             self._world.roster.chips,
             self._world.roster.interleaved,
         )
         start = draw(case.work.inputs, case.work.part, round_)
-        # From all over the job: neighbours share a rack, and may all be accused together.
+        # Draw from all over the job, since neighbours share a rack and may be accused together.
         stride = max(1, world.roster.host_count // CANDIDATES)
         places = range(min(CANDIDATES, len(interleaved)))
         drawn = (interleaved[(start + i * stride) % len(interleaved)] for i in places)
         own_hosts = {claim.chip.host for claim in case.claims if not claim.replay}
         barred = world.named | {claim.chip.serial for claim in case.claims if claim.replay}
-        if rule(case.claims, world.named).complete:  # it lacks only witnesses that will stand
+        # It lacks only witnesses that the judge will accept.
+        if rule(case.claims, world.named).complete:
             barred |= self._discredited
-        # The worker's own host is called only later: its replays count against a bad auditor alone.
+        # The accused chip's own host is left out of the first round. Its replays cannot count
+        # against that chip, only against a witness that was wrong.
         candidates = [
             rank
             for rank in drawn
@@ -168,10 +185,11 @@ class WitnessPool(ABC):
 
     @abstractmethod
     def _redo(self, work: Work) -> Outcome:
-        """Does another chip's work on this one."""
+        """Replays another chip's work on this one."""
 
 
 def announce_replay(world: World, work: Work, disputed: Iterable[Chip]) -> None:
+    """Tells the job's observer that this chip has replayed the work of `disputed` chips."""
     for chip in disputed:
         world.notify("replayed", attempt=work.attempt, step=work.step, of=chip.name)
 
