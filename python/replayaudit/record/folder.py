@@ -131,7 +131,7 @@ class RunFolder:
         return {self.data_order(attempt) for attempt in self._taken() if attempt >= first_attempt}
 
     def keep_open(self, claim: Claim) -> None:
-        """Saves a disputed claim, so that its case can be decided even if the whole job dies now."""
+        """Saves a disputed claim, so that its case can be decided even after a crash."""
         try:
             write_file(self._claim_path(claim), claim.SerializeToString())
         except OSError as error:

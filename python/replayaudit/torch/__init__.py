@@ -1,20 +1,41 @@
-"""The audit for PyTorch jobs. See docs/pytorch.md, and docs/frameworks.md for frameworks."""
+"""Audits PyTorch jobs. See docs/pytorch.md, and docs/frameworks.md for jobs in a framework.
+
+Use `Audit` in a training loop of your own, and `adapters` for a supported framework. To support
+another framework, implement `Framework` and drive a `FrameworkAudit`.
+
+The unit of evidence here is a *call*: one operator or compiled kernel, with its inputs. Any chip
+can replay a call without having the model or the data. To read the code:
+
+1. step_audit.py: the calls that mark out a step. audit.py and framework.py build on it.
+2. step.py: a healthy step, from its gradient through the tally to its update.
+3. check/: the self-check, which sees every call that the job makes.
+4. recovery.py and replay/: what happens when a check fails.
+5. checkpoint/: finding the job's state, saving it, and loading it.
+6. peer/ and int8.py: a costlier mode, in which another host verifies every call.
+
+settings.py, preflight.py and group.py set the audit up. estimate/ predicts its cost.
+"""
 
 from replayaudit.manager import StoppedError
 from replayaudit.torch.audit import Audit
+from replayaudit.torch.check.levels import Coverage, Level
 from replayaudit.torch.check.ordered import OrderedSums
 from replayaudit.torch.checkpoint.state import Variables
 from replayaudit.torch.framework import Framework, FrameworkAudit
 from replayaudit.torch.preflight import SetupError
+from replayaudit.torch.settings import TorchSettings
 from replayaudit.torch.step_audit import StepAudit
 
 __all__ = [
     "Audit",
+    "Coverage",
     "Framework",
     "FrameworkAudit",
+    "Level",
     "OrderedSums",
     "SetupError",
     "StepAudit",
     "StoppedError",
+    "TorchSettings",
     "Variables",
 ]

@@ -28,11 +28,37 @@ T = TypeVar("T")
 
 
 class Audit(StepAudit):
-    """For a loop of your own. Make it on every rank, once the model is wrapped or sharded and has
-    its optimizer. It resumes the job, and writes its checkpoints.
+    """Audits a training loop of your own, writes its checkpoints, and resumes it.
 
-    `extra` holds what else a restart needs, such as a scheduler: anything with `state_dict` and
-    `load_state_dict`. `StepAudit` describes the other arguments.
+    Construct it on every rank, after the model has been wrapped or sharded and has its optimizer.
+    If the run has checkpoints, that loads the one that the service recommends.
+
+        audit = Audit(model, optimizer, run="llama", folder="/shared/llama")
+
+        @audit.gradient
+        def forward_backward(batch):
+            loss = model(batch).loss
+            loss.backward()
+            return loss
+
+        for step in audit.steps(1000):
+            loss = forward_backward(batch_for(step))
+            optimizer.step()
+            optimizer.zero_grad()
+
+    Args:
+        model: The model, or a list of this rank's modules, such as its pipeline stages.
+        optimizer: Its optimizer, or a list of them.
+        folder: The run's folder, for checkpoints and the audit's files. Every host must see it.
+        extra: Whatever else a restart needs, by name, such as a scheduler or a data loader. Each
+            needs `state_dict` and `load_state_dict`. `Variables` adapts plain variables.
+        **options: The fields of `TorchSettings`, of which only `run` is required, and the `chip`,
+            `observer` and `inner_mode` of `StepAudit`.
+
+    Raises:
+        SetupError: If the job cannot be audited as it is, or cannot resume. The message says what
+            to change.
+        ValueError: If a setting is invalid, or differs between ranks.
     """
 
     def __init__(
@@ -54,10 +80,25 @@ class Audit(StepAudit):
                 self._start(start.name if start else "")
                 self._first_step = self.lineage.step
         if self.failure and any(Path(folder).glob("attempt-*-step-[1-9]*")):
-            raise self.failure  # Even in report-only mode, since the job would start over.
+            raise self.failure  # Even with `report_only`, or the job would start again from step 0.
 
     def steps(self, count: int) -> Iterator[int]:
-        """Like `range(count)`, but it starts where the job resumes, and writes the checkpoints."""
+        """Use it in place of `range(count)` in the training loop, on every rank.
+
+        It starts at the step that the job resumed from, writes checkpoints between steps, and calls
+        `finish` after the last.
+
+        Args:
+            count: The number of steps in the whole run, including those before a restart.
+
+        Yields:
+            The number of steps that are done so far.
+
+        Raises:
+            StoppedError: On every rank, if an update is found to be wrong.
+            RuntimeError: If the loop's body did not call the function marked with `gradient`.
+            SystemExit: Under `replayaudit verify`, once the checkpoint is proved.
+        """
         proof = self._proof
         try:
             self._checkpoint_if_due(self._first_step)
@@ -72,13 +113,25 @@ class Audit(StepAudit):
         finally:  # The script may have left its loop, or have raised an error.
             self.close()
         if proof:
-            raise SystemExit(0)  # the rest of the script is for the end of training
+            raise SystemExit(0)  # Skip the rest of the script, which may publish a model.
 
     def gradient(self, function: Callable[P, T]) -> Callable[P, T]:
-        """Marks the function that runs forward and backward over all of a step's micro-batches.
+        """Decorates the function that runs forward and backward over all of a step's micro-batches.
 
-        The audit may call it again with the same arguments. Raises `StoppedError` on every rank if
-        the step is wrong and is not to be applied.
+        Call the result once in each turn of `steps`, before clipping gradients or stepping the
+        optimizer. To investigate or repair an error, the audit may run `function` again with the
+        same arguments. So pass the batch as an argument, and do not draw it inside.
+
+        Args:
+            function: Computes the gradients, and sums them over the ranks.
+
+        Returns:
+            A function with the same arguments and result, which checks all that it computes.
+
+        Raises:
+            StoppedError: From that function, on every rank, if the step is wrong and must not be
+                applied.
+            RuntimeError: From that function, if it is called twice in a step or outside `steps`.
         """
 
         @functools.wraps(function)
@@ -95,6 +148,7 @@ class Audit(StepAudit):
         return audited
 
     def _load(self) -> Path | None:
+        """Loads the checkpoint to resume from, or to begin a proof from, and returns its path."""
         world, settings = self._world, self._settings
         if not settings.verify:
             return saving.resume(world, self._state, self._resume_point)
@@ -129,7 +183,11 @@ class Audit(StepAudit):
             self._certify(self._proof)
 
     def _certify(self, proof: Proof) -> None:
-        """Writes the state that both runs reached, beside the original and under its lineage."""
+        """Ends `replayaudit verify`: saves the state that both runs reached as a `clean`
+        checkpoint.
+
+        It goes beside the original checkpoint, and has the original's lineage.
+        """
         world, small_state = self._world, self._state.small_state()
         alike = saving.small_state_fingerprint(small_state) == proof.step_logs[-1].small_state
         if (

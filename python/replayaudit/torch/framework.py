@@ -1,4 +1,8 @@
-"""The audit of a job whose framework keeps the loop and the checkpoints. See docs/frameworks.md."""
+"""`FrameworkAudit`: the entry point for a job whose framework owns the loop and the checkpoints.
+
+The framework writes checkpoints in its own format. The audit has other hosts read them back, so
+that they can be certified. adapters/ has the ready-made users. See docs/frameworks.md.
+"""
 
 import abc
 import contextlib
@@ -27,42 +31,76 @@ log = logging.getLogger("replayaudit")
 
 
 class Framework(abc.ABC):
-    """What an adapter tells the audit about its framework's checkpoints."""
+    """Describes a framework's checkpoints to a `FrameworkAudit`. An adapter subclasses it."""
 
     @abc.abstractmethod
     def contents(self) -> Mapping[str, Any]:
-        """What a checkpoint written now must hold of this rank: tensors, DTensors and plain values,
-        in nested dicts and lists. All ranks call it together."""
+        """Lists what a checkpoint that is written now must hold for this rank.
+
+        The audit calls it on all ranks together, just before the framework writes.
+
+        Returns:
+            Tensors, DTensors and plain values, in nested dicts and lists.
+        """
 
     @abc.abstractmethod
     def read(self, path: Path, rank: int) -> Mapping[str, Any]:
-        """The `contents` of any `rank`, as the files have them. It must not be a collective.
+        """Reads a rank's `contents` back from a checkpoint's files. It must not wait for other
+        ranks.
 
-        It may give more than that. For a shard it may give the whole tensor, or a function of
-        offsets and sizes. checkpoint/formats.py reads the usual formats without trusting a pickle.
+        `replayaudit.torch.checkpoint.formats` reads the usual formats without trusting a pickle.
+
+        Args:
+            path: The checkpoint.
+            rank: The rank whose contents to read, which is often not this one.
+
+        Returns:
+            The same keys as that rank's `contents`, and perhaps more. For a shard it may give the
+            whole tensor, or a function that takes offsets and sizes and returns that part.
         """
 
     def rescue(self) -> None:  # noqa: B027
         """Writes a checkpoint of the last finished step, within `FrameworkAudit.saving`.
 
-        All ranks call it in the middle of the next step, with the random state and the buffers as
-        they were at `begin_step`. The data's position must be saved as it was then, too.
-        A framework that cannot do that leaves this out.
+        After an alarm, the audit calls it on all ranks in the middle of the next step. The random
+        state and the buffers have been put back as they were at `begin_step`, and the data loader's
+        position must be saved as it was then too. If the framework cannot do that, do not override
+        this method, and there will be no rescue checkpoints.
         """
 
     def derived(self, name: str) -> bool:
-        """Whether a tensor of the state may be missing from `contents`, because it is there in
-        another form or on another rank, or is rebuilt at a restart. docs/checkpoints.md has the
-        names. Frozen weights need not be saved. Any other missing tensor taints the checkpoint."""
+        """Says whether a tensor of the training state may be missing from `contents`.
+
+        Frozen weights always may. Any other missing tensor taints the checkpoint.
+
+        Args:
+            name: The tensor's name, such as "model.head.weight". See docs/checkpoints.md.
+
+        Returns:
+            True if it is saved in another form or by another rank, or is rebuilt at a restart.
+        """
         return False
 
 
 class FrameworkAudit(StepAudit):
-    """Make it on every rank once torch.distributed is up. Ask it for the `resume_point`, let the
-    framework load that, and call `start`. Then mark steps as `StepAudit` says, and write every
-    checkpoint within `saving`.
+    """Audits a job whose framework runs the loop and writes the checkpoints.
 
-    `folder` is for the audit's own small files. `StepAudit` describes the other arguments.
+    On every rank, once `torch.distributed` is initialised:
+
+    1. Construct it, and ask it for the `resume_point`.
+    2. Let the framework load that checkpoint, and call `start`.
+    3. Mark out each step as `StepAudit` describes, and write every checkpoint within `saving`.
+
+    Args:
+        framework: Describes the framework's checkpoints.
+        device: The device that this rank computes on.
+        folder: A folder for the audit's own small files. Every host must see it.
+        **options: The fields of `TorchSettings`, of which only `run` is required, and the `chip`,
+            `observer` and `inner_mode` of `StepAudit`.
+
+    Raises:
+        SetupError: If `peer` is set, which only `Audit` supports.
+        ValueError: If a setting is invalid, or differs between ranks.
     """
 
     def __init__(
@@ -71,31 +109,47 @@ class FrameworkAudit(StepAudit):
         self._framework, self._rescuing = framework, False
         self._resumed: Path | None = None
         self._pending: list[Pending] = []
-        #: The newest checkpoint that the job has no doubt of.
+        #: The newest checkpoint that was read back intact and is not tainted.
         self._good: Path | None = None
         self._written: tuple[Path, int] | None = None
         options.setdefault("peer", None)
         if type(framework).rescue is Framework.rescue:
             options["rescue"] = False
         super().__init__(device, folder=folder, **options)
-        # No peer vouches for the small things in a framework's checkpoint, such as a scheduler.
+        # A peer cannot verify the small state in a framework's checkpoint, such as a scheduler's,
+        # so such a checkpoint could not be `clean`.
         if not self.failure:
             peer = "`clean` needs the audit's own checkpoints, and so replayaudit.torch.Audit"
             self.refuse(peer * bool(self._settings.peer))
 
     def refuse(self, reason: str) -> None:
-        """A collective. If any rank gives a reason why this job cannot be audited, all raise
-        SetupError, or in report-only mode say so and go on unaudited."""
+        """Lets an adapter reject a job that it cannot audit. All ranks must call it together.
+
+        Args:
+            reason: What the user must change, or "" if this rank has no objection.
+
+        Raises:
+            SetupError: On every rank, if any gave a reason.
+        """
         if not self.failure:
             with self._auditing():
                 refuse(self._world, reason)
 
     def resume_point(self, asked: Path | str | None = None, newest: bool = True) -> Path | None:
-        """A collective. The checkpoint that the framework is to load, with its files checked.
+        """Chooses the checkpoint that the framework must load, and checks its files for damage.
 
-        `asked` is the one that the script would load. If that is just the `newest`, or is None, a
-        run that has begun before gets the one that the service recommends instead. In report-only
-        mode the script always has its way.
+        Call it on every rank, before `start`. With `report_only` the script's own choice stands.
+
+        Args:
+            asked: The checkpoint that the script would load, if any.
+            newest: Whether `asked` is merely the newest one, and not the user's explicit choice. If
+                so, or if `asked` is None, the service's recommendation replaces it.
+
+        Returns:
+            The checkpoint's path, or None to start from step 0.
+
+        Raises:
+            SetupError: If the run has begun before, but has no checkpoint that can be trusted.
         """
         self._resumed = asked = Path(asked).absolute() if asked else None
         if not self._may_go_on("resume_point", "not started"):
@@ -116,8 +170,17 @@ class FrameworkAudit(StepAudit):
     def start(
         self, model: Models, optimizer: Any, step: int, extra: Mapping[str, Any] | None = None
     ) -> None:
-        """A collective. Call it once the framework has loaded the `resume_point`, and has wrapped
-        or sharded the model and the optimizer. `step` is how many steps it says are done."""
+        """Begins the audit. Call it on every rank once the framework has loaded the `resume_point`.
+
+        Args:
+            model: The model, or a list of modules, as the framework has wrapped or sharded it.
+            optimizer: Its optimizer, a wrapper that holds one, or a list of those.
+            step: How many steps the framework says are done.
+            extra: Other objects, by name, whose `state_dict` has tensors that last between steps.
+
+        Raises:
+            SetupError: If the job cannot be audited, or its state is not that of the checkpoint.
+        """
         if not self._may_go_on("start", "not started"):
             return
         with self._auditing():
@@ -138,11 +201,21 @@ class FrameworkAudit(StepAudit):
 
     @contextlib.contextmanager
     def saving(self, path: Path | str) -> Iterator[Pending]:
-        """A collective, around the framework's writing of a checkpoint: a folder or a single file.
+        """Wraps the framework's writing of a checkpoint, so that it can be certified.
 
-        Use it between steps. The checkpoint is read back and reported as the context ends. If it
-        is written in the background, set the `future` of what this gives, and it will be read back
-        at the end of the first step by which that is done on all ranks.
+        Enter it on every rank, between steps. On leaving it, other hosts read the files back, and
+        the checkpoint is reported to the service.
+
+        Args:
+            path: Where the framework will write: a folder or a single file.
+
+        Yields:
+            A handle. If the files are written in the background, set its `future` to anything with
+            `done()` and `result()`. They are then read back at the end of the first step by which
+            all ranks are done.
+
+        Raises:
+            StoppedError: On every rank, if the last update was wrong. Nothing is written then.
         """
         path = Path(path).absolute()
         pending = Pending(path, Lineage(), [], self._rescuing)
@@ -154,7 +227,8 @@ class FrameworkAudit(StepAudit):
                 self._prepare(pending)
         if not self._joined or self._world.rank == 0:
             for name in checkpoint.MANIFEST, checkpoint.DAMAGED:
-                with contextlib.suppress(OSError):  # It was about the files that are replaced now.
+                # They describe the files that are being replaced.
+                with contextlib.suppress(OSError):
                     (foreign.sidecar_folder(path) / name).unlink()
         if self.failure or not audited:
             if self._watching and self._world.rank == 0:
@@ -162,16 +236,22 @@ class FrameworkAudit(StepAudit):
             yield pending
             return
         self._pending.append(pending)
-        with self._untouched():
+        with self._reading_state():
             yield pending
         with self._auditing():
             self._certify(wait=self._rescuing)
 
     def protects(self, path: Path | str) -> bool:
-        """Whether the framework's retention must keep this checkpoint. It is no collective.
+        """Says whether a checkpoint must be kept. Call it before the framework deletes an old one.
 
-        It must keep the newest certified one of each grade, and any newer one whose certificate
-        may be on its way.
+        Any rank may call it alone.
+
+        Args:
+            path: The checkpoint.
+
+        Returns:
+            True for the newest certified checkpoint of each grade, and for any newer one whose
+            certificate may be on its way.
         """
         path = Path(path).absolute()
         if not self._joined or not self._settings.honour_pin:
@@ -195,6 +275,10 @@ class FrameworkAudit(StepAudit):
         return not (overtaken or manifest["problem"] or lineage.grade == Grade.tainted)
 
     def end_step(self) -> None:
+        """As `StepAudit.end_step`.
+
+        It also certifies checkpoints that were being written in the background.
+        """
         super().end_step()
         if self._pending and not self.failure:
             with self._auditing():
@@ -217,7 +301,7 @@ class FrameworkAudit(StepAudit):
         return path or asked
 
     def _has_manifest(self, path: Path) -> bool:
-        """A collective, so that all ranks act alike. One of another run does not count."""
+        """Whether this run audited the checkpoint. Rank 0 looks, so that all ranks act alike."""
         mine = b""
         if self._world.rank == 0 and (foreign.sidecar_folder(path) / checkpoint.MANIFEST).exists():
             mine = b"y"
@@ -227,26 +311,29 @@ class FrameworkAudit(StepAudit):
         return bool(self._world.side_channel.all_reduce(mine))
 
     def _lineage_of(self, path: Path, step: int) -> Lineage:
+        """The lineage of the checkpoint that the framework has just loaded."""
         world, notes = self._world, foreign.sidecar_folder(path)
         lineage = checkpoint.read_lineage(notes)
         said = f"{path} is of step {lineage.step}, but the framework goes on after step {step}"
         refuse(world, said * (lineage.step != step))
         if checkpoint.read_manifest(notes)["ranks"] != world.group.size:
-            # A state's fingerprint depends on how it is sharded. So hold the tensors that were
-            # loaded to the files, whose digests have been checked, and take it anew.
+            # The number of ranks has changed, and the state's fingerprint depends on its sharding.
+            # So compare the loaded tensors with the files, whose digests have been checked, and let
+            # the first tally take a new fingerprint.
             expected = foreign.expect(self._framework.contents(), world.rank)
             loaded = [each for each in expected if each.dtype and "rng" not in each.key.lower()]
             read, device = self._framework.read, self._state.device
             problem = foreign.mismatch(path, world.rank, loaded, read, device)
             refuse(world, problem and f"{path} was not loaded rightly: {problem}")
-            # That leaves out what the framework does not save as it is, so it is no proof.
+            # That misses tensors which are saved in another form, so it is not enough for `clean`.
             lineage.state, lineage.grade = "", min(lineage.grade, Grade.screened)
         return lineage
 
     def _adopt(self, path: Path | None, step: int) -> None:
-        """A run may begin at a checkpoint from before the audit, which is then taken as given.
+        """Starts from a checkpoint that the audit has no manifest for.
 
-        Later, a checkpoint without a manifest may be one that the audit would not have certified.
+        A new run may do that, and the checkpoint is then taken on trust. In a run that has begun,
+        such a checkpoint may be one that failed the audit, so it is refused.
         """
         world, origin, known = self._world, self._world.folder.path / "origin", False
         if world.rank == 0:
@@ -264,6 +351,7 @@ class FrameworkAudit(StepAudit):
             log.warning("replayaudit: %s was not audited, so %s", path, what)
 
     def _prepare(self, pending: Pending) -> None:
+        """Verifies the state, and fingerprints what the framework is about to write."""
         world, stepper = self._world, self._stepper
         self._watch()
         # The framework may be about to replace files that are still to be read back.
@@ -272,12 +360,14 @@ class FrameworkAudit(StepAudit):
             stepper.small_state = self._state.small_state()
             stepper.tally_state()
             if self._written == (pending.path, world.lineage.step):
-                rendezvous.begin_attempt(world)  # or the service would hold it to the earlier files
+                # The same checkpoint is written twice. In one attempt, the service would take the
+                # new files for damage to the old.
+                rendezvous.begin_attempt(world)
             if not stepper.manager.save():
                 pending.problem = "the state is not as it was verified"
         self._written = pending.path, world.lineage.step
         pending.lineage = copy.deepcopy(world.lineage)
-        with self._untouched():
+        with self._reading_state():
             pending.expected = foreign.expect(self._framework.contents(), world.rank)
             voted, derived = (
                 (stepper.state_fingerprints, stepper.small_state["buffers"]),
@@ -289,7 +379,10 @@ class FrameworkAudit(StepAudit):
     def _save(
         self, _fingerprints: list[Fingerprint], small_state: dict[str, Any], _: Path, rescue: bool
     ) -> None:
-        """The stepper calls it for every checkpoint, but only a rescue is the audit's own idea."""
+        """Replaces `Stepper.save`.
+
+        It acts only for a rescue, since the framework starts all other saves.
+        """
         state = self._state
         if not rescue or self.lineage.step == self._first_step:
             return
@@ -306,7 +399,7 @@ class FrameworkAudit(StepAudit):
             state.set_rng_state(rng_state)
 
     def _certify(self, wait: bool) -> None:
-        """A collective. Reads back the pending checkpoints that are complete, oldest first."""
+        """Reads back and reports the pending checkpoints that are complete. All ranks call it."""
         world = self._world
         while self._pending:
             pending, future = self._pending[0], self._pending[0].future
@@ -314,7 +407,7 @@ class FrameworkAudit(StepAudit):
                 b"y" * bool(future and not wait and not future.done()), max
             ):
                 return
-            with self._untouched():
+            with self._reading_state():
                 try:
                     future and future.result()
                 except Exception as error:
@@ -326,8 +419,8 @@ class FrameworkAudit(StepAudit):
                 self._good = pending.path
 
     @contextlib.contextmanager
-    def _untouched(self) -> Iterator[None]:
-        """For code that only reads the state, perhaps through pointers, and needs no check."""
+    def _reading_state(self) -> Iterator[None]:
+        """Suspends the checks for code that only reads the state, even through raw pointers."""
         tensors = [local(each) for each in self._state.tensors().values()]
         with self._stepper.checker.paused(), memory.reading_by_pointer(tensors):
             yield

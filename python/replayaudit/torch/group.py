@@ -1,4 +1,4 @@
-"""The audit's collectives on torch.distributed."""
+"""The collectives that the audit needs for its own messages, on `torch.distributed`."""
 
 import contextlib
 import os
@@ -19,7 +19,7 @@ _LENGTH_BYTES = 8
 
 
 class GlooGroup:
-    """All ranks of the job. The group is gloo's, so a tally never waits for a GPU."""
+    """A process group of all ranks. It uses gloo, so that a tally never waits for a GPU."""
 
     def __init__(self, deadline_s: float) -> None:
         if not dist.is_initialized() and os.environ.get("WORLD_SIZE", "1") == "1":
@@ -31,16 +31,19 @@ class GlooGroup:
             self.raw: Any = dist.new_group(backend="gloo", timeout=timedelta(seconds=deadline_s))
 
     def gather(self, item: bytes) -> Sequence[bytes]:
-        """PyTorch's object collectives unpickle what peers send, so this uses tensors."""
+        """An all-gather of bytes.
+
+        `all_gather_object` is avoided, since it unpickles what it receives.
+        """
         with raising_peer_lost():
             rows = self._rows(len(item), self.size)
             dist.all_gather(rows, _pack(item, rows[0].numel()), self.raw)
         return list(map(_unpack, rows))
 
     def tally(self, phase: int, words: Array) -> Array:
-        """Sums up a tree and down again. Gloo's all-reduce is a ring, with two hops for each rank.
+        """Sums up a tree and down again, since gloo's own ring takes two hops for each rank.
 
-        A rank in another phase spoils the tally's check word, so `phase` need not be sent.
+        `phase` is not sent. A rank that is in another phase makes the tally's check word fail.
         """
         # Gloo aborts the process if lengths differ, so all tallies have the same.
         total = np.zeros(2 * MAX_FIELDS + 2, np.int64)
@@ -58,12 +61,15 @@ class GlooGroup:
         return total[: len(words)]
 
     def barrier(self) -> None:
-        """Lets gloo's threads drop their last tensors. Doing so as Python exits would abort it."""
+        """Call it before exiting, so that gloo's threads free their last tensors in time.
+
+        If they did so while Python shuts down, the process would abort.
+        """
         with raising_peer_lost(), _disable_current_modes():
             dist.barrier(self.raw)
 
     def close(self) -> None:
-        """Hangs up, so that peers who wait in one of the audit's collectives fail at once."""
+        """Disconnects, so that ranks that are waiting in one of these collectives fail at once."""
         with contextlib.suppress(AttributeError, AssertionError, ValueError, RuntimeError):
             dist.destroy_process_group(self.raw)
             del self.raw
@@ -76,7 +82,10 @@ class GlooGroup:
 
 
 def _wait(works: Iterable[Any]) -> None:
-    """A work keeps its group's connections open, so none may live on in an error's traceback."""
+    """Waits for all of them, and leaves none referenced from an error's traceback.
+
+    A live work object keeps its group's connections open, and other ranks would go on waiting.
+    """
     waiting = list(works)
     try:
         while waiting:
@@ -97,7 +106,7 @@ def _unpack(row: torch.Tensor) -> bytes:
 
 @contextlib.contextmanager
 def raising_peer_lost() -> Iterator[None]:
-    """Gloo reports a lost peer as a plain RuntimeError. No dispatch mode sees what is within."""
+    """Turns gloo's RuntimeError into PeerLostError, and turns off dispatch modes."""
     try:
         with torch._C._DisableTorchDispatch():
             yield

@@ -1,11 +1,12 @@
-"""Linear layers and experts whose products are integer ones, forward and backward.
+"""Converts a model's linear layers to int8 matrix products, forward and backward.
 
-An integer product has one right answer, so another chip can check it without doing it again.
+An integer product has exactly one right answer, so another chip can check it cheaply without
+computing it again. That makes the grade `clean` affordable. See docs/int8.md.
 
     int8.convert(model)  # before DDP, FSDP2 or torch.compile
 
-The parameters, their names and the optimizer stay as they are. All else is computed by ordinary
-operators in each forward and backward pass, and nothing outlives the pass. See docs/int8.md.
+The parameters, their names and the optimizer stay as they are. Inputs and weights are quantised by
+ordinary operators in each pass, and nothing is kept from one pass to the next.
 """
 
 import functools
@@ -17,7 +18,10 @@ from torch import Tensor, nn
 from torch.distributed.tensor import DTensor, Partial, Placement, Replicate, Shard
 from torch.nn import functional
 
-#: The output head and the routers of experts. They are a small share of the work, and sensitive.
+__all__ = ["KEPT_IN_FLOAT", "Int8Linear", "convert", "grouped_linear", "linear"]
+
+#: What `convert` skips by default: the output head and the routers of experts. They are a small
+#: share of the work, and sensitive to rounding.
 KEPT_IN_FLOAT = ("lm_head", "gate", "router")
 
 _LARGEST = 127
@@ -30,10 +34,18 @@ _FEWEST_ROWS, _MULTIPLE = 17, 8
 def convert(
     model: nn.Module, skip: Collection[str] = KEPT_IN_FLOAT, *, rotate: bool = False
 ) -> None:
-    """Changes every `nn.Linear` in `model`, and the experts of a `transformers` model, in place.
+    """Changes every `nn.Linear` in a model, and the experts of a `transformers` model, in place.
 
-    `skip` holds the modules to leave alone, by their whole name or by its last part.
-    `rotate` spreads large values over their neighbours, so rounding loses less. It is slower.
+    Call it before wrapping the model in DDP, FSDP2 or `torch.compile`.
+
+    Args:
+        model: The model to change.
+        skip: Modules to leave in floating point, by their full name or by its last part.
+        rotate: Apply a Hadamard rotation before quantising. It spreads outliers over their
+            neighbours, so that rounding loses less, but it is slower.
+
+    Raises:
+        ValueError: If the model has nothing to convert.
     """
     converted = 0
     for name, module in model.named_modules():
@@ -52,16 +64,40 @@ def convert(
 
 
 class Int8Linear(nn.Linear):
+    """An `nn.Linear` that multiplies in int8. `convert` turns existing layers into it."""
+
     int8_rotates = False
 
     def forward(self, input: Tensor) -> Tensor:
+        """Applies the layer.
+
+        Args:
+            input: A tensor whose last dimension is `in_features`.
+
+        Returns:
+            A tensor whose last dimension is `out_features`.
+        """
         return linear(input, self.weight, self.bias, self.int8_rotates)
 
 
 def linear(
     input: Tensor, weight: Tensor, bias: Tensor | None = None, rotate: bool = False
 ) -> Tensor:
-    """As `torch.nn.functional.linear`."""
+    """Does `torch.nn.functional.linear` with int8 products, in the backward pass too.
+
+    Args:
+        input: A floating-point tensor of shape `(..., in_features)`.
+        weight: A matrix of shape `(out_features, in_features)`. It may be a DTensor that is sharded
+            by rows or by columns.
+        bias: A vector to add, in floating point.
+        rotate: As for `convert`.
+
+    Returns:
+        A tensor of shape `(..., out_features)`, in the dtype of `input`, or that of autocast.
+
+    Raises:
+        ValueError: If `weight` is sharded in another way.
+    """
     if not input.numel():
         return functional.linear(input, weight, bias)
     output = (_split_linear if isinstance(weight, DTensor) else _whole_linear)(
@@ -73,7 +109,17 @@ def linear(
 def grouped_linear(
     rows: Tensor, weights: Tensor, counts: Sequence[int], rotate: bool = False
 ) -> Tensor:
-    """The first `counts[0]` rows go through `weights[0]`, the next through `weights[1]`, etc."""
+    """Applies a different int8 `linear` to each group of rows, as a mixture of experts does.
+
+    Args:
+        rows: A matrix of shape `(tokens, in_features)`, sorted by group.
+        weights: One matrix for each group, of shape `(groups, out_features, in_features)`.
+        counts: The number of rows in each group.
+        rotate: As for `convert`.
+
+    Returns:
+        A matrix of shape `(tokens, out_features)`.
+    """
     groups = zip(torch.split(rows, list(counts)), weights.unbind(), strict=True)
     return torch.cat([linear(group, weight, rotate=rotate) for group, weight in groups])
 
@@ -106,10 +152,10 @@ def _split_linear(input: Any, weight: Any, rotate: bool) -> Tensor:
 
 
 class _Linear(torch.autograd.Function):
-    """The input and the weight are rounded once, and serve the backward pass as they are.
+    """Quantises the input and the weight once, and reuses them in the backward pass.
 
-    Each has a scale for every row. In the backward products those rows lie along the sum, where a
-    scale cannot be taken out. So it is moved into the gradient, before that is rounded.
+    Each has one scale for each row. The backward products sum over those rows, so their scales
+    cannot be factored out. They are multiplied into the gradient instead, before it is quantised.
     """
 
     @staticmethod
@@ -134,7 +180,7 @@ class _Linear(torch.autograd.Function):
 
 
 def _rotate(values: Tensor) -> Tensor:
-    """Multiplies each 16 features by a Hadamard matrix. On both operands, the two cancel."""
+    """Multiplies each 16 features by a Hadamard matrix. Doing so to both operands cancels out."""
     places = torch.arange(16, device=values.device)
     shared = places[:, None] & places
     odd = (shared ^ shared >> 1 ^ shared >> 2 ^ shared >> 3) & 1
@@ -145,7 +191,10 @@ def _rotate(values: Tensor) -> Tensor:
 
 
 def _round(values: Tensor, along: int) -> tuple[Tensor, Tensor]:
-    """Integers, and their float32 scales. A NaN or an infinity lives on in its scale."""
+    """Quantises to int8, and returns the float32 scales too.
+
+    A NaN or an infinity shows in its scale.
+    """
     largest = values.abs().amax(along, keepdim=True).float().clamp(min=1e-30)
     scaled = values * (_LARGEST / largest)
     return scaled.round().clamp(-_LARGEST, _LARGEST).to(torch.int8), largest / _LARGEST
@@ -177,7 +226,10 @@ def _cpu_saturates() -> bool:
 
 @functools.cache
 def _probe() -> bool:
-    """Not at import, since a process that has started OpenMP's threads hangs if it forks."""
+    """Tries a product that would be clipped.
+
+    It must not run at import, since a process that has started OpenMP's threads hangs if it forks.
+    """
     with torch._C._DisableTorchDispatch():
         full = torch.full((64, 64), _LARGEST, dtype=torch.int8, device="cpu")
         return bool((torch._int_mm(full, full) != 64 * _LARGEST**2).any())
@@ -187,7 +239,9 @@ def _probe() -> bool:
 def _experts_forward(
     experts: Any, hidden_states: Tensor, top_k_index: Tensor, top_k_weights: Tensor
 ) -> Tensor:
-    """For any class under `transformers.integrations.moe.use_experts_implementation`."""
+    """Replaces `forward` in classes under
+    `transformers.integrations.moe.use_experts_implementation`.
+    """
     expert_of_row, order = top_k_index.flatten().sort(stable=True)
     counts = expert_of_row.bincount(minlength=len(experts.down_proj)).tolist()
 

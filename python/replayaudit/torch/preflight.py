@@ -1,4 +1,8 @@
-"""Refuses a job whose right answers could differ, since that could get a healthy chip named."""
+"""Checks, before training, that healthy chips would get the same bits for the same work.
+
+If they could differ, say through other kernels or a nondeterministic setting, a replay could get a
+healthy chip named. Such a job is refused, with a message that says what to change.
+"""
 
 import importlib.metadata
 import logging
@@ -28,7 +32,7 @@ SWITCHES_CHANGED = (
     "PyTorch's kernels, before the audit starts, and leave them"
 )
 
-#: These choose kernels, or the order in which they add.
+#: Environment variables that change which kernels run, or the order in which they add.
 _VARIABLES = (
     "ATEN_CPU_CAPABILITY",
     "ONEDNN_MAX_CPU_ISA",
@@ -45,18 +49,19 @@ _VECTOR_UNITS = ("avx", "amx", "fma", "sve", "bf16", "asimd", "i8mm", "sme")
 _LIBRARY = re.compile(
     r"/\S*/lib(?:torch_c(?:pu|uda)|m|mvec|mkl_core|arm_compute|cublas|cublasLt)[.-]\S*"
 )
-#: A library begins with its build's id, and the addresses of its functions.
+#: The start of a shared library has its build ID and its symbols, so hashing this much identifies
+#: it.
 _HEAD_BYTES = 1 << 16
 
 log = logging.getLogger("replayaudit")
 
 
 class SetupError(ValueError):
-    """The job cannot be audited as it is. The message says what to change."""
+    """The job cannot be audited as it is set up. The message says what to change."""
 
 
 def refuse(world: World, reason: str) -> None:
-    """A collective. If any rank gives a reason, all of them raise it."""
+    """Raises SetupError on every rank if any rank gives a reason. All ranks must call it."""
     mine = f"{world.chip.name}: {reason}".encode() if reason else b""
     if first := world.side_channel.all_reduce(
         mine, lambda reasons: next(filter(None, reasons), b"")
@@ -100,7 +105,7 @@ def unsupported(state: State) -> str:
 
 
 def holds_back_gradients(state: State) -> bool:
-    """Whether FSDP2 has gradients that it has not reduced. Another run would add to them."""
+    """Whether FSDP2 still has unreduced gradients, to which a rerun of the step would add."""
     for module in (m for model in state.models for m in model.modules()):
         fsdp: Any = module._get_fsdp_state() if isinstance(module, FSDPModule) else None
         groups = getattr(fsdp, "_fsdp_param_groups", None)
@@ -114,8 +119,12 @@ def holds_back_gradients(state: State) -> bool:
     return False
 
 
-def clash(world: World, state: State) -> str:
-    """A collective. A distributed checkpoint keeps only one whole tensor of each name."""
+def conflicting_weights(world: World, state: State) -> str:
+    """Says so if ranks have different unsharded weights of one name, or gives "". All ranks call
+    it.
+
+    A distributed checkpoint would keep only one of them.
+    """
     whole = state.whole_parameters()
     fingerprints = resolved([fingerprint(parameter) for parameter in whole.values()])
     mine = "".join(f"{name} {value}\n" for name, value in zip(whole, fingerprints, strict=True))
@@ -139,19 +148,21 @@ def uses_ddp(state: State) -> bool:
 
 
 def warn_of_other_bits(kernels: set[str]) -> None:
-    """Under any dispatch mode, autograd takes other formulas for a few operators."""
+    """Warns of operators whose gradients PyTorch computes differently under any dispatch mode."""
     if any(name.startswith(("aten.prod.", "aten.cumprod.")) for name in kernels):
         log.warning(
             "replayaudit: the gradients of prod and cumprod round differently under the audit"
         )
 
 
-#: The one entry of `environment` that a broken chip can change.
+#: The only entry of `environment` that a faulty chip can change.
 EXERCISES = "the results of their kernels"
 
 
 def environment(device: torch.device) -> dict[str, str]:
-    """All that is known to change a right answer's bits, and the answers to a few exercises."""
+    """Describes all that is known to affect the bits of a result, with the results of a few
+    kernels.
+    """
     facts: dict[str, object] = {
         "the version of torch": torch.__version__,
         "the type of device": device.type,
@@ -170,6 +181,7 @@ def environment(device: torch.device) -> dict[str, str]:
 
 
 def difference(mine: dict[str, str], theirs: dict[str, str], whose: str) -> str:
+    """Explains the first difference between two results of `environment`, or gives ""."""
     for name, value in mine.items():
         if theirs.get(name) != value:
             return (
@@ -180,7 +192,7 @@ def difference(mine: dict[str, str], theirs: dict[str, str], whose: str) -> str:
 
 
 def _builds() -> str:
-    """Tells apart builds of the loaded libraries that compute, even of one version."""
+    """A digest of the loaded maths libraries, which tells apart two builds of the same version."""
     maps, heads = Path("/proc/self/maps"), []
     for path in map(Path, set(_LIBRARY.findall(maps.read_text() if maps.exists() else ""))):
         try:
@@ -193,7 +205,10 @@ def _builds() -> str:
 
 
 def _processor() -> str:
-    """Libraries choose kernels by the model, and block their sums by the size of its caches."""
+    """The CPU's model and vector units.
+
+    Libraries choose kernels, and block their sums, by those.
+    """
     info = Path("/proc/cpuinfo")
     lines = info.read_text().split("\n\n")[0].splitlines() if info.exists() else []
     facts = {key.strip(): value.strip() for key, _, value in (s.partition(":") for s in lines)}
@@ -203,6 +218,7 @@ def _processor() -> str:
 
 
 def _exercise(device: torch.device) -> int:
+    """A fingerprint of some common kernels' results on fixed inputs."""
     numbers = torch.randn(256, 512, generator=torch.Generator().manual_seed(0), device="cpu")
     results = []
     for dtype in (torch.float32, torch.bfloat16):

@@ -31,15 +31,22 @@ from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.step_log import advice
 from replayaudit.torch.step import Phase, Stepper
 
-#: Each costs an inquest. A chip that needs more is not worth keeping.
+#: How often a step's gradient is run before giving up on repairing it. Each run costs an inquest.
 MAX_REPAIR_RUNS = 5
 
 log = logging.getLogger("replayaudit")
 
 
 class RecoveringStepper(Stepper):
+    """A `Stepper` that investigates failed tallies. Every rank makes the same calls, in order."""
+
     def _sound_gradient(self, gradient: Gradient, phase: Phase) -> tuple[Phase, bool]:
-        """Under `repair`, runs the gradient again until it is sound. Also says if it is spoiled."""
+        """Investigates a gradient that failed its tally, and under "repair" reruns it until it
+        passes.
+
+        Returns the run to train on, and whether it is wrong. Raises StoppedError if the job must
+        stop.
+        """
         world = self.world
         repairs: dict[int, Replay] = {}
         lasting: set[int] = set()
@@ -48,15 +55,15 @@ class RecoveringStepper(Stepper):
                 return phase, bool(phase.reasons)
             lasting |= {alarm.work for alarm in phase.log.alarms if alarm.lasting}
             inquest, finding = self._examine_gradient(gradient, phase, lasting)
-            # DDP would sum step 1 in other buckets now, and so leave the unaudited trajectory.
+            # DDP has rebuilt its buckets by now, so a rerun of step 1 would round differently from
+            # an unaudited job.
             same_sums = gradient.step > 1 or not self._buckets_matter
             self._respond(finding, gradient.repeatable and same_sums)
             if not finding.spoiled or self._settings.on_error != "repair":
                 return phase, finding.spoiled
             repairs |= inquest.repairs()
-            rendezvous.begin_attempt(
-                world
-            )  # The cases on record are about the runs before this one.
+            # The recorded cases are about the wrong run, so the next run is a new attempt.
+            rendezvous.begin_attempt(world)
             if runs + 1 < MAX_REPAIR_RUNS:
                 phase, same_step = self._run_again(gradient, lasting, repairs=repairs)
                 if not same_step:
@@ -67,6 +74,12 @@ class RecoveringStepper(Stepper):
     def _examine_gradient(
         self, gradient: Gradient, phase: Phase, lasting: set[int]
     ) -> tuple[CallInquest, Finding]:
+        """Holds the inquest into a gradient.
+
+        A failed call's inputs are often gone, so it may first run the gradient again to capture
+        them. It also does so to learn whether the error was harmless, if that could save the job
+        from stopping or being tainted.
+        """
         inquest, alarms = CallInquest(self._witness, phase.reasons[0], phase.step), phase.log.alarms
         missing = {alarm.work for alarm in alarms if not (alarm.evidence or alarm.exposed)}
         confirmed = None
@@ -83,15 +96,19 @@ class RecoveringStepper(Stepper):
         if not finding.spoiled or tainted or not (matters and gradient.repeatable):
             return inquest, finding
         if self._confirm(gradient, lasting)[1] if confirmed is None else confirmed:
-            rendezvous.begin_attempt(self.world)  # The case on record is about the first run.
+            rendezvous.begin_attempt(self.world)  # The recorded case is about the first run.
             finding = Finding(convicted=finding.convicted)
         return inquest, finding
 
     def _confirm(
         self, gradient: Gradient, lasting: set[int], wanted: Iterable[int] = ()
     ) -> tuple[Log, bool]:
-        """Runs the gradient again, and leaves all as it was. Returns that run's log, and whether
-        it was sound and left the very same bytes: then what failed in the first did no harm."""
+        """Runs the gradient again, keeping the inputs of the `wanted` calls, and then undoes that
+        run.
+
+        Returns its log, and whether it passed its checks and gave the very same gradients. If so,
+        whatever failed in the first run did no harm.
+        """
         with gradient.keep():
             left = [fingerprint(each) for each in gradient.outputs()]
             again, same_step = self._run_again(gradient, {*lasting, *wanted}, lasting)
@@ -107,9 +124,10 @@ class RecoveringStepper(Stepper):
         lasting: set[int] | None = None,
         repairs: dict[int, Replay] | None = None,
     ) -> tuple[Phase, bool]:
-        """Also returns whether it began from what the first run was given, on every rank.
+        """Reruns the gradient. Also returns whether it had the first run's inputs, on every rank.
 
-        It did not if the state is damaged, or if a `lasting` alarm's work does not come again.
+        It did not if the state is damaged. Nor did it if a call in `lasting`, whose input was
+        damaged and is older than the run, does not occur again with that input intact.
         """
         intact = self._restore_state()
         plan = replace(self._plan(gradient.step), wanted=wanted, repairs=repairs or {})
@@ -118,7 +136,7 @@ class RecoveringStepper(Stepper):
         return phase, not self.world.tally.take(differs=not (intact and came_again))["differs"]
 
     def _examine_update(self, gradient: Phase, update: Phase) -> bool:
-        """Returns whether the job goes on from a wrong state."""
+        """Investigates an update that failed its tally. Returns whether the state stays wrong."""
         world, replicas = self.world, self._replicas
         inquest = CallInquest(self._witness, update.reasons[0], update.step)
         dissenters: set[int] = set()
@@ -126,10 +144,11 @@ class RecoveringStepper(Stepper):
 
         def vote() -> None:
             differs = "replicas" in update.reasons and replicas.dissents()
-            unheard = any(not alarm.evidence for alarm in update.log.alarms)
-            # If all states are alike, then calls differed, and a collective hid that.
+            without_evidence = any(not alarm.evidence for alarm in update.log.alarms)
+            # If no state differs, then some call did, and a collective spread its result to all
+            # replicas.
             nobody = "replicas" in update.reasons and not inquest.anyone(differs)
-            doubted = differs or unheard or nobody
+            doubted = differs or without_evidence or nobody
             if not inquest.explained:
                 inquest.examine_logs([gradient.log, update.log], replicas.peers, doubted)
             if never_agreed and update.reasons == ["replicas"] and not inquest.explained:
@@ -148,16 +167,21 @@ class RecoveringStepper(Stepper):
         return finding.spoiled
 
     def _repair_update(self, update: Phase, finding: Finding, dissenters: set[int]) -> bool:
-        """Makes all replicas' states the majority's, as a new attempt, if that one is right."""
+        """Copies a healthy replica's state to the `dissenters`.
+
+        Returns whether the state is now right.
+        """
         world, state, replicas = self.world, self._state, self._replicas
         proved = {world.roster.rank_of.get(serial) for serial in finding.convicted}
         if dissenters and (self._settings.on_error != "repair" or not dissenters <= proved):
             return False
-        # The error may have spread: to the majority by a collective, or to an average of weights.
+        # Give up if the error may have spread beyond the dissenters' state: to other ranks by a
+        # collective, or to something else that is saved, such as an average of the weights.
         buffers = [fingerprint(each) for each in self.small_state["buffers"].values()]
         resolve(buffers)
         others = state.extra_tensors() or state.stateful_modules() or buffers != self._buffers
-        # No replica can mend a buffer, and an alarm that was not kept may have been about one.
+        # Buffers differ between replicas, so a damaged one cannot be restored. An alarm that was
+        # dropped for lack of room may have been about one.
         alarms = update.log.alarms
         others = others or any(self._tracked_buffers.intersection(each.broken) for each in alarms)
         others = others or (bool(self._buffers) and update.log.alarm_count > len(alarms))
@@ -172,22 +196,25 @@ class RecoveringStepper(Stepper):
         resolve(self.state_fingerprints)
         if world.tally.take(replicas=replicas.vote(self.state_fingerprints))["replicas"]:
             return False
-        update.log.results.clear()  # A proof must not find the error again.
+        update.log.results.clear()  # Or `replayaudit verify` would find the repaired error again.
         rendezvous.begin_attempt(world)
         return True
 
     def _resolve(self, inquest: CallInquest, phase: Phase, vote: Callable[[], None]) -> Finding:
+        """Has a phase's disputed samples and failed calls replayed, calls `vote`, and closes the
+        inquest.
+        """
         alarms = phase.log.alarms
         inquest.examine_samples(phase.log.samples, phase.dispute)
         inquest.examine_alarms(alarms)
         vote()
         exposed = any(alarm.exposed for alarm in alarms)
-        unheard = [f"{a.operator.name}: {a.reason}" for a in alarms if not a.evidence]
-        unheard += ["too many of its calls failed"] * (phase.log.alarm_count > len(alarms))
-        inquest.suspect(SCRIPT_MAY_HAVE_WRITTEN if exposed else next(iter(unheard), ""))
+        without_evidence = [f"{a.operator.name}: {a.reason}" for a in alarms if not a.evidence]
+        without_evidence += ["too many of its calls failed"] * (phase.log.alarm_count > len(alarms))
+        inquest.suspect(SCRIPT_MAY_HAVE_WRITTEN if exposed else next(iter(without_evidence), ""))
         if "exchange" in phase.reasons:
             self._examine_exchange(inquest, phase)
-        # In step 1 nothing is lost by stopping, and the script is far likelier to be at fault.
+        # In step 1 the script is far likelier to be at fault than a chip, and stopping is free.
         if phase.step == 1 and (inquest.anyone(exposed) or inquest.set_up_in_doubt):
             raise preflight.SetupError(inquest.note)
         return inquest.close()
@@ -197,6 +224,7 @@ class RecoveringStepper(Stepper):
         inquest.blame_exchange(phase.exchanges)
 
     def _respond(self, finding: Finding, repairable: bool) -> None:
+        """Lets the manager act on a finding, and warns of convicted chips if the job goes on."""
         world = self.world
         self.manager.respond(finding, repairable)
         if finding.convicted and world.rank == 0:  # a job that stops says so in its error

@@ -1,4 +1,4 @@
-"""What a PyTorch job can choose about its audit, and where the defaults come from."""
+"""The settings of a PyTorch job's audit, and their defaults from the environment."""
 
 import os
 import socket
@@ -18,33 +18,54 @@ from replayaudit.torch.check.levels import DEFAULT_LEVEL, Level
 
 @dataclass(frozen=True, kw_only=True)
 class TorchSettings(Settings):
-    #: How much the self-check covers. With None only the sampled replay is left.
+    """The options of a PyTorch job's audit. Pass them to `Audit` as keyword arguments.
+
+    It also has all fields of `Settings`. `run`, `service`, `resume`, `accept`, `on_error`,
+    `screen`, `report_only` and `check_data` default to the environment variables `REPLAYAUDIT_RUN`,
+    `REPLAYAUDIT_SERVICE` and so on. `spool` defaults to a folder for this host in
+    `REPLAYAUDIT_SPOOL` or under /var/tmp, and `listen_host` to this host's address.
+
+    Attributes:
+        screen: How much the self-check covers: "light", "products", "standard", "full", or a
+            `Level`. With None, only sampled replays are left. See docs/screen.md.
+        peer: Has a second chip verify every call, which replaces the screen and earns the grade
+            `clean`. It says where that chip is: "other host" or "same host". None turns it off. By
+            default it is "other host" for a model with int8 layers on at least three hosts, and
+            otherwise off. See docs/clean.md.
+        ordered_sums: Replaces all-reduce and reduce-scatter with sums in a fixed order, so that a
+            wrong sum can be traced to one chip. It changes their rounding, as `OrderedSums` does
+            for an unaudited job. A `peer` implies it.
+        resume: Where to start. "recommended" asks the service for a checkpoint if the run has begun
+            before, a path gives one, and None starts at step 0.
+        accept: The lowest grade that a recommended checkpoint may have: "clean", "screened" or
+            "sampled". "best" is the highest that this job can earn.
+        report_only: Never stop training, whatever the audit finds and even if the audit itself
+            fails. It implies `on_error="continue"`.
+        embedded: Run a private service beside rank 0. That is the default for a job on one machine
+            that is given neither a `service` nor a `spool`.
+        check_data: Refuse a restart whose first batch is not the one that followed its checkpoint
+            before, which usually means that the data loader was not restored.
+        max_sample_bytes: The host memory that a rank may use for the inputs of sampled calls, once
+            for a gradient and once for an update.
+        max_spare_bytes: A rank whose state and gradients fit in this keeps a spare copy of them. A
+            value that is corrupted in memory can then be restored, and its chip named, even if no
+            replica has that value.
+        verify: A checkpoint to prove, in place of training. `replayaudit verify` sets it.
+
+    Raises:
+        ValueError: If a value is out of range.
+    """
+
     screen: str | Level | None = DEFAULT_LEVEL
-    #: Where the chip is that redoes each chip's calls, which earns `clean`: "other host", "same
-    #: host" or None. It replaces the screen. By default a model with int8 layers gets "other host".
     peer: str | None = "default"
-    #: Sum over ranks in a way that names a chip for a wrong sum. A peer implies it. It changes the
-    #: order of the sums, as `replayaudit.torch.OrderedSums` does for an unaudited job.
     ordered_sums: bool = False
-    #: A checkpoint's path; or "recommended", which asks the service if the run has begun before;
-    #: or None, to start at step 0.
     resume: str | Path | None = "recommended"
-    #: The lowest grade that a recommended checkpoint may have. "best" is the best that this job
-    #: can earn.
     accept: str = "best"
-    #: Nothing that the audit finds or suffers stops training. It implies on_error="continue".
     report_only: bool = False
-    #: The job runs a service of its own. By default it does if it is on one machine, and is given
-    #: neither a `service` nor a `spool`.
     embedded: bool = False
-    #: Refuse a restart whose first batch is not the one that followed its checkpoint before.
     check_data: bool = True
-    #: Host memory for the calls that a chip keeps for a sampled replay, in each half of a step.
     max_sample_bytes: int = 512 << 20
-    #: A rank whose state and gradients fit in this keeps a spare copy of them. A value that changes
-    #: there can then be put right, and its chip named even if no replica has that value.
     max_spare_bytes: int = 384 << 20
-    #: The checkpoint to prove instead of training. `replayaudit verify` sets it.
     verify: str = field(default_factory=lambda: os.environ.get("REPLAYAUDIT_VERIFY", ""))
 
     def __post_init__(self) -> None:
@@ -60,7 +81,10 @@ class TorchSettings(Settings):
     def of(
         cls, group: Ranks, chip: Chip, folder: Path | str, options: dict[str, Any]
     ) -> "TorchSettings":
-        """Fills in from the environment what `options` leaves out."""
+        """Makes the settings from `options`, with defaults from the environment.
+
+        All ranks call it.
+        """
         spools = os.environ.get("REPLAYAUDIT_SPOOL", f"/var/tmp/replayaudit-{os.getuid()}")
         defaults: dict[str, Any] = {
             "spool": Path(spools) / chip.host,
@@ -72,7 +96,7 @@ class TorchSettings(Settings):
                 defaults[name] = os.environ[variable]
         if is_report_only(options):
             options = options | {"report_only": True, "on_error": "continue"}
-        # Whoever chooses a spool means to ship it.
+        # A user who sets a spool or a service has their own deployment, so start no service.
         chosen = options.keys() & {"service", "spool"} or "REPLAYAUDIT_SPOOL" in os.environ
         if not (defaults["service"] or chosen):
             defaults["embedded"] = len(set(group.gather(socket.gethostname().encode()))) == 1
@@ -89,7 +113,11 @@ def is_report_only(options: dict[str, Any]) -> bool:
 
 
 def this_chip(device: torch.device) -> Chip:
-    """REPLAYAUDIT_HOST may hold `{rank}`, so that one machine can stand for several."""
+    """Identifies this rank's chip.
+
+    REPLAYAUDIT_HOST overrides the host's name. With `{rank}` in it, one machine can pose as
+    several.
+    """
     host = os.environ.get("REPLAYAUDIT_HOST", socket.gethostname())
     host = host.replace("{rank}", str(dist.get_rank()))
     if device.type == "cuda":

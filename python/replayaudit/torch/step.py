@@ -1,7 +1,11 @@
-"""An audited step: its gradient, one tally, and its update.
+"""Runs one audited step of a PyTorch job: the gradient, the tally, and the update.
 
-The tally comes between the gradient and the update, so that a wrong gradient is never applied. An
-update is therefore judged at the next step's tally, or at a checkpoint's.
+The tally comes between the gradient and the update, so that a wrong gradient is never applied. To
+keep to one tally a step, an update is judged by the next step's tally, or by a checkpoint's:
+
+    gradient 5 | tally: update 4, gradient 5 | update 5 | gradient 6 | tally: ...
+
+So step 4 is committed only during step 5. recovery.py has what happens when a tally fails.
 """
 
 import contextlib
@@ -52,7 +56,7 @@ from replayaudit.torch.replay.step_log import Entry, StepLog
 from replayaudit.torch.replay.witness import InnerMode, Witness
 from replayaudit.torch.settings import TorchSettings
 
-#: Unless `replay_share` asks for more, a sample is this share of one step's calls.
+#: The share of a step's calls that a sample replays, unless `replay_share` is set.
 SAMPLED_SHARE = 1 / 8
 
 log = logging.getLogger("replayaudit")
@@ -60,22 +64,26 @@ log = logging.getLogger("replayaudit")
 
 @dataclass(slots=True)
 class Phase:
-    """One run of a step's gradient, or its update, on this rank."""
+    """What this rank recorded in one phase of a step: one run of its gradient, or its update."""
 
     step: int
     log: Log
     exchanges: Exchanges
     sampled: bool
-    #: This rank's replay of another's sample, if the two differ.
+    #: This rank's replay of another rank's sampled call, if their results differ.
     dispute: Claim | None = None
-    #: Why the tally says that it is not sound. The same on every rank.
+    #: The problems that the tally showed, as keys of `inquest.REASONS`. The same on every rank.
     reasons: Sequence[str] = ()
-    #: Hearings that its peers called for before the tally, and that are not yet on record.
+    #: With a peer: the inquest that was begun before the tally, and is still open.
     early_inquest: CallInquest | None = None
 
 
 class Stepper(ABC):
-    """Every rank makes the same calls, in the same order, with the checker on the mode stack."""
+    """Runs healthy steps. `RecoveringStepper` adds what happens when a tally fails.
+
+    Every rank makes the same calls, in the same order, with the checker on the stack of dispatch
+    modes. `PeerStepper` and `Verifier` override parts of it.
+    """
 
     def __init__(
         self,
@@ -98,50 +106,60 @@ class Stepper(ABC):
         votes = [claim for claim in unheard if claim.work.kind == Work.update]
         self._open_claims = [claim for claim in unheard if claim.work.kind != Work.update]
         self.manager = Manager(world, settings, self._write, votes, bool(step_log.previous))
-        self.manager.keep_pattern = (
-            "attempt-*-step-0"  # a proof starts there, or from an earlier proof
-        )
+        self.manager.keep_pattern = "attempt-*-step-0"  # `replayaudit verify` starts there.
         self._key, self._first_step = world.folder.key(), world.step
         self._sampling = Sampling(self._key, 1, settings.replay_share, settings.checkpoint_every)
         self._sample_share = 1.0 if settings.replay_share else SAMPLED_SHARE
-        #: The fingerprints of the state's tensors, as of the last tally.
+        #: The fingerprints of `state.tensors()`, as of the last tally.
         self.state_fingerprints: list[Fingerprint] = []
         #: A copy of `state.small_state()` as of the committed step, for its checkpoint.
         self.small_state: dict[str, Any] = {}
-        #: What was checked in the last step's gradient, and in all since the last checkpoint.
+        #: What the checks covered in the last gradient, and in each since the last checkpoint.
         self.coverage: Coverage | None = None
         self._coverages: list[Coverage] = []
-        # The step whose update is under way or awaits its tally, and what is known of it.
+        # The next fields describe the step that is not yet committed, because its update is under
+        # way or awaits its tally.
         self._gradient: Phase | None = None
         self._update: Phase | None = None
         self._batch: list[Fingerprint] = []
         self._buffers: list[Fingerprint] = []
         self._tracked_buffers: set[memory.TrackedStorage] = set()
         self._grade = Grade.pending
+        #: Kernels of the update on which replicas agreed last time. Their vote now checks these, so
+        #: they are not run twice.
         self._voted: set[str] = set()
+        #: Why the job must be refused. It is raised at the tally, on all ranks together.
         self._misuse = ""
         self._has_updated = False
-        #: The first step cannot always be run again, and after an alarm more are likely.
+        #: Until this step, take every fingerprint twice (see `Rehashing`). That is done in the
+        #: first step, which cannot always be run again, and after an alarm, when more are likely.
         self._rehash_until_step = world.step
+        #: While an update is under way: the context that `inner_mode` gave, and the `id`s of the
+        #: optimizers that have yet to step.
         self._context: contextlib.ExitStack | None = None
         self._to_step: set[int] = set()
         #: The newest step's micro-batches.
         self.current = Gradient(state, 0)
         self._first_run: Phase | None = None
-        #: While a run is under way: what `inner_mode` gave, and the storages that were guarded.
+        #: While a gradient is being run: the context that `inner_mode` gave, and the value of
+        #: `checker.guarded` to restore afterwards.
         self._running: tuple[contextlib.ExitStack, Any] | None = None
         #: Writes and reports a checkpoint, given `state_fingerprints`, `small_state`, its path in
         #: the run's folder, and whether it is a rescue. A framework replaces it to write its own
         #: format.
         self.save: Callable[..., object] = partial(saving.save, world, state)
-        # PyTorch's own optimizers do the same on every replica, and send nothing.
+        # Replicas can vote on the calls of PyTorch's own optimizers, which do the same on every
+        # replica and send nothing.
         for each in state.optimizers:
             if type(each).__module__.startswith("torch.optim."):
                 each.register_step_pre_hook(lambda *_: self._vote_on_calls(True))
                 each.register_step_post_hook(lambda *_: self._vote_on_calls(False))
 
     def begin_micro_batch(self, function: Callable[..., Any] | None, call: Any) -> None:
-        """Checks every call from here on. The caller then runs the micro-batch."""
+        """Checks every call from here on.
+
+        The caller then runs `function` with the arguments in `call`.
+        """
         if self._first_run:
             self._track_batch(self.current.add(function, call))
         else:
@@ -151,7 +169,7 @@ class Stepper(ABC):
         self.checker.guarded = None
 
     def end_micro_batch(self) -> None:
-        """What the job does between micro-batches is checked only if it writes the state."""
+        """Until the next micro-batch, checks only the calls that write the state."""
         assert self._running
         self.checker.guarded = self._running[1]
 
@@ -171,13 +189,14 @@ class Stepper(ABC):
         phase, self._first_run = self._first_run, None
         self.checker.guarded = None
         self._end_run(gradient, phase)
-        if attempt != self.world.lineage.attempt:  # Its tally repaired the weights that it used.
+        # The tally has repaired the last update, so this gradient came from wrong weights.
+        if attempt != self.world.lineage.attempt:
             phase = self._run(gradient, self._plan(gradient.step))
         phase, spoiled = self._sound_gradient(gradient, phase)
         restarted = gradient.step == self._first_step > 1
         if restarted and self._buckets_matter and gradient.repeatable and not spoiled:
-            # DDP sums its first step in other buckets than later ones, so an unbroken job's bits
-            # come only from a second run.
+            # DDP uses other buckets in its first step, which changes the order of its sums. Run the
+            # step again, to get the bits that the job would have had without a restart.
             phase = self._run(gradient, self._plan(gradient.step))
             phase, spoiled = self._sound_gradient(gradient, phase)
         self._gradient, self._batch, self.coverage = (
@@ -201,6 +220,7 @@ class Stepper(ABC):
         self._running = self._context = None
 
     def stepped(self, optimizer: torch.optim.Optimizer) -> None:
+        """Is called after each optimizer's `step`. The update ends with the last of them."""
         if self._update and id(optimizer) not in self._to_step:
             raise RuntimeError("step each optimizer at most once after each audited gradient")
         self._to_step.discard(id(optimizer))
@@ -208,7 +228,7 @@ class Stepper(ABC):
             self.end_update()
 
     def end_update(self) -> None:
-        """From here to the next step, only calls that write the state are checked."""
+        """Ends the update. Until the next step, checks only the calls that write the state."""
         if self._context:
             self.checker.exchanges.finish()
             self._state.pending = bool(self._to_step)
@@ -218,7 +238,9 @@ class Stepper(ABC):
             self._context = None
 
     def tally_state(self) -> None:
-        """Takes a tally of the state alone, as a checkpoint and the job's end need."""
+        """Verifies and commits the last update without a gradient, for a checkpoint or the job's
+        end.
+        """
         self._check_state()
         self._tally(None)
 
@@ -263,10 +285,12 @@ class Stepper(ABC):
         self._track_inputs([each for each in plain if not memory.is_awaited(each)])
 
     def _end_run(self, gradient: Gradient, phase: Phase) -> Phase:
+        """Ends a run of the gradient, and takes its tally."""
         assert self._running
         checker, state = self.checker, self._state
         phase.exchanges.finish()
         if checker.level.memory:
+            # A gradient that is not tracked was written where the checker cannot see it.
             for each in map(local, state.gradients()):
                 if not checker.memory.is_tracked(memory.View(each)):
                     phase.log.coverage.count_out_of_reach("another thread", each.numel())
@@ -277,12 +301,13 @@ class Stepper(ABC):
         if preflight.holds_back_gradients(state):
             self._misuse = "FSDP2 must reduce its gradients in the function's last backward pass"
         with unwatched():
+            # Whether the run added to nonzero gradients that the last update had already used.
             added_to = [was.any() for now, was in gradient.stale() if memory.was_read_first(now)]
         self._tally(phase, added_to)
         return phase
 
     def _track_inputs(self, batch: list[Tensor]) -> None:
-        """Seals a batch, so that a change before its first use shows."""
+        """Fingerprints a batch now, so that a change before its first use is noticed."""
         with self.checker.lifted():
             for each in batch:
                 self.checker.check_tensor(each)
@@ -295,7 +320,8 @@ class Stepper(ABC):
         gradients = [local(each) for each in state.gradients()]
         kept = self._own_tensors(gradients)
         checker.memory.begin_period([*kept, *self._other_tensors()])
-        # An update works in place and cannot be run again, so its evidence must be taken at once.
+        # An update overwrites its inputs and cannot be run again. So wait for each call's check,
+        # while its inputs can still be kept as evidence.
         plan = replace(self._plan(step), waits=True)
         self._update = Phase(step, checker.begin(plan), checker.exchanges, bool(plan.sample_share))
         if sum(each.nbytes for each in kept) <= self._settings.max_spare_bytes:
@@ -304,10 +330,12 @@ class Stepper(ABC):
         self._context, checker.guarded = self._enter(step, "update"), None
 
     def _vote_on_calls(self, begin: bool) -> None:
+        """Marks the start or the end of the calls that replicas vote on."""
         voting = begin and self._context and len(self._replicas.ranks) > 1
         self.checker.plan.voted = self._voted if voting else None
 
     def _plan(self, step: int) -> Plan:
+        """Decides whether a step keeps sampled calls for another host to replay."""
         plan = Plan(draws=random.Random(draw(self._key, "calls", step)))
         if step == self._first_step or self._sampling.at(step):
             plan.sample_share = self._sample_share
@@ -316,10 +344,10 @@ class Stepper(ABC):
         return plan
 
     def _check_state(self) -> None:
-        """Reads the whole state, as the last part of the update that made it."""
+        """Checks the whole state against its tracked fingerprints. It ends an update."""
         checker = self.checker
         if self.state_fingerprints and not self._update:
-            return  # A checkpoint has just read it, and the step's own calls will do so again.
+            return  # A checkpoint has just checked it, and the step's own calls will do so again.
         checker.plan.waits = False
         others = self._other_tensors()
         memory.untrack_if_exposed(others)
@@ -332,7 +360,10 @@ class Stepper(ABC):
         self._guard()
 
     def _tally(self, gradient: Phase | None, added_to: Sequence[Tensor] = ()) -> None:
-        """Waits for the device, takes the tally, and commits the last update if there is one."""
+        """Waits for the device, takes the tally, and commits the last update if there is one.
+
+        Each phase's `reasons` then say what was wrong with it, if anything.
+        """
         world, update = self.world, self._update
         phases = {name: h for name, h in (("update", update), ("gradient", gradient)) if h}
         with self.checker.paused():
@@ -383,7 +414,7 @@ class Stepper(ABC):
             self._note_coverage(update, bool(sums["update uncovered"]))
             self._commit(update, state)
         elif world.lineage.state not in ("", state):
-            refuse(world, "the weights or the optimizer's state are not those that were voted")
+            refuse(world, "the weights or the optimizer's state differ from the last verified ones")
         else:
             world.lineage.state = state
         if gradient:
@@ -391,12 +422,13 @@ class Stepper(ABC):
             self._note_coverage(gradient, bool(sums["gradient uncovered"]))
 
     def _count(self, fields: dict[str, int]) -> tuple[dict[str, int], str]:
-        """Also returns the fingerprint of the whole job's state."""
+        """Sums `fields` over all ranks. Also returns the fingerprint of the whole job's state."""
         state = draw(self.world.rank, combine(self.state_fingerprints))
         sums = self.manager.tally_step(b"", state=state, misuse=bool(self._misuse), **fields)
         return sums, f"{sums['state']:016x}"
 
     def _commit(self, update: Phase, state: str) -> None:
+        """Advances the lineage past a step whose update has been tallied, and logs that step."""
         world, gradient = self.world, self._gradient
         assert gradient
         if open_votes := self.manager.take_open_claims():
@@ -412,7 +444,7 @@ class Stepper(ABC):
         ):
             self._grade = Grade.tainted
         if update.reasons:
-            state = self._count({})[1]  # which a repair changes
+            state = self._count({})[1]  # A repair may have changed it.
         self._has_updated |= state != world.lineage.state
         world.advance(state, self._grade, state)
         phases = [
@@ -424,7 +456,7 @@ class Stepper(ABC):
         self._gradient = self._update = None
 
     def _restore_state(self) -> bool:
-        """Whether the state is that of the last tally, taken from its spare copy if need be."""
+        """Whether the state is that of the last tally, after restoring any spare copy."""
         tensors = [local(each) for each in self._state.tensors().values()]
         for _ in range(2):
             now = [fingerprint(each) for each in tensors]
@@ -435,8 +467,9 @@ class Stepper(ABC):
         return False
 
     def _write(self, rescue: bool, accused: Sequence[Chip]) -> bool:
+        """Writes a checkpoint of the committed state for the manager. Returns whether it could."""
         world, step_log = self.world, self.step_log
-        if self._update:  # It worked in place, so the committed state is gone.
+        if self._update:  # It has overwritten the committed state.
             return False
         if rescue and world.tally.take(damaged=not self._restore_state())["damaged"]:
             return False
@@ -449,13 +482,15 @@ class Stepper(ABC):
         return True
 
     def _diverged(self, step: int) -> bool:
-        """Whether the state differs from an earlier run's. Only `verify` has one."""
+        """Whether the step differs from the original run. Only `replayaudit verify` has one."""
         return False
 
     def _reached(self) -> int:
+        """The fingerprint of this rank's state and buffers."""
         return combine([*self.state_fingerprints, *self._buffers])
 
     def _note_coverage(self, phase: Phase, short: bool) -> None:
+        """Lowers the step's grade to `sampled` if too much of it was out of the checks' reach."""
         if short and self._grade == Grade.screened:
             self._grade = Grade.sampled
             if self.world.lineage.grade == Grade.screened and (
@@ -467,7 +502,7 @@ class Stepper(ABC):
                 )
 
     def _enter_coverage(self) -> None:
-        """A collective. A lineage is as weak as its least checked chip and stretch of steps."""
+        """Records in the lineage the worst coverage of any rank so far. All ranks call it."""
         steps, lineage, self._coverages = self._coverages, self.world.lineage, []
         if steps and self._settings.screen:
             mine = Screening(
@@ -490,10 +525,11 @@ class Stepper(ABC):
         self.world.note_replay_share(self._sampling.share * self._sample_share)
 
     def _own_tensors(self, others: Iterable[Tensor]) -> list[Tensor]:
+        """This rank's parts of the state's tensors, and of `others`."""
         return [local(each) for each in (*self._state.tensors().values(), *others)]
 
     def _other_tensors(self) -> list[Tensor]:
-        """Those beside the state's that last from step to step."""
+        """The buffers, gradients and `extra` tensors, which also last from step to step."""
         state = self._state
         others = [*state.buffers().values(), *state.gradients(), *state.extra_tensors()]
         return [
@@ -501,10 +537,12 @@ class Stepper(ABC):
         ]
 
     def _guard(self) -> None:
+        """Limits the checks to calls that write a tensor which lasts from step to step."""
         tensors = self._own_tensors(self._other_tensors())
         self.checker.guarded = {id(each.untyped_storage()) for each in tensors}
 
     def _enter(self, step: int, during: str) -> contextlib.ExitStack:
+        """Enters the context of `inner_mode`, beneath the checker."""
         context = contextlib.ExitStack()
         with self.checker.lifted():
             context.enter_context(self._inner_mode(step, during))

@@ -55,7 +55,10 @@ log = logging.getLogger("replayaudit")
 
 
 class StepAudit:
-    """The lower-level API. Every rank makes the same calls, in this order:
+    """Audits training steps in any loop. It is the base class of `Audit` and `FrameworkAudit`.
+
+    Construct one of those two, and not this class. Then, for each step, every rank makes these
+    calls in this order, and `finish` after the last step:
 
         audit.begin_step()
         for batch in batches:
@@ -64,15 +67,28 @@ class StepAudit:
         optimizer.step()
         audit.end_step()
 
-    and `finish` after the last step. Make an `Audit` or a `FrameworkAudit`, which both have them.
+    `Audit.steps` and `Audit.gradient` make these calls for you.
+
+    Any call that waits for other ranks raises `PeerLostError` if one of them fails. With
+    `report_only`, errors are logged instead of raised, and training goes on without the audit.
 
     Args:
-        device: this rank's.
-        folder: the run's folder, which every host must see.
-        chip: how to name this rank's chip. By default its host's name and its UUID are used.
-        observer: is told of alarms, replays and checkpoints as they happen.
-        inner_mode: gives a context to enter beneath the checks. It is for a fault injector.
-        options: the fields of `TorchSettings`, of which `run` is required.
+        device: The device that this rank computes on.
+        folder: The run's folder, for checkpoints and the audit's files. Every host must see it.
+        chip: The identity under which this rank's chip is reported. By default it is made from the
+            host's name and the GPU's UUID.
+        observer: Is called with the kind and the fields of each event, such as an alarm, a replay
+            or a checkpoint. docs/standin.md lists them.
+        inner_mode: For fault injectors. Given the step, and "train", "update" or "replay", it
+            returns a context that is entered beneath the audit's own dispatch mode.
+        **options: The fields of `TorchSettings`, of which only `run` is required.
+
+    Attributes:
+        failure: The error that ended the audit early, or None.
+
+    Raises:
+        ValueError: If a setting is invalid, if the ranks differ in their settings, or if this host
+            could not send evidence to the service.
     """
 
     #: The audits that this process has begun, and not finished.
@@ -89,13 +105,14 @@ class StepAudit:
         **options: Any,
     ) -> None:
         self.report_only, self._inner_mode = is_report_only(options), inner_mode
-        #: What ended the audit early. In report-only mode training goes on without it.
         self.failure: Exception | None = None
         self._proof: Proof | None = None
         self._service: EmbeddedService | None = None
         self._joined = self._watching = self._finished = False
         self._stage = "not started"  # then "between steps", "begun", "gradient" and "update"
-        self._depth = 0  # a subclass's step may call its parent's, which runs the hooks too
+        # How many calls of an optimizer's `step` are running. A subclass may call its parent's,
+        # which runs the hooks again.
+        self._depth = 0
         self._steps_run, self._own_s = 0, 0.0
         StepAudit.active.append(self)
         with self._auditing():
@@ -112,22 +129,33 @@ class StepAudit:
 
     @property
     def lineage(self) -> Lineage:
-        """The last state that a tally vouched for. It may be one step behind the job."""
+        """The attempt, step and grade of the last verified state.
+
+        It may be one step behind the job, since an update is verified by the next step's tally.
+        """
         return self._world.lineage
 
     @property
     def report(self) -> Coverage | None:
-        """The coverage and tolerance of the last step's self-check on this rank."""
+        """What the self-check covered in this rank's last step, or None before the first."""
         return None if self._stage == "not started" else self._stepper.coverage
 
     @property
     def replaying(self) -> bool:
-        """Whether a micro-batch is being run again. It should then log and count nothing."""
+        """Whether the audit is running a micro-batch again.
+
+        While it is, the job's function should skip side effects such as logging and counting.
+        """
         return self._watching and self._stepper.current.replaying
 
     def begin_step(self) -> None:
-        """Call it when the job is as a checkpoint of the last step would have it, before the next
-        batch is drawn. It may be called again, or be followed by `finish`, if no step came of it.
+        """Marks the start of a step. Call it before drawing the step's first batch.
+
+        The audit notes the random state and `extra` here, as a checkpoint of the last step must
+        have them. If no step follows, you may call it again, or call `finish`.
+
+        Raises:
+            RuntimeError: If the previous step has not ended.
         """
         if self._may_go_on("begin_step", "between steps", "begun"):
             if not self._steps_run:
@@ -137,10 +165,23 @@ class StepAudit:
                 self._stepper.small_state, self._stage = self._state.small_state(), "begun"
 
     def micro_batch(self, function: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> T:
-        """Calls `function`, which runs forward and backward, and checks all that it computes.
+        """Runs one micro-batch, and checks all that it computes. Call it after `begin_step`.
 
-        `end_gradient` may call all of the step's functions again, with the same arguments and
-        random state, and with the parameters' `grad` as it was before the first.
+        To investigate or repair an error, `end_gradient` may call all of the step's functions
+        again. They then get the same arguments and random state, and the parameters' `grad` is as
+        it was before the first.
+
+        Args:
+            function: Runs the forward and the backward pass.
+            *args: Its arguments: tensors, arrays and plain values, in lists, tuples, dicts or
+                dataclasses.
+            **kwargs: Its keyword arguments, of the same kinds.
+
+        Returns:
+            What `function` returned.
+
+        Raises:
+            TypeError: If an argument cannot be copied for another run.
         """
         self._begin_micro_batch(function, (args, kwargs))
         try:
@@ -154,14 +195,18 @@ class StepAudit:
         return result
 
     def begin_gradient(self, *batch: Any) -> None:
-        """Instead of `micro_batch`, for code that is in no function: checks all that is computed
-        from here to `end_gradient`. It may be called again with each further `batch`.
+        """Checks all that is computed from here to `end_gradient`, in place of `micro_batch`.
 
-        Such a step cannot be run again. So it cannot be repaired, and a fault whose evidence was
-        not kept at once stops the job with a suspect and no verdict.
+        Use it only if the forward and backward pass cannot be wrapped in a function. Such a step
+        cannot be run again. So it cannot be repaired, and if a faulty call's inputs are gone, the
+        job stops with a suspect instead of a verdict.
+
+        Args:
+            *batch: The data of the micro-batch. Call it again for each further micro-batch.
         """
         if self._stage == "begun" and not self.failure:
             with self._auditing(), self._stepper.checker.paused():
+                # DDP settles on its buckets in its second step. See checkpoint/buckets.py.
                 if self._steps_run == 0 and self.lineage.step:
                     buckets.restore(self._world, self._state)
                 elif self._steps_run == 2:
@@ -169,10 +214,19 @@ class StepAudit:
         self._begin_micro_batch(None, (batch, {}))
 
     def end_gradient(self) -> list[Any]:
-        """A collective. Call it when the gradients are summed over the ranks, before any clipping.
+        """Asks all ranks whether the gradient is sound, and investigates if it is not.
 
-        Returns what each micro-batch's function returned, which after a repair is not what it did
-        at first. Raises `StoppedError` on every rank if the step is wrong and must not be applied.
+        Call it on every rank after the gradients have been summed over the ranks, and before
+        clipping them or stepping the optimizer.
+
+        Returns:
+            What each micro-batch's function returned. After a repair these are the results of the
+            repaired run, so log them in place of the first ones. It is empty once a `report_only`
+            audit has failed.
+
+        Raises:
+            StoppedError: On every rank, if the step is wrong and must not be applied.
+            SetupError: If the job does something that cannot be audited.
         """
         if not self._may_go_on("end_gradient", "gradient"):
             return []
@@ -182,14 +236,21 @@ class StepAudit:
             self._position.check(stepper.current)
             try:
                 stepper.end_gradient()
-            finally:  # Also after a stop, whose rescue checkpoint this batch follows.
+            # Record the batch even if the job stops, since it follows the rescue checkpoint.
+            finally:
                 self._position.record(stepper.current, stepper.step_log.previous)
             if not self._proof:
                 stepper.manager.end_window()
         return [] if self.failure else stepper.current.results
 
     def end_step(self) -> None:
-        """Call it after the optimizer and the scheduler have stepped, or were skipped."""
+        """Marks the end of a step. Call it after the optimizer and the scheduler have stepped.
+
+        Call it also if their steps were skipped, as a loss scaler may do.
+
+        Raises:
+            RuntimeError: If `end_gradient` has not been called in this step.
+        """
         if self._may_go_on("end_step", "update"):
             with self._auditing():
                 self._stepper.end_update()
@@ -197,7 +258,13 @@ class StepAudit:
                 self._world.spool.audit_share = self._share_since(self._started_at)
 
     def finish(self) -> None:
-        """A collective. Checks the last update, and tells the service that the job has ended."""
+        """Verifies the last update, and tells the service that the job has ended.
+
+        Call it on every rank after the last step.
+
+        Raises:
+            StoppedError: On every rank, if the last update was wrong.
+        """
         if self._may_go_on("finish", "between steps", "begun"):
             with self._auditing():
                 self._watch()
@@ -208,11 +275,13 @@ class StepAudit:
         self._retire()
 
     def metrics(self) -> dict[str, float]:
-        """Figures for the job's own logger. It is no collective.
+        """Gives figures for the job's own logger. Any rank may call it alone, between steps.
 
-        `audit_time_share` is the share of the time since the last call that this rank spent in
-        the audit. `audit_coverage` is the share of the last step's arithmetic that was checked.
-        `audit_certified_step` is the step of the newest certified checkpoint, or -1.
+        Returns:
+            `audit_time_share`, the share of the time since the last call that this rank spent in
+            the audit; `audit_coverage`, the share of the last step's arithmetic that was checked;
+            and `audit_certified_step`, the step of the newest certified checkpoint, or -1. While no
+            audit is running there is only `audit_coverage`, which is 0.
         """
         if self.failure or not self.report:
             return {"audit_coverage": 0.0}
@@ -225,14 +294,21 @@ class StepAudit:
         }
 
     def close(self) -> None:
-        """Stops checking without a collective. For a job that leaves its loop early or fails."""
+        """Stops checking, without waiting for other ranks or verifying the last update.
+
+        Call it in a `finally`, for a job that fails or leaves its loop early. After `finish` it
+        does nothing.
+        """
         self._unwatch()
         if self._joined and not (self._finished or self._proof):
             atexit.register(self._end_unless_crashed)
         self._retire()
 
     def _inspect(self, model: Models, optimizer: Any, extra: Mapping[str, Any] | None) -> None:
-        """A collective. Finds the job's state, and refuses a job that cannot be audited."""
+        """Finds the job's state, and raises SetupError if it cannot be audited.
+
+        All ranks call it.
+        """
         world, models = self._world, as_list(model)
         optimizers = list(optimizer) if isinstance(optimizer, Sequence) else [optimizer]
         self._state = state = State(models, optimizers, extra or {})
@@ -240,8 +316,9 @@ class StepAudit:
         if self._settings.peer:
             world.lineage.grade, self._level = Grade.clean, NO_CHECKS
         preflight.refuse(world, preflight.unsupported(state))
-        preflight.refuse(world, preflight.clash(world, state))
-        # What an operator leaves unwritten is fingerprinted too, so it must be the same everywhere.
+        preflight.refuse(world, preflight.conflicting_weights(world, state))
+        # Memory that an operator leaves unwritten is fingerprinted too, so it must be the same on
+        # every chip.
         torch.utils.deterministic.fill_uninitialized_memory = True  # type: ignore[attr-defined]
         compiled.install()
         setup = preflight.environment(state.device) | {"the level": repr(self._level)}
@@ -252,7 +329,10 @@ class StepAudit:
         self._setup = setup | _program(models)
 
     def _start(self, checkpoint: str) -> None:
-        """A collective, once the state and lineage are those of `checkpoint`, or are new."""
+        """Takes the first tally, once `checkpoint` has been loaded ("" for none).
+
+        All ranks call it.
+        """
         world, chip = self._world, self._world.chip
         world.named.update(world.lineage.convicted)
         if chip.serial in world.named:
@@ -275,7 +355,7 @@ class StepAudit:
         self._stage = "between steps"
 
     def _clocks(self) -> tuple[float, float]:
-        """The time, and the seconds spent in the audit."""
+        """The time now, and the total seconds spent in the audit."""
         return time.perf_counter(), self._own_s + self._stepper.checker.own_s
 
     def _share_since(self, then: tuple[float, float]) -> float:
@@ -283,7 +363,7 @@ class StepAudit:
         return min(1.0, max(0.0, (now[1] - then[1]) / (now[0] - then[0])))
 
     def _watch(self) -> None:
-        """Puts the checker on PyTorch's stack of modes, where it stays between steps too."""
+        """Pushes the checker on PyTorch's stack of dispatch modes, where it stays between steps."""
         if not self._watching:
             if not self._proof:
                 rendezvous.begin_attempt(self._world)
@@ -304,25 +384,29 @@ class StepAudit:
                 self._stepper.begin_micro_batch(function, call)
 
     def _may_go_on(self, what: str, *stages: str) -> bool:
-        """False once a report-only audit has given up. Any other never lets a job run unaudited."""
+        """Checks that `what` comes in one of these stages. False if a report-only audit has failed.
+
+        Without `report_only` a failure is raised again, so that a job can never go on unaudited.
+        """
         with self._auditing():
             if not self.failure and (self._finished or self._stage not in stages):
                 now = "finished" if self._finished else self._stage
-                raise RuntimeError(f"{what} is out of order, since the audit's step is {now!r}")
+                raise RuntimeError(f"{what} is out of order: the audit is at the stage {now!r}")
         if self.failure and not self.report_only:
             raise self.failure
         return not self.failure
 
     @contextlib.contextmanager
     def _auditing(self) -> Iterator[None]:
-        """Around the audit's own work: times it, and deals with its errors."""
+        """Wraps the audit's own work, to time it and to handle its errors."""
         began_s, own_s = time.perf_counter(), self._own_s
         checker = self._stepper.checker if self._watching else None
         checks_s = checker.own_s if checker else 0.0
         try:
             yield
         except Exception as error:
-            half_done = self.replaying  # then the gradients are not fit to be applied
+            # An interrupted rerun leaves partial gradients, so even a report-only job must stop.
+            half_done = self.replaying
             self._fail(error)
             if half_done or not self.report_only:
                 raise
@@ -331,6 +415,7 @@ class StepAudit:
             self._own_s = own_s + time.perf_counter() - began_s - checks_s
 
     def _fail(self, error: BaseException) -> None:
+        """Ends the audit after its first error, and lets the other ranks know."""
         if self.failure:
             return
         self.failure = error if isinstance(error, Exception) else RuntimeError(repr(error))
@@ -351,9 +436,10 @@ class StepAudit:
             log.error("replayaudit: THE AUDIT HAS STOPPED, and training goes on: %r", error)
 
     def _conclude(self) -> None:
-        """What is left to do once the last step is committed."""
+        """A hook for subclasses, which runs once the last step is committed."""
 
     def _shut_down(self) -> None:
+        """Reports the job's end, and waits until all ranks have done so."""
         self._finished = True
         if not self._proof:
             reporting.report_end(self._world)
@@ -370,7 +456,7 @@ class StepAudit:
         StepAudit.active = [each for each in StepAudit.active if each is not self]
 
     def _end_unless_crashed(self) -> None:
-        """The service takes silence for trouble, unless the job has said that it ended."""
+        """At exit, reports an orderly end, so that the run's silence raises no alert."""
         if not (hasattr(sys, "last_value") or self._world.side_channel.closed):
             reporting.report_own_end(self._world, chips_counted=0)
 
@@ -402,7 +488,10 @@ def _form_world(group: GlooGroup, chip: Chip, settings: TorchSettings, observer:
 def _with_default_peer(
     settings: TorchSettings, world: World, models: Sequence[nn.Module]
 ) -> TorchSettings:
-    """A collective. A peer is cheap only where it can check the products without redoing them."""
+    """Resolves `peer="default"`. All ranks call it.
+
+    A peer is on by default only for int8 models, whose products it can check without redoing them.
+    """
     if settings.peer != "default":
         return settings
     mine = any(isinstance(each, Int8Linear) for model in models for each in model.modules())
@@ -412,7 +501,10 @@ def _with_default_peer(
 
 
 def _program(models: Sequence[nn.Module]) -> dict[str, str]:
-    """Changed code would differ from the trail on a healthy chip."""
+    """Digests of the code.
+
+    `verify` refuses other code, whose results would differ on healthy chips.
+    """
     script = Path(getattr(sys.modules["__main__"], "__file__", ""))
     return {
         "the training script": digest(script.read_bytes() if script.is_file() else b"").hex(),

@@ -1,7 +1,12 @@
-"""Adapters, which audit a framework's job without a change to its script.
+"""Audits a job that trains with a supported framework, without a change to its script.
 
-Each is a module with `install(**options)`, which patches its framework. It is imported only once
-the job has imported that framework. See docs/frameworks.md.
+Call `install` at the top of the script, or start the script with `-m replayaudit.launch`. See
+docs/frameworks.md.
+
+Each module here is the adapter for one framework: trainer.py (Hugging Face), lightning.py,
+titan.py, deepspeed.py and megatron.py. It is imported only once the job imports that framework. It
+then wraps the framework's methods so that they drive a `FrameworkAudit`. To write another, start
+from titan.py, which is the simplest.
 """
 
 import importlib
@@ -25,6 +30,8 @@ from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.settings import is_report_only
 from replayaudit.torch.step_audit import StepAudit
 
+__all__ = ["install"]
+
 log = logging.getLogger("replayaudit")
 
 #: The options of each call of `install`.
@@ -32,6 +39,8 @@ _given: list[dict[str, Any]] = []
 
 
 class Adapter(NamedTuple):
+    """An adapter, and the package that it adapts."""
+
     module: str  #: in this package
     distribution: str
     versions: tuple[str, ...]  #: those that it was tested with, as MAJOR.MINOR
@@ -48,13 +57,21 @@ ADAPTERS = {
 
 
 def install(**options: Any) -> None:
-    """Audits whichever framework this process trains with. Call it before training begins.
+    """Audits whichever supported framework this process trains with.
 
-    It turns on the settings that replays need. From then on an optimizer that steps outside an
-    audit raises SetupError. `options` go to `FrameworkAudit`.
+    Call it on every rank, before training begins. The framework may be imported before or after. It
+    also turns on PyTorch's deterministic algorithms, which replays need.
+
+    Args:
+        **options: Arguments for `FrameworkAudit`. By default `folder` is `replayaudit` in the
+            framework's output folder, and `run` is that output folder's name.
+
+    Raises:
+        SetupError: If the framework's version is not supported. From now on it is also raised if an
+            optimizer steps outside an audit, so that a job cannot go unaudited by mistake.
     """
     _given.append(options)
-    if len(_given) > 1:  # The script has the line too, and runs under the launcher.
+    if len(_given) > 1:  # The script calls it, and so has the launcher.
         return
     _make_repeatable()
 
@@ -91,7 +108,7 @@ def install(**options: Any) -> None:
 
 
 def with_defaults(options: dict[str, Any], output: Path | str) -> dict[str, Any]:
-    """The audit's folder lies in the framework's `output` folder, and the run has its name."""
+    """Adds the options of `install`, and a `run` and `folder` based on the `output` folder."""
     name = re.sub(r"[^A-Za-z0-9._-]", "-", Path(output).absolute().name).lstrip("._-")
     run = os.environ.get("REPLAYAUDIT_RUN") or name[:128] or "run"
     folder = os.environ.get("REPLAYAUDIT_FOLDER") or Path(output) / "replayaudit"

@@ -1,7 +1,7 @@
 """Audits a DeepSpeed engine under ZeRO 1, 2 or 3.
 
-The loop is the script's, and the engine sees only `forward`, `backward` and `step`. So a step
-cannot be run again, and the script must ask for its own restart, with `load_checkpoint`.
+The loop belongs to the script, and the engine sees only `forward`, `backward` and `step`. So a step
+cannot be run again or repaired, and the script must resume by itself, with `load_checkpoint`.
 """
 
 import atexit
@@ -30,6 +30,7 @@ _SAVED = {
 
 
 def install(**options: Any) -> None:
+    """Audits every engine that is made from now on. `options` go to `FrameworkAudit`."""
     base = importlib.import_module("deepspeed.runtime.engine").DeepSpeedEngine
     make = base.__init__
 
@@ -46,10 +47,10 @@ def install(**options: Any) -> None:
 
 
 class _Masters(torch.optim.Optimizer):
-    """This rank's float32 weights and their optimizer state, without ZeRO's scratch space.
+    """A dummy optimizer that shows the audit this rank's float32 weights and their optimizer state.
 
-    An audited update ends with an optimizer's `step`. ZeRO gathers the new weights after that of
-    its inner optimizer, so the audit is given this one's, which does nothing and comes last.
+    It leaves out ZeRO's scratch space. It also marks the true end of the update: ZeRO gathers the
+    new weights after its inner optimizer has stepped, and this one's empty `step` comes last.
     """
 
     def __init__(self, engine: Any) -> None:
@@ -65,6 +66,11 @@ class _Masters(torch.optim.Optimizer):
 
 
 class AuditedEngine(Framework):
+    """Wraps the engine's methods in `_WRAPPED`.
+
+    Each wrapper gets the original as its first argument.
+    """
+
     audit: FrameworkAudit
 
     def __init__(self, engine: Any, options: dict[str, Any]) -> None:
@@ -100,8 +106,11 @@ class AuditedEngine(Framework):
         return name.startswith("optimizer.master.")
 
     def state_dict(self) -> dict[str, Any]:
-        """The tensors beside the state that the audit must guard: DeepSpeed's own gradients, and
-        under ZeRO 3 the buffers and the weights that stay gathered."""
+        """Shows the audit, as `extra`, the other tensors that it must track.
+
+        Those are DeepSpeed's own gradients, and under ZeRO 3 the buffers and the weights that stay
+        gathered.
+        """
         engine = self._engine
         held = [engine.optimizer.averaged_gradients] if self._in_step else []
         if engine.zero_optimization_partition_weights():
@@ -137,7 +146,7 @@ class AuditedEngine(Framework):
     ) -> Any:
         if self._started:
             raise SetupError("load the checkpoint once, before the first step")
-        self._join(load_dir)
+        self._make_audit(load_dir)
         latest = Path(load_dir) / "latest"
         newest = latest.read_text().strip() if latest.is_file() else None
         asked = newest if tag is None else str(tag)
@@ -154,7 +163,7 @@ class AuditedEngine(Framework):
         with self.audit.saving(Path(save_dir) / name):
             return save(save_dir, tag, *args, **kwargs)
 
-    def _join(self, checkpoints: Any) -> None:
+    def _make_audit(self, checkpoints: Any) -> None:
         options = adapters.with_defaults(self._options, checkpoints)
         self.audit = FrameworkAudit(self, self._engine.device, **options)
         atexit.register(self.audit.close)
@@ -164,9 +173,9 @@ class AuditedEngine(Framework):
         if not self._started:
             self._started, engine = True, self._engine
             if not hasattr(self, "audit"):
-                self._join(self._given_folder())
+                self._make_audit(self._given_folder())
             model, self._masters = engine.module, _Masters(engine)
-            if engine.zero_optimization_partition_weights():  # Whole weights come and go.
+            if engine.zero_optimization_partition_weights():  # Only the shards stay in memory.
                 shards = [nn.Parameter(each.ds_tensor, False) for each in model.parameters()]
                 model = nn.ModuleDict({f"rank{engine.global_rank}": nn.ParameterList(shards)})
             self.audit.start(model, self._masters, engine.global_steps, {"engine": self})

@@ -27,6 +27,7 @@ _STRATEGIES = ("SingleDeviceStrategy", "DDPStrategy")
 
 
 def install(**options: Any) -> None:
+    """Audits every later call of `Trainer.fit`. `options` go to `FrameworkAudit`."""
     base = importlib.import_module("lightning.pytorch.trainer.trainer").Trainer
     fit = base.fit
 
@@ -44,7 +45,10 @@ def install(**options: Any) -> None:
 
 
 class AuditedFit(Framework):
-    """One call of `Trainer.fit`. It wraps methods of the trainer's parts, and adds no callback."""
+    """Audits one call of `Trainer.fit`, by wrapping methods of the trainer's parts.
+
+    Each wrapper gets the original method as its first argument.
+    """
 
     def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
         self._trainer = trainer
@@ -113,7 +117,10 @@ class AuditedFit(Framework):
         return select(stage, asked, **kwargs)
 
     def _restore(self, restore: Callable[..., None], asked: Any, *args: Any) -> None:
-        """This is Lightning's first use of the path, and its process group is up by now."""
+        """Creates the audit.
+
+        Lightning's process group is up by now, and it has not loaded anything.
+        """
         trainer = self._trainer
         self.audit = FrameworkAudit(self, trainer.strategy.root_device, **self._options)
         self._stack.callback(self.audit.close)
@@ -138,7 +145,11 @@ class AuditedFit(Framework):
     def _make_closure(
         self, make: Callable[..., Any], kwargs: dict[str, Any], optimizer: Any, index: int
     ) -> Any:
-        """A closure runs one micro-batch. The optimizer's `step` calls that of the last."""
+        """Wraps Lightning's closure, which runs one micro-batch.
+
+        The last one of a step is called from inside the optimizer's `step`, so it ends the
+        gradient.
+        """
         trainer, audit = self._trainer, self.audit
         first, last = not self._in_step, not trainer.fit_loop._should_accumulate()
 
@@ -167,6 +178,7 @@ class AuditedFit(Framework):
 
     @contextlib.contextmanager
     def _without_side_effects(self) -> Iterator[None]:
+        """Keeps a rerun from calling callbacks, or advancing Lightning's progress counters."""
         progress = self._trainer.fit_loop.epoch_loop.automatic_optimization.optim_progress
         counts = progress.state_dict()
         with mock.patch.object(self._trainer, "callbacks", []):
@@ -180,7 +192,7 @@ class AuditedFit(Framework):
         return [each for each in owners if isinstance(each, kind)]
 
     def _rewind_metrics(self) -> None:
-        """A replay logs in place of the run before it, so a repair mends the logged loss too."""
+        """Undoes what the first run logged, so that a rerun's loss replaces it."""
         for metric in self._metrics():
             if id(metric) not in self._metrics_before:
                 metric.reset()
@@ -207,6 +219,7 @@ class AuditedFit(Framework):
         return dump(weights_only) | ({} if weights_only else {RANDOM_STATES: states})
 
     def _remove(self, remove: Callable[[str], None], path: str) -> None:
+        """Deletes an old checkpoint only once the audit no longer needs it."""
         unwanted, self._spared = [*self._spared, path], []
         for each in unwanted if self._trainer.is_global_zero else ():
             if self.audit.protects(each):

@@ -32,6 +32,7 @@ def _core(name: str) -> Any:
 
 
 def install(**options: Any) -> None:
+    """Wraps Megatron-Core's functions for the whole process. `options` go to `FrameworkAudit`."""
     adapter = AuditedLoop(options)
     for owner, name in (
         (_core("optimizer"), "get_megatron_optimizer"),
@@ -54,7 +55,7 @@ def _wrap(wrapper: Callable[..., Any], function: Callable[..., Any]) -> Callable
 
 
 class AuditedLoop(Framework):
-    """The audit begins when the script makes its optimizer. Until then, calls pass through."""
+    """Has a wrapper for each function in `install`. They do nothing until the optimizer is made."""
 
     audit: FrameworkAudit
 
@@ -68,7 +69,7 @@ class AuditedLoop(Framework):
         self._started = self._in_step = False
 
     def contents(self) -> Mapping[str, Any]:
-        """Of replicas, each lists its own copy, so all of them must be as the files have it."""
+        """Every replica lists its own copy, so all of them are compared with the files."""
         mapping, dicts = _core("dist_checkpointing.mapping"), _core("dist_checkpointing.dict_utils")
         whole = dicts.dict_list_map_outplace(lambda each: each, self._to_save)
         sharded, common = _core("dist_checkpointing.state_dict_utils").save_preprocess(whole, False)
@@ -138,7 +139,7 @@ class AuditedLoop(Framework):
         self._loaded_step = 0
         with contextlib.suppress(ValueError):
             self._loaded_step = checkpoint.read_lineage(Path(path or "")).step
-        # Megatron-LM saves its count of steps under this name. The audit holds it to its own.
+        # Megatron-LM saves its step count under this name. The audit checks it against its own.
         state = loaded[0] if isinstance(loaded, tuple) else loaded
         self._loaded_step = state.get("iteration", self._loaded_step)
         return loaded
@@ -155,13 +156,14 @@ class AuditedLoop(Framework):
             return save(**call)
 
     def destroy_process_group(self, destroy: Callable[..., None], **call: Any) -> None:
-        """It is the only sign that training has ended, unless an error is being handled."""
+        """Finishes the audit. This call is the only sign that training has ended normally."""
         ends = call.get("group") is None and not (self._in_step or sys.exception())
         if self._started and ends:
             self.audit.finish()
         destroy(**call)
 
     def _noting(self, batches: Iterator[Any]) -> Iterator[Any]:
+        """Passes each batch that the model draws to the audit too."""
         for batch in map(next, itertools.repeat(batches)):  # Megatron's own have no __iter__
             self.audit.begin_gradient(batch)
             yield batch

@@ -23,6 +23,7 @@ _POSITION = "dataloader", "train_state"
 
 
 def install(**options: Any) -> None:
+    """Audits every later call of `Trainer.train`. `options` go to `FrameworkAudit`."""
     train = Trainer.train
 
     @functools.wraps(train)
@@ -36,7 +37,11 @@ def install(**options: Any) -> None:
 
 
 class AuditedTitan(Framework):
-    """One call of `Trainer.train`. It wraps methods of the trainer's own objects, by name."""
+    """Audits one call of `Trainer.train`.
+
+    It wraps methods of the trainer's objects with its own of the same names, which get the original
+    as their first argument.
+    """
 
     def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
         self._trainer, self._engine, self._config = trainer, trainer.engine, trainer.config
@@ -138,6 +143,7 @@ class AuditedTitan(Framework):
             return bool(checkpointer.load(step=step))
 
     def _note_position(self) -> None:
+        """Copies the data loader's state between steps, in case a rescue checkpoint needs it."""
         if self._checkpointer:
             states = self._checkpointer.states
             self._position = {name: copy.deepcopy(states[name].state_dict()) for name in _POSITION}
@@ -147,7 +153,10 @@ class AuditedTitan(Framework):
         step(batches)
 
     def _run_forward_backward(self, run: Callable[..., Any], *batches: Any) -> Any:
-        """It runs all of a step's micro-batches. TorchTitan's own replayer calls it again too."""
+        """Runs all of a step's micro-batches.
+
+        It is safe to repeat: TorchTitan's own replayer does.
+        """
         result = self.audit.micro_batch(run, *batches)
         repaired = self.audit.end_gradient()
         return repaired[0] if repaired else result

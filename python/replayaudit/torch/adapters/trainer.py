@@ -36,6 +36,7 @@ _WRAPPED = (
 
 
 def install(**options: Any) -> None:
+    """Audits every later call of `Trainer.train`. `options` go to `FrameworkAudit`."""
     base: Any = transformers.trainer.Trainer
     train = base.train
 
@@ -49,7 +50,11 @@ def install(**options: Any) -> None:
 
 
 class AuditedTrainer(Framework):
-    """One call of `Trainer.train`. It wraps the instance's methods, so a subclass's run inside."""
+    """Audits one call of `Trainer.train`.
+
+    It wraps the methods of the instance, so that a subclass's overrides are audited too. Each
+    wrapper gets the original method as its first argument.
+    """
 
     def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
         self._trainer, self._args = trainer, trainer.args
@@ -118,7 +123,10 @@ class AuditedTrainer(Framework):
         return name.startswith("model.") or not self._lists_the_model()
 
     def _lists_the_model(self) -> bool:
-        """Replicas have voted that they are alike, so two can stand for all."""
+        """Whether this rank checks the saved weights.
+
+        Replicas are known to be equal, so two suffice.
+        """
         return self._args.process_index in (0, self._args.world_size - 1)
 
     def _model(self) -> Any:
@@ -158,8 +166,11 @@ class AuditedTrainer(Framework):
         return ""
 
     def _load_from_checkpoint(self, load: Callable[..., None], path: str, *args: Any) -> None:
-        """`Trainer` saves some weights under other names, such as Mixtral's experts, and then
-        resumes without them, with only a warning. `from_pretrained` knows their names."""
+        """Also loads the weights that `Trainer` itself would skip.
+
+        It saves some under other names, such as Mixtral's experts, and then resumes without them,
+        with only a warning. `from_pretrained` knows those names.
+        """
         load(path, *args)
         model = self._model()
         if self.audit.report_only or hasattr(model, "peft_config"):
@@ -203,7 +214,7 @@ class AuditedTrainer(Framework):
         return loss
 
     def _add_up_again(self, losses: list[Any]) -> None:
-        """`Trainer` has added these micro-batches' first losses, and a repair may change them."""
+        """Replaces the losses that `Trainer` has already summed with those of the repaired run."""
         trainer = self._trainer
         total = trainer._tr_loss.copy_(self._loss_before)
         for loss in losses:
@@ -213,7 +224,9 @@ class AuditedTrainer(Framework):
 
     @contextlib.contextmanager
     def _without_side_effects(self) -> Iterator[None]:
-        """Subclasses log, and keep metrics and counters in attributes, as they compute the loss."""
+        """Undoes what a rerun does to the trainer, since subclasses log and count as they compute
+        the loss.
+        """
         trainer = self._trainer
         owners = trainer, trainer.state, trainer.control
         before = [{k: (v, _copy(v)) for k, v in vars(each).items()} for each in owners]

@@ -1,28 +1,34 @@
-"""How much the self-check covers: what a job asks for, and what was counted as it ran."""
+"""How much the self-check covers: the level that a job asks for, and what was really checked."""
 
 from collections import Counter
 from dataclasses import dataclass, field
 
-#: A job with more than this share of values or arithmetic out of the checks' reach is not screened.
+#: If more than this share of a step's values cannot be checked, the step is only `sampled`.
 MAX_OUT_OF_REACH = 0.01
 
 
 @dataclass(frozen=True, kw_only=True)
 class Level:
-    #: Hold every matrix product to a checksum, or run it again if there is none.
+    """What the self-check covers. Pass one as `screen`, if none of the named levels fits.
+
+    Attributes:
+        products: Check every matrix product with a checksum, or run it again if it has none.
+        sums: Check 16-bit products on their float32 sums, where those round to the job's own
+            result. That is about a hundred times more sensitive, but on a GPU it moves several
+            times the bytes.
+        wide: Always check products on their float32 sums, even if that changes the job's rounding.
+        attention: The share of attention calls that are run twice.
+        others: The share of all other calls that are run twice.
+        memory: Fingerprint every tensor when it is written, and check it whenever it is read.
+        vote: Where replicas compare their updates with each other, do not also run those twice.
+    """
+
     products: bool = True
-    #: Check products on their float32 sums, where those round to the job's own bits. That is
-    #: about a hundred times tighter, and on a GPU it moves several times the bytes.
     sums: bool = True
-    #: Check products before they are rounded, even with a kernel that has other bits.
     wide: bool = False
-    #: The share of attention's calls that are run again.
     attention: float = 1.0
-    #: The share of all other calls that are run again.
     others: float = 1.0
-    #: Fingerprint every value when it is written, and check it whenever it is read.
     memory: bool = True
-    #: Let the replicas' vote stand for running their update again.
     vote: bool = True
 
 
@@ -38,6 +44,7 @@ NO_CHECKS = Level(products=False, attention=0, others=0)
 
 
 def level_of(screen: str | Level | None) -> Level:
+    """The `Level` for a value of `TorchSettings.screen`."""
     if isinstance(screen, str) and screen not in LEVELS:
         raise ValueError(f"screen {screen!r}: give one of {', '.join(LEVELS)}, a Level, or None")
     return LEVELS[screen] if isinstance(screen, str) else screen or NO_CHECKS
@@ -45,15 +52,25 @@ def level_of(screen: str | Level | None) -> Level:
 
 @dataclass(slots=True)
 class Coverage:
-    """Counts one rank's work. Arithmetic is in floating-point operations."""
+    """How much of one rank's step the self-check covered. `Audit.report` gives one.
+
+    Its properties `values` and `arithmetic` are the shares that were checked.
+
+    Attributes:
+        all_values: The number of tensor elements that were computed.
+        all_arithmetic: The number of floating-point operations.
+        unchecked_values: How many of those elements were not checked.
+        unchecked_arithmetic: How many of those operations were not checked.
+        out_of_reach: The elements that no level could have checked, counted by what made them.
+        tolerance: The largest error that could pass the median product's checksum, as a share of a
+            typical value in that product.
+    """
 
     all_values: int = 0
     all_arithmetic: int = 0
     unchecked_values: int = 0
     unchecked_arithmetic: int = 0
-    #: The values that no level could have checked, by what made them.
     out_of_reach: Counter[str] = field(default_factory=Counter)
-    #: The error that can hide in the median product, as a share of a typical value in it.
     tolerance: float = 0.0
 
     @property
@@ -78,7 +95,7 @@ class Coverage:
         self.out_of_reach[maker] += values
 
     def shortfall(self) -> str:
-        """Why this work does not get what its level promises, or ""."""
+        """Explains why too much was out of reach for the grade `screened`, or gives ""."""
         share = self.out_of_reach.total() / max(1, self.all_values)
         if share <= MAX_OUT_OF_REACH:
             return ""
@@ -86,6 +103,11 @@ class Coverage:
         return f"{share:.0%} of its values cannot be checked. They come from {makers}"
 
     def describe(self) -> str:
+        """Summarises it for a log.
+
+        Returns:
+            A phrase that gives both shares and the tolerance.
+        """
         return (
             f"checked {self.arithmetic:.1%} of the arithmetic and {self.values:.1%} of the values; "
             f"in the median product an error of {self.tolerance:.1g} of a typical value could hide"

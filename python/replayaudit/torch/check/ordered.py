@@ -1,4 +1,4 @@
-"""Sums over ranks that are made of copies and ordinary operators, in a fixed order.
+"""Replaces all-reduce and reduce-scatter with copies and ordinary operators, in a fixed order.
 
 Inside gloo or NCCL nobody can tell which chip added what. Here each rank is sent one slice of every
 rank's tensor and adds those up itself, so a wrong sum is a wrong call like any other. The traffic
@@ -29,12 +29,23 @@ _COMBINE: dict[int | str, Any] = {
 
 
 class OrderedSums(TorchDispatchMode):
-    """Gives an unaudited job the bits of an audited one: `with OrderedSums(): train()`."""
+    """A context in which an unaudited job sums over ranks as a job with `ordered_sums` does.
+
+    Use it to compare the two bit for bit:
+
+        with OrderedSums():
+            train()
+    """
 
     supports_higher_order_operators = True
 
     @classmethod
     def ignore_compile_internals(cls) -> bool:
+        """Tells PyTorch to keep running compiled code under this mode.
+
+        Returns:
+            True.
+        """
         return True
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:

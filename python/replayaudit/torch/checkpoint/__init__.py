@@ -1,1 +1,11 @@
-"""The training state that a rank holds, and the checkpoints that give it back bit for bit."""
+"""Finds a PyTorch job's training state, and saves and restores it bit for bit.
+
+A checkpoint can be certified only if another host has read its files back, and found the state that
+the ranks verified. The modules, in the order to read them:
+
+1. state.py: what the state is. optimizers.py and layouts.py find its less obvious parts.
+2. saving.py: the audit's own checkpoints. copies.py decides which rank writes what, shards.py is a
+   rank's file, and metadata.py makes them readable by `torch.distributed.checkpoint`.
+3. foreign.py: checkpoints that a framework writes. formats.py reads their files safely.
+4. restart.py: which checkpoint to resume from. buckets.py keeps DDP's rounding across a restart.
+"""

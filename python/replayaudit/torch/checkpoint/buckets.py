@@ -1,8 +1,9 @@
-"""Gives a restarted job's DDP the buckets that it had before.
+"""Gives a restarted job's DDP the gradient buckets that it had before.
 
-DDP sums its first step in other buckets than later ones, and the buckets decide the order of the
-sums. So a restart's first step would not have an unbroken job's bits. A step that can be run again
-is simply run twice. For any other, a backward pass of zeros teaches DDP the earlier order.
+DDP uses other buckets in its first step than in later ones, and the buckets decide the order of its
+sums. So the first step after a restart would round differently from a job that never stopped. A
+step that can be run again is simply run twice. For any other, a backward pass of zeros, in the
+recorded order, makes DDP rebuild its earlier buckets.
 """
 
 import contextlib
@@ -18,7 +19,7 @@ _NAME = "ddp-buckets.json"
 
 
 def record(world: World, state: State) -> None:
-    """Call it once DDP has settled on its buckets, which it does as its second step begins."""
+    """Saves the order of the buckets. Call it once DDP has rebuilt them, in its second step."""
     orders = []
     for ddp in ddp_wrappers(state.models):
         places = {id(weight): place for place, weight in enumerate(ddp.parameters())}
@@ -30,7 +31,7 @@ def record(world: World, state: State) -> None:
 
 
 def restore(world: World, state: State) -> None:
-    """A collective. Call it before the first step after a restart."""
+    """Call it on all ranks, before the first step after a restart."""
     text = b""
     with contextlib.suppress(OSError):
         text = (world.folder.path / _NAME).read_bytes() if world.rank == 0 else b""

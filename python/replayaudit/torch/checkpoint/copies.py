@@ -31,7 +31,9 @@ class Chunk(NamedTuple):
 
 
 class Plan(NamedTuple):
-    #: The dtype and shape of each name whose copies are alike, in all of the job.
+    """Who writes what."""
+
+    #: The dtype and shape of each tensor whose copies are all equal, across the whole job.
     shared: dict[str, tuple[str, list[int]]]
     #: For each of this rank's tensors, the rank that writes it.
     writers: dict[str, int]
@@ -64,23 +66,26 @@ def agree(
     dtypes: dict[str, str],
     fingerprints: dict[str, int],
 ) -> Plan:
-    """A collective. Any copy will do for a tensor that is not in `fingerprints`.
+    """Finds the tensors whose copies are all equal, and picks their writers. All ranks call it.
 
-    Copies are compared without listing them. Let a copy's value be the sum of a hash of each of its
-    chunks, and give each copy a random weight. The plain mean of the values equals their weighted
-    mean only if they are all the same, but for a chance of 2^-61. That takes four sums.
+    For a tensor that is not in `fingerprints`, any copy will do.
+
+    Copies are compared without listing them. A copy's value is the sum of a hash of each of its
+    chunks, and each copy gets a random weight. The plain mean of the values equals their weighted
+    mean only if all are equal, except with probability 2^-61. That takes four sums.
     """
     rank, table = side_channel.rank, []
     weight_of = functools.cache(functools.partial(draw, "copy"))
     for name, chunk in chunks.items():
         first, weight = int(rank == chunk.copy), weight_of(chunk.copy)
         if name in fingerprints:
-            # With the rank's place in its copy in the hash, alike copies have their ranks spaced
-            # alike too, so a rank can work out which rank of another copy holds its chunk.
+            # The hash includes the rank's offset in its copy. So equal copies have equally spaced
+            # ranks, and a rank can work out which rank of another copy holds its chunk.
             value = draw(f"{dtypes[name]} {chunk[:3]} {rank - chunk.copy} {fingerprints[name]}")
         else:
             value = first * draw(f"{dtypes[name]} {chunk.whole}")
-        # The lowest lot writes. That spreads tensors over the copies, but keeps scalars together.
+        # Each copy draws a lot, and the lowest writes. That spreads the writing over the copies.
+        # Scalars are all left to the first.
         lot = (
             draw(f"{name} {chunk.copy}") // _MAX_RANKS
             if chunk.whole and name in fingerprints

@@ -1,8 +1,9 @@
 """Certifies a checkpoint that a framework wrote, in its own format and its own place.
 
-Before the framework writes, each rank fingerprints what the checkpoint should hold of it. Then two
-ranks on different hosts read that back, and two hash each file. The audit does not know which host
-wrote what, but one of any two did not. A manifest beside the framework's files lists them all.
+Before the framework writes, each rank fingerprints what the checkpoint should hold for it.
+Afterwards two ranks on different hosts read that back, and two hash each file. The audit does not
+know which host wrote what, but of any two hosts at least one did not. Last, a manifest that lists
+all files is written beside them.
 """
 
 import contextlib
@@ -32,7 +33,8 @@ from replayaudit.torch.preflight import refuse
 #: Gives what a checkpoint's files hold for a rank. See `Framework.read`.
 Reader = Callable[[Path, int], Mapping[str, Any]]
 
-#: A faulty chip may take a wrong fingerprint of right bytes. That must not taint a checkpoint.
+#: How often to take a fingerprint that differs. A faulty chip may hash right bytes wrongly, and
+#: that must not taint a good checkpoint.
 _TRIES = 3
 #: In place of the digest of a file that is not there.
 _MISSING = "missing"
@@ -71,11 +73,12 @@ def sidecar_folder(path: Path) -> Path:
 
 
 def run_of(world: World) -> str:
-    """Tells this run's manifests from another's, whose history the service would not check."""
+    """Identifies the run in a manifest. The service could not check another run's history."""
     return world.folder.key().hex()
 
 
 def expect(contents: Mapping[str, Any], rank: int) -> list[Expected]:
+    """Fingerprints each value in `Framework.contents()`, to be compared with the files later."""
     leaves = dict(_leaves("", contents))
     tensors = {key: leaf for key, leaf in leaves.items() if isinstance(leaf, Tensor)}
     expected = [Expected(k, _value_fingerprint(v)) for k, v in leaves.items() if k not in tensors]
@@ -96,13 +99,13 @@ def unsaved(
     expected: list[Expected],
     derived: Callable[[str], bool],
 ) -> str:
-    """Says why `expected` does not stand for the state that was voted, or gives ""."""
+    """Says why `expected` does not cover the verified state, or gives ""."""
     listed, tensors = {each.fingerprint for each in expected}, state.tensors()
     frozen = {f"model.{n}" for n, p in state.parameters.items() if id(p) not in state.trained}
     for (name, tensor), voted in zip(tensors.items(), state_fingerprints, strict=True):
-        # What was listed is right only if the state is still as it was voted.
+        # `expected` can be trusted only if the state has not changed since it was verified.
         if all(resolved([fingerprint(tensor)]) != [voted] for _ in range(_TRIES)):
-            return f"{name} changed after the vote"
+            return f"{name} changed after it was verified"
         if not (voted in listed or derived(name) or name in frozen) and local(tensor).numel():
             return f"the framework does not save {name}"
     for name, buffer in state.buffers().items():
@@ -110,12 +113,12 @@ def unsaved(
         if all(
             len(set(resolved([fingerprint(buffer), fingerprint(was)]))) > 1 for _ in range(_TRIES)
         ):
-            return f"the buffer {name} changed after the vote"
+            return f"the buffer {name} changed after it was verified"
     return ""
 
 
 def certify(world: World, pending: Pending, read: Reader, device: torch.device) -> bool:
-    """A collective. Reads a checkpoint back and reports it. Returns whether it holds the state."""
+    """Reads a checkpoint back and reports it. Returns whether it is right. All ranks call it."""
     world, path = replace(world, lineage=pending.lineage), pending.path
     key = f"expected/{world.lineage.attempt}/{world.lineage.step}"
     world.side_channel.post(key, json.dumps(pending.expected).encode())
@@ -134,7 +137,7 @@ def certify(world: World, pending: Pending, read: Reader, device: torch.device) 
     facts = {"files": listing, "ranks": world.group.size, "problem": problem, "run": run_of(world)}
     text = checkpoint.manifest_text(world.lineage, **facts)
     if world.rank == 0:
-        with contextlib.suppress(OSError):  # which reading it back will show
+        with contextlib.suppress(OSError):  # A failure shows when it is read back.
             sidecar_folder(path).mkdir(exist_ok=True)
             write_file(sidecar_folder(path) / checkpoint.MANIFEST, text)
             sync_folder(path.parent)
@@ -142,7 +145,7 @@ def certify(world: World, pending: Pending, read: Reader, device: torch.device) 
     [manifest] = _hash_twice(world, path, [checkpoint.MANIFEST])
     manifest.matches &= not problem and manifest.digest == xxhash.xxh3_128_hexdigest(text)
 
-    # The service watches the files of a small checkpoint. Ranks check all others at a restart.
+    # The service rechecks the files of a small checkpoint. Larger ones are checked at a restart.
     small = sum(file.size_bytes for file in files) <= checkpoint.MAX_WATCHED_BYTES
     watched = [file for file in files if small and "/" not in file.name][: checkpoint.MAX_SHARDS]
     world.notify("checkpoint", step=world.lineage.step, path=str(path), rescue=pending.rescue)
@@ -170,7 +173,10 @@ def mismatch(
 
 
 def find_damage(world: World, path: Path) -> str:
-    """A collective. Hashes all files before any is loaded. What two hosts find is marked."""
+    """Hashes all files before any is loaded, and describes any damage. All ranks call it.
+
+    Damage that two hosts agree on is marked, so that the checkpoint is not recommended again.
+    """
     manifest, problem = {}, ""
     try:
         manifest = checkpoint.read_manifest(sidecar_folder(path))
@@ -192,7 +198,10 @@ def find_damage(world: World, path: Path) -> str:
 
 
 def _leaves(key: str, value: Any) -> Iterator[tuple[str, Any]]:
-    """Keys are joined with dots, as torch.distributed.checkpoint does. Numbers stay in lists."""
+    """Flattens nested containers, joining keys with dots as `torch.distributed.checkpoint` does.
+
+    A list of numbers counts as one value.
+    """
     prefix = key and f"{key}."
     if isinstance(value, Mapping):
         for name, each in value.items():
@@ -207,7 +216,7 @@ def _leaves(key: str, value: Any) -> Iterator[tuple[str, Any]]:
 
 
 def _value_fingerprint(value: Any) -> int:
-    """Of an object that is no plain value, only that it is there."""
+    """For an object that is not a plain value it is 0, so only its presence is checked."""
     if isinstance(value, np.ndarray | np.generic):
         return draw(value.tobytes())
     if isinstance(value, list | tuple):
@@ -216,6 +225,7 @@ def _value_fingerprint(value: Any) -> int:
 
 
 def _fingerprint_as(expected: Expected, found: Any, device: torch.device) -> int | None:
+    """Fingerprints the part of `found` that `expected` describes. None if it has another type."""
     if not expected.dtype:
         return _value_fingerprint(found)
     if callable(found):
@@ -236,7 +246,7 @@ def _names(path: Path) -> list[str]:
 
 
 def _hash_twice(world: World, path: Path, names: list[str]) -> list[File]:
-    """A collective. Each file `matches` if two hosts could read it, and found the same."""
+    """Has two hosts hash each file, which `matches` if they agree. All ranks call it."""
     size, mine = world.group.size, []
     for first in world.rank, world.roster.audited_by(world.rank, 0):
         for name in names[first::size]:
@@ -259,7 +269,8 @@ def _hash(path: Path, name: str, host: str) -> File:
     found = File(name=name, reader_host=host)
     try:
         with open(path, "rb") as file:
-            with contextlib.suppress(OSError):  # Frameworks seldom do, and it may be read-only.
+            # Frameworks seldom sync their files. It may fail on a read-only mount.
+            with contextlib.suppress(OSError):
                 os.fsync(file.fileno())
             digest = xxhash.xxh3_128()
             while data := file.read(1 << 20):

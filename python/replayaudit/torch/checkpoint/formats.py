@@ -45,22 +45,25 @@ _METADATA_CLASSES = {
 
 
 def read_torch(path: Path, classes: Sequence[Any] = ()) -> Any:
-    """What `torch.save` wrote."""
+    """Loads a file that `torch.save` wrote.
+
+    Besides tensors and plain values, it allows `classes`.
+    """
     with torch.serialization.safe_globals([*NUMPY_GLOBALS, *classes]):
         return torch.load(path, "cpu", weights_only=True, mmap=True)
 
 
 def read_metadata(path: Path) -> Any:
-    """The index of what `torch.distributed.checkpoint` wrote."""
+    """Loads the index of a folder that `torch.distributed.checkpoint` wrote."""
     with open(path / ".metadata", "rb") as file:
         return _MetadataUnpickler(file).load()
 
 
 def read_distributed(path: Path, classes: Sequence[Any] = ()) -> dict[str, Any]:
-    """What `torch.distributed.checkpoint` wrote, by its flat keys.
+    """Loads a folder that `torch.distributed.checkpoint` wrote, as a flat dict.
 
-    A tensor is given as a function of offsets and sizes. Entries that cannot be loaded safely are
-    left out.
+    Each tensor is given as a function that takes offsets and sizes, and reads that part. Entries
+    that cannot be loaded safely are left out.
     """
     metadata = read_metadata(path)
     places = {(i.fqn, tuple(i.offset or ())): each for i, each in metadata.storage_data.items()}

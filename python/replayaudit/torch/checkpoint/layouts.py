@@ -1,11 +1,11 @@
-"""What a tensor is made of: its plain parts, and a description from which a restart can make it.
+"""Takes tensor subclasses apart, and describes tensors so that a restart can make them again.
 
 A tensor subclass, such as an int8 weight, has no memory of its own. Its values are in the plain
 tensors that it wraps, so those are what gets fingerprinted and saved.
 
 Optimizers and autograd make their tensors only as they run, so a restart must make them itself
-before it can load them. A description has all that matters for that: a fused kernel goes by the
-strides, and a sharded tensor need not be sharded like its weight.
+before it can load them. A description includes the strides, on which a fused kernel's result
+depends, and the sharding, which need not be that of the tensor's weight.
 """
 
 from collections.abc import Iterator
@@ -41,7 +41,10 @@ def plain_parts(tensors: dict[str, Tensor]) -> dict[str, Tensor]:
 
 
 def describe(tensor: Tensor) -> dict[str, Any]:
-    """Plain tensors that are laid out alike share one description, which is quick to pickle."""
+    """Returns what `make` needs.
+
+    Equal layouts share one description, which is quicker to pickle.
+    """
     if not is_plain(tensor):
         return _describe(tensor)
     part, placements = local(tensor), getattr(tensor, "placements", None)
@@ -64,10 +67,11 @@ def is_description(value: Any) -> bool:
 
 
 def make(description: dict[str, Any], weight: Tensor, present: Any = None) -> Tensor:
-    """A tensor as described, on the device or mesh of the weight that it belongs to.
+    """Makes a tensor as described, on the device or mesh of the weight that it belongs to.
 
     If the job's `present` tensor fits, that is kept, since it may be a view of a flat buffer or be
-    referred to from elsewhere. A new one holds ones, since torchao takes a zero for no part at all.
+    referred to from elsewhere. A new one is filled with ones, since torchao treats a part that is
+    zero as absent.
     """
     kind, shape, strides = description[_KIND], description["shape"], description["strides"]
     fits = isinstance(present, Tensor) and list(present.shape) == shape
@@ -156,7 +160,10 @@ def _class_name(kind: type) -> str:
 
 
 def _loaded_class(name: str) -> Any:
-    """The name comes from a file, so nothing is imported for it."""
+    """Finds a tensor subclass by name.
+
+    The name comes from a file, so nothing is imported for it.
+    """
     kinds: list[type] = [Tensor]
     for kind in kinds:
         if _class_name(kind) == name and hasattr(kind, "__tensor_unflatten__"):

@@ -58,7 +58,10 @@ class Slots(NamedTuple):
         return self.first_bytes + (rank - 1) * self.other_bytes if rank else 0
 
     def fill(self, rank: int, entries: bytes) -> bytes:
-        """Pads the entries with a string that is pushed and dropped. The last slot ends it all."""
+        """Pads the entries to the slot's size, with a string that is pushed and then popped.
+
+        The last rank's slot ends the pickle.
+        """
         end = POP + STOP * (rank == self.ranks - 1)
         room = self.start(rank + 1) - self.start(rank) - len(entries + BINBYTES + end) - 4
         return entries + BINBYTES + room.to_bytes(4, "little") + bytes(room) + end
@@ -88,7 +91,7 @@ def entries(rank: int, shared: dict[str, tuple[str, list[int]]], records: list[R
 
 
 def write(folder: Path, slots: Slots, rank: int, mine: bytes) -> None:
-    """All ranks call it at once."""
+    """Writes this rank's slot. All ranks call it at once."""
     with open(os.open(folder / NAME, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
         if rank == 0:  # an older file may be there
             file.truncate(slots.start(slots.ranks))

@@ -29,6 +29,11 @@ _NO_HELPERS = (Tensor, nn.Module, dict, list, type, ModuleType, FunctionType, Me
 
 
 class Optimizers:
+    """All optimizers of a job, including those inside wrappers.
+
+    `weights` are the model's, by name.
+    """
+
     def __init__(self, given: Sequence[Any], weights: dict[str, Tensor]) -> None:
         self._weights = weights
         self._weight_names = {id(weight): name for name, weight in weights.items()}
@@ -43,16 +48,19 @@ class Optimizers:
         self._first_numbers = {name: _numbers(each) for name, each in self._helpers().items()}
 
     def trained(self) -> list[Tensor]:
+        """The tensors in all `param_groups`."""
         return [
             tensor for each in self.all for group in _groups(each) for tensor in group["params"]
         ]
 
     def masters(self) -> dict[str, Tensor]:
+        """The trained tensors that are not the model's own weights."""
         others = {id(t): t for t in self.trained() if id(t) not in self._weight_names}
         return {f"master.{index}": tensor for index, tensor in enumerate(others.values())}
 
     def leaves(self) -> Iterator[tuple[str, Any, Tensor | None]]:
-        """Each tensor and plain value, with its name and the weight that it is filed under.
+        """Yields each tensor and plain value of the state, with its name and the weight that it is
+        for.
 
         The order does not depend on the order in which the optimizers made them.
         """
@@ -94,8 +102,11 @@ class Optimizers:
         ]
 
     def helper_states(self) -> dict[str, Any]:
-        """Each helper's `state_dict`. If it has none: its tensors of one element, and the numbers
-        that have changed since the job began, which leaves out what only configures it."""
+        """Each helper's `state_dict`.
+
+        For a helper without one, its tensors of one element and the numbers that have changed since
+        the job began. Numbers that never change are taken to be configuration.
+        """
         states = {}
         for name, helper in self._helpers().items():
             if _saves_itself(helper):
@@ -128,6 +139,7 @@ class Optimizers:
         return {"attributes": attributes, "states": states}
 
     def set_layout(self, layout: dict[str, Any]) -> None:
+        """Makes the tensors that `layout` described, so that their values can be loaded."""
         known, first = self._weights | self.masters(), next(iter(self._weights.values()))
         for optimizer, described in zip(self.all, layout["attributes"], strict=True):
             _make(described, vars(optimizer), first, known)
@@ -193,7 +205,7 @@ def _groups(optimizer: Any) -> list[dict[str, Any]]:
 
 
 def _collections(attributes: dict[str, Any], names: dict[int, str]) -> dict[str, Any]:
-    """The attributes that hold tensors, other than the weights and masters, and nothing else."""
+    """The attributes that consist only of tensors, of which some are not weights or masters."""
 
     def count(value: Any) -> float:
         if isinstance(value, Tensor):  # DeepSpeed notes shapes in tensors that have no values
@@ -240,7 +252,11 @@ def _label(key: Any) -> str:
 def _leaves(
     name: str, value: Any, names: dict[int, str], any_dict: bool = False
 ) -> list[tuple[str, Any]]:
-    """A restart can fill a subclass of dict that an optimizer made at once, but not make one."""
+    """Flattens nested containers, leaving out the tensors in `names`.
+
+    Subclasses of dict need `any_dict`. A restart can fill one that the optimizer's constructor
+    made, but cannot make one itself.
+    """
     if isinstance(value, Tensor):
         return [] if id(value) in names else [(name, value)]
     if isinstance(value, _PLAIN_VALUES):

@@ -1,4 +1,4 @@
-"""Where a job resumes, and whether it has come back with the right data."""
+"""Chooses the checkpoint to resume from, and checks that the data loader resumed with it."""
 
 import contextlib
 import json
@@ -27,9 +27,10 @@ log = logging.getLogger("replayaudit")
 
 
 def recommended(world: World, settings: TorchSettings) -> Path | None:
-    """A collective. The checkpoint that the service recommends, or None if there is no work yet.
+    """The checkpoint that the service recommends, or None for a new run. All ranks call it.
 
-    Raises SetupError if there is work to lose, and the service offers none of it.
+    Raises SetupError if the run has checkpoints and the service offers none, rather than silently
+    starting again.
     """
     path = problem = ""
     if world.rank == 0 and (last := _last_untainted(world)):
@@ -40,7 +41,7 @@ def recommended(world: World, settings: TorchSettings) -> Path | None:
 
 
 def newest(world: World) -> Path | None:
-    """A collective. The last of the audit's own checkpoints that is whole, whatever its grade."""
+    """The audit's newest undamaged checkpoint, whatever its grade. All ranks call it."""
     folder, path = world.folder, ""
     for point in folder.checkpoints() if world.rank == 0 else ():
         each = folder.checkpoint_path(*point)
@@ -51,7 +52,7 @@ def newest(world: World) -> Path | None:
 
 
 def _last_untainted(world: World) -> StepLog | None:
-    """Rank 0's trail to the newest checkpoint that the job itself had no doubt of, after step 0."""
+    """Rank 0's step log for the newest checkpoint after step 0 that is not known to be tainted."""
     folder = world.folder.path
     names = {each.name for each in (*folder.glob("attempt-*"), *folder.glob("trails/attempt-*"))}
     found = filter(None, (re.fullmatch(r"attempt-(\d+)-step-([1-9]\d*)", name) for name in names))
@@ -66,7 +67,10 @@ def _last_untainted(world: World) -> StepLog | None:
 
 
 def _acceptable(settings: TorchSettings, last: StepLog) -> tuple[str, ...]:
-    """The grades to ask for, in order. What a job can earn shows in what it has earned."""
+    """The grades to ask the service for, best first.
+
+    If the checks have not changed, the best that the job can earn is what it earned last time.
+    """
     if settings.accept != "best":
         return (settings.accept,)
     best = Grade.screened if settings.screen else Grade.sampled
@@ -77,7 +81,10 @@ def _acceptable(settings: TorchSettings, last: StepLog) -> tuple[str, ...]:
 
 
 def _ask(settings: TorchSettings, grades: tuple[str, ...]) -> tuple[str, str]:
-    """The path that the service recommends, or why there is none."""
+    """Runs `replayaudit resume`.
+
+    Returns the recommended path and "", or "" and why there is none.
+    """
     if not settings.has_service:
         return "", f"the run in {settings.folder} has checkpoints, but no service is set. {HOW}"
     command = [find_command(), "resume", str(settings.folder), "--timeout", "30s"]
@@ -90,15 +97,17 @@ def _ask(settings: TorchSettings, grades: tuple[str, ...]) -> tuple[str, str]:
         if asked.stdout:
             log.warning("replayaudit: %s", asked.stderr.strip())
             return asked.stdout.strip(), ""
-        if asked.returncode != 1:  # no answer, as against no checkpoint of that grade
+        # The service did not answer. 1 means that it has no such checkpoint.
+        if asked.returncode != 1:
             break
     return "", f"{asked.stderr.strip()} {HOW}"
 
 
 class DataPosition:
-    """Holds a restart's first batch to the one that followed its checkpoint in the earlier run.
+    """Checks that a restart's first batch is the one that followed its checkpoint before.
 
-    If that run ended before it drew another batch, only a return to its first batch can be seen.
+    If the earlier run ended before it drew that batch, all that can be noticed is a return to the
+    run's very first batch.
     """
 
     def __init__(self, world: World, settings: TorchSettings, resumed: str) -> None:
@@ -106,7 +115,7 @@ class DataPosition:
         self._first_step = world.step
 
     def check(self, gradient: Gradient) -> None:
-        """A collective in the first step after a restart. Raises SetupError if the data differs."""
+        """Raises SetupError if the first batch after a restart is wrong. All ranks call it."""
         world, settings = self._world, self._settings
         if not (gradient.step == self._first_step > 1 and settings.check_data) or settings.verify:
             return
@@ -148,7 +157,7 @@ class DataPosition:
                 write_file(self._path(name), batch, sync=False)
 
     def _read(self, name: str) -> int | None:
-        """None also if the job had another number of ranks, whose batches were others."""
+        """A recorded batch's fingerprint. None if there is none for this number of ranks."""
         try:
             ranks, batch = map(int, self._path(name).read_bytes().split())
         except (OSError, ValueError):

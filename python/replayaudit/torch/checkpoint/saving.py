@@ -1,8 +1,8 @@
-"""Checkpoints that can be certified: what one host writes, another reads back.
+"""Writes and loads the audit's own checkpoints, in a way that lets them be certified.
 
-Each rank writes one file and reads back one, so its work does not grow with the job. The manifest
-has the sum of all files' digests, and the certificate has the manifest's digest. At a restart each
-rank hashes its own file, and together they check that sum.
+Each rank writes one file, and reads back one that another host wrote, so its work does not grow
+with the job. The manifest has the sum of all files' digests, and the certificate has the manifest's
+digest. At a restart each rank hashes its own file, and together they check that sum.
 """
 
 import contextlib
@@ -38,10 +38,11 @@ MAX_WRONG_FILES = 8
 
 #: What reading a wrong file, or one of another job, can raise.
 _UNREADABLE = (OSError, RuntimeError, ValueError, LookupError, EOFError, pickle.UnpicklingError)
-#: A faulty chip may take a wrong fingerprint of right bytes. That must not taint a checkpoint.
+#: How often to take a fingerprint that differs. A faulty chip may hash right bytes wrongly, and
+#: that must not taint a good checkpoint.
 _TRIES = 3
 _MOST_GPUS = 128
-#: What it takes to unpickle NumPy's numbers and arrays. A schedule often leaves one.
+#: What must be allowed to unpickle NumPy's numbers and arrays, which schedulers often hold.
 NUMPY_GLOBALS: list[Any] = [
     np.dtype,
     np.ndarray,
@@ -86,10 +87,11 @@ def save(
 
 
 def resume(world: World, state: State, choose: Callable[[], Path | None]) -> Path | None:
-    """A collective. Loads the checkpoint that `choose` gives all ranks, and returns its path.
+    """Loads the checkpoint that `choose` gives, and returns its path. All ranks call it.
 
-    If that one has rotted it is marked, which makes `replayaudit resume` pass it over, and `choose`
-    is asked again. Raises SetupError if it gives the same path again, or the job does not fit it.
+    If it is damaged it is marked, so that `replayaudit resume` passes it over, and `choose` is
+    asked again. Raises SetupError if that gives the same path, or if the job does not fit the
+    checkpoint.
     """
     path = choose()
     while path and (damage := _find_damage(world, path)):
@@ -105,9 +107,9 @@ def resume(world: World, state: State, choose: Callable[[], Path | None]) -> Pat
 
 
 def load(world: World, state: State, path: Path) -> tuple[Lineage, str]:
-    """A collective. Loads this rank's part. Returns the lineage, and what went wrong, if anything.
+    """Loads this rank's part. Returns the lineage, and what went wrong or "". All ranks call it.
 
-    The caller should compare the state's fingerprint with the lineage's afterwards.
+    The caller must then compare the state's fingerprint with the lineage's.
     """
     damage = _find_damage(world, path)
     return (world.lineage, damage) if damage else _load(world, state, path)
@@ -124,7 +126,9 @@ def saved_small_state(path: Path, rank: int, device: torch.device) -> dict[str, 
 def _plan(
     world: World, state: State, state_fingerprints: list[Fingerprint], small_state: dict[str, Any]
 ) -> tuple[copies.Plan, list[tuple[Record, Tensor]], bool]:
-    """Also returns what this rank is to write, and whether its `small_state` survived pickling."""
+    """Returns the plan, what this rank is to write, and whether its `small_state` survived
+    pickling.
+    """
     tensors = state.tensors()
     fingerprints = {
         name: int(each)
@@ -151,28 +155,32 @@ def _plan(
     mine = [(_own_record(f"rank.{world.rank}", blob), blob)]
     for name, tensor in tensors.items():
         if plan.writers[name] == world.rank and (part := local(tensor)).numel():
-            voted = fingerprints[name] if name in fingerprints else _steady_fingerprint(part)
-            record = _own_record(f"rank.{world.rank}.{name}", part, voted)
+            verified = fingerprints[name] if name in fingerprints else _steady_fingerprint(part)
+            record = _own_record(f"rank.{world.rank}.{name}", part, verified)
             if name in plan.shared:
                 record = record._replace(key=name, offsets=chunks[name].offsets)
             mine.append((record, part))
     return plan, mine, faithful
 
 
-def _own_record(key: str, tensor: Tensor, voted: int | None = None) -> Record:
-    voted = _steady_fingerprint(tensor) if voted is None else voted
+def _own_record(key: str, tensor: Tensor, verified: int | None = None) -> Record:
+    verified = _steady_fingerprint(tensor) if verified is None else verified
     shape = list(tensor.shape)
-    return Record(key, str(tensor.dtype), [0] * len(shape), shape, voted, tensor.is_cpu)
+    return Record(key, str(tensor.dtype), [0] * len(shape), shape, verified, tensor.is_cpu)
 
 
 def _steady_fingerprint(tensor: Tensor) -> int:
+    """The most common of several fingerprints, in case this chip gets one wrong."""
     return int(mode(resolved([fingerprint(tensor) for _ in range(_TRIES)])))
 
 
 def _pack(
     world: World, state: State, small_state: dict[str, Any], sources: dict[str, Any]
 ) -> tuple[Tensor, bool]:
-    """A collective. Pickles this rank's small things, and refuses what could not be loaded back."""
+    """Pickles `small_state`, and returns whether it reads back the same. All ranks call it.
+
+    Raises SetupError if a restart could not load it at all.
+    """
     blob, problem, faithful = io.BytesIO(), "", False
     try:
         torch.save([small_state, json.dumps(sources), state.layout()], blob)
@@ -191,7 +199,7 @@ def _pack(
 
 
 def _unpack(blob: bytes, device: torch.device) -> Any:
-    """The rank that wrote a tensor may have had another of its host's GPUs."""
+    """Unpickles onto `device`, since the rank that wrote it may have had another GPU index."""
     here = {f"cuda:{index}": str(device) for index in range(_MOST_GPUS)}
     with torch.serialization.safe_globals(NUMPY_GLOBALS):
         return torch.load(io.BytesIO(blob), here, weights_only=True)
@@ -204,7 +212,10 @@ def _write(
     tensors: list[tuple[Record, Tensor]],
     faithful: bool,
 ) -> bytes:
-    """A collective. Returns the manifest. A failure is left for the readers to find."""
+    """Writes this rank's files, and returns the manifest. All ranks call it.
+
+    A failure raises nothing, since reading back will show it.
+    """
     rank, entries, digest, size_bytes = world.rank, b"", "", 0
     with _warn_if_unwritable(path):
         path.mkdir(parents=True, exist_ok=True)
@@ -241,17 +252,17 @@ def _warn_if_unwritable(path: Path) -> Iterator[None]:
 def _read_back(
     world: World, device: torch.device, path: Path, plan: copies.Plan, manifest: bytes
 ) -> list[File]:
-    """A collective. Each rank reads what a rank on another host wrote. Returns the report's files.
+    """Each rank checks what a rank on another host wrote. Returns the files to report.
 
-    Those are all files of a small checkpoint, so that the service can watch them for rot. For a
-    large one they are the manifest, which stands for the others, and a few that are wrong.
+    For a small checkpoint those are all files, so that the service can recheck them later. For a
+    large one they are the manifest, which covers the others, and a few of any that are wrong.
     """
     facts, writer = json.loads(manifest), world.roster.audited_by(world.rank, 0)
     shard, wrong = File(name=shards.file_name(writer)), []
     with contextlib.suppress(*_UNREADABLE), open(path / shard.name, "rb") as file:
         shard.digest, shard.size_bytes = shards.check(path / shard.name)
         index = shards.read_index(file)
-        shard.matches = _holds_what_was_voted(file, index.records, device)
+        shard.matches = _holds_verified_state(file, index.records, device)
         wrong = [File(name=metadata.NAME)]
         found = metadata.check(path, _slots(facts), writer, *index.entries)
         if found == metadata.entries(writer, plan.shared, index.records):
@@ -273,7 +284,7 @@ def _read_back(
     return list(Checkpoint.FromString(listed).files)
 
 
-def _holds_what_was_voted(file: Any, records: list[Record], device: torch.device) -> bool:
+def _holds_verified_state(file: Any, records: list[Record], device: torch.device) -> bool:
     def take(record: Record) -> Fingerprint:
         with unwatched():
             return fingerprint(shards.read(file, record).to("cpu" if record.on_cpu else device))
@@ -294,11 +305,11 @@ def _hashed(path: Path) -> File:
 
 
 def _merge_files(messages: list[bytes]) -> bytes:
-    """Keeps a few files that do not match, and those that match in every reader's view."""
+    """Keeps a few files that are wrong, and those that no reader found wrong."""
     files = Checkpoint.FromString(b"".join(messages)).files
     wrong = {file.name: file for file in files if not file.matches}
     right = [file for file in files if file.name not in wrong]
-    # The manifest is wrong whenever a file is missing, so it says least.
+    # The manifest goes last, since it counts as wrong whenever any file is missing.
     telling = sorted(wrong.values(), key=lambda file: file.name == checkpoint.MANIFEST)
     return Checkpoint(files=telling[:MAX_WRONG_FILES] + right).SerializeToString()
 
@@ -308,10 +319,11 @@ def _slots(manifest: dict[str, Any]) -> Slots:
 
 
 def _find_damage(world: World, path: Path) -> str:
-    """A collective. Hashes all of a checkpoint, one file on each rank, before any of it is loaded.
+    """Hashes a checkpoint before it is loaded, one file on each rank. All ranks call it.
 
-    Damage that a second host sees too is marked in the folder, and returned on every rank. What
-    only one host sees, or an error of the storage, is no reason to give a checkpoint up.
+    Damage that a second host sees too is marked in the folder, and described on every rank. Damage
+    that only one host sees, or an I/O error, raises SetupError instead, since the checkpoint itself
+    may be good.
     """
     manifest, problem = {}, ""
     try:
@@ -335,7 +347,7 @@ def _find_damage(world: World, path: Path) -> str:
 
 
 def _check_files(world: World, path: Path, manifest: dict[str, Any], writer: int) -> str:
-    """A collective. Checks what `writer` wrote. Returns the first damage that any rank found."""
+    """Checks what `writer` wrote, and returns any damage that any rank found. All ranks call it."""
     digest = damage = trouble = ""
     try:
         digest = shards.check(path / shards.file_name(writer))[0]

@@ -1,4 +1,4 @@
-"""One rank's file of a checkpoint, which can be checked and loaded without any other.
+"""Reads and writes one rank's file of a checkpoint, which can be checked without any other.
 
 It holds the tensors as `torch.distributed.checkpoint` stores them, one `torch.save` after another.
 Then come an index of them in JSON, the index's length, and a hash of all that goes before.
@@ -28,8 +28,8 @@ class Record(NamedTuple):
     dtype: str
     offsets: list[int]
     sizes: list[int]
-    fingerprint: int  #: as voted, before it was written
-    on_cpu: bool  #: where that was taken, since each type of device has its own fingerprints
+    fingerprint: int  #: as the ranks verified it, before it was written
+    on_cpu: bool  #: where that was taken, since CPUs and GPUs have different fingerprints
     start: int = 0
     length: int = 0
 
@@ -47,7 +47,7 @@ def file_name(rank: int) -> str:
 def write(
     path: Path, tensors: Iterable[tuple[Record, Tensor]], entries: Callable[[list[Record]], bytes]
 ) -> tuple[bytes, str, int]:
-    """Returns the `entries` for what it wrote, the file's digest, and its size."""
+    """Writes the file. Returns the result of `entries` for it, its digest, and its size."""
     digest, records = xxhash.xxh3_128(), []
     with open(path, "wb") as file:
 
@@ -94,7 +94,7 @@ def read_index(file: Any) -> Index:
 
 
 def read(file: Any, record: Record) -> Tensor:
-    """Shared storage is not trusted, so nothing but a tensor is unpickled."""
+    """Loads one tensor. Shared storage is not trusted, so nothing else is unpickled."""
     file.seek(record.start)
     tensor = torch.load(io.BytesIO(file.read(record.length)), "cpu", weights_only=True)
     described = record.dtype, record.sizes

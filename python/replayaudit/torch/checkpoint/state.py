@@ -1,7 +1,7 @@
-"""The training state that this rank holds: all that a restart needs to go on bit for bit.
+"""Finds the training state that this rank holds: all that a restart needs to go on bit for bit.
 
-It has two parts. `tensors` are the weights and the optimizers' state, which are large, and are
-fingerprinted and saved where they lie. `small_state` is a copy of everything else, which is small.
+It has two parts. `State.tensors` are the weights and the optimizers' state, which are large, and
+are fingerprinted and saved where they lie. `State.small_state` is a copy of everything else.
 """
 
 import copy
@@ -27,21 +27,24 @@ from replayaudit.torch.checkpoint.optimizers import Optimizers
 
 
 class State:
-    """Every tensor that its methods return is a plain one, or a DTensor over a plain one.
+    """Live access to a job's state. It returns only plain tensors, and DTensors over plain ones.
 
     Args:
-        models: the job's modules, as it wrapped them (DDP, FSDP2, `torch.compile`).
+        models: The job's modules, as it wrapped them (DDP, FSDP2, `torch.compile`).
         optimizers: `torch.optim.Optimizer`s, or objects that hold them.
-        extra: anything else with `state_dict` and `load_state_dict`, such as a scheduler.
+        extra: Anything else with `state_dict` and `load_state_dict`, such as a scheduler.
 
-    Raises ValueError or TypeError, with advice, if some of the state cannot be reached.
+    Raises:
+        ValueError: If the model or the optimizer is of a kind that is not supported.
+        TypeError: If some of the state cannot be fingerprinted.
     """
 
     def __init__(
         self, models: Sequence[nn.Module], optimizers: Sequence[Any], extra: Mapping[str, Any]
     ) -> None:
         self.models, self._extra = models, extra
-        #: By the prefix of their tensors' names. Walking the model at every step would be slow.
+        #: Each module with the prefix of its tensors' names. Walking the model at every step would
+        #: be slow.
         self._modules = _named_modules(models)
         #: The weights as the job has them, so they may be subclasses.
         self.parameters: dict[str, Tensor] = self._named("_parameters")
@@ -59,7 +62,7 @@ class State:
             trained += [each for each in self.parameters.values() if each.requires_grad]
         #: The `id`s of the tensors that an update changes.
         self.trained = set(map(id, trained))
-        #: The last step skipped its update, so the next may add to its gradients.
+        #: Whether the last step skipped its update, so that the next may add to its gradients.
         self.pending = False
         self.device = local(next(iter(self.parameters.values()))).device
         #: The ranks that hold the same `replicated` tensors as this one, which is among them.
@@ -80,15 +83,15 @@ class State:
         return layouts.plain_parts(tensors)
 
     def replicated(self) -> dict[str, Tensor]:
-        """Those of `tensors` that all `replica_ranks` must hold alike. The rest are its own.
+        """Those of `tensors` that must be equal on all `replica_ranks`.
 
         Replicas vote on these, so a tensor that may rightly differ must never be among them. A
         weight counts if DDP or its placement says so. Its optimizer state counts too, unless the
         optimizer may be sharded: some weight has no state here, or the state is not of its shape.
-        Masters never count, since a copy cannot be told from a shard.
+        Master weights never count, since a copy cannot be told from a shard.
 
-        Each rank decides alone. So before a dissent counts, check that the replicas gave the same
-        names: one of them may keep the optimizer's state for all.
+        Each rank decides this alone, and one replica may keep the optimizer's state for all. So a
+        failed vote alone never convicts a chip.
         """
         weights = {id(p): f"model.{name}" for name, p in self.parameters.items()}
         tensors = {weights[id(p)]: p for p in self.parameters.values() if id(p) in self._replicated}
@@ -111,13 +114,16 @@ class State:
         return list(self.named_gradients().values())
 
     def named_gradients(self) -> dict[str, Tensor]:
-        """The model's. A master's gradient is made from these, as part of the update."""
+        """The model's gradients.
+
+        Those of master weights are made from these, as part of the update.
+        """
         # Megatron adds up a weight's gradient in `main_grad`, and leaves its `grad` empty.
         named = {name: getattr(p, "main_grad", p.grad) for name, p in self.parameters.items()}
         return layouts.plain_parts({name: g for name, g in named.items() if g is not None})
 
     def whole_parameters(self) -> dict[str, Tensor]:
-        """The weights that are not sharded. Other ranks that have the name should have a copy."""
+        """The unsharded weights, which must equal any of the same name on other ranks."""
         own = _ignored_by_ddp(self.models)
         # Megatron's shards are plain tensors, which it marks.
         own |= {id(p) for p in self.parameters.values() if getattr(p, "tensor_model_parallel", 0)}
@@ -133,12 +139,15 @@ class State:
         return self._optimizers.settings()
 
     def holders(self) -> list[object]:
-        """The job's objects whose state this is."""
+        """The objects that hold this state: modules, optimizers and the values of `extra`."""
         modules = (module for model in self.models for module in model.modules())
         return [*modules, *self._optimizers.all, *self._extra.values()]
 
     def extra_tensors(self) -> list[Tensor]:
-        """Those that `extra` saves. A scaler saves none, and asking it waits for the device."""
+        """The tensors that `extra` saves.
+
+        A scaler has none, and asking it would wait for the device.
+        """
         saved = [e.state_dict() for e in self._extra.values() if not isinstance(e, GradScaler)]
         return list(tensors_in(tree_leaves(saved)))
 
@@ -163,7 +172,7 @@ class State:
         np.random.set_state(rng_state["numpy"])
 
     def small_state(self) -> dict[str, Any]:
-        """A copy of the small things, beside `tensors`, that a restart needs."""
+        """A copy of what a restart needs besides `tensors`, such as buffers and random state."""
         return {
             "chance": self.rng_state(),
             "buffers": {name: local(each).clone() for name, each in self.buffers().items()},
@@ -239,7 +248,7 @@ class State:
         return self.parameters | {f"optimizer.{name}": t for name, t in masters if t.is_leaf}
 
     def _carried(self, tensor: Tensor, gradient: Tensor) -> list[Tensor] | None:
-        """The values of a gradient that the next step may add to. The job zeroes any other."""
+        """The values of a gradient that the next step may add to. None if the job will zero it."""
         if self.pending or id(tensor) not in self.trained:
             return [part.clone() for part in _local_parts(gradient)]
         return None
@@ -255,18 +264,32 @@ class State:
 
 
 class Variables:
-    """For `extra`: saves some of a script's variables, such as a batch that it has drawn ahead.
+    """Lets `extra` save and restore plain variables, such as a batch that was drawn ahead.
 
-    `namespace` is where they live: `globals()`, or `vars` of an object.
+        Audit(model, optimizer, extra={"loop": Variables(globals(), "epoch")}, ...)
+
+    Args:
+        namespace: The dict that holds them: `globals()`, or `vars` of an object.
+        *names: The variables to save.
     """
 
     def __init__(self, namespace: dict[str, Any], *names: str) -> None:
         self._namespace, self._names = namespace, names
 
     def state_dict(self) -> dict[str, Any]:
+        """Reads the variables. The audit calls it between steps.
+
+        Returns:
+            Their values, by name.
+        """
         return {name: self._namespace[name] for name in self._names}
 
     def load_state_dict(self, values: dict[str, Any]) -> None:
+        """Sets the variables. The audit calls it when the job resumes.
+
+        Args:
+            values: What `state_dict` returned.
+        """
         self._namespace.update(values)
 
 
@@ -287,6 +310,7 @@ def fingerprints_of(value: Any) -> list[Fingerprint]:
 
 
 def resolved(fingerprints: list[Fingerprint]) -> list[Fingerprint]:
+    """Brings the fingerprints to the host, and returns the same list."""
     resolve(fingerprints)
     return fingerprints
 

@@ -28,7 +28,10 @@ _ROWS = {
 
 
 def rehearse(job: Job, device: Device, level: str) -> dict[str, Any]:
-    """The counts of one usual step, for its gradient and for the rest of it."""
+    """Counts one typical step, for its gradient and for the rest of it.
+
+    A `level` of "" is unaudited.
+    """
     marks: list[Any] = []
     peaks: list[int] = []
 
@@ -52,6 +55,7 @@ def rehearse(job: Job, device: Device, level: str) -> dict[str, Any]:
 
 
 def estimate(shape: Shape, rates: Rates, levels: list[str]) -> dict[str, Any]:
+    """Compares a step at each level with an unaudited one."""
     job, device, found = Job(shape, "meta"), Device(rates), {}
     plain = rehearse(job, device, "")
     # Unaudited, the host runs ahead of the device. Audited, it waits for it before the update.

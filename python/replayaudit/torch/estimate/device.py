@@ -1,6 +1,6 @@
-"""A pretend accelerator. Its tensors have no values, and its kernels only count what they would do.
+"""A pretend accelerator, whose tensors have no values and whose kernels only count their work.
 
-It takes over PyTorch's meta device and parts of the audit for good, so it needs its own process.
+It permanently patches PyTorch's meta device and parts of the audit, so it needs its own process.
 """
 
 import contextlib
@@ -38,10 +38,13 @@ class Rates:
 
 
 class Device:
+    """Replaces every meta kernel with one that counts its time, traffic and memory."""
+
     def __init__(self, rates: Rates) -> None:
         self._rates = rates
-        #: `launches`, `bytes` read and written, `flops`, `waits`, `bytes_sent` and `device_s`; and
-        #: `own_s`, the host's time for pretending less that of real launches.
+        #: Totals of `launches`, `bytes` read and written, `flops`, `waits`, `bytes_sent` and
+        #: `device_s`. `own_s` is the host time that the simulation itself took, less what real
+        #: launches would take.
         self.counts: Any = Counter()
         self.peak_bytes = self.evidence_bytes = self._live_bytes = 0
         self._sizes: dict[int, int] = {}
@@ -116,6 +119,7 @@ class Device:
         self._live_bytes -= self._sizes.pop(key)
 
     def _stand_in_for_kernels(self) -> None:
+        """Counts the audit's own Triton kernels and transfers too."""
         kernels, resize = fingerprint.device_kernels(), torch.UntypedStorage.resize_
         check_inputs, unbalanced = Execution.check_inputs, sums._unbalanced
 
@@ -167,7 +171,7 @@ class Device:
 
 
 def _describe(call: Call, result: Any) -> tuple[Callable[[list[Tensor]], Any], int, int]:
-    """How to make a call's result again from its tensors; its bytes moved; and its arithmetic."""
+    """Returns a function that remakes the call's result, the bytes moved, and the flops."""
     given, operator = [view.tensor for view in call.views], call.operator
 
     def maker(value: Any) -> Callable[[list[Tensor]], Any]:

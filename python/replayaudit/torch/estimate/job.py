@@ -1,4 +1,4 @@
-"""Rank 0 of a Llama under FSDP2, in a fake group, trained through the real audit."""
+"""The job to estimate: rank 0 of a Llama under FSDP2, in a fake process group."""
 
 import contextlib
 import logging
@@ -29,7 +29,7 @@ from replayaudit.torch.step import Stepper
 
 @dataclass(frozen=True, kw_only=True)
 class Shape:
-    """Llama 3 70B's, by default."""
+    """The size of the model and the job. The defaults are Llama 3 70B's."""
 
     layers: int = 80
     width: int = 8192
@@ -39,8 +39,10 @@ class Shape:
 
 
 class Job:
-    """It has float32 masters, computes in bfloat16, recomputes each layer's activations, clips its
-    gradients and takes a fused AdamW step. `device` is "meta", or "cpu" to compute for real."""
+    """Trains in bfloat16, with float32 weights, activation checkpointing, clipping and fused AdamW.
+
+    `device` is "meta", or "cpu" to compute for real.
+    """
 
     def __init__(self, shape: Shape, device: str) -> None:
         torch.use_deterministic_algorithms(True)
@@ -67,8 +69,11 @@ class Job:
             fully_shard(module, mesh=mesh, mp_policy=precision)
 
     def train(self, level: str, steps: int, mark: Callable[[str], None]) -> Any:
-        """Returns the coverage. `mark` is told when the "gradient" begins, and when the "rest" of
-        the step does: the tally, the update, and readying the next gradient."""
+        """Runs some steps, and returns the coverage of the last.
+
+        `mark` is called with "gradient" as each gradient begins, and with "rest" as it ends. The
+        rest is the tally, the update, and preparing the next gradient.
+        """
         model, optimizer = self._model, torch.optim.AdamW(self._model.parameters(), fused=True)
 
         def gradient(tokens: torch.Tensor, step: int) -> None:

@@ -1,6 +1,6 @@
-"""The arguments of the job's gradient function: fingerprinted, and kept for another run.
+"""Fingerprints and copies the arguments of the job's gradient function, so that it can be rerun.
 
-A repair with an argument that could not be put back would train on other data, so that is refused.
+An argument that cannot be copied is refused, since a repair would then train on other data.
 """
 
 import copy
@@ -33,16 +33,19 @@ _CONTAINERS = (list, dict, UserDict, SimpleNamespace)
 
 
 class Batch:
-    """`audited` are the models and the like, which may be passed too, and are kept elsewhere."""
+    """The arguments of one micro-batch.
+
+    `audited` gives the objects that may be passed without being copied here, such as the model.
+    """
 
     def __init__(self, call: Any, audited: Callable[[], Sequence[object]]) -> None:
         self._audited = audited
         self._outline: list[object] = []
-        self._kept: list[tuple[Any, Any]] = []  # each array where it lies, and a copy of it
+        self._kept: list[tuple[Any, Any]] = []  # each array, and a copy of its values
         self._call = _rebuild(call, self._keep, self._outline, {})
 
     def fingerprints(self) -> list[Fingerprint]:
-        """Of the arrays as they are now, and of all around them."""
+        """One of the structure and plain values, and one of each array as it is now."""
         arrays = (array for array, _ in self._kept)
         fingerprints = [
             fingerprint(a) if isinstance(a, Tensor) else draw(a.tobytes()) for a in arrays
@@ -54,11 +57,14 @@ class Batch:
         return [each for each in plain if not is_wrapper(type(each))]
 
     def now(self) -> "Batch":
-        """With the values that the last run left in its arrays."""
+        """A new copy, with the values that the last run left in the arrays."""
         return Batch(self._call, self._audited)
 
     def again(self) -> Any:
-        """The call as it was. Arrays are put back in place, so that they overlap as they did."""
+        """Restores the arrays and returns the arguments.
+
+        It does so in place, to keep their aliasing.
+        """
         for array, was in self._kept:
             if isinstance(array, Tensor):
                 with unwatched():
@@ -69,7 +75,7 @@ class Batch:
         return self.call()
 
     def call(self) -> Any:
-        """The call, on the arrays as they are now."""
+        """The arguments, with the arrays as they are now."""
         return _rebuild(self._call, _alias, [], {})
 
     def _keep(self, leaf: Any) -> Any:
@@ -95,7 +101,11 @@ class Batch:
 def _rebuild(
     value: Any, leaf: Callable[[Any], Any], outline: list[object], seen: dict[int, tuple[int, Any]]
 ) -> Any:
-    """Copies the containers, and notes their keys. What occurs twice stays one object."""
+    """Copies nested containers, passing each array through `leaf`.
+
+    Their structure and plain values are appended to `outline`. An object that occurs twice is
+    copied once.
+    """
     if isinstance(value, _PLAIN):
         outline.append(value)
         return value
@@ -126,14 +136,14 @@ def _rebuild(
 
 
 def _attributes(value: Any) -> list[str]:
-    if isinstance(value, UserDict):  # the others may be a tokenizer's own objects
+    if isinstance(value, UserDict):  # Its other attributes may be a tokenizer's internals.
         return ["data"]
     fields = dataclasses.fields(value) if dataclasses.is_dataclass(type(value)) else ()
     return list(dict.fromkeys([*getattr(value, "__dict__", ()), *(each.name for each in fields)]))
 
 
 def _alias(leaf: Any) -> Any:
-    """Another handle on the same memory, since a run may reshape its own, or give it a gradient."""
+    """A new view of the same memory, since a run may reshape its argument or give it a gradient."""
     if isinstance(leaf, np.ndarray):
         return leaf.view()
     if type(leaf) is Tensor:

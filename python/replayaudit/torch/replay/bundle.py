@@ -1,7 +1,8 @@
-"""The evidence of a verdict, for the chip's vendor and for testing a repair. See docs/vendor.md.
+"""Packs a faulty call into a reproducer, for the chip's vendor or for testing a repaired machine.
 
-A convicted worker saves the call that it got wrong in the run's folder. `replayaudit export` makes
-a bundle of the verdict, and runs this module to add that call. `replayaudit reproduce` runs it too.
+A convicted rank saves the call that it got wrong in the run's folder. `replayaudit export` makes a
+bundle of the verdict, and runs this module to add that call. `replayaudit reproduce` runs this
+module to try the call on a chip. See docs/vendor.md.
 """
 
 import argparse
@@ -100,7 +101,8 @@ def reproduce(
         results.add(_result_of(replay))
         failed += _result_of(replay) != facts["expected_result"] or not replay.entry.sound
     print(f"{facts['operator']} was wrong in {failed} of {times} runs.")
-    # A chip that is wrong for good also gets the exercises wrong, so those are no excuse.
+    # A permanently broken chip also gets preflight's exercises wrong, so a difference in those does
+    # not excuse it.
     others = [name for name, value in facts["environment"].items() if here.get(name) != value]
     others = [name for name in others if name != preflight.EXERCISES]
     if failed and len(results) == 1 and others:
@@ -110,6 +112,7 @@ def reproduce(
 
 
 def _switches() -> dict[str, Any]:
+    """The global settings that a reproducer needs to get the same bits."""
     return {
         "threads": torch.get_num_threads(),
         "deterministic": torch.are_deterministic_algorithms_enabled(),
@@ -141,7 +144,10 @@ def _read_call(file: ZipFile) -> tuple[dict[str, Any], Evidence, Checker]:
 
 
 def _made_up(header: bytes, blob_bytes: Sequence[int]) -> Evidence:
-    """The same call on numbers from a fixed seed. Wide integers may be indices, so they are 0."""
+    """The same call on seeded random numbers, so that no training data leaves the site.
+
+    Integers wider than 8 bits may be indices, so they are all 0.
+    """
     dtypes: dict[int, torch.dtype] = {}
 
     def note_dtype(value: dict[str, Any]) -> dict[str, Any]:
@@ -159,12 +165,12 @@ def _made_up(header: bytes, blob_bytes: Sequence[int]) -> Evidence:
 
 
 def _result_of(replay: Replay) -> str:
-    """As in a claim."""
+    """The result in the form of `Claim.result`."""
     return f"{replay.entry.result() % 2**64:016x}"
 
 
 def _first_wrong(right: Replay, got: bytes) -> dict[str, Any] | None:
-    """`got` is all of a call's outputs, packed. Elements are counted in row-major order."""
+    """Describes the first element of the packed outputs in `got` that differs from `right`."""
     for number, tensor in enumerate(right.outputs):
         expected = np.frombuffer(packed([tensor]), f"V{tensor.element_size()}")
         found, got = np.frombuffer(got[: expected.nbytes], expected.dtype), got[expected.nbytes :]

@@ -1,14 +1,16 @@
-"""The inquest of a PyTorch job: who got a wrong result for a call?
+"""The inquest of a PyTorch job, which finds the chip that got a wrong result for a call.
 
-Witnesses decide which result is right. Whether a wrong one may be held against its chip is decided
-by one rule, `_excuse_for`, which asks nothing of the script:
+Witnesses decide which result is right. But a different result need not be the hardware's fault: the
+script may have written to memory behind PyTorch's back, or loaded other kernels. So one rule,
+`_excuse_for`, decides whether it counts against the chip. It counts only if the call is PyTorch's
+own code, only calls have written its inputs, and the chip has contradicted itself:
 
-    A chip answers for a call of PyTorch's own code, on inputs that only calls have written, if it
-    contradicts itself: it gets two results for that call, fails the call's checksum, finds a change
-    in an input that it had sealed, or has matched other hosts with that kernel before.
+- it got two results for that call, or failed the call's checksum;
+- an input changed in its memory after it was written; or
+- it has matched other hosts with the same kernel before.
 
-Anything else that differs stops the job just the same, but the case is unresolved and the chip only
-a suspect. A chip that was fed a wrong value is never accused, since its own calls are all right.
+Any other difference stops the job just the same, but leaves the chip a suspect and the case
+unresolved. A chip that was fed a wrong value is never accused, since its own calls are right.
 """
 
 import json
@@ -39,49 +41,55 @@ KERNEL_MAY_DIFFER = (
 
 
 class CallInquest(Inquest):
-    """Every method is a collective. Cases go on record only when it closes."""
+    """All ranks must call each method together. The service is sent the cases only on `close`."""
 
     def __init__(self, witness: Witness, reason: str, step: int) -> None:
         super().__init__(witness.world, CallWitnessPool(witness), reason)
         self._witness, self._step = witness, step
+        #: The cases so far, and their rulings.
         self.decided: list[tuple[CaseFile, Ruling]] = []
         #: This chip's own calls that are in dispute, by their work's `inputs`.
         self._recorded_calls: dict[str, RecordedCall] = {}
-        #: Chips that did something wrong which no hearing can show.
+        #: Chips that did something wrong which no replay can show.
         self._suspects: list[Chip] = []
-        #: Chips that may have, if nothing else explains the step.
-        self._bystanders: list[Chip] = []
+        #: Chips that become suspects only if nothing else explains the error.
+        self._possible_suspects: list[Chip] = []
+        #: The first explanation for the operator that any rank gave.
         self.note = ""
         #: Whether the script or the set-up may be what is wrong.
         self.set_up_in_doubt = False
 
     @property
     def explained(self) -> bool:
+        """Whether a case has shown which wrong result went into training."""
         return self.finding.spoiled or any(ruling.spoils_training for _, ruling in self.decided)
 
     def anyone(self, mine: bool) -> bool:
+        """Whether any rank passes True."""
         return bool(self._world.side_channel.all_reduce(b"y" * mine, lambda items: max(items)))
 
     def collect(self, mine: Claim | None) -> list[Claim]:
         return self._witness_pool.collect([mine] if mine else [])
 
     def take_over(self, earlier: "CallInquest | None") -> None:
-        """Adds what an inquest into the same step has heard, if that one was not closed."""
+        """Adds the results of an earlier inquest into the same step, which was left open."""
         if earlier:
             self.decided += earlier.decided
             self._suspects += earlier._suspects
-            self._bystanders += earlier._bystanders
+            self._possible_suspects += earlier._possible_suspects
             self.finding.spoiled |= earlier.finding.spoiled
             self.set_up_in_doubt |= earlier.set_up_in_doubt
             self.note = self.note or earlier.note
 
     def examine_alarms(self, alarms: Sequence[RecordedCall]) -> None:
-        """Hears those of this chip's alarms that have their evidence."""
+        """Has witnesses replay this chip's failed calls, of those whose inputs were kept."""
         claims = []
         for alarm in (each for each in alarms if each.evidence):
             claims.append(self._claim(alarm))
             if alarm.checksum_failed and alarm.other_result is None:
-                # If it passes now with the same outputs, then rounding hid the error from training.
+                # If the call now passes with the same outputs, the error was in sums that were then
+                # rounded away. The chip has still contradicted itself, so give it a second result
+                # that cannot equal the first.
                 again = self._witness.replay(claims[-1].work, "train")
                 if again and again.entry.sound and again.entry.result() == alarm.result:
                     alarm.other_result = ~alarm.result
@@ -92,7 +100,11 @@ class CallInquest(Inquest):
         self.resolve_claims(claims)
 
     def examine_samples(self, samples: Sequence[RecordedCall], replay: Claim | None) -> None:
-        """`replay` is this chip's, of another's sample, if the two differ."""
+        """Opens a case for each sampled call whose replay differed.
+
+        `samples` are this chip's own. `replay` is this chip's replay of another's, if that
+        differed.
+        """
         world, claims = self._world, []
         if replay:
             announce_replay(world, replay.work, [world.roster.chips[replay.work.rank]])
@@ -104,7 +116,7 @@ class CallInquest(Inquest):
         self.resolve_claims(claims)
 
     def examine_saved_cases(self, claims: Sequence[Claim]) -> None:
-        """Hears claims that a crash left open, on the evidence that was kept with them."""
+        """Decides the cases that a crash left open, from the inputs that `Witness.keep` saved."""
         world = self._world
         mine = [c for c in claims if c.work.rank == world.rank and self._witness.offer_saved(c)]
         for case, ruling in self.replayed(mine):
@@ -115,9 +127,9 @@ class CallInquest(Inquest):
                 world.folder.close_claim(case.claims[0])
 
     def examine_logs(self, logs: Sequence[Log], peers: Sequence[int], doubted: bool) -> None:
-        """Finds a call that a `doubted` chip and some of `peers` all made, with other results.
+        """Finds a call for which a `doubted` chip has another result than two of `peers` have.
 
-        Each peer's own run of that call is a replay of it, so no evidence is needed.
+        Those ranks made the same call in their own step, so no inputs need to be sent or replayed.
         """
         world, key = self._world, f"log/{self._step}"
         results = {work: result for log in logs for work, result in log.results.items()}
@@ -136,7 +148,7 @@ class CallInquest(Inquest):
         alarms = {each.work: each for log in logs for each in log.alarms}
         operators = {work: each for log in logs for work, each in log.operators.items()}
 
-        def answerable(claim: Claim) -> str:
+        def excuse(claim: Claim) -> str:
             number = _number(claim.work)
             operator = operators[number]
             known = operator.name in self._witness.proven
@@ -148,7 +160,7 @@ class CallInquest(Inquest):
 
         cases = cases_of([*accused, *self._witness_pool.collect(votes, room=WITNESSES)])
         ruled = [(case, rule(case.claims, world.named)) for case in cases]
-        ruled = [each for each in ruled if self._may_go_on_record(*each, answerable)]
+        ruled = [each for each in ruled if self._may_go_on_record(*each, excuse)]
         for claim in (c for _, ruling in ruled for c in ruling.convicted if c.chip == world.chip):
             world.folder.keep_open(claim)
         world.side_channel.barrier()
@@ -158,7 +170,7 @@ class CallInquest(Inquest):
     def examine_open_votes(
         self, claims: Sequence[Claim], logs: Sequence[Log], peers: Sequence[int]
     ) -> None:
-        """Holds votes that a crash cut short, on calls that have just been made again."""
+        """Finishes votes that a crash cut short, on calls that have just been made again."""
         results = {work: result for log in logs for work, result in log.results.items()}
         for claim in claims:
             number = _number(claim.work)
@@ -166,19 +178,22 @@ class CallInquest(Inquest):
             self._vote_again(mine, peers, [claim])
 
     def suspect(self, reason: str, chip: Chip | None = None) -> None:
-        """With a reason, this chip, or another `chip`, erred in a way that no hearing shows."""
+        """Given a reason, makes this chip or `chip` a suspect, for an error that no replay can
+        show.
+        """
         self._suspects += self._gather(reason, chip)
 
     def may_be_at_fault(self, reason: str, chip: Chip | None = None) -> list[Chip]:
-        """With a reason, it is a suspect unless a hearing shows who spoiled the step."""
+        """Like `suspect`, but only if no case explains the error. Returns all ranks' such chips."""
         chips = self._gather(reason, chip)
-        self._bystanders += chips
+        self._possible_suspects += chips
         return chips
 
     def blame_exchange(self, exchanges: Exchanges) -> None:
-        """A collective hides whose error it is, but its group narrows that down.
+        """After a wrong collective, makes suspects of the ranks of its process group.
 
-        A group that was fed a wrong value still sums and copies it rightly, so it is spared.
+        A group that was only fed a wrong value still summed and copied it rightly, so it is left
+        out.
         """
         mine = exchanges.imbalance()
         totals = json.loads(self._world.side_channel.all_reduce(json.dumps(mine).encode(), _add))
@@ -188,6 +203,7 @@ class CallInquest(Inquest):
         self.note = self.note or reason
 
     def resolve_claims(self, mine: Sequence[Claim]) -> None:
+        """Has the claims replayed, and keeps the cases that may be held against a chip."""
         for claim in mine:
             recorded = self._recorded_calls.get(claim.work.inputs)
             if recorded and not (
@@ -201,7 +217,10 @@ class CallInquest(Inquest):
                 self._world.folder.close_claim(case.claims[0])
 
     def replayed(self, mine: Sequence[Claim]) -> list[tuple[CaseFile, Ruling]]:
-        """Has witnesses replay every rank's disputed calls. It puts nothing on record."""
+        """Has witnesses replay every rank's disputed calls, and returns the rulings.
+
+        It records nothing.
+        """
         world, cases = self._world, self._cases(mine)
         self._witness_pool.replay_cases(cases, on_record=False)
         abstained = world.claim(Work(), ABSTAINS).fingerprint
@@ -234,7 +253,9 @@ class CallInquest(Inquest):
     def corrections(
         self, decided: Sequence[tuple[CaseFile, Ruling]], mine: Claim | None
     ) -> bytes | None:
-        """If `mine` is a replay that alone was wrong in one of these cases, the right outputs."""
+        """If `mine` is a replay that turned out to be the only wrong result, fetches the right
+        outputs.
+        """
         world, right = self._world, None
         for case, ruling in decided:
             if not ruling.complete or ruling.spoils_training:
@@ -249,10 +270,13 @@ class CallInquest(Inquest):
         return right
 
     def close(self) -> Finding:
+        """Sends all cases to the service, and returns what the inquest found."""
         world, finding = self._world, self.finding
-        # A witness's claim reaches the judge by relay, so all must have told of theirs by then.
+        # Other hosts are about to send these claims to the judge. So first wait until every witness
+        # has told its observer of its replay.
         world.side_channel.barrier()
         convicted = {c.chip.serial for _, ruling in self.decided for c in ruling.convicted}
+        # Most chips cannot be faulty at once, so the fault must be in the job. Name nobody.
         if 2 * len(convicted) > len(world.roster.chips):
             for case, _ in self.decided:
                 world.folder.close_claim(case.claims[0])
@@ -270,7 +294,7 @@ class CallInquest(Inquest):
         known = finding.convicted.keys() | set(world.lineage.convicted) if finding.spoiled else ()
         suspects = [chip for chip in self._suspects if chip.serial not in known]
         if suspects or (self.note and not finding.spoiled):
-            distinct = {chip.serial: chip for chip in suspects or self._bystanders}
+            distinct = {chip.serial: chip for chip in suspects or self._possible_suspects}
             self._record_untraced(self.note, list(distinct.values()))
         return finding
 
@@ -280,12 +304,13 @@ class CallInquest(Inquest):
         return self._witness.claim(work, recorded.result)
 
     def _vote_on(self, number: int, result: int) -> Claim:
+        """A claim for a call that replicas have all made."""
         work = self._witness.work(number, self._step, 0)
         work.kind = Work.update  # which tells the judge that each claim is a replay of the others
         return self._witness.claim(work, result)
 
     def _excuse_for(self, claim: Claim) -> str:
-        """Says why this chip's outvoted claim may be no fault of the chip, or gives ""."""
+        """Says why this chip's outvoted claim may not be the chip's fault, or gives ""."""
         witness, recorded = self._witness, self._recorded_calls.get(claim.work.inputs)
         evidence = witness.fetch(claim.work)
         if recorded and self._may_be_software(recorded):
@@ -301,10 +326,11 @@ class CallInquest(Inquest):
         return KERNEL_MAY_DIFFER.format(evidence.fact("name"))
 
     def _may_be_software(self, recorded: RecordedCall) -> bool:
-        """Whether the script may have written a call's memory.
+        """Whether the script, and not the hardware, may have changed a call's memory.
 
-        An extension may have kept a pointer from before the audit, unseen. That shows in step 1,
-        where it writes other numbers, and not the same ones with single bits flipped.
+        An extension may have taken a pointer before the audit began, which we cannot know of. Its
+        writes would show in step 1, so there a change counts only if it looks like single flipped
+        bits.
         """
         if recorded.exposed or any(tracked.exposed for tracked in recorded.written):
             return True
@@ -318,7 +344,7 @@ class CallInquest(Inquest):
     def _may_go_on_record(
         self, case: CaseFile, ruling: Ruling, excuse: Callable[[Claim], str]
     ) -> bool:
-        """Whether a case may go on record. If not, the chips that it is against become suspects."""
+        """Whether no accused chip has an excuse. If one has, all of them become mere suspects."""
         against = ruling.convicted + (ruling.unproven if ruling.right else [])
         mine = [claim for claim in against if claim.chip == self._world.chip]
         excused = self._gather(next(filter(None, map(excuse, mine)), ""))
@@ -328,7 +354,10 @@ class CallInquest(Inquest):
         return not excused
 
     def _gather(self, reason: str, chip: Chip | None = None) -> list[Chip]:
-        """The chips that give a reason. The first reason becomes the note for the operator."""
+        """Returns the chips for which any rank gives a reason.
+
+        The first reason becomes the `note`.
+        """
         chip = chip or self._world.chip
         mine = CaseFile(suspects=[chip], note=f"{chip.name}: {reason}") if reason else CaseFile()
         everyones = CaseFile.FromString(
@@ -339,6 +368,7 @@ class CallInquest(Inquest):
 
 
 def _number(work: Work) -> int:
+    """The call's work number (see check/log.py). It undoes `Witness.work`."""
     return int.from_bytes(bytes.fromhex(work.inputs), "big", signed=True)
 
 

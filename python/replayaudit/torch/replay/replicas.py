@@ -1,4 +1,9 @@
-"""Who else holds what this rank holds. Their fingerprints must be alike, which checks every bit."""
+"""Compares the state of ranks that are replicas of each other, as under DDP.
+
+Their fingerprints must be equal, which checks every bit of an update at almost no cost. The
+comparison rides on the tally: each rank adds a hash of its fingerprint, and the first replica
+subtracts as many as the others add. The sum over all ranks is 0 only if they agree.
+"""
 
 import json
 from collections.abc import Collection, Sequence
@@ -14,12 +19,12 @@ from replayaudit.torch.checkpoint.state import State
 
 
 class Replicas:
-    """Making it is a collective. Each vote sums to 0 over all ranks if the copies are alike."""
+    """This rank's replicas. All ranks must construct it together."""
 
     def __init__(self, world: World, state: State) -> None:
         self._world, self._state = world, state
         ranks = set(state.replica_ranks)
-        #: The ranks that hold what this one holds, itself too, as the roster spreads them.
+        #: The ranks that hold the same state, including this one, in `Roster.interleaved` order.
         self.ranks: Sequence[int] = [rank for rank in world.roster.interleaved if rank in ranks]
         # Ranks that are no replicas may share some weights, as under tensor parallelism.
         unsplit = [f"model.{name}" for name in state.whole_parameters()] * (len(ranks) == 1)
@@ -38,22 +43,26 @@ class Replicas:
         return self._covers_all and any(chips[rank].host != host for rank in self.ranks[:PANEL])
 
     def vote(self, state_fingerprints: list[Fingerprint]) -> int:
-        """`state_fingerprints` has the fingerprints of the state's tensors."""
+        """This rank's term for the tally, given the fingerprints of `state.tensors()`."""
         by_name = dict(zip(self._state.tensors(), state_fingerprints, strict=True))
         replicated = self._state.replicated() if len(self.ranks) > 1 else {}
         self._replicated_fingerprint = combine([by_name[name] for name in replicated])
         self._covers_all = len(replicated) == len(state_fingerprints)
         total = self.vote_on(self._replicated_fingerprint)
-        if self._world.lineage.grade != Grade.tainted:  # or they may have drifted for good
+        if self._world.lineage.grade != Grade.tainted:  # In a tainted job they may differ for good.
             total += sum(k * draw(name, int(by_name[name])) for name, k in self._shared.items())
         return total
 
     def vote_on(self, number: int) -> int:
+        """A term that sums to 0 if all replicas give the same `number`."""
         return draw(number) * _factor(self._world.rank, self.ranks[0], len(self.ranks))
 
     def dissents(self) -> bool:
-        """A collective, after a vote that failed. Whether this rank may be why it did."""
-        world, key = self._world, f"ballot/{self._world.step}"
+        """After a failed vote, whether this rank may be the cause. All ranks call it.
+
+        It may be, unless more hosts share its fingerprint than any other.
+        """
+        world, key = self._world, f"vote/{self._world.step}"
         world.side_channel.post(key, b"%d" % self._replicated_fingerprint)
         if len(self.ranks) == 1:
             return bool(self._shared)
@@ -66,7 +75,10 @@ class Replicas:
         return any(len(others) >= backers for others in hosts.values())
 
     def restore(self, dissenters: Collection[int]) -> None:
-        """A collective. Each of these takes the state of a replica that is none of them."""
+        """Gives each of the `dissenters` the state of a replica that is not one.
+
+        All ranks call it.
+        """
         world, tensors = self._world, [local(each) for each in self._state.tensors().values()]
         source = next(rank for rank in self.ranks if rank not in dissenters)
         for index, tensor in enumerate(tensors):
@@ -79,7 +91,7 @@ class Replicas:
         world.side_channel.barrier()
 
     def split_off(self, dissenters: Collection[int]) -> None:
-        """If the job goes on, those that differ are nobody's replica any more."""
+        """For a job that goes on tainted: stops treating the `dissenters` as anyone's replicas."""
         rank, others = self._world.rank, [each for each in self.ranks if each not in dissenters]
         self.ranks = [rank] if rank in dissenters else others
 
@@ -89,7 +101,7 @@ def _factor(rank: int, first: int, count: int) -> int:
 
 
 def _shared_weights(world: World, names: list[str]) -> dict[str, int]:
-    """A collective. The factor of each of these weights that other ranks name too."""
+    """For each of these weights that other ranks have too, this rank's factor in the vote on it."""
 
     def merge(items: list[bytes]) -> bytes:
         holders: dict[str, tuple[int, int]] = {}  # the first, and how many

@@ -1,7 +1,7 @@
-"""A step's micro-batches, with all that it takes to run them again.
+"""Keeps all that it takes to run a step's micro-batches again.
 
-A sound step is run once. It is run again to repair it, or to get back the inputs of a call that
-failed. Nobody is ever named because two runs differ, so a script need not be repeatable.
+A sound step is run once. A step is run again to repair it, or to capture the inputs of a call that
+failed. No chip is ever named because two runs differ, so the script need not be repeatable.
 """
 
 import contextlib
@@ -18,6 +18,8 @@ from replayaudit.torch.replay.batch import Batch
 
 
 class Gradient:
+    """One step's micro-batches, with the buffers and gradients as they were before the first."""
+
     def __init__(self, state: State, step: int) -> None:
         self._state, self.step = state, step
         #: Each micro-batch's arguments, and its function and random state.
@@ -27,7 +29,7 @@ class Gradient:
         self.fingerprints: list[Fingerprint] = []
         #: What their functions returned, in the run that counts.
         self.results: list[Any] = []
-        #: False if the job ran one itself, and gave no function that could run it again.
+        #: False if the job used `begin_gradient`, and so gave no function to run again.
         self.repeatable = True
         #: True while they are run again. It stays so if that fails halfway.
         self.replaying = False
@@ -53,7 +55,10 @@ class Gradient:
             self.batches[0].again()
 
     def run_again(self, track: Callable[[Batch], None]) -> None:
-        """Call `prepare` first. It calls `track` with each batch but the first, before its use."""
+        """Runs all micro-batches again. Call `prepare` first.
+
+        It calls `track` with each batch but the first, just before its use.
+        """
         self.results = []
         for batch, (function, rng_state) in zip(self.batches, self._functions, strict=True):
             # A batch is put back only now, since a job may load all of them into one buffer.
@@ -72,9 +77,10 @@ class Gradient:
         return [*self._state.gradients(), *self._state.buffers().values()]
 
     def stale(self) -> list[tuple[Tensor, Tensor]]:
-        """Gradients that were there at the start though an update had used them, and their values.
+        """Gradients that the last update used and the job has not dropped, each with its old
+        values.
 
-        No checkpoint holds those, so a run must not add to them unless they are 0.
+        No checkpoint holds those, so a run that adds to them is valid only if they were 0.
         """
         state = self._state
         pairs = zip(state.parameters.values(), self._gradients, strict=True)
@@ -83,7 +89,9 @@ class Gradient:
 
     @contextlib.contextmanager
     def keep(self) -> Iterator[None]:
-        """Whatever runs within this, the job goes on with what the last run before it left."""
+        """Undoes a run that is made within it, so that the job goes on with the earlier run's
+        results.
+        """
         state, parameters = self._state, self._state.parameters.values()
         gradients = [None if p.grad is None else _clone(p.grad) for p in parameters]
         buffers = {name: _clone(local(each)) for name, each in state.buffers().items()}

@@ -1,6 +1,7 @@
-"""The trail: each rank's record of each step, kept so that other chips can prove them later.
+"""The step log: each rank's record of every step, from which other chips can prove them later.
 
-A trail covers the steps from one checkpoint to the next. It outlives both.
+One log covers the steps from one checkpoint to the next, and is kept after both are deleted. The
+files are in the run's folder, as trails/CHECKPOINT/RANK.json. verify.py reads them.
 """
 
 import base64
@@ -22,8 +23,9 @@ from replayaudit.torch.check.log import pack_results, unpack_results
 VERIFIED = "-verified"
 #: A file in that copy, written once the copy has been read back and reported.
 PROVED = "proved"
-#: A key of a trail's `setup` if a framework writes the checkpoints. `verify` cannot load those.
+#: A key of `StepLog.setup` if a framework writes the checkpoints, which `verify` cannot load.
 FRAMEWORK = "the framework"
+#: The longest chain of logs that is followed, in case damage has made it a loop.
 MAX_LINKS = 100_000
 
 log = logging.getLogger("replayaudit")
@@ -39,7 +41,7 @@ class Entry:
     reached: int
     #: The work and the result of every call, packed.
     calls: str
-    #: For the gradient and for the update: what it gave to and got from each group's collectives.
+    #: For the gradient and for the update: `Exchanges.record()`.
     exchanges: list[dict[str, list[list[int]]]]
 
     @classmethod
@@ -56,15 +58,20 @@ class Entry:
 
 @dataclass(slots=True)
 class StepLog:
+    """One rank's steps since a checkpoint.
+
+    Its file is named after the checkpoint that ends them.
+    """
+
     previous: str  #: the checkpoint that these steps began at; "" for checkpoint 0
-    began: str  #: the state there
+    began: str  #: the fingerprint of the state there
     chip: Chip
     setup: dict[str, str]  #: what must be the same for a right answer to have the same bits
     entries: list[Entry] = field(default_factory=list)
-    #: Set as it is written or read.
+    #: The lineage, and the fingerprint of `State.small_state()`, at the end. Set by `read`.
     lineage: Lineage = field(default_factory=Lineage)
     small_state: int = 0
-    serials: list[str] = field(default_factory=list)  #: of all chips, in rank 0's trail only
+    serials: list[str] = field(default_factory=list)  #: of all chips, in rank 0's log only
 
     def write(self, world: World, name: str, small_state: int) -> None:
         text = checkpoint.manifest_text(
@@ -91,7 +98,7 @@ class StepLog:
                 folder / "trails" / name, f"{rank}.json"
             )
         except ValueError:
-            raise ValueError(f"rank {rank}'s trail to {name} is missing or damaged") from None
+            raise ValueError(f"rank {rank}'s step log for {name} is missing or damaged") from None
         entries = [Entry(**each) for each in kept["entries"]]
         lineage = json_format.ParseDict(kept["lineage"], Lineage())
         chip = Chip(**kept["chip"])
@@ -100,11 +107,12 @@ class StepLog:
 
 
 def has_proof(path: Path) -> bool:
+    """Whether `replayaudit verify` has proved this checkpoint."""
     return (path.with_name(path.name + VERIFIED) / PROVED).exists()
 
 
 def unproved(folder: Path, name: str, rank: int) -> Iterator[tuple[str, StepLog]]:
-    """The checkpoints from `name` back to the last one that is proved, which is left out."""
+    """Yields each checkpoint and its log, from `name` back to just after the last proved one."""
     for _ in range(MAX_LINKS):
         if name.endswith(VERIFIED) or has_proof(folder / name):
             return
@@ -116,7 +124,7 @@ def unproved(folder: Path, name: str, rank: int) -> Iterator[tuple[str, StepLog]
 
 
 def advice(world: World, run: str, newest: str, convicted: dict[str, Chip]) -> str:
-    """Which checkpoints a convicted chip had a hand in, and what would prove them."""
+    """Tells the operator which checkpoints a convicted chip worked on, and how to prove them."""
     if world.lineage.grade == Grade.clean:
         return "Its earlier work was verified on other chips, so no checkpoint is affected."
     touched: list[str] = []

@@ -1,4 +1,8 @@
-"""`replayaudit verify`: other chips run a job's steps again, and must get its trail bit for bit."""
+"""Implements `replayaudit verify`, which proves a checkpoint by running its steps again elsewhere.
+
+The job's own script is started on other machines, from the last proved checkpoint. Each step must
+match the original run's step log bit for bit. If all do, the checkpoint becomes `clean`.
+"""
 
 import json
 from pathlib import Path
@@ -23,7 +27,7 @@ from replayaudit.torch.step import Phase
 
 
 class Proof:
-    """The way from the last proved checkpoint, or from step 0, to the one that is to be proved."""
+    """The logged steps from the last proved checkpoint, or from step 0, to the `target`."""
 
     def __init__(self, world: World, target: Path, setup: dict[str, str]) -> None:
         self.target, problem, self.step_logs = target, "", []
@@ -46,10 +50,14 @@ class Proof:
         ]
 
     def at(self, step: int) -> tuple[StepLog, Entry]:
+        """The original run's record of a step."""
         return self._steps[step - self.lineage.step - 1]
 
     def gap(self, loaded: str) -> str:
-        """Trails name checkpoints of this folder, but a job may have resumed from another's."""
+        """Says so if the logs do not join up from the `loaded` state, or gives "".
+
+        That happens if the job once resumed from a checkpoint of the same name in another folder.
+        """
         ends = [loaded, *(step_log.lineage.state for step_log in self.step_logs)]
         for step_log, state in zip(self.step_logs, ends, strict=False):
             if step_log.began != state:
@@ -57,6 +65,7 @@ class Proof:
         return ""
 
     def _objection(self, world: World, setup: dict[str, str]) -> str:
+        """Why this rank cannot take part in the proof, or ""."""
         if not self.step_logs:
             return f"{self.target} needs no proof: it has one, or it is the start"
         if self.step_logs[-1].lineage.grade == Grade.tainted:
@@ -72,11 +81,14 @@ class Proof:
 
 
 class Verifier(RecoveringStepper):
-    """A proof needs only the same state after each step, so its own alarms do not stop it.
+    """Runs steps again, and compares each with the step log.
 
-    If a state differs, the question is whose error that is. A call whose result differs from the
-    trail's is replayed by witnesses, on inputs that they hold to the trail's own fingerprints. So
-    no fault of the verifier's, and no change to the script or the data, can count against a chip.
+    A proof needs only the same state after each step, so the verifier's own alarms do not stop it.
+
+    If a step differs, the error may be the original's or the verifier's. The first call that
+    differs is replayed by witnesses, who check its inputs against the logged fingerprints. So
+    neither a fault of the verifier's nor a change to the script or data can count against the
+    original chip.
     """
 
     def __init__(
@@ -89,7 +101,8 @@ class Verifier(RecoveringStepper):
         step_log: StepLog,
         proof: Proof,
     ) -> None:
-        # With every call checked, a difference from the trail is unlikely to be the verifier's own.
+        # Check every call, so that a difference from the log is unlikely to be the verifier's own
+        # error.
         super().__init__(
             world, state, settings, Level(wide=level.wide, vote=False), inner_mode, step_log
         )
@@ -133,6 +146,7 @@ class Verifier(RecoveringStepper):
     def _resolve_contradictions(
         self, inquest: CallInquest, step_log: StepLog, entry: Entry, logs: list[Log]
     ) -> None:
+        """Has witnesses replay the first call whose result is not the logged one."""
         witness, world, original = self._witness, self.world, entry.results()
         for log in logs:
             alike = (work for work, result in log.results.items() if original.get(work) == result)
@@ -145,8 +159,9 @@ class Verifier(RecoveringStepper):
         for case, ruling in inquest.replayed(mine):
             accused = case.claims[0]
             if ruling.right and accused.fingerprint != ruling.right[0].fingerprint:
-                # The original's machine is gone, so only a match with its trail shows that it had
-                # the same kernel. Without one, the step is spoilt but nobody is named.
+                # The original chip cannot be asked. Only a logged result of the same kernel that
+                # does match shows that it ran the same code. Without one, the step is wrong but
+                # nobody is named.
                 if inquest.anyone(witness.fetch(case.work).fact("name") in witness.proven):
                     inquest.decided.append((case, ruling))
                 else:
@@ -156,7 +171,10 @@ class Verifier(RecoveringStepper):
     def _find_untraced_error(
         self, inquest: CallInquest, step_log: StepLog, entry: Entry, phases: list[Phase]
     ) -> None:
-        """For what no call shows. It counts only if the verifiers' own step was beyond doubt."""
+        """Looks for a difference that no call shows, such as a wrong collective.
+
+        It counts only if the verifiers' own step passed all of its checks.
+        """
         own_doubts = any(set(phase.reasons) - {"diverged"} for phase in phases)
         if inquest.anyone(own_doubts):
             return
@@ -173,12 +191,12 @@ class Verifier(RecoveringStepper):
         anyones = json.loads(
             self.world.side_channel.all_reduce(json.dumps(sorted(gave_other)).encode(), _union)
         )
-        # Gloo's order of addition depends on the ranks alone. NCCL's depends on the network too, so
-        # there it must have given the original's results in an earlier step.
+        # Gloo's order of addition depends only on the ranks. NCCL's also depends on the network, so
+        # there a difference counts only if an earlier step has matched the original.
         if self._state.device.type == "cpu" or self.world.step > self._first_step:
             reason = "a collective gave it another result, although all ranks sent the same"
             inquest.may_be_at_fault(reason * bool(got_other - set(anyones)), step_log.chip)
-        # At a level that logs only products, the batch is all that shows the step to be the same.
+        # If only products were logged, a different state counts only if the batch was the same.
         if not (self._step_log_is_complete or inquest.anyone(entry.batch != combine(self._batch))):
             inquest.may_be_at_fault(
                 "it reached another state" * self._reached_another_state(phases[0].step),

@@ -1,4 +1,4 @@
-"""One chip offers the evidence of a call on the side channel, and chips on other hosts run it."""
+"""Sends a call and its inputs to other hosts over the side channel, and replays theirs."""
 
 import json
 import logging
@@ -16,13 +16,13 @@ from replayaudit.torch.check.evidence import Evidence
 from replayaudit.torch.check.log import RecordedCall
 from replayaudit.torch.replay import bundle
 
-#: Gives the context that a step's "train", "update" or "replay" work runs in, beneath the audit's
-#: own dispatch mode. "replay" is work done for another chip. A drill's injector lives there.
+#: For fault injectors: given the step, and "train", "update" or "replay", returns a context to
+#: enter beneath the audit's dispatch mode. "replay" is work that is done for another chip.
 InnerMode = Callable[[int, str], AbstractContextManager[object]]
 
-#: What a witness says if it cannot run a call, or was not given the inputs that the work names.
+#: A witness's outcome if it cannot run a call, or did not get the inputs that the work names.
 ABSTAINS = Outcome(b"abstains", 0, Claim.failed)
-#: A hearing waits while its evidence is written to the run's folder, so only up to this size.
+#: The most evidence that is saved against a crash, since the inquest waits while it is written.
 MAX_KEPT_BYTES = 1 << 30
 
 _CRASHES = RuntimeError, IndexError, AttributeError, KeyError, TypeError, ValueError
@@ -35,9 +35,12 @@ def outcome_of(result: int) -> Outcome:
 
 
 class Witness:
+    """This rank's part in replays, both as the accused and as a witness."""
+
     def __init__(self, world: World, checker: Checker, inner_mode: InnerMode) -> None:
         self.world, self._checker, self._inner_mode = world, checker, inner_mode
-        #: Kernels with which this chip has got another host's result.
+        #: Kernels with which this chip has matched another host, so that it is known to run the
+        #: same code for them.
         self.proven: set[str] = set()
         self._rounds = 0
 
@@ -46,7 +49,10 @@ class Witness:
         return self._checker.switches_changed
 
     def work(self, number: int, step: int, rank: int) -> Work:
-        """The judge's name for a call. `rank` is where its evidence is to be had."""
+        """Identifies a call to the judge, by its work number.
+
+        `rank` is where to fetch its inputs.
+        """
         work = self.world.work(Work.micro_batch, number.to_bytes(8, "big", signed=True), rank)
         work.step = step
         return work
@@ -55,6 +61,7 @@ class Witness:
         return self.world.claim(work, outcome_of(result), replay)
 
     def offer(self, recorded: RecordedCall, step: int) -> Work:
+        """Posts a call and its inputs for other ranks to fetch."""
         work = self.work(recorded.work, step, self.world.rank)
         if recorded.evidence:
             self._post(work, recorded.evidence)
@@ -67,8 +74,11 @@ class Witness:
         return Evidence.from_parts(header, blobs)
 
     def replay(self, work: Work, during: str = "replay") -> Replay | None:
-        """None if this chip abstains. It works out the work's number for itself, from the bytes
-        that it holds, so evidence that was damaged anywhere cannot turn it against anyone."""
+        """Fetches a call and runs it. Returns None if this chip abstains.
+
+        It computes the work number again from the inputs that it received, and abstains if that
+        differs. So evidence that was damaged on the way cannot turn a witness against anyone.
+        """
         evidence = self.fetch(work)
         try:
             with self._checker.lifted(), self._inner_mode(work.step, during):
@@ -80,7 +90,10 @@ class Witness:
         return replay if same and not self.switches_changed else None
 
     def cross_check(self, samples: Sequence[RecordedCall], step: int, pairing: int) -> Claim | None:
-        """A collective. Replays another host's samples. Returns its first replay that differs."""
+        """Replays another host's sampled calls, and returns the first replay that differs.
+
+        All ranks call it, each offering its own `samples`.
+        """
         world = self.world
         self._rounds += 1
         for each in samples:
@@ -99,10 +112,11 @@ class Witness:
         return None
 
     def keep(self, claim: Claim, recorded: RecordedCall) -> None:
-        """Saves a claim with its evidence, so that the next job can hear it if this one dies.
+        """Saves a claim and its inputs, so that the next job can decide the case if this one dies.
 
-        That job's kernels may be others. So it is kept only with another result that this chip got
-        for the same call, and counts only if every witness gets that one.
+        The next job may have other kernels. So the claim is saved only along with a second,
+        different result that this chip got for the same call, and counts only if all witnesses get
+        that one.
         """
         folder, evidence = self.world.folder, recorded.evidence
         if not evidence or evidence.size_bytes > MAX_KEPT_BYTES or not evidence.fact("own"):
@@ -132,7 +146,7 @@ class Witness:
         bundle.save_call(path, recorded, self._checker, right.result)
 
     def offer_saved(self, claim: Claim) -> bool:
-        """Offers what `keep` saved. Returns whether it is whole."""
+        """Offers what `keep` saved. Returns whether it was intact."""
         try:
             with ZipFile(self.world.folder.evidence_path(claim)) as file:  # It has checksums.
                 blobs = [file.read(str(number)) for number in range(len(file.namelist()) - 2)]
@@ -150,6 +164,8 @@ class Witness:
 
 
 class CallWitnessPool(WitnessPool):
+    """Witnesses that replay single calls."""
+
     def __init__(self, witness: Witness) -> None:
         super().__init__(witness.world)
         self._witness = witness
