@@ -196,8 +196,8 @@ def _round(values: Tensor, along: int) -> tuple[Tensor, Tensor]:
     A NaN or an infinity shows in its scale.
     """
     largest = values.abs().amax(along, keepdim=True).float().clamp(min=1e-30)
-    scaled = values * (_LARGEST / largest)
-    return scaled.round().clamp(-_LARGEST, _LARGEST).to(torch.int8), largest / _LARGEST
+    scales = largest / _LARGEST
+    return (values * scales.reciprocal()).round().to(torch.int8), scales
 
 
 def _multiply(a: Tensor, b: Tensor) -> Tensor:

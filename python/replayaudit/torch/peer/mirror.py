@@ -1,28 +1,36 @@
 """The peer's side: it plays another chip's tape on its own copies of that chip's tensors."""
 
 import json
-from collections.abc import Callable, Mapping
-from dataclasses import dataclass, replace
-from typing import Any
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass
+from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor
 
 from replayaudit.digest import draw
-from replayaudit.torch.check import compiled, memory, products
+from replayaudit.job import Array
+from replayaudit.torch.check import calls, compiled, memory, products
 from replayaudit.torch.check.calls import CHECK_TENSOR, Call, Operator
-from replayaudit.torch.check.checker import MAX_EVIDENCE_BYTES, Checker, Plan
+from replayaudit.torch.check.checker import MAX_EVIDENCE_BYTES
 from replayaudit.torch.check.evidence import decode, operator_named
 from replayaudit.torch.check.execution import Execution
-from replayaudit.torch.check.fingerprint import bytes_of, fingerprint, resolve, unwatched
-from replayaudit.torch.check.levels import NO_CHECKS
+from replayaudit.torch.check.fingerprint import (
+    blank,
+    bytes_of,
+    fingerprint,
+    host_array,
+    resolve,
+    unwatched,
+)
 from replayaudit.torch.check.log import RecordedCall
 from replayaudit.torch.check.memory import View
-from replayaudit.torch.peer.tape import number_of
+from replayaudit.torch.peer.tape import MAX_INLINE_BYTES, Section, number_of
 
 #: The fingerprints of whole storages that are known to be right; the oldest are dropped.
 MAX_VOUCHED = 1 << 16
 
+_TENSOR: Any = object()
 _CRASHES = RuntimeError, IndexError, AttributeError, KeyError, TypeError, ValueError
 
 
@@ -34,44 +42,62 @@ class _Lost(Exception):
 class Difference:
     """The first call for which the two chips have different results."""
 
-    #: With this chip's result, and the inputs that both chips had sealed.
+    #: With this chip's result, and the inputs that both chips had fingerprinted.
     recorded: RecordedCall
     claimed: int
     execution: Execution
 
 
-class Mirror(Checker):
-    """It is no dispatch mode here. It only numbers each call just as the audited chip did."""
+class _Signature(NamedTuple):
+    """A call without its tensors, for which `_TENSOR` stands in."""
 
-    def __init__(self, device: torch.device, proven: set[str]) -> None:
-        super().__init__(NO_CHECKS, device)
-        self.begin(Plan(waits=True))
-        self._attentive = True  # so that each call's inputs are kept, as a hearing would need them
-        self._proven = proven
+    operator: Operator
+    args: list[Any]
+    kwargs: dict[str, Any]
+    grad_mode: bool
+
+
+class Mirror:
+    """Each event of a tape is played by the method of that name, such as `_call` or `_write`."""
+
+    def __init__(
+        self, device: torch.device, proven: set[str], has_usual_kernels: Callable[[], bool]
+    ) -> None:
+        # No script can reach this memory, so it is never closed against writes by pointer.
+        self.memory, self._has_usual_kernels = memory.MemoryTracker(), has_usual_kernels
+        self._proven, self._on_device = proven, device.type != "cpu"
         self._storages: dict[int, torch.UntypedStorage] = {}
         self._imported: dict[int, int] = {}  # each storage's first blob, by its fingerprint
         self._vouched: dict[int, int] = {}  # by fingerprint: the last step that it counts in
         #: Whether to keep a second copy of each value, so that it can put right its own memory.
         self.keeps_spares = False
-        self.load(b'{"events":[]}', lambda *_: None, {}, [], 0)
+        self.load(Section(0).encoded(), lambda *_: None, {}, [], 0)
 
     def load(
         self,
         tape: bytes,
-        fetch: Callable[[int, Tensor, bool], None],
+        fetch: Callable[[int, Array, bool], None],
         own_blobs: Mapping[int, Tensor],
         own_outsiders: list[int],
         step: int,
     ) -> None:
-        """Takes the next section. `fetch` fills a tensor with a blob, authenticated or not.
+        """Takes the next section. `fetch` fills an array with a blob, authenticated or not.
 
         Values that this chip has too are not fetched.
         """
-        self._tape, self._fetch, self._own_blobs = json.loads(tape), fetch, own_blobs
+        start = tape.index(b"\n") + 1
+        self._tape, self._fetch, self._own_blobs = json.loads(tape[:start]), fetch, own_blobs
+        self._inline: dict[int, memoryview] = {}
+        for index, size_bytes in enumerate(self._tape["sizes"]):
+            if size_bytes <= MAX_INLINE_BYTES:
+                self._inline[index] = memoryview(tape)[start : start + size_bytes]
+                start += size_bytes
+        self._layouts: list[tuple[Tensor, list[Any]]] = []
+        self._signatures: list[_Signature] = []
         self._next, self._results, self._step = 0, list[int](), step
         for each in own_outsiders:
             self.note_vouched(each, step)
-        #: Where it has stopped until a hearing says which chip is right.
+        #: Where it has stopped until witnesses say which chip is right.
         self.difference: Difference | None = None
         #: Why it cannot go on with this section, or "".
         self.lost = ""
@@ -94,10 +120,10 @@ class Mirror(Checker):
         """Goes on to the end of the section, or to the first difference."""
         events = self._tape["events"]
         try:
-            with torch._C._DisableAutocast():
+            with torch._C._DisableAutocast(), torch.no_grad():
                 while self._next < len(events) and not (self.difference or self.lost):
                     name, *arguments = events[self._next]
-                    getattr(self, f"_{name}")(*arguments)
+                    getattr(self, "_" + name)(*arguments)
                     self._next += 1
         except _Lost as error:
             self.give_up(str(error))
@@ -140,6 +166,16 @@ class Mirror(Checker):
             self._storages.pop(number, None)
             self._imported.pop(number, None)
 
+    def _layout(self, device: Any, dtype: Any, *layout: Any) -> None:
+        with unwatched():
+            empty = torch.empty(0, dtype=decode(dtype), device=decode(device))
+        self._layouts.append((empty, list(layout)))
+
+    def _signature(self, name: str, source: Any, args: Any, kwargs: Any, grad_mode: bool) -> None:
+        operator = compiled.kernel_named(name, source) if source else operator_named(name)
+        args, kwargs = decode([args, kwargs], lambda: _TENSOR)
+        self._signatures.append(_Signature(operator, args, dict(kwargs), grad_mode))
+
     def _room(self, number: int, size_bytes: int, device: Any, skew_bytes: int) -> None:
         self._storages[number] = memory.allocate(size_bytes, skew_bytes, decode(device))
 
@@ -178,7 +214,7 @@ class Mirror(Checker):
 
     def _claim(self, place: Any, index: int) -> None:
         with unwatched():
-            taken = [self.memory.fingerprint(View(decode(place, self._tensor)))]
+            taken = [fingerprint(self._tensor(*place))]
         resolve(taken)
         if taken != [self._tape["claims"][index]]:
             raise _Lost("it and its peer have different copies of a message")
@@ -186,45 +222,61 @@ class Mirror(Checker):
     def _call(
         self,
         index: int,
-        name: str,
-        args: Any,
-        kwargs: Any,
-        grad_mode: bool,
+        signature: int,
+        places: list[list[int]],
+        made: list[int],
         drawn: tuple[int, bool, int] | None,
         product: int | None,
-        made: list[int],
     ) -> None:
-        source = self._tape["kernels"].get(name)
-        operator = original = (
-            compiled.kernel_named(name, source) if source else operator_named(name)
-        )
-        if product is not None:
-            operator = self._taking_product(operator, product)
+        """`drawn` is for a call that may draw random numbers: the blob with the state before it,
+        whether it drew any, and the number of the state after it."""
+        operator, args, kwargs, grad_mode = self._signatures[signature]
+        torch._C._set_grad_enabled(grad_mode)
         with unwatched():
-            call = Call(operator, decode(args, self._tensor), dict(decode(kwargs, self._tensor)))
-            state = None
+            tensors = [self._tensor(*place) for place in places]
+            each = iter(tensors)
+            args, kwargs = _filled(args, each), {k: _filled(v, each) for k, v in kwargs.items()}
+            call, state = Call(operator, args, kwargs), None
             if drawn:
                 state = torch.empty(self._tape["sizes"][drawn[0]], dtype=torch.uint8, device="cpu")
                 self._read_blob(drawn[0], state)
-        with torch.set_grad_enabled(grad_mode):
-            execution = self._checked(call, state, replaying=True)[1]
-            entry, (work, claimed) = execution.entry, self._tape["calls"][index]
+            execution = Execution(call, self.memory, state)
+            if operator.roles:  # What it overwrites is copied, as witnesses may need its inputs.
+                execution.prepare(shadowed=False, as_evidence=True)
+        if product is not None:
+            result = self._take_product(call, product)
+        elif state is not None:
+            result, execution.drawn_to = calls.run_from(state, call, args, kwargs)
+        else:
+            result = operator.run(*args, **kwargs)
+        with unwatched():
+            execution.fingerprint_outputs(result, call.outputs(result, tensors))
+            execution.check_inputs()
+            if self._on_device:
+                resolve(*execution.entry.waiting())
             for number, view in zip(made, execution.made, strict=True):
                 self._storages[number] = view.storage
-            if entry.work != work and self.redone is None:
-                raise _Lost(f"it and its peer had different inputs for {name}")
-            if (entry.work, entry.result()) == (work, claimed) and entry.sound:
-                if drawn and number_of(execution.drawn_to) != drawn[2]:  # type: ignore[arg-type]
-                    raise _Lost("it and its peer reached different random states")
-                self._agreed(execution)
-                return
-            if drawn and not drawn[1]:  # It drew nothing, so no thread can have raced with it.
-                execution.state_after = state
-            with unwatched():
-                evidence = execution.evidence(self._has_usual_kernels())
-        if not evidence:
-            raise _Lost(f"its peer lost an input of {name}")
-        recorded = RecordedCall(original, entry.work, entry.result(), evidence)
+            work, claimed = self._tape["calls"][index]
+            self._compare(execution, work, claimed, drawn)
+
+    def _compare(
+        self, execution: Execution, work: int, claimed: int, drawn: tuple[int, bool, int] | None
+    ) -> None:
+        """Holds a call that this chip has redone against the audited chip's account of it."""
+        entry, operator = execution.entry, execution.call.operator
+        same_work = entry.work == work
+        if not same_work and self.redone is None:
+            raise _Lost(f"it and its peer had different inputs for {operator.name}")
+        if same_work and entry.result() == claimed and entry.sound:
+            if drawn and number_of(execution.drawn_to) != drawn[2]:  # type: ignore[arg-type]
+                raise _Lost("it and its peer reached different random states")
+            self._agreed(execution)
+            return
+        if drawn and not drawn[1]:  # It drew nothing, so no thread can have raced with it.
+            execution.state_after = execution.random_state
+        if not (evidence := execution.evidence(self._has_usual_kernels())):
+            raise _Lost(f"its peer lost an input of {operator.name}")
+        recorded = RecordedCall(operator, entry.work, entry.result(), evidence)
         if self.redone is None:
             self.difference = Difference(recorded, claimed, execution)
         else:
@@ -254,42 +306,45 @@ class Mirror(Checker):
         self._keep_spares(execution.made)
 
     def _keep_spares(self, views: list[View]) -> None:
-        with unwatched():
-            for view in views if self.keeps_spares else ():
-                self.memory.open(view)
-                self.memory.keep_spare(view)
-
-    def _taking_product(self, operator: Operator, blob: int) -> Operator:
-        """If the audited chip's result fails the check, this chip multiplies for itself."""
-
-        def take(*args: Any, **kwargs: Any) -> Any:
-            a, b = args
+        if self.keeps_spares:
             with unwatched():
-                result = kwargs.get("out")
-                if result is None:
-                    result = a.new_empty(len(a), b.shape[1], dtype=torch.int32)
-                # The check has a secret key, so a product needs no other protection from a forger.
-                self._read_blob(blob, result, signed=False)
-            if products.check_only(operator.func, args, kwargs, result):
-                return result
-            return operator.run(*args, **kwargs)
+                for view in views:
+                    self.memory.keep_spare(view)
 
-        return replace(operator, run=take)
+    def _take_product(self, call: Call, blob: int) -> Any:
+        """If the audited chip's result fails the check, this chip multiplies for itself."""
+        a, b = call.args
+        with unwatched():
+            result = call.kwargs.get("out")
+            if result is None:
+                result = blank((len(a), b.shape[1]), torch.int32, a.device)
+            # The check has a secret key, so a product needs no other protection from a forger.
+            self._read_blob(blob, result, signed=False)
+        if products.check_only(call.operator.func, call.args, call.kwargs, result):
+            return result
+        return call.operator.run(*call.args, **call.kwargs)
 
-    def _tensor(self, number: int, device: Any, dtype: Any, *layout: Any) -> Tensor:
-        empty = torch.empty(0, dtype=decode(dtype), device=decode(device))
-        if number:
-            return empty.set_(self._storages[number], *layout)
-        return empty.set_(empty.untyped_storage(), *layout)
+    def _tensor(self, number: int, layout: int) -> Tensor:
+        """Call it `unwatched`. The number 0 stands for a storage without bytes."""
+        empty, sizes = self._layouts[layout]
+        tensor = empty.new_empty(0)
+        return tensor.set_(self._storages[number] if number else tensor.untyped_storage(), *sizes)
 
     def _read_blob(self, index: int, into: Tensor, signed: bool = True) -> None:
         """Call it `unwatched`, on an open view."""
         whole = into if into.is_contiguous() else into.new_empty(into.shape)
-        own = self._own_blobs.get(self._tape["blobs"][index]) if signed else None
-        if own is not None and fingerprint(own) == self._tape["blobs"][index]:
+        claimed = self._tape["blobs"][index]
+        own = self._own_blobs.get(claimed) if signed else None
+        if index not in self._inline and own is not None and fingerprint(own) == claimed:
             whole.view(-1).view(torch.uint8).copy_(bytes_of(own.untyped_storage(), 0, own.nbytes))
         else:
-            self._fetch(index, whole, signed)
+            on_host = whole.cpu()
+            if index in self._inline:
+                host_array(on_host)[:] = self._inline[index]
+            else:
+                self._fetch(index, host_array(on_host), signed)
+            if on_host is not whole:
+                whole.copy_(on_host)
         if whole is not into:
             into.copy_(whole)
 
@@ -298,3 +353,10 @@ class Mirror(Checker):
         self._vouched[whole] = max(until_step, self._vouched.pop(whole, 0))
         if len(self._vouched) > MAX_VOUCHED:
             del self._vouched[next(iter(self._vouched))]
+
+
+def _filled(value: Any, tensors: Iterator[Tensor]) -> Any:
+    """An argument of a `_Signature`, with the next tensors in their places."""
+    if value is _TENSOR:
+        return next(tensors)
+    return [_filled(item, tensors) for item in value] if type(value) is list else value

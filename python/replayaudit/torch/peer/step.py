@@ -21,6 +21,7 @@ from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Work
 from replayaudit.group import rendezvous
 from replayaudit.group.world import World
+from replayaudit.job import Array
 from replayaudit.manager import StoppedError
 from replayaudit.replay.inquest import Finding
 from replayaudit.torch import preflight
@@ -44,8 +45,9 @@ from replayaudit.torch.check.log import Log, RecordedCall
 from replayaudit.torch.checkpoint import saving
 from replayaudit.torch.checkpoint.state import State, resolved
 from replayaudit.torch.peer.mirror import Mirror
+from replayaudit.torch.peer.recorder import Recorder
 from replayaudit.torch.peer.relays import Tracer
-from replayaudit.torch.peer.tape import Origin, Recorder, Section
+from replayaudit.torch.peer.tape import MAX_INLINE_BYTES, Origin, Section
 from replayaudit.torch.recovery import RecoveringStepper
 from replayaudit.torch.replay.disputes import SCRIPT_MAY_HAVE_WRITTEN, CallInquest
 from replayaudit.torch.replay.rerun import Gradient
@@ -87,7 +89,8 @@ class PeerStepper(RecoveringStepper):
         super().__init__(
             world, state, settings, NO_CHECKS, inner_mode, step_log, Recorder(state.device)
         )
-        self._tape, self._mirror = self.checker.tape, Mirror(state.device, self._witness.proven)
+        self._tape = self.checker.tape
+        self._mirror = Mirror(state.device, self._witness.proven, self.checker._has_usual_kernels)
         self._audited, self._peer = _neighbours(world, settings.peer == "same host")
         self._tracer = self.checker.tracer = Tracer(world, settings.links_to_name)
         self._witness.proven |= EXACT_KERNELS
@@ -296,16 +299,13 @@ class PeerStepper(RecoveringStepper):
         world, mirror, key = self.world, self._mirror, f"tape/{section.number}"
         with self.checker.paused():
             world.side_channel.post(key, section.encoded())
-        for index, blob in enumerate(section.blobs):
-            world.side_channel.post(f"{key}/{index}", partial(host_array, blob))
+        large = [i for i, blob in enumerate(section.blobs) if blob.nbytes > MAX_INLINE_BYTES]
+        for index in large:
+            world.side_channel.post(f"{key}/{index}", partial(host_array, section.blobs[index]))
 
-        def fetch(index: int, into: Tensor, signed: bool) -> None:
-            there, streams = into.cpu(), torch.get_num_threads()
-            world.side_channel.fetch_into(
-                self._audited, f"{key}/{index}", host_array(there), streams, signed
-            )
-            if not into.is_cpu:
-                into.copy_(there)
+        def fetch(index: int, into: Array, signed: bool) -> None:
+            streams = torch.get_num_threads()
+            world.side_channel.fetch_into(self._audited, f"{key}/{index}", into, streams, signed)
 
         fingerprints = list(map(int, section.blob_fingerprints))
         mirror.load(
@@ -341,7 +341,7 @@ class PeerStepper(RecoveringStepper):
             if not (inquest and sums["differences"]):
                 break
             self._resolve_differences(inquest, section, phase, may_take_over)
-        for index in range(len(section.blobs)):  # Every peer has come to that tally.
+        for index in large:  # Every peer has come to that tally.
             world.side_channel.post(f"{key}/{index}", b"")
         if inquest and not passed:
             chips = world.roster.chips

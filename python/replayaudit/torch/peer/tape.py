@@ -13,7 +13,6 @@ tape can stop a job, but can never get a wrong value certified.
 """
 
 import contextlib
-import functools
 import json
 import weakref
 from collections.abc import Iterable, Iterator, Sequence
@@ -25,30 +24,29 @@ import torch
 from torch import Tensor
 
 from replayaudit.digest import draw
-from replayaudit.torch.check import calls, compiled, memory, products
-from replayaudit.torch.check.calls import OVERWRITE, Call, Kind
-from replayaudit.torch.check.checker import Checker, Plan
-from replayaudit.torch.check.collectives import Collective, Exchanges, moves_values, wait_for
+from replayaudit.torch.check import calls, memory, products
+from replayaudit.torch.check.calls import OVERWRITE
 from replayaudit.torch.check.evidence import encode
 from replayaudit.torch.check.execution import Execution
 from replayaudit.torch.check.fingerprint import (
     Fingerprint,
     bytes_of,
     fingerprint,
+    host_array,
     host_bytes,
     resolve,
-    tensors_in,
     unwatched,
 )
-from replayaudit.torch.check.levels import NO_CHECKS
-from replayaudit.torch.check.log import Entry, Log
+from replayaudit.torch.check.log import Entry
 from replayaudit.torch.check.memory import MemoryTracker, View
-from replayaudit.torch.peer.relays import Tracer
 
-#: `torch.tensor(...)` up to this size counts as a constant of the script, like a plain number.
-MAX_LITERAL_BYTES = 512
+#: Smaller blobs travel with the tape, since asking for each would take longer than sending it.
+MAX_INLINE_BYTES = 256 << 10
 
-_LIFT = torch.ops.aten.lift_fresh.default
+#: Where the peer has a tensor: the number of its storage, and that of its layout in the section.
+Place = tuple[int, int]
+
+_TENSOR: dict[str, list[int]] = {"tensor": []}
 
 
 class Origin(Enum):
@@ -61,7 +59,9 @@ class Mirrored:
     """Marks a storage that the peer has a copy of. It is an attribute of that storage."""
 
     def __init__(self, number: int, storage: torch.UntypedStorage, freed: list[int]) -> None:
-        self.number, self.size, self.freed = number, storage.nbytes(), freed
+        self.number, self.size = number, storage.nbytes()
+        #: Its tape's list of storages that the peer may drop. None once it is on that list.
+        self.freed: list[int] | None = freed
         self.tracked: memory.TrackedStorage | None = None
         #: The last section of the tape that wrote it. -1 if none did, since it holds a batch.
         self.changed_in = -1
@@ -73,8 +73,12 @@ class Mirrored:
         #: The stretches of an outsider's bytes that no call has read or overwritten.
         self.unvouched: list[tuple[int, int]] = []
 
-    def __del__(self) -> None:
-        self.freed.append(self.number)
+    def drop(self) -> None:
+        if self.freed is not None:
+            self.freed.append(self.number)
+            self.freed = None
+
+    __del__ = drop
 
 
 @dataclass(slots=True)
@@ -82,7 +86,7 @@ class Section:
     """The tape of one half of a step."""
 
     number: int
-    events: list[list[Any]] = field(default_factory=list)
+    events: list[tuple[Any, ...]] = field(default_factory=list)
     entries: list[Entry] = field(default_factory=list)
     #: Copies of the values that the peer cannot compute, and their fingerprints.
     blobs: list[Tensor] = field(default_factory=list)
@@ -91,12 +95,14 @@ class Section:
     own_outsiders: list[int] = field(default_factory=list)
     #: The fingerprints that this chip has claimed for messages, and for its state.
     claims: list[Fingerprint] = field(default_factory=list)
-    kernels: dict[str, Any] = field(default_factory=dict)
+    #: A step repeats few layouts and call signatures, so each is spelt out once and then numbered.
+    layouts: dict[object, int] = field(default_factory=dict)
+    signatures: dict[int, int] = field(default_factory=dict)
     #: Why some of its work cannot be verified, or "".
     gap: str = ""
 
     def encoded(self) -> bytes:
-        """It waits for the device."""
+        """One line of JSON, and then the small blobs. It waits for the device."""
         waiting = (each for entry in self.entries for each in entry.waiting())
         resolve(self.blob_fingerprints, self.claims, *waiting)
         whole = {
@@ -105,13 +111,14 @@ class Section:
             "blobs": self.blob_fingerprints,
             "sizes": [each.nbytes for each in self.blobs],
             "claims": self.claims,
-            "kernels": self.kernels,
         }
-        return json.dumps(whole, default=encode, separators=(",", ":")).encode()
+        text = json.dumps(whole, default=encode, separators=(",", ":"), check_circular=False)
+        small = (host_array(each) for each in self.blobs if each.nbytes <= MAX_INLINE_BYTES)
+        return b"".join([text.encode(), b"\n", *small])
 
 
 class Tape:
-    """Events are lists that begin with the name of the `Mirror` method that plays them."""
+    """Events are tuples that begin with the name of the `Mirror` method that plays them."""
 
     def __init__(self) -> None:
         self.section = Section(0)
@@ -135,7 +142,7 @@ class Tape:
 
     def find(self, storage: torch.UntypedStorage) -> Mirrored | None:
         known: Mirrored | None = vars(storage).get("mirrored")
-        if known and known.size == storage.nbytes() and self.live.get(known.number) is known:
+        if known and known.size == storage.nbytes() and known.freed is self._freed:
             return known
         return None
 
@@ -172,7 +179,7 @@ class Tape:
         for number, known in list(self.live.items()):
             if known.changed_in >= section:
                 del self.live[number]
-                self._freed.append(number)
+                known.drop()
 
     def start_afresh(self) -> None:
         """Drops all that the peer has, and all that it has not yet been sent."""
@@ -232,20 +239,25 @@ class Tape:
             len(self.section.claims) - 1,
         )
 
-    def place(self, view: View, reader: str | None) -> dict[str, Any]:
+    def place(self, view: View, reader: str | None) -> Place:
         """Where the peer has a tensor. `reader` says what is about to read it, if anything is."""
         tensor, number = view.tensor, 0
         if view.storage.nbytes():
             known = self._known(view)
             number, known.blank = known.number, False
-            if reader and any(a < view.stop and view.start < b for a, b in known.unvouched):
+            unvouched = known.unvouched if reader else None
+            if unvouched and any(a < view.stop and view.start < b for a, b in unvouched):
                 known.unvouched, known.changed_in = [], self.section.number
                 kind = f"{tensor.dtype} tensor of shape {list(tensor.shape)}".removeprefix("torch.")
                 self._add("vouch", number, known.sent_again, f"{reader} read a {kind}")
-        layout = tensor.storage_offset(), tensor.shape, tensor.stride()
-        return {"tensor": [number, tensor.device, tensor.dtype, *layout]}
+        layouts, offset = self.section.layouts, tensor.storage_offset()
+        if (key := (view.form, offset, tensor.is_cpu)) not in layouts:
+            layouts[key] = len(layouts)
+            self._add("layout", tensor.device, tensor.dtype, offset, tensor.shape, tensor.stride())
+        return number, layouts[key]
 
-    def called(self, execution: Execution, places: list[Any]) -> None:
+    def called(self, execution: Execution, places: list[Place]) -> None:
+        """Puts a call on the tape. `places` are those of its tensors, from before it ran."""
         call, before, after = execution.call, execution.random_state, execution.state_after
         section, operator, made = self.section, call.operator, []
         for view, role in zip(call.views, call.roles, strict=True):
@@ -261,17 +273,19 @@ class Tape:
             with unwatched(), memory.reading_by_pointer([result]):
                 copy = result.clone(memory_format=torch.contiguous_format)
             product = self._blob(copy, is_product=True)
-        if operator.source:
-            section.kernels[operator.name] = operator.source
-        args, kwargs = call.with_tensors(places)
-        kwargs.pop("generator", None)
+        signatures, signature = section.signatures, execution.entry.signature
+        if signature not in signatures:
+            signatures[signature] = len(signatures)
+            args, kwargs = call.with_tensors([_TENSOR] * len(places))  # type: ignore[list-item]
+            kwargs.pop("generator", None)
+            arguments = args, list(kwargs.items()), torch.is_grad_enabled()
+            self._add("signature", operator.name, operator.source, *arguments)
         drawn = None
         if before is not None and after is not None:
             numbers = number_of(before), number_of(after)
             drawn = self._blob(before), numbers[0] != numbers[1], numbers[1]
             self._follow_generator(call.generator(), *numbers)
-        facts = operator.name, args, list(kwargs.items()), torch.is_grad_enabled()
-        self._add("call", len(section.entries), *facts, drawn, product, made)
+        self._add("call", len(section.entries), signatures[signature], places, made, drawn, product)
         section.entries.append(execution.entry)
 
     def give_random_state(self, generator: Any) -> None:
@@ -312,12 +326,12 @@ class Tape:
         return known
 
     def _send(self, view: View, known: Mirrored, start: int, stop: int, track: bool) -> None:
-        """The view must be open. `tracked` seals the bytes first, so that a later change shows."""
+        """The view must be open. `track` fingerprints the bytes, so a later change shows."""
         raw = bytes_of(view.storage, start, stop)
         if track:
-            sealing = View(raw)
-            self.memory.open(sealing)
-            self.memory.scan(sealing)
+            sent = View(raw)
+            self.memory.open(sent)
+            self.memory.scan(sent)
         self._add("write", known.number, start, self._blob(raw.clone()))
 
     def _blob(self, values: Tensor, is_product: bool = False) -> int:
@@ -339,9 +353,9 @@ class Tape:
         return known
 
     def _add(self, *event: Any) -> None:
-        self.section.events.append(list(event))
+        self.section.events.append(event)
         if self._freed:
-            self.section.events.append(["free", [self._freed.pop() for _ in self._freed[:]]])
+            self.section.events.append(("free", [self._freed.pop() for _ in self._freed[:]]))
 
     @contextlib.contextmanager
     def _opened(self, view: View) -> Iterator[None]:
@@ -351,8 +365,8 @@ class Tape:
 
 
 class _LastingTracker(MemoryTracker):
-    """A storage keeps its seal for as long as the peer has a copy, so that its chip is the first
-    to notice a change."""
+    """A storage stays tracked for as long as the peer has a copy of it, so that the audited chip
+    notices a change in its memory before the peer does."""
 
     def __init__(self, live: weakref.WeakValueDictionary[int, Mirrored]) -> None:
         super().__init__()
@@ -365,169 +379,6 @@ class _LastingTracker(MemoryTracker):
                 known.tracked.period, known.tracked.read_first = self._period, None
 
 
-class Recorder(Checker):
-    """A checker that runs nothing twice. It seals values, and puts every call on the tape."""
-
-    def __init__(self, device: torch.device) -> None:
-        self.tape = Tape()
-        super().__init__(NO_CHECKS, device)
-        self.memory = self.tape.memory
-        #: The audit is putting back values that should be what they were.
-        self.restoring = False
-        #: NumPy may read these at any time, so they are checked again as the half of a step ends.
-        self.read_by_numpy: list[Tensor] = []
-        self.tracer: Tracer | None = None
-        _watch_host_reads()
-
-    def begin(self, plan: Plan) -> Log:
-        log = super().begin(plan)
-        self.exchanges = _TapedExchanges(self)
-        return log
-
-    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        result = super().__torch_dispatch__(func, types, args, kwargs)
-        if func is _LIFT and self.follows_values and type(result) is Tensor:
-            storage = result.untyped_storage()
-            if storage.nbytes() <= MAX_LITERAL_BYTES and not self.tape.find(storage):
-                self.tape.give([result], whole=True)
-        return result
-
-    def check_tensor(self, tensor: Tensor) -> Fingerprint:
-        """Unless a tensor fills its blocks in order, its fingerprint takes a second reading."""
-        held = super().check_tensor(tensor)
-        if not (View(tensor).whole and tensor.is_contiguous()):
-            self.tape.claim(tensor, held, "held")
-        return held
-
-    def read_by_host(self, tensor: Tensor) -> None:
-        """Its values may become constants of later calls, so the peer must have the same."""
-        origin = self.tape.origin(tensor.untyped_storage())
-        if self.guarded is None or origin is Origin.VERIFIED:
-            with self.lifted():
-                self.tape.claim(tensor, self.check_tensor(tensor))
-        self.tape.read_unverified |= origin is Origin.UNVERIFIED
-
-    def zeroed(self, tensor: Tensor) -> None:
-        storage = tensor.untyped_storage()
-        with unwatched():
-            view = View(tensor)
-            self.memory.open(view)
-            self.memory.close(view)
-        self.tape.allocated(storage, None)
-
-    def _allocated(self, tensor: Tensor) -> Tensor:
-        super()._allocated(tensor)
-        if self.follows_values and calls.is_plain(tensor):
-            self.tape.allocated(tensor.untyped_storage(), tensor.dtype)
-        return tensor
-
-    def _concerns(self, call: Call) -> bool:
-        """Between steps, a call is taped if it goes on from the model's values and those alone."""
-        if self.guarded is None:
-            return True
-        if self.restoring or not all(self.tape.find(view.storage) for view in call.views):
-            return False
-        return any(self.tape.origin(view.storage) is Origin.VERIFIED for view in call.views)
-
-    def _unchecked(self, call: Call) -> Any:
-        operator, tape = call.operator, self.tape
-        if self.guarded is None and operator.kind is not Kind.METADATA:
-            tape.note_gap(f"{operator.name} cannot be run again on another chip")
-        if self.guarded is None or self.restoring:
-            return super()._unchecked(call)
-        sources = [tape.origin(call.views[place].storage) for place in call.places_read()]
-        result = super()._unchecked(call)
-        outputs = call.outputs(result, [view.tensor for view in call.views])
-        for output in filter(calls.is_plain, outputs):
-            tape.forget(output.untyped_storage(), sources)
-        if not outputs and any(each is not Origin.DATA for each in sources):
-            tape.read_unverified = True
-        return result
-
-    def _checked(
-        self, call: Call, random_state: Tensor | None = None, replaying: bool = False
-    ) -> tuple[Any, Execution]:
-        operator, tape = call.operator, self.tape
-        places = [
-            tape.place(view, None if role == OVERWRITE or operator.shapes_only else operator.name)
-            for view, role in zip(call.views, call.roles, strict=True)
-        ]
-        result, execution = super()._checked(call)
-        if execution:
-            tape.called(execution, places)
-        else:
-            tape.note_gap(f"{operator.name} makes tensors that cannot be fingerprinted")
-        return result, execution
-
-
-class _TapedExchanges(Exchanges):
-    """The peer takes again every fingerprint by which a message is compared at its two ends."""
-
-    def __init__(self, recorder: Recorder) -> None:
-        super().__init__(recorder, check_sums=False, sums_twice=False)
-        self._tape, self._recorder = recorder.tape, recorder
-
-    def run(self, func: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> Any:
-        recorder = self._recorder
-        tracer = recorder.tracer if recorder.guarded is None else None
-        if tracer and (call := tracer.collective_to_trace(func, args, kwargs, self.in_ordered_sum)):
-            with recorder:
-                return tracer.run(func, call, self.transfers)
-        count = self.count
-        result = super().run(func, args, kwargs)
-        if func._opname == "recv_":
-            with unwatched():
-                self._tape.p2p_buffers.update(
-                    memory.track(each.untyped_storage()) for each in tensors_in(args[0])
-                )
-        if self._recorder.guarded is not None and moves_values(func):
-            self._tape.independent = False
-            call = Collective(func, args, kwargs)
-            if call.pattern != "pair":  # so that no taped call can race with it
-                with unwatched():
-                    wait_for(call, result)
-            # What it only receives may be anything that the sender has.
-            sources = [self._tape.origin(each.untyped_storage()) for each in call.sent]
-            for tensor in tensors_in(result) if call.fills_result else call.received:
-                unknown = [Origin.UNVERIFIED] * (not sources and tensor.is_floating_point())
-                self._tape.forget(tensor.untyped_storage(), sources + unknown)
-        # A message in flight changes memory at a moment that the tape cannot tell.
-        if self.count > count and self._done[-1].views and self._done[-1].pattern != "pair":
-            self._wait_and_complete(self._done[-1])
-        return result
-
-    def finish(self) -> None:
-        super().finish()
-        while self._recorder.read_by_numpy:
-            tensor = self._recorder.read_by_numpy.pop()
-            if self._tape.find(tensor.untyped_storage()):
-                self._recorder.read_by_host(tensor)
-
-    def _leaving(self, call: Collective) -> None:
-        if call.pattern in ("reduce", "scatter", "other"):
-            self._tape.note_gap(f"a collective reduces in a way ({call.reduction}) that is hidden")
-        elif call.pattern == "pair":  # Waiting for it at once could deadlock.
-            self._tape.note_gap("a peer cannot follow point-to-point messages, as in a pipeline")
-        super()._leaving(call)
-        for tensor, claimed in zip(call.sent, call.gave[1:], strict=True):
-            self._tape.claim(tensor, claimed)
-        with unwatched():
-            for view in map(View, call.received):  # so that a first sight of it is not in flight
-                self._tape.place(view, None)
-
-    def _arrived(self, call: Collective) -> None:
-        for tensor, claimed in zip(call.received, call.got, strict=True):
-            self._tape.received(View(tensor))
-            self._tape.claim(tensor, claimed)
-        super()._arrived(call)
-
-    def _of(self, tensors: Sequence[Tensor]) -> list[Fingerprint]:
-        taken = super()._of(tensors)
-        for tensor, claimed in zip(tensors, taken, strict=True):
-            self._tape.claim(tensor, claimed)
-        return taken
-
-
 def number_of(random_state: Tensor) -> int:
     return draw(host_bytes(random_state).tobytes())
 
@@ -537,46 +388,3 @@ def _overwrite(known: Mirrored, view: View) -> None:
         before = ((a, min(b, view.start)) for a, b in known.unvouched)
         after = ((max(a, view.stop), b) for a, b in known.unvouched)
         known.unvouched = [(a, b) for a, b in (*before, *after) if a < b]
-
-
-def _recorder() -> Recorder | None:
-    """The one on this thread, unless it is paused."""
-    checker = compiled.active_checker()
-    return checker if isinstance(checker, Recorder) and not checker._paused else None
-
-
-@functools.cache
-def _watch_host_reads() -> None:
-    """Follows what reaches a tensor's memory without an operator."""
-    tolist, numpy, resize = Tensor.tolist, Tensor.numpy, torch.UntypedStorage.resize_
-
-    def watched_tolist(tensor: Tensor) -> Any:
-        values = tolist(tensor)
-        if _is_watched(tensor) and (recorder := _recorder()):
-            recorder.read_by_host(tensor)
-        return values
-
-    def watched_numpy(tensor: Tensor, **options: Any) -> Any:
-        if _is_watched(tensor) and (recorder := _recorder()):
-            recorder.read_by_host(tensor)
-            recorder.read_by_numpy += [tensor] * recorder.follows_values
-            memory.exposed_storages.add(tensor.untyped_storage())
-        return numpy(tensor, **options)
-
-    def watched_resize(storage: torch.UntypedStorage, size_bytes: int) -> Any:
-        """FSDP2 frees and reallocates its gathered weights this way."""
-        old_bytes, result = storage.nbytes(), resize(storage, size_bytes)
-        if old_bytes != size_bytes:
-            vars(storage).pop("mirrored", None)
-        if size_bytes and not old_bytes and (recorder := _recorder()) and recorder.follows_values:
-            with unwatched():
-                recorder.zeroed(bytes_of(storage, 0, size_bytes).zero_())
-        return result
-
-    Tensor.tolist, Tensor.numpy = watched_tolist, watched_numpy  # type: ignore[method-assign, assignment]
-    torch.UntypedStorage.resize_ = watched_resize  # type: ignore[method-assign, assignment]
-
-
-def _is_watched(tensor: Tensor) -> bool:
-    hidden = torch._C._dispatch_tls_is_dispatch_key_excluded(torch._C.DispatchKey.Python)
-    return type(tensor) in (Tensor, torch.nn.Parameter) and calls.is_plain(tensor) and not hidden
