@@ -234,4 +234,4 @@ def test_a_restart_goes_on_bit_for_bit_and_refuses_damage(tmp_path):
     (middle / name).write_bytes(raw.replace(right, bytes([right[0] ^ 1]) + right[1:]))
     assert checkpoint.read_lineage(middle).step == 4
     for error in on_ranks(3, job, tmp_path, "", middle):
-        assert "differ from the last verified ones" in error
+        assert "not those that were voted" in error

@@ -80,7 +80,9 @@ def check(path: Path) -> tuple[str, int]:
             digest.update(data)
             left -= len(data)
         if (written := file.read()) != digest.digest():
-            raise DamageError(f"the contents of {path.name} are not those that were voted")
+            raise DamageError(
+                f"{path.name} is damaged: its tensors are not those that were voted on"
+            )
         digest.update(written)
         return digest.hexdigest(), file.tell()
 
