@@ -33,8 +33,8 @@ says so and exits with 0.`,
 		if config.Service, err = service(); err != nil {
 			return err
 		}
-		if own != nil {
-			if config.Key, err = os.ReadFile(filepath.Join(own.Dir, credential.KeyFile)); err != nil {
+		if ownCredential != nil {
+			if config.Key, err = os.ReadFile(filepath.Join(ownCredential.Dir, credential.KeyFile)); err != nil {
 				return err
 			}
 		}

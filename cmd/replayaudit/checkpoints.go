@@ -37,6 +37,7 @@ Exit codes:
 	})
 }
 
+// listCheckpoints fetches up to limit of a run's checkpoints, page by page.
 func listCheckpoints(ctx context.Context, q *query, run string, limit uint32) (*api.CheckpointsResponse, error) {
 	all := &api.CheckpointsResponse{}
 	for left := limit; left > 0; left = limit - uint32(len(all.Checkpoints)) {

@@ -12,14 +12,14 @@ import (
 	"github.com/replayaudit/replayaudit/internal/credential"
 )
 
-// own is the credential that this process shows. It is nil without one.
-var own *credential.Credential
+// ownCredential is this process's credential, from --credential. It is nil without one.
+var ownCredential *credential.Credential
 
 func init() {
 	dir := root.PersistentFlags().String("credential", os.Getenv("REPLAYAUDIT_CREDENTIAL"),
 		"a folder made by 'replayaudit credentials'; turns on TLS; also read from $REPLAYAUDIT_CREDENTIAL")
 	root.PersistentPreRunE = func(*cobra.Command, []string) (err error) {
-		own, err = credential.Load(*dir)
+		ownCredential, err = credential.Load(*dir)
 		return err
 	}
 
@@ -72,7 +72,7 @@ or send it as "Authorization: Bearer TOKEN". It can only read, and revoking the 
 	}
 	life := cmd.Flags().Duration("for", 7*24*time.Hour, "how long it lasts")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		token, err := own.Token(time.Now().Add(*life))
+		token, err := ownCredential.Token(time.Now().Add(*life))
 		if err == nil {
 			fmt.Fprintln(cmd.OutOrStdout(), token)
 		}
@@ -81,14 +81,15 @@ or send it as "Authorization: Bearer TOKEN". It can only read, and revoking the 
 	return cmd
 }
 
-// checkExposure refuses to let the network at a node that cannot tell who is calling.
+// checkExposure refuses to serve beyond loopback without TLS, unless insecure is set. Such a node cannot tell
+// who is calling.
 func checkExposure(insecure bool, addresses ...string) error {
-	if own != nil && own.Role != credential.Node {
-		return fmt.Errorf("serving takes a credential of role node, not %s", own.Role)
+	if ownCredential != nil && ownCredential.Role != credential.Node {
+		return fmt.Errorf("serving takes a credential of role node, not %s", ownCredential.Role)
 	}
 	for _, address := range addresses {
 		resolved, err := net.ResolveTCPAddr("tcp", address)
-		if own == nil && !insecure && address != "" && err == nil && !resolved.IP.IsLoopback() {
+		if ownCredential == nil && !insecure && address != "" && err == nil && !resolved.IP.IsLoopback() {
 			return errors.New("whoever reaches " + address + " could have machines evicted; give --credential " +
 				"(see 'replayaudit credentials --help'), or --insecure on a network that you trust")
 		}

@@ -46,7 +46,7 @@ Exit codes:
 		if err != nil {
 			return err
 		}
-		config.Nodes, config.Credential = nodes.Addresses(), own
+		config.Nodes, config.Credential = nodes.Addresses(), ownCredential
 		findings := doctor.Examine(cmd.Context(), config)
 		exit := findingIf(slices.ContainsFunc(findings, func(f doctor.Finding) bool { return f.Level != doctor.OK }))
 		if *asJSON {

@@ -37,9 +37,9 @@ The exit code is 0 if the promises held, 1 if one broke, and 2 if the drill coul
 			if out == "" {
 				out = filepath.Join("out", filepath.Base(s.Name))
 			}
-			options := drill.Options{Out: out, Binary: binary, Story: cmd.OutOrStdout(), Service: service, Only: only, Stay: stay}
+			options := drill.Options{Out: out, Binary: binary, Output: cmd.OutOrStdout(), Service: service, Only: only, Stay: stay}
 			if service != "" {
-				options.Credential = own
+				options.Credential = ownCredential
 			}
 			summary, err := drill.Run(cmd.Context(), s, options)
 			if err == nil && len(summary.Violations) > 0 {
@@ -54,7 +54,7 @@ The exit code is 0 if the promises held, 1 if one broke, and 2 if the drill coul
 	command.Flags().BoolVar(&stay, "stay", false, "keep the service and its dashboard up afterwards, until interrupted")
 	root.AddCommand(command, &cobra.Command{
 		// bench/capacity.py calls older builds by this name.
-		Use: "generated-hosts", Short: "Stand for some hosts of a synthetic drill", Hidden: true, Args: cobra.NoArgs,
+		Use: "generated-hosts", Short: "Simulate some hosts of a synthetic drill", Hidden: true, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return synthetic.Serve(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
 		},

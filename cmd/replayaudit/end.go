@@ -30,7 +30,7 @@ Exit codes:
 			return err
 		}
 		if a := answer.Activity; a.GetState() == pb.Activity_ended {
-			return q.print(answer, func() { fmt.Fprintf(q.out, "%s has ended, at %s.\n", args[0], at(a)) }, nil)
+			return q.print(answer, func() { fmt.Fprintf(q.out, "%s has ended, at %s.\n", args[0], describeStep(a)) }, nil)
 		}
 		return q.print(answer, func() {
 			fmt.Fprintf(q.out, "%s is not silent. Stop the job first, and wait until 'replayaudit status' says so.\n", args[0])

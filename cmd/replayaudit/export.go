@@ -43,7 +43,7 @@ Exit codes:
 			return err
 		}
 		v, bundle := answer.Verdict, cmp.Or(*out, "verdict-"+answer.Verdict.Id+".zip")
-		// The library's RunFolder.convicted_call_path has the same name.
+		// This must match the library's RunFolder.convicted_call_path.
 		call := filepath.Join(answer.Folder, "evidence", filepath.Base(fmt.Sprintf("%d-%d-%s.call", v.Attempt, v.Step, v.Work.GetInputs())))
 		answer.Folder = "" // The vendor has no use for it.
 		if err := writeBundle(bundle, answer); err != nil {
@@ -102,7 +102,8 @@ func writeBundle(path string, answer *api.VerdictResponse) error {
 	return errors.Join(err, archive.SetComment("replayaudit "+version.Release), archive.Close(), os.WriteFile(path, bundle.Bytes(), 0o600))
 }
 
-// runBundleModule uses the Python that this command was installed for, and passes its exit code on.
+// runBundleModule runs the library's bundle tool, in the Python that this command was installed for, and
+// passes its exit code on.
 func runBundleModule(ctx context.Context, bundle string, flags ...string) error {
 	const module = "replayaudit.torch.replay.bundle"
 	self, _ := os.Executable()
@@ -110,7 +111,7 @@ func runBundleModule(ctx context.Context, bundle string, flags ...string) error 
 	if err != nil {
 		python = "python3"
 	}
-	// Without PyTorch, Python would exit with 1, which says that the chip failed.
+	// Without PyTorch the import would fail with exit code 1, which here means that the chip failed.
 	const program = "import sys\ntry: from " + module + " import main\nexcept Exception as error: print(f'{error}; install replayaudit[torch]'); sys.exit(2)\nsys.exit(main())"
 	cmd := exec.CommandContext(ctx, python, append(append([]string{"-c", program}, flags...), "--", bundle)...)
 	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr

@@ -10,6 +10,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/hook"
 )
 
+// hookFlags adds the flags for hooks to cmd. Call the function that it returns once they are parsed.
 func hookFlags(cmd *cobra.Command) func() ([]hook.Hook, error) {
 	webhook := cmd.Flags().String("webhook", "", "POST each verdict to this URL, at least once (default $REPLAYAUDIT_WEBHOOK)")
 	program := cmd.Flags().String("hook", "", "run this program for each verdict, at least once; see docs/operations.md")

@@ -91,16 +91,16 @@ func TestOutsidersCanDoNothingToARun(t *testing.T) {
 	expect(t, "status run"+reader, 0, "run: step 10 of attempt 1")
 
 	// In a run of their own, outsiders can accuse anyone, and call their chips what they like.
-	own := fixture.NewJob(t, "own", t.TempDir())
+	ownCredential := fixture.NewJob(t, "own", t.TempDir())
 	c.enrol("run")
 	for _, accused := range []*pb.Chip{fixture.Chip("run", 0), {Host: "x2", Name: "h1", Serial: fixture.Chip("run", 1).Serial}} {
 		for _, host := range []string{"x0", "x1"} {
-			accepted(c.submitAs(host, own, framing(accused)))
+			accepted(c.submitAs(host, ownCredential, framing(accused)))
 		}
 	}
 	expect(t, "verdicts own"+reader, exitFinding, "h0w0 on host h0", "h1 on host x2")
 	expect(t, "check x2"+reader, 0, "No verdict")
-	accepted(c.submitAs("x2", own))
+	accepted(c.submitAs("x2", ownCredential))
 	fixture.Eventually(t, "x2, a member at last, is named", func() bool { return command(strings.Fields("check x2"+reader)...).Run() != nil })
 	c.restartAll()
 	expect(t, "check x2"+reader, exitFinding, "x2 is named")

@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -52,7 +51,7 @@ func anyNodeFlag(cmd *cobra.Command) func(try func(*ledger.Remote) error) error 
 	return func(try func(*ledger.Remote) error) (err error) {
 		for address := range strings.SplitSeq(service(), ",") {
 			var node *ledger.Remote
-			if node, err = ledger.NewRemote(strings.TrimSpace(address), own); err == nil {
+			if node, err = ledger.NewRemote(strings.TrimSpace(address), ownCredential); err == nil {
 				err = try(node)
 			}
 			if !errors.Is(err, ledger.ErrUnavailable) {
@@ -63,12 +62,13 @@ func anyNodeFlag(cmd *cobra.Command) func(try func(*ledger.Remote) error) error 
 	}
 }
 
-// onPeerPort completes a command that changes the cluster, and prints what change returns.
+// onPeerPort adds --peer to a command that changes the cluster. The command then runs change against that
+// node, and prints the text that it returns.
 func onPeerPort(cmd *cobra.Command, change func(node *ledger.Remote, args []string) (string, error)) *cobra.Command {
 	peer := cmd.Flags().String("peer", "", "HOST:PORT of a running node's peer port, as 'ledger members' shows it")
 	cobra.CheckErr(cmd.MarkFlagRequired("peer"))
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		node, err := ledger.NewRemote(*peer, own)
+		node, err := ledger.NewRemote(*peer, ownCredential)
 		if err != nil {
 			return err
 		}
@@ -79,12 +79,6 @@ func onPeerPort(cmd *cobra.Command, change func(node *ledger.Remote, args []stri
 		return err
 	}
 	return cmd
-}
-
-func printJSON(cmd *cobra.Command, value any) error {
-	out := json.NewEncoder(cmd.OutOrStdout())
-	out.SetIndent("", "  ")
-	return out.Encode(value)
 }
 
 func membersCommand() *cobra.Command {
@@ -128,8 +122,8 @@ func membersCommand() *cobra.Command {
 func addCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add NAME=HOST:PORT",
-		Short: "Give a seat to a new node, or move a node's seat to a new address",
-		Long: `Give a seat to a new node, or move a node's seat to a new address.
+		Short: "Add a node to the cluster, or move a node to a new address",
+		Long: `Add a node to the cluster, or move a node to a new address.
 
 Start the node first, with itself and the present nodes in its --cluster. It waits until it is added.
 A node that is replaced under the same name and address needs no command.`,
@@ -141,7 +135,7 @@ A node that is replaced under the same name and address needs no command.`,
 		if err != nil || len(peers) != 1 {
 			return "", cmp.Or(err, errors.New("add one node at a time"))
 		}
-		return peers[0].Name + " has a seat. It is ready once it has copied the ledger; see 'replayaudit ledger members'.",
+		return peers[0].Name + " is a member. It is ready once it has copied the ledger; see 'replayaudit ledger members'.",
 			node.Add(cmd.Context(), peers[0])
 	})
 }
@@ -154,7 +148,7 @@ func removeCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	return onPeerPort(cmd, func(node *ledger.Remote, args []string) (string, error) {
-		return args[0] + " has no seat now. Stop it, and drop it from the other nodes' --cluster.", node.Remove(cmd.Context(), args[0])
+		return args[0] + " is no longer a member. Stop it, and drop it from the other nodes' --cluster.", node.Remove(cmd.Context(), args[0])
 	})
 }
 

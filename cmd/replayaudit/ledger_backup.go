@@ -66,7 +66,7 @@ func renameDurably(from, to string) error {
 	return cmp.Or(os.Rename(from, to), dir.Sync())
 }
 
-// download gives use a backup from the first node that has a quorum.
+// download fetches a backup from the first node that has a quorum, and passes it to use.
 func download(cmd *cobra.Command, anyNode func(func(*ledger.Remote) error) error, use func(io.Reader) error) error {
 	var backup io.ReadCloser
 	if err := anyNode(func(node *ledger.Remote) (err error) { backup, err = node.Backup(cmd.Context()); return err }); err != nil {

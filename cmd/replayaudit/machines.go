@@ -6,7 +6,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -59,18 +58,16 @@ func printHistory(out io.Writer, verdicts []*api.Verdict, repairs []*api.Repair,
 	var events []event
 	for _, v := range verdicts {
 		events = append(events, event{v.Time, fmt.Sprintf("named     %s (serial %s) in run %s at %s%s; verdict %s",
-			v.Chip, v.Serial, v.Run, at(v), map[bool]string{true: "; since repaired"}[v.Repaired], v.Id)})
+			v.Chip, v.Serial, v.Run, describeStep(v), map[bool]string{true: "; since repaired"}[v.Repaired], v.Id)})
 	}
 	for _, r := range repairs {
 		events = append(events, event{r.Time, fmt.Sprintf("repaired  %s: %q %s", r.Machine, r.Note, r.Operator)})
 	}
 	for _, s := range suspicions {
-		events = append(events, event{s.Time, fmt.Sprintf("suspect   in run %s at %s, among %s: %s", s.Run, at(s.Work), count(int(s.Hosts), "host"), s.Reason)})
+		events = append(events, event{s.Time, fmt.Sprintf("suspect   in run %s at %s, among %s: %s", s.Run, describeStep(s.Work), count(int(s.Hosts), "host"), s.Reason)})
 	}
 	slices.SortStableFunc(events, func(a, b event) int { return a.time.AsTime().Compare(b.time.AsTime()) })
 	for _, e := range events {
 		fmt.Fprintf(out, "  %s  %s\n", date(e.time), e.text)
 	}
 }
-
-func date(t *timestamppb.Timestamp) string { return t.AsTime().Format(time.RFC3339) }

@@ -1,4 +1,8 @@
-// Command replayaudit is the service, the agent, and the operator's command line.
+// Command replayaudit is the service, the agent, and the operator's command line. 'replayaudit --help' lists
+// the subcommands.
+//
+// This package has only flags, wiring and printing. Each file adds its subcommands to root in an init
+// function, and query.go has what all commands that query the service share.
 package main
 
 import (
@@ -14,7 +18,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/version"
 )
 
-// root is the command that every file of this package adds its own to.
+// root is the top-level command.
 var root = &cobra.Command{
 	Use:           "replayaudit",
 	Short:         "Audit a training run, name the machine that computed wrong numbers, and know where to resume",
@@ -23,8 +27,8 @@ var root = &cobra.Command{
 	SilenceErrors: true,
 }
 
-// exitError ends the program with a code of its own, after printing err unless that is nil.
-// Any other error ends it with exitUsage.
+// exitError ends the program with the given exit code, after printing err unless that is nil. Any other error
+// ends it with exitUsage.
 type exitError struct {
 	code int
 	err  error

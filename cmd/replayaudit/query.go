@@ -29,7 +29,7 @@ const defaultAddress = "127.0.0.1:7300"
 
 // Exit codes of the commands that ask the service, besides 0 and exitUsage.
 const (
-	exitFinding     = 1
+	exitFinding     = 1 // the answer calls for action, as when a chip is named
 	exitUnreachable = 3
 	exitUnknownRun  = 4
 	exitStale       = 5
@@ -47,14 +47,17 @@ RUN is the run's name, its full name NAME@ID, or its folder (any path with a sla
 Scripts should give the folder, because another job may take the same name.
 A job that was given no service has its own, and only its folder leads to that.`
 
+// serviceAddresses adds --service to cmd. The function that it returns gives the flag's value, or the
+// default.
 func serviceAddresses(cmd *cobra.Command) func() string {
 	service := cmd.Flags().String("service", "", "the service's nodes, as HOST:PORT,... (default $REPLAYAUDIT_SERVICE, or "+defaultAddress+")")
 	return func() string { return cmp.Or(*service, os.Getenv("REPLAYAUDIT_SERVICE"), defaultAddress) }
 }
 
+// serviceFlag adds --service to cmd. The function that it returns makes a client of those nodes.
 func serviceFlag(cmd *cobra.Command) func() (*client.Client, error) {
 	addresses := serviceAddresses(cmd)
-	return func() (*client.Client, error) { return client.NewAs(own, addresses()) }
+	return func() (*client.Client, error) { return client.NewAs(ownCredential, addresses()) }
 }
 
 // query is what the commands that ask the service have in common.
@@ -65,6 +68,9 @@ type query struct {
 	out, err io.Writer
 }
 
+// addQuery adds to root a command that queries the service. It gives cmd the shared flags and help. If the
+// first argument is a RUN given as a folder, it resolves that to the run's name before calling run, and
+// starts the run's embedded service if it has one.
 func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args []string) error) {
 	q, service := &query{}, serviceFlag(cmd)
 	takesRun := strings.Contains(cmd.Use, "RUN")
@@ -80,7 +86,8 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 		q.out, q.err = cmd.OutOrStdout(), cmd.ErrOrStderr()
 		noService := !cmd.Flags().Changed("service") && os.Getenv("REPLAYAUDIT_SERVICE") == ""
 		if takesRun && len(args) > 0 {
-			// A framework's run has the name of its output folder, and the audit's folder lies in that.
+			// With a framework, the run is known by its output folder, and the audit's own folder is inside
+			// that.
 			inside := filepath.Join(args[0], "replayaudit")
 			_, missing := os.Stat(filepath.Join(inside, "run.json"))
 			if missing == nil && (strings.Contains(args[0], "/") || noService && embedded.Exists(inside)) {
@@ -108,6 +115,7 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 	root.AddCommand(cmd)
 }
 
+// runIn returns the name of the run that a folder belongs to.
 func (q *query) runIn(ctx context.Context, folder string) (string, error) {
 	run, err := client.RunIn(folder, func(request *api.StatusRequest) (*api.StatusResponse, error) {
 		return ask(ctx, q, apiconnect.AuditClient.Status, request)
@@ -118,7 +126,8 @@ func (q *query) runIn(ctx context.Context, folder string) (string, error) {
 	return run, err
 }
 
-// ask keeps trying until the timeout, so that a script rides out an election.
+// ask calls the service, and retries until the timeout so that a script gets through an election. After the
+// timeout it returns a stale answer if it got one.
 func ask[Request, Response any](ctx context.Context, q *query,
 	method func(apiconnect.AuditClient, context.Context, *Request) (*Response, error), request *Request,
 ) (*Response, error) {
@@ -158,8 +167,8 @@ type answer interface {
 	GetStale() bool
 }
 
-// print shows an answer, as JSON or through forPeople, and returns the command's exit.
-// finding, if not nil, is the exit for an answer that calls for action.
+// print shows an answer, as JSON or by calling forPeople, and returns the error that sets the exit code.
+// finding is the error for an answer that calls for action, or nil. A stale answer overrides it.
 func (q *query) print(a answer, forPeople func(), finding error) error {
 	if q.json {
 		data, err := api.JSON(a)
@@ -177,6 +186,7 @@ func (q *query) print(a answer, forPeople func(), finding error) error {
 	return finding
 }
 
+// findingIf returns the error for exit code 1 if found is true, and otherwise nil.
 func findingIf(found bool) error {
 	if found {
 		return exitError{code: exitFinding}
@@ -189,18 +199,4 @@ func oneRun(cmd *cobra.Command, args []string) error {
 		return fmt.Errorf("%s takes the name of one run; 'replayaudit status' lists them", cmd.Name())
 	}
 	return nil
-}
-
-func at(point interface {
-	GetAttempt() uint32
-	GetStep() uint32
-}) string {
-	return fmt.Sprintf("step %d of attempt %d", point.GetStep(), point.GetAttempt())
-}
-
-func count(n int, noun string) string {
-	if n != 1 {
-		noun += "s"
-	}
-	return fmt.Sprint(n, " ", noun)
 }

@@ -42,13 +42,13 @@ Exit codes:
 			return err
 		}
 		for _, lost := range answer.Lost {
-			fmt.Fprintf(q.err, "The %s checkpoint at %s cannot be used: %s (%s).\n", lost.Grade, at(lost), lost.Problem, lost.Path)
+			fmt.Fprintf(q.err, "The %s checkpoint at %s cannot be used: %s (%s).\n", lost.Grade, describeStep(lost), lost.Problem, lost.Path)
 		}
 		if !answer.Available {
 			fmt.Fprintf(q.err, "Nothing to resume from: %s. 'replayaudit checkpoints %s' lists them all.\n", answer.Problem, args[0])
 			return q.print(answer, func() {}, findingIf(true))
 		}
-		fmt.Fprintf(q.err, "Resume from %s: %s.\n", at(answer), explainGrade(answer))
+		fmt.Fprintf(q.err, "Resume from %s: %s.\n", describeStep(answer), explainGrade(answer))
 		if answer.Rival != nil {
 			fmt.Fprintf(q.err, "But %s.\n", explainRival(answer.Rival))
 		}
@@ -60,9 +60,10 @@ Exit codes:
 }
 
 func explainRival(c *api.CheckpointStatus) string {
-	return fmt.Sprintf("TWO JOBS may be training in this folder: an older attempt has since certified %s (%s), which is further on", at(c), c.Path)
+	return fmt.Sprintf("TWO JOBS may be training in this folder: an older attempt has since certified %s (%s), which is further on", describeStep(c), c.Path)
 }
 
+// acceptFlag adds --accept to cmd. The function that it returns parses the grade.
 func acceptFlag(cmd *cobra.Command) func() (pb.Grade, error) {
 	accept := cmd.Flags().String("accept", "best", "the lowest grade to take: clean, screened, sampled, or the best that the run has")
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("accept", cobra.FixedCompletions([]string{"best", "clean", "screened", "sampled"}, cobra.ShellCompDirectiveNoFileComp)))
@@ -84,6 +85,7 @@ type graded interface {
 	GetPeerShadow() *pb.PeerShadow
 }
 
+// explainGrade gives a checkpoint's grade, and what that grade could have missed.
 func explainGrade(c graded) string {
 	switch s := c.GetScreening(); {
 	case c.GetGrade() == pb.Grade_sampled:

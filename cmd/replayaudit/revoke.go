@@ -57,6 +57,7 @@ Exit codes:
 	})
 }
 
+// neverStale makes a RevokeResponse, which has no stale field, printable as an answer.
 type neverStale struct{ *api.RevokeResponse }
 
 func (neverStale) GetStale() bool { return false }

@@ -56,12 +56,12 @@ Start a node with the same flags every time, whatever state its disk is in.`,
 		if config.Hooks, err = hooks(); err != nil {
 			return err
 		}
-		node.Credential, config.Credential = own, own
+		node.Credential, config.Credential = ownCredential, ownCredential
 		if logJSON {
 			slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, nil)))
 		}
 		node.Dir, node.QuotaBytes, config.Log = ledgerDir(data), int64(quotaGiB*(1<<30)), slog.Default()
-		if err := own.KeepRevocationsIn(filepath.Join(data, "revoked.json")); err != nil {
+		if err := ownCredential.KeepRevocationsIn(filepath.Join(data, "revoked.json")); err != nil {
 			slog.Warn("this node will accept revoked credentials until it has read the ledger", "error", err)
 		}
 		listener, err := net.Listen("tcp", listen)

@@ -36,7 +36,7 @@ Exit codes:
 		if err != nil {
 			return err
 		}
-		// The nodes may not see the run's folder.
+		// Look for a resumed attempt from here too, since the nodes may not see the run's folder.
 		if len(args) > 0 && len(status.Runs) > 0 && status.Runs[0].Activity.GetState() == pb.Activity_ended {
 			r := status.Runs[0]
 			if silent := server.UnheardAttempt(r.FullName, r.Activity, identity.Look(r.Folder), server.DefaultSilentAfter); silent != nil {
@@ -50,14 +50,14 @@ Exit codes:
 }
 
 func printStatus(out io.Writer, status *api.StatusResponse) {
-	ailing := slices.DeleteFunc(slices.Clone(status.Members), func(m *api.Member) bool { return m.Problem == "" })
+	unhealthy := slices.DeleteFunc(slices.Clone(status.Members), func(m *api.Member) bool { return m.Problem == "" })
 	if status.Problem != "" {
 		fmt.Fprintf(out, "Ledger: NOT HEALTHY as %s sees it: %s\n", status.Node, status.Problem)
 	} else {
 		fmt.Fprintf(out, "Ledger: %d of %s well, led by %s, %.2f MiB\n",
-			len(status.Members)-len(ailing), count(len(status.Members), "node"), status.Leader, status.LedgerMib)
+			len(status.Members)-len(unhealthy), count(len(status.Members), "node"), status.Leader, status.LedgerMib)
 	}
-	for _, m := range ailing {
+	for _, m := range unhealthy {
 		fmt.Fprintf(out, "  ! %s: %s\n", m.Name, m.Problem)
 	}
 	if len(status.Runs) == 0 && !status.Stale {
@@ -68,9 +68,9 @@ func printStatus(out io.Writer, status *api.StatusResponse) {
 		if r.Activity.GetState() == pb.Activity_ended {
 			ended = "; it has ended"
 		}
-		fmt.Fprintf(out, "\n%s: %s, %s on %s%s\n", r.Run, at(r), count(int(r.Chips), "chip"), count(int(r.Hosts), "host"), ended)
+		fmt.Fprintf(out, "\n%s: %s, %s on %s%s\n", r.Run, describeStep(r), count(int(r.Chips), "chip"), count(int(r.Hosts), "host"), ended)
 		if c := r.Resume; c != nil {
-			fmt.Fprintf(out, "  resume from %s: %s\n    %s\n", at(c), explainGrade(c), c.Path)
+			fmt.Fprintf(out, "  resume from %s: %s\n    %s\n", describeStep(c), explainGrade(c), c.Path)
 		} else {
 			fmt.Fprintln(out, "  no certified checkpoint is usable")
 		}
@@ -81,7 +81,7 @@ func printStatus(out io.Writer, status *api.StatusResponse) {
 			fmt.Fprintf(out, "  %s named and since repaired\n", count(int(r.Named-r.Unrepaired), "chip"))
 		}
 		if len(r.Open) > 0 {
-			fmt.Fprintf(out, "  waiting for evidence in %s, the newest at %s\n", count(len(r.Open), "case"), at(r.Open[0].Work))
+			fmt.Fprintf(out, "  waiting for evidence in %s, the newest at %s\n", count(len(r.Open), "case"), describeStep(r.Open[0].Work))
 		}
 		for _, lifted := range r.LiftedHalts {
 			fmt.Fprintln(out, " ", describeLiftedHalt(lifted))
@@ -92,6 +92,7 @@ func printStatus(out io.Writer, status *api.StatusResponse) {
 	}
 }
 
+// troubles returns a line for each thing about a run that needs attention.
 func troubles(r *api.RunStatus) (lines []string) {
 	say := func(when bool, format string, args ...any) {
 		if when {
@@ -103,7 +104,7 @@ func troubles(r *api.RunStatus) (lines []string) {
 		"SILENT for %s: too few hosts are heard from to certify anything. Check the job and its agents; if it is over, run 'replayaudit end %s'",
 		time.Since(r.Activity.GetSince().AsTime()).Round(time.Second), r.Run)
 	for _, c := range r.Disputed[:min(len(r.Disputed), casesShown)] {
-		say(true, "DISPUTED: the %s checkpoint at %s is no longer offered: %s", c.Grade, at(c), c.Problem)
+		say(true, "DISPUTED: the %s checkpoint at %s is no longer offered: %s", c.Grade, describeStep(c), c.Problem)
 	}
 	say(int(r.Disputes) > min(len(r.Disputed), casesShown), "%s disputed in all; see 'replayaudit checkpoints %s'", count(int(r.Disputes), "certificate"), r.Run)
 	if r.Rival != nil {
@@ -111,7 +112,7 @@ func troubles(r *api.RunStatus) (lines []string) {
 	}
 	say(r.NotDeterministic, "the job is not deterministic: replays disagree with each other, so nobody can be named")
 	say(r.Unrepaired > 0, "%s named; see 'replayaudit verdicts %s'", count(int(r.Unrepaired), "chip"), r.Run)
-	say(r.FirstBad != nil, "training is tainted from %s", at(r.FirstBad))
+	say(r.FirstBad != nil, "training is tainted from %s", describeStep(r.FirstBad))
 	for _, c := range r.Unresolved[:min(len(r.Unresolved), casesShown)] {
 		suspects := ""
 		for _, chip := range c.Suspects[:min(len(c.Suspects), 16)] {
@@ -123,11 +124,11 @@ func troubles(r *api.RunStatus) (lines []string) {
 		if c.LoneSuspect != "" {
 			suspects += fmt.Sprintf("; host %s is not named, but is best left out", c.LoneSuspect)
 		}
-		say(true, "unresolved at %s: %s%s", at(c.Work), c.Reason, suspects)
+		say(true, "unresolved at %s: %s%s", describeStep(c.Work), c.Reason, suspects)
 	}
 	say(len(r.Unresolved) > casesShown, "more cases are unresolved; see --json")
 	for _, c := range r.Lost[:min(len(r.Lost), casesShown)] {
-		say(true, "the %s checkpoint at %s cannot be used: %s", c.Grade, at(c), c.Problem)
+		say(true, "the %s checkpoint at %s cannot be used: %s", c.Grade, describeStep(c), c.Problem)
 	}
 	say(r.Dropped > 0, "%s did not fit in a host's spool; free its disk", count(int(r.Dropped), "record"))
 	say(r.SetAside > 0, "agents set aside %s as corrupt or invalid; see their logs", count(int(r.SetAside), "record"))

@@ -51,11 +51,11 @@ func printVerdicts(out io.Writer, verdicts []*api.Verdict) {
 		if v.Checks == pb.Claim_failed {
 			doing += "; its own checks failed too"
 		}
-		deed := "computed a wrong " + v.Work.GetKind().String()
+		action := "computed a wrong " + v.Work.GetKind().String()
 		if v.Work.GetKind() == pb.Work_message {
-			deed = "damaged a message, for the second time and with another peer,"
+			action = "damaged a message, for the second time and with another peer,"
 		}
-		fmt.Fprintf(out, "%s on host %s %s at %s, while %s.\n", v.Chip, v.Host, deed, at(v), doing)
+		fmt.Fprintf(out, "%s on host %s %s at %s, while %s.\n", v.Chip, v.Host, action, describeStep(v), doing)
 		table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 		fmt.Fprintf(table, "  claimed\t%s on %s\t%s\n", v.Chip, v.Host, v.Claimed)
 		for _, w := range v.Witnesses {

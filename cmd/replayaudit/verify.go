@@ -18,7 +18,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// verifiedSuffix ends the name of the copy that the library writes of a checkpoint that it proved.
+// verifiedSuffix is added to a checkpoint's path for the copy that the library writes once it has proved it.
 const verifiedSuffix = "-verified"
 
 func init() {
@@ -45,7 +45,7 @@ Exit codes:
 		},
 	}
 	path := cmd.Flags().String("checkpoint", "", "the checkpoint to prove (default: the newest certified one); on several nodes, give all the same")
-	patience := cmd.Flags().Duration("wait", time.Minute, "how long to wait for the certificate after the job has ended")
+	timeout := cmd.Flags().Duration("wait", time.Minute, "how long to wait for the certificate after the job has ended")
 	addQuery(cmd, func(ctx context.Context, q *query, args []string) error {
 		run, target := args[0], *path
 		if target == "" {
@@ -56,7 +56,7 @@ Exit codes:
 			case !newest.Available:
 				return exitError{exitFinding, fmt.Errorf("%s; 'replayaudit checkpoints %s' lists them all", newest.Problem, run)}
 			case newest.Grade == pb.Grade_clean:
-				fmt.Fprintf(q.err, "The newest checkpoint, at %s, is clean already.\n", at(newest))
+				fmt.Fprintf(q.err, "The newest checkpoint, at %s, is clean already.\n", describeStep(newest))
 				return q.print(newest, func() { fmt.Fprintln(q.out, newest.Path) }, nil)
 			}
 			target = newest.Path
@@ -79,13 +79,14 @@ Exit codes:
 		if err := job.Wait(); err != nil {
 			return exitError{exitFinding, fmt.Errorf("%s was not proved (%w); 'replayaudit verdicts %s' shows whether a chip was named", target, err, run)}
 		}
-		return awaitCertificate(ctx, q, run, target+verifiedSuffix, *patience)
+		return awaitCertificate(ctx, q, run, target+verifiedSuffix, *timeout)
 	})
 }
 
-func awaitCertificate(ctx context.Context, q *query, run, path string, patience time.Duration) error {
+// awaitCertificate waits until the checkpoint at path has its final grade, and prints it if that is clean.
+func awaitCertificate(ctx context.Context, q *query, run, path string, timeout time.Duration) error {
 	const mostListed = 4096
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
 		all, err := listCheckpoints(ctx, q, run, mostListed)
 		if err != nil {
 			return err
@@ -99,7 +100,7 @@ func awaitCertificate(ctx context.Context, q *query, run, path string, patience 
 		if c := all.Checkpoints[0]; c.Grade != pb.Grade_clean {
 			return exitError{exitFinding, fmt.Errorf("%s is %s: %s", path, c.Grade, c.Problem)}
 		}
-		fmt.Fprintf(q.err, "Other machines reproduced %s bit for bit. It is clean.\n", at(all.Checkpoints[0]))
+		fmt.Fprintf(q.err, "Other machines reproduced %s bit for bit. It is clean.\n", describeStep(all.Checkpoints[0]))
 		return q.print(all, func() { fmt.Fprintln(q.out, path) }, nil)
 	}
 	return exitError{exitFinding, fmt.Errorf("the job ended, but %s has no certificate; does the job use replayaudit.torch, with this run's name?", path)}

@@ -1,4 +1,11 @@
-// Package agent ships a host's spool to the service, at least once, and brings back feedback.
+// Package agent ships a host's spool of evidence to the service, at least once, and brings back feedback for
+// the workers. It deletes a record only when the service says that the record is settled, so the spools hold
+// all evidence that is not yet in the ledger.
+//
+// agent.go watches the spool and hands each record to its run's shipper, in shipper.go. pacing.go spreads out
+// the calls of a large job. spool.go reads and writes the spool's files; overflow.go and tags.go cover the
+// second spool, which is used when the first is full. health.go lets a working agent replace a failing one.
+// memory.go is an agent without a disk, for simulated hosts.
 package agent
 
 import (
@@ -24,17 +31,19 @@ import (
 )
 
 const (
-	// The kernel announces new records. The scan is for those that it misses.
+	// New records are announced by the kernel. A scan every scanEvery finds any that it missed; pollEvery is
+	// for file systems that cannot be watched.
 	scanEvery = time.Second
 	pollEvery = 50 * time.Millisecond
-	// A run's feedback is refreshed for this long after its last record.
+	// activeFor is how long after its last record a run's feedback is kept up to date.
 	activeFor = 30 * time.Minute
 	maxRuns   = 256
-	// A job that died may leave records that never settle. The agent stays longer for those, in
-	// case the other hosts' come late, and then leaves them in the spool.
+	// heldIdleFactor multiplies ExitWhenIdle while records are held. A job that died may leave records that
+	// never settle; the agent waits longer in case the other hosts' arrive late, and then leaves them in the
+	// spool.
 	heldIdleFactor = 10
-	// A disk that is full or failing when the agent starts gets this long to recover.
-	spoolPatience = time.Minute
+	// spoolTimeout is how long a disk that is full or failing at the start is given to recover.
+	spoolTimeout = time.Minute
 )
 
 // ErrRunning means that another agent holds the spool's lock.
@@ -42,14 +51,16 @@ var ErrRunning = errors.New("another agent is shipping this spool")
 
 // Config says what to ship, and where.
 type Config struct {
-	Spool   string
+	// Spool is the path of the spool's folder.
+	Spool string
+	// Service is the client through which records are sent.
 	Service *client.Client
 	// Key is the private key of the agent's credential, if it has one. See tags.go.
 	Key []byte
 	// Shared says that other hosts can write to the spool.
 	Shared bool
-	// ExitWhenIdle, if not zero, ends the agent once the outbox has been empty for that long.
-	// It never ends while the service has yet to see a record.
+	// ExitWhenIdle, if not zero, stops the agent once the outbox has been empty for that long. It never stops
+	// while there is a record that the service has not received.
 	ExitWhenIdle time.Duration
 	Log          *slog.Logger
 }
@@ -64,7 +75,8 @@ type agent struct {
 	running sync.WaitGroup
 }
 
-// Run ships until ctx ends, the agent has been idle for long enough, or the spool is deleted.
+// Run ships records until ctx ends, the agent has been idle for long enough, or the spool is deleted. It
+// returns ErrRunning if another agent has the spool.
 func Run(ctx context.Context, config Config) error {
 	spool, err := awaitSpool(ctx, config)
 	if err != nil {
@@ -116,9 +128,10 @@ func Run(ctx context.Context, config Config) error {
 	}
 }
 
-// awaitSpool opens the spool. A wrong path or wrong rights will not mend themselves, and fail at once.
+// awaitSpool opens the spool, retrying while its disk is failing. A wrong path or wrong permissions will not
+// fix themselves, so those fail at once.
 func awaitSpool(ctx context.Context, config Config) (*spool, error) {
-	ctx, cancel := context.WithTimeout(ctx, spoolPatience)
+	ctx, cancel := context.WithTimeout(ctx, spoolTimeout)
 	defer cancel()
 	for first := true; ; first = false {
 		s, err := openSpool(config.Spool, config.Log)
@@ -136,7 +149,8 @@ func awaitSpool(ctx context.Context, config Config) (*spool, error) {
 	}
 }
 
-// takeLock tries for a moment, because the library takes the lock briefly to see whether it is held.
+// takeLock takes the spool's lock. It retries for a moment, because the library takes the lock briefly to
+// test whether it is held.
 func takeLock(s *spool) (err error) {
 	for range 20 {
 		if err = s.flock(syscall.LOCK_EX); !errors.Is(err, syscall.EWOULDBLOCK) {
@@ -147,8 +161,9 @@ func takeLock(s *spool) (err error) {
 	return ErrRunning
 }
 
-// mayLeave unlocks before its last look. A worker writes and then tests the lock, so either this
-// agent sees the record, or the worker sees that it must start another agent.
+// mayLeave reports whether the agent can exit without stranding a record. It releases the lock and then lists
+// the outbox once more. A worker writes its record and then tests the lock, so either this agent sees the
+// record, or the worker sees that it must start another agent.
 func (a *agent) mayLeave(held []string) bool {
 	if a.spool.flock(syscall.LOCK_UN) != nil {
 		return false
@@ -157,6 +172,7 @@ func (a *agent) mayLeave(held []string) bool {
 	return slices.Equal(names, held) || takeLock(a.spool) != nil
 }
 
+// announceChanges signals changed whenever a record appears in the outbox.
 func (a *agent) announceChanges(ctx context.Context, changed chan<- struct{}) error {
 	watcher, err := fsnotify.NewWatcher()
 	if err != nil {
@@ -190,7 +206,7 @@ func signal(c chan<- struct{}) {
 	}
 }
 
-// resumeFeedback takes over the runs that an earlier agent was keeping up to date.
+// resumeFeedback goes on fetching feedback for the runs that an earlier agent served recently.
 func (a *agent) resumeFeedback(ctx context.Context) {
 	entries, _ := os.ReadDir(a.spool.runs)
 	for _, entry := range entries {
@@ -201,8 +217,8 @@ func (a *agent) resumeFeedback(ctx context.Context) {
 	}
 }
 
-// dispatch gives each new record to its run's shipper, and retires the shippers of ended runs.
-// It reports whether there was a record that the service had yet to see.
+// dispatch hands each new record to its run's shipper, and stops the shippers of runs that have gone quiet.
+// It reports whether there is a record that the service has not received.
 func (a *agent) dispatch(ctx context.Context, names []string) (busy bool) {
 	for _, name := range names {
 		if _, known := a.known.Load(name); known {
@@ -219,7 +235,7 @@ func (a *agent) dispatch(ctx context.Context, names []string) (busy bool) {
 					a.spool.writeMembership(run, e.Membership)
 				}
 				report := e.GetReport()
-				s.add(name, crowd(report.GetHosts()), report != nil && report.Checkpoint == nil && !report.Ended)
+				s.add(name, senders(report.GetHosts()), report != nil && report.Checkpoint == nil && !report.Ended)
 			}
 		}
 	}
@@ -237,7 +253,8 @@ func (a *agent) dispatch(ctx context.Context, names []string) (busy bool) {
 	return busy
 }
 
-// shipperOf returns nil if there are too many runs. The record then waits for a later scan.
+// shipperOf returns a run's shipper, and starts one if need be. It returns nil if there are too many runs;
+// the record then waits for a later scan.
 func (a *agent) shipperOf(ctx context.Context, run string) *shipper {
 	if a.shippers[run] == nil && len(a.shippers) < maxRuns {
 		ctx, stop := context.WithCancel(ctx)

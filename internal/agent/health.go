@@ -17,7 +17,7 @@ const (
 	handoverLimit = 5 * scanEvery
 )
 
-// IsRunning reports whether an agent is shipping a spool.
+// IsRunning reports whether an agent is shipping the spool at the given path.
 func IsRunning(spool string) bool {
 	lock, err := os.Open(filepath.Join(spool, lockFile))
 	if err != nil {
@@ -27,7 +27,8 @@ func IsRunning(spool string) bool {
 	return syscall.Flock(int(lock.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) == syscall.EWOULDBLOCK
 }
 
-// Trouble returns why the agent that is shipping a spool does not get through, or "".
+// Trouble returns why the agent of the spool at the given path cannot reach the service, or "" if it can or
+// none is running.
 func Trouble(spool string) string {
 	reason, _ := os.ReadFile(filepath.Join(spool, errorFile))
 	if !IsRunning(spool) {
@@ -36,7 +37,8 @@ func Trouble(spool string) string {
 	return string(reason)
 }
 
-// noteTrouble takes "" once the service takes calls. An agent without a spool on disk notes nothing.
+// noteTrouble writes reason to errorFile, or removes that file if reason is "". An agent without a spool on
+// disk does nothing.
 func (a *agent) noteTrouble(reason string) {
 	if a.Spool == "" {
 		return
@@ -48,8 +50,8 @@ func (a *agent) noteTrouble(reason string) {
 	}
 }
 
-// takeOver takes the spool's lock. If its holder does not get through, that may be for a credential
-// or an address that has since been put right, so it is asked to make way.
+// takeOver takes the spool's lock. If the agent that holds it cannot reach the service, the cause may be a
+// credential or an address that has since been corrected, so that agent is asked to exit.
 func takeOver(s *spool, dir string) error {
 	err := takeLock(s)
 	if errors.Is(err, ErrRunning) && Trouble(dir) != "" {
@@ -62,7 +64,8 @@ func takeOver(s *spool, dir string) error {
 	return err
 }
 
-// shouldMakeWay is true only for an agent that a job started, and only while a successor is waiting.
+// shouldMakeWay reports whether this agent should exit for a waiting successor. Only a failing agent that a
+// job started does so, and never one that an operator runs as a service.
 func (a *agent) shouldMakeWay() bool {
 	request, err := os.Stat(filepath.Join(a.Spool, successorFile))
 	return a.ExitWhenIdle > 0 && err == nil && time.Since(request.ModTime()) < scanEvery && Trouble(a.Spool) != ""

@@ -21,11 +21,11 @@ type outbox interface {
 	writeFeedback(run string, feedback *pb.Feedback) error
 }
 
-// As many as the library lets a spool hold.
+// maxMemoryRecords is as many records as the library lets a spool hold.
 const maxMemoryRecords = 20_000
 
-// Memory is the agent of one run with its spool in memory, so that one process can stand for
-// thousands of hosts. It calls the service exactly as any other agent does.
+// Memory is the agent of one run with its spool in memory, so that one process can simulate thousands of
+// hosts. It calls the service exactly as any other agent does.
 type Memory struct {
 	shipper    *shipper
 	onFeedback func(*pb.Feedback)
@@ -36,7 +36,8 @@ type Memory struct {
 	aside   uint32
 }
 
-// NewMemory returns an agent that has yet to Ship.
+// NewMemory returns an agent for the run with the given full name and membership. id identifies the agent to
+// the service, and onFeedback is called whenever the feedback changes. It sends nothing until Ship is called.
 func NewMemory(run string, membership *pb.Membership, id string, service *client.Client, onFeedback func(*pb.Feedback)) *Memory {
 	m := &Memory{onFeedback: onFeedback, records: map[string][][]byte{}}
 	a := &agent{Config: Config{Service: service, Log: slog.New(slog.DiscardHandler)}, id: id}
@@ -51,9 +52,9 @@ func (m *Memory) Ship(ctx context.Context) {
 	m.shipper.ship(ctx)
 }
 
-// Add spools an encoded Evidence, given in parts that hosts may share, and returns its name.
-// reportOfHosts is the size of the job for a report, and otherwise 0, and progress says that it
-// has no checkpoint. A full spool drops it.
+// Add spools an encoded Evidence and returns the record's name, or "" if the spool is full. The encoding is
+// given in parts, so that hosts can share them. reportOfHosts is the size of the job if the record is a
+// report, and otherwise 0. progress says that it is a report without a checkpoint.
 func (m *Memory) Add(reportOfHosts uint32, progress bool, parts ...[]byte) (name string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -63,14 +64,14 @@ func (m *Memory) Add(reportOfHosts uint32, progress bool, parts ...[]byte) (name
 	m.added++
 	name = strconv.Itoa(m.added)
 	m.records[name] = parts
-	m.shipper.add(name, crowd(reportOfHosts), progress)
+	m.shipper.add(name, senders(reportOfHosts), progress)
 	return name
 }
 
 // Withdraw deletes a record, if it is still there.
 func (m *Memory) Withdraw(name string) { m.remove(name) }
 
-// Wipe loses every record.
+// Wipe deletes every record, as a lost disk would.
 func (m *Memory) Wipe() {
 	m.mu.Lock()
 	defer m.mu.Unlock()

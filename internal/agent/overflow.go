@@ -12,9 +12,10 @@ import (
 // has had to use it, which needs no room. The agent ships both outboxes as one.
 const (
 	overflowPeriod = 250 * time.Millisecond
-	// All hosts share the runs' folders, so one whose link was not touched is looked at only this often.
+	// overflowRescan is how often a second spool is listed if its link was not touched. It is long, because
+	// all hosts share that file system.
 	overflowRescan = time.Minute
-	// The link of a run that has not started or overflowed for this long goes, once its folder is gone.
+	// overflowLinkLife is how long after it was last touched a link is deleted, if its run's folder is gone.
 	overflowLinkLife = 24 * time.Hour
 )
 
@@ -24,8 +25,8 @@ type overflow struct {
 	records             []string
 }
 
-// followOverflow keeps the list of overflowed records up to date. It runs apart from the rest,
-// because a shared file system may hang.
+// followOverflow keeps the list of overflowed records up to date. It runs in a goroutine of its own, because
+// a shared file system may hang.
 func (s *spool) followOverflow(ctx context.Context, changed chan<- struct{}) {
 	ticker := time.NewTicker(overflowPeriod)
 	defer ticker.Stop()
@@ -46,6 +47,7 @@ func (s *spool) followOverflow(ctx context.Context, changed chan<- struct{}) {
 	}
 }
 
+// lookAtOverflow lists the second spools that may have changed since before.
 func (s *spool) lookAtOverflow(before map[string]overflow) map[string]overflow {
 	now := map[string]overflow{}
 	links, _ := os.ReadDir(s.overflowLinks) // There are none until a job has started.
@@ -68,7 +70,7 @@ func (s *spool) lookAtOverflow(before map[string]overflow) map[string]overflow {
 		now[entry.Name()] = found
 		if target, err := os.Readlink(link); err == nil && time.Since(info.ModTime()) > overflowLinkLife {
 			if _, err := os.Stat(filepath.Dir(target)); os.IsNotExist(err) {
-				_ = os.Remove(link) // or else at the next look
+				_ = os.Remove(link) // if it fails, the next look tries again
 			}
 		}
 	}

@@ -22,23 +22,24 @@ import (
 )
 
 const (
-	// Calls come soon after a record, when its verdict or certificate is likely, and then less often.
+	// The pause between calls is minPause just after a record, when its verdict or certificate is likely, and
+	// grows to maxPause.
 	minPause = 200 * time.Millisecond
 	maxPause = 10 * time.Second
-	// The longest pause after a failure, while fresh records are held, and while checking files.
-	// It bounds how long a new leader waits for what the old one forgot.
+	// urgentPause is the longest pause after a failure, while recent records are held, and while checking
+	// files. It bounds how long a new leader waits for the records that the old one held.
 	urgentPause = 500 * time.Millisecond
 	urgentFor   = 30 * time.Second
 
 	callTimeout      = 3 * time.Second
 	slowestBytesPerS = 256 << 10
 	checkWait        = 20 * time.Millisecond
-	// Calls are this small at first and after a failure, and then double. So a service that is
-	// behind is not sent every backlog at once.
+	// firstBatchBytes is the size of the first call, and of the first after a failure. It then doubles with
+	// each call, so that a service that is behind does not get every host's backlog at once.
 	firstBatchBytes = 32 << 10
 )
 
-// shipper ships one run's records, so that no run waits for another.
+// shipper sends one run's records to the service. Each run has its own, so that no run waits for another.
 type shipper struct {
 	*agent
 	spool outbox
@@ -54,35 +55,35 @@ type shipper struct {
 	records []*record // oldest first
 	addedAt time.Time
 	// newsAt is when a record was last added from which a verdict or a certificate may follow.
-	newsAt time.Time
-	crowd  crowd // of the newest report
+	newsAt  time.Time
+	jobSize senders // of the newest report
 
-	epoch        string
+	epoch        string // of the judge that holds our records
 	feedback     *pb.Feedback
 	namedVersion string // of feedback.Named
 	batchBytes   int
 	monitors     map[string]*checkpoint.Monitor
-	newMonitors  bool // have yet to be reported on
+	newMonitors  bool // some monitors have not been reported on yet
 }
 
-// record's times belong to the shipper's own goroutine.
+// record is a record in the spool that is not yet settled. Only the shipper's own goroutine uses its times.
 type record struct {
 	name      string
-	crowd     crowd
+	senders   senders
 	heldSince time.Time // zero until the service has taken it
 	due       time.Time
 	done      bool
 }
 
 // add takes a new record. progress says that it is a report without a checkpoint, such as a heartbeat.
-func (s *shipper) add(name string, c crowd, progress bool) {
+func (s *shipper) add(name string, c senders, progress bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.addedAt, s.crowd = time.Now(), cmp.Or(c, s.crowd)
+	s.addedAt, s.jobSize = time.Now(), cmp.Or(c, s.jobSize)
 	if !progress {
 		s.newsAt = s.addedAt
 	}
-	s.records = append(s.records, &record{name: name, crowd: c, due: s.addedAt.Add(c.turn())})
+	s.records = append(s.records, &record{name: name, senders: c, due: s.addedAt.Add(c.delay())})
 	s.behind.Store(true)
 	signal(s.wake)
 }
@@ -96,7 +97,7 @@ func (s *shipper) quietFor() time.Duration {
 	return time.Since(s.addedAt)
 }
 
-// waiting forgets the records that are done, and returns the others.
+// waiting drops the records that are done. It returns the others, and the time since newsAt.
 func (s *shipper) waiting() (records []*record, sinceNews time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -109,10 +110,11 @@ func (s *shipper) waiting() (records []*record, sinceNews time.Duration) {
 	return slices.Clone(s.records), time.Since(s.newsAt)
 }
 
+// ship calls the service until ctx ends: when a record is due, and otherwise now and then for feedback.
 func (s *shipper) ship(ctx context.Context) {
 	failures, callAt, refused := 0, time.Now(), false
 	if records, _ := s.waiting(); len(records) > 0 {
-		callAt = callAt.Add(maxRest)
+		callAt = callAt.Add(maxPollInterval)
 	}
 	for ; s.sleep(ctx, callAt); s.behind.Store(s.hasUnsent()) {
 		err := s.submit(ctx)
@@ -121,7 +123,7 @@ func (s *shipper) ship(ctx context.Context) {
 		}
 		var pause time.Duration
 		if err != nil {
-			// A refusal is news even after other failures, since trying again will not mend it.
+			// Log a refusal even after other failures, because retrying will not fix it.
 			code := connect.CodeOf(err)
 			refusal := code == connect.CodePermissionDenied || code == connect.CodeInvalidArgument
 			if failures++; failures == 1 || refusal && !refused {
@@ -134,7 +136,7 @@ func (s *shipper) ship(ctx context.Context) {
 			}
 			pause = min(time.Duration(failures)*50*time.Millisecond, urgentPause)
 			if overloaded(err) {
-				pause += s.jobCrowd().backOff(failures)
+				pause += s.currentJobSize().backOff(failures)
 			}
 			s.batchBytes = 0
 			s.resendAll(jitter(pause))
@@ -145,14 +147,14 @@ func (s *shipper) ship(ctx context.Context) {
 			}
 			failures, pause = 0, s.pause()
 		}
-		callAt = time.Now().Add(jitter(max(pause, s.rest())))
+		callAt = time.Now().Add(jitter(max(pause, s.pollInterval())))
 	}
 }
 
-// jitter keeps a job's hosts from calling in step.
+// jitter shortens a pause at random, so that a job's hosts do not all call at once.
 func jitter(pause time.Duration) time.Duration { return pause - rand.N(pause/4+1) }
 
-// sleep waits until callAt, or until it is the turn of a record that the service does not have.
+// sleep waits until callAt, or until an unsent record is due. It returns false if ctx ends first.
 func (s *shipper) sleep(ctx context.Context, callAt time.Time) bool {
 	for {
 		records, _ := s.waiting()
@@ -176,6 +178,7 @@ func (s *shipper) hasUnsent() bool {
 	return slices.ContainsFunc(records, func(r *record) bool { return r.heldSince.IsZero() })
 }
 
+// pause returns the time until the next call, after one that succeeded.
 func (s *shipper) pause() time.Duration {
 	records, sinceNews := s.waiting()
 	switch {
@@ -187,26 +190,28 @@ func (s *shipper) pause() time.Duration {
 	return min(max(2*sinceNews, minPause), maxPause)
 }
 
-// rest holds back the agents of a large job, except those that check files or hold a part of a case.
-func (s *shipper) rest() time.Duration {
+// pollInterval returns the least pause, which is longer in a larger job. It is 0 for an agent that is
+// checking files or holds a claim or a case file.
+func (s *shipper) pollInterval() time.Duration {
 	records, _ := s.waiting()
-	if len(s.monitors) > 0 || slices.ContainsFunc(records, func(r *record) bool { return r.crowd == 0 }) {
+	if len(s.monitors) > 0 || slices.ContainsFunc(records, func(r *record) bool { return r.senders == 0 }) {
 		return 0
 	}
-	return s.jobCrowd().rest()
+	return s.currentJobSize().pollInterval()
 }
 
-func (s *shipper) jobCrowd() crowd {
+func (s *shipper) currentJobSize() senders {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.crowd
+	return s.jobSize
 }
 
-// overloaded tells a service that is busy or slow from one that is not there.
+// overloaded reports whether an error means that the service is busy or slow, as opposed to unreachable.
 func overloaded(err error) bool {
 	return connect.CodeOf(err) == connect.CodeResourceExhausted || errors.Is(err, context.DeadlineExceeded)
 }
 
+// submit makes one call with the next batch of records, and acts on the reply.
 func (s *shipper) submit(ctx context.Context) error {
 	request := &api.SubmitRequest{Run: s.run, Agent: s.id, SetAside: s.spool.asideCount(), Checked: s.checkFiles(ctx), NamedVersion: s.namedVersion}
 	batch, bytes := s.fill(request)
@@ -227,28 +232,33 @@ func (s *shipper) submit(ctx context.Context) error {
 		s.epoch = response.Epoch
 		s.resendAll(0)
 	}
-	// Feedback first: whoever sees that a record is gone may rely on the feedback that came with it.
-	s.keep(response.Feedback, response.NamedVersion)
+	// Write the feedback before deleting records: a worker that sees its record gone may rely on the feedback
+	// that came with the receipt.
+	s.saveFeedback(response.Feedback, response.NamedVersion)
 	for i, r := range batch {
-		s.file(r, response.Receipts[i])
+		s.applyReceipt(r, response.Receipts[i])
 	}
 	s.monitor(response.Check)
 	return nil
 }
 
-// resendAll is for when the service may have forgotten what it held.
+// resendAll marks every record as unsent and due after the given time, because the service may have forgotten
+// those that it held.
 func (s *shipper) resendAll(after time.Duration) {
 	records, _ := s.waiting()
 	for _, r := range records {
-		r.heldSince, r.due = time.Time{}, time.Now().Add(after+r.crowd.turn())
+		r.heldSince, r.due = time.Time{}, time.Now().Add(after+r.senders.delay())
 	}
 }
 
-// fill takes the records that the service does not have, and then the held ones that are due. Claims
-// and case files go first. A report goes along even before its turn, but not with them: in a storm every witness has one.
+// fill adds the next batch of records to request: first the unsent ones, and then the held ones that are due.
+//
+// Claims and case files go first. An unsent report may go before it is due, since the call is being made
+// anyway, but not along with claims: when many chips fail at once every witness is calling, and their reports
+// would swamp the service.
 func (s *shipper) fill(request *api.SubmitRequest) (batch []*record, bytes int) {
 	records, _ := s.waiting()
-	slices.SortStableFunc(records, func(a, b *record) int { return cmp.Compare(min(a.crowd, 1), min(b.crowd, 1)) })
+	slices.SortStableFunc(records, func(a, b *record) int { return cmp.Compare(min(a.senders, 1), min(b.senders, 1)) })
 	now := time.Now()
 	for _, wantHeld := range []bool{false, true} {
 		for _, r := range records {
@@ -256,7 +266,7 @@ func (s *shipper) fill(request *api.SubmitRequest) (batch []*record, bytes int) 
 				return batch, bytes
 			}
 			held := !r.heldSince.IsZero()
-			mustWait := held || r.crowd > 0 && len(batch) > 0 && batch[0].crowd == 0
+			mustWait := held || r.senders > 0 && len(batch) > 0 && batch[0].senders == 0
 			if held != wantHeld || mustWait && now.Before(r.due) {
 				continue
 			}
@@ -269,7 +279,9 @@ func (s *shipper) fill(request *api.SubmitRequest) (batch []*record, bytes int) 
 	return batch, bytes
 }
 
-func (s *shipper) file(r *record, receipt *api.Receipt) {
+// applyReceipt deletes a settled record, sets a rejected one aside, and schedules a held one to be sent
+// again.
+func (s *shipper) applyReceipt(r *record, receipt *api.Receipt) {
 	switch receipt.Outcome {
 	case api.Receipt_settled:
 		s.spool.remove(r.name)
@@ -286,7 +298,9 @@ func (s *shipper) file(r *record, receipt *api.Receipt) {
 	}
 }
 
-func (s *shipper) keep(feedback *pb.Feedback, namedVersion string) {
+// saveFeedback writes feedback to the spool if it has changed. The service leaves out the named chips if
+// namedVersion is the one that we sent.
+func (s *shipper) saveFeedback(feedback *pb.Feedback, namedVersion string) {
 	if feedback == nil {
 		return
 	}
@@ -302,7 +316,7 @@ func (s *shipper) keep(feedback *pb.Feedback, namedVersion string) {
 	s.feedback, s.namedVersion = feedback, namedVersion
 }
 
-// monitor takes the list of checkpoints that the service wants looked at.
+// monitor replaces the set of checkpoints whose files the service wants this agent to check.
 func (s *shipper) monitor(checkpoints []*pb.Checkpoint) {
 	s.newMonitors = false
 	monitors := make(map[string]*checkpoint.Monitor, len(checkpoints))
@@ -316,12 +330,12 @@ func (s *shipper) monitor(checkpoints []*pb.Checkpoint) {
 	s.monitors = monitors
 }
 
-// checkFiles reports the checks that end at once. Slower ones go with a later call.
+// checkFiles returns the results of the checks that finish at once. Slower ones go with a later call.
 func (s *shipper) checkFiles(ctx context.Context) (checked []*api.FileCheck) {
 	ctx, cancel := context.WithTimeout(ctx, checkWait)
 	defer cancel()
 	for id, monitor := range s.monitors {
-		// Every host of a run sees its folder, so here an unseen folder is a lost one.
+		// Every host of a run can see its folder, so here a folder that cannot be seen counts as lost.
 		if err := monitor.Check(ctx); err == nil {
 			checked = append(checked, &api.FileCheck{Id: id})
 		} else if !errors.Is(err, checkpoint.ErrUnfinished) {

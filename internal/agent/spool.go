@@ -31,7 +31,8 @@ const (
 
 var errCorrupt = errors.New("corrupt record")
 
-// Encode returns the contents of a spool file that holds e.
+// Encode returns the contents of a spool file that holds e: the magic bytes, a CRC-32 and the encoded
+// message.
 func Encode(e *pb.Evidence) ([]byte, error) {
 	body, err := proto.Marshal(e)
 	if err != nil {
@@ -110,7 +111,7 @@ func (s *spool) list() ([]string, error) {
 	return names, err
 }
 
-// path takes a name from list. That of a record which overflowed is a path already.
+// path returns the path of a record that list named. The name of an overflowed record is a path already.
 func (s *spool) path(name string) string {
 	if filepath.Base(name) != name {
 		return name
@@ -164,7 +165,7 @@ func (s *spool) remove(name string) {
 	}
 }
 
-// setAside keeps a useless record where a person can look at it.
+// setAside moves a corrupt or rejected record out of the outbox, to where an operator can inspect it.
 func (s *spool) setAside(name, reason string) {
 	if s.countSetAside() >= maxSetAside {
 		s.log.Error("deleting a record, since too many are set aside", "record", name, "reason", reason, "folder", s.aside)
@@ -190,8 +191,8 @@ func (s *spool) countSetAside() int {
 	return len(entries)
 }
 
-// writeMembership lets an agent that restarts call the service before the run's next record. If it
-// fails, that agent waits for the record.
+// writeMembership saves a run's membership, so that an agent that restarts can call the service before the
+// run's next record. Errors are ignored: that agent then waits for the record.
 func (s *spool) writeMembership(run string, m *pb.Membership) {
 	if data, err := proto.Marshal(m); err == nil {
 		_ = os.WriteFile(filepath.Join(s.runs, run+".membership"), data, 0o600)
@@ -208,7 +209,8 @@ func (s *spool) readMembership(run string) *pb.Membership {
 	return m
 }
 
-// writeFeedback is not synced: after a power cut the agent fetches it again.
+// writeFeedback replaces a run's feedback file atomically. It does not sync, because after a power cut the
+// agent fetches the feedback again.
 func (s *spool) writeFeedback(run string, feedback *pb.Feedback) error {
 	data, err := api.JSON(feedback)
 	if err != nil {

@@ -12,11 +12,12 @@ import (
 	"strings"
 )
 
-// Every member of a run can write to every host's second spool. An agent that shipped whatever it found
-// there would let one host speak as several. So the name of a record there holds tags, NAME.TAG.ev, and
-// an agent with a credential ships it only if one of them was made with a key of its own host.
+// Every host of a run can write to every other host's second spool. An agent that shipped whatever it found
+// there would let one host pose as several. So the name of a record there includes HMAC tags of its contents,
+// as in NAME.TAG.ev, and an agent with a credential ships it only if one of the tags was made with a key of
+// its own host.
 
-// keyFile, in a host's own spool, is for workers that have no credential.
+// keyFile, in a host's own spool, holds a key for workers that cannot read the host's credential.
 const keyFile = "agent.key"
 
 // tagOf returns the tag of a spool file's contents.
@@ -26,7 +27,8 @@ func tagOf(key, contents []byte) string {
 	return hex.EncodeToString(mac.Sum(nil)[:16])
 }
 
-// hostKeys returns nothing without a credential, since anyone can then speak for any host.
+// hostKeys returns the keys that this host's workers may tag records with, and creates keyFile if need be.
+// Without a credential it returns none, since anyone can then send records for any host anyway.
 func hostKeys(config Config) [][]byte {
 	if config.Key == nil {
 		return nil
@@ -44,6 +46,7 @@ func hostKeys(config Config) [][]byte {
 	return append(keys, key)
 }
 
+// checkTag fails if a record is in a second spool and has no valid tag.
 func (s *spool) checkTag(name string, contents []byte) error {
 	if len(s.keys) == 0 || !s.shared && s.path(name) != name {
 		return nil

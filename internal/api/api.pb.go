@@ -33,7 +33,7 @@ const (
 	Receipt_held Receipt_Outcome = 0
 	// All that follows from the record is in the ledger. Delete it.
 	Receipt_settled Receipt_Outcome = 1
-	// It will never be taken. Set it aside.
+	// It is malformed, and will never be accepted. Set it aside.
 	Receipt_rejected Receipt_Outcome = 2
 )
 
@@ -82,9 +82,10 @@ type MachineHistory_State int32
 
 const (
 	MachineHistory_repaired MachineHistory_State = 0
-	// It is in an unresolved case that came after its last repair, if any. That is no verdict.
+	// It is a suspect in an unresolved case from after its last repair, if any. It may well be
+	// healthy.
 	MachineHistory_suspect MachineHistory_State = 1
-	// A verdict stands that no repair has answered.
+	// There is a verdict against it that no later repair covers.
 	MachineHistory_named MachineHistory_State = 2
 )
 
@@ -134,17 +135,18 @@ type SubmitRequest struct {
 	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	// Each is an encoded Evidence of that run. At most 256.
 	Records [][]byte `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
-	// Tells this agent from the run's others. Only an agent that gives one is asked to check files.
+	// Identifies this agent among the run's. Only an agent that gives one is asked to check files.
 	Agent string `protobuf:"bytes,3,opt,name=agent,proto3" json:"agent,omitempty"`
 	// Answers to an earlier response's `check`.
 	Checked []*FileCheck `protobuf:"bytes,4,rep,name=checked,proto3" json:"checked,omitempty"`
 	// How many files this agent's spool holds that were corrupt or rejected.
 	SetAside uint32 `protobuf:"varint,5,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
-	// From the last response that had feedback.
+	// The `named_version` of the last response that had feedback.
 	NamedVersion string `protobuf:"bytes,6,opt,name=named_version,json=namedVersion,proto3" json:"named_version,omitempty"`
 	// From the run's records. Without it the answer is `permission_denied`.
 	Membership *pb.Membership `protobuf:"bytes,40,opt,name=membership,proto3" json:"membership,omitempty"`
-	// The name in the caller's credential. The node that takes the call sets it, for the one that judges.
+	// The name in the caller's credential. Clients leave it empty: the node that takes the call sets
+	// it before forwarding the request to the leader.
 	Host          string `protobuf:"bytes,41,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -296,7 +298,7 @@ type Namesake struct {
 	// NAME@ID, or NAME for a run from before there were identities.
 	Run    string `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	Folder string `protobuf:"bytes,2,opt,name=folder,proto3" json:"folder,omitempty"`
-	// Two hosts stand behind something in its stream.
+	// Its stream has an entry that at least two hosts back.
 	Confirmed     bool `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -357,13 +359,15 @@ type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each record, in order.
 	Receipts []*Receipt `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	// Absent while the service has none to give. Keep the last.
+	// Absent while the service has none yet. The agent then keeps the previous one.
 	Feedback *pb.Feedback `protobuf:"bytes,2,opt,name=feedback,proto3" json:"feedback,omitempty"`
-	// Changes whenever the service has forgotten the records that it held. Send them again at once.
+	// Changes whenever the service has forgotten the records that it held, as after a failover. The
+	// agent must then send them again at once.
 	Epoch string `protobuf:"bytes,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Checkpoints that the service cannot see, and wants this agent to look at.
 	Check []*pb.Checkpoint `protobuf:"bytes,4,rep,name=check,proto3" json:"check,omitempty"`
-	// Stands for the feedback's `named`. If the request gave the same, that list is left out: keep the last.
+	// The version of the feedback's `named`. If the request gave the same version, that list is left
+	// out and the agent keeps the previous one.
 	NamedVersion  string `protobuf:"bytes,5,opt,name=named_version,json=namedVersion,proto3" json:"named_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -486,10 +490,10 @@ func (x *Receipt) GetReason() string {
 	return ""
 }
 
-// FileCheck is what somebody found on looking at a checkpoint's files.
+// FileCheck is the result of checking a checkpoint's files.
 type FileCheck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The checkpoint's folder and its files' names, sizes and digests, hashed.
+	// A hash of the checkpoint's path and of its files' names, sizes and digests.
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Empty if the files are intact.
 	Problem       string `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"`
@@ -548,7 +552,7 @@ type NewestCleanRequest struct {
 	Accept pb.Grade `protobuf:"varint,2,opt,name=accept,proto3,enum=replayaudit.Grade" json:"accept,omitempty"`
 	// Also list the files, so that the caller can check them.
 	WithFiles bool `protobuf:"varint,3,opt,name=with_files,json=withFiles,proto3" json:"with_files,omitempty"`
-	// Checkpoints that the caller found spoilt, at most 4,096. They are passed over in this answer alone.
+	// Checkpoints that the caller found damaged, at most 4,096. They are skipped in this answer only.
 	Unusable      []*FileCheck `protobuf:"bytes,4,rep,name=unusable,proto3" json:"unusable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1068,7 +1072,7 @@ func (x *VerdictsResponse) GetNextPageToken() string {
 // Verdict names a chip.
 type Verdict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The same on every node, for good.
+	// The same on every node, and never changes.
 	Id      string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Attempt uint32 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Step    uint32 `protobuf:"varint,3,opt,name=step,proto3" json:"step,omitempty"`
@@ -1466,11 +1470,11 @@ func (x *MachineRequest) GetRun() string {
 type MachineResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Stale bool                   `protobuf:"varint,1,opt,name=stale,proto3" json:"stale,omitempty"`
-	// A verdict stands that no repair has answered.
+	// There is a verdict against it that no later repair covers.
 	Named bool `protobuf:"varint,2,opt,name=named,proto3" json:"named,omitempty"`
 	// At most 1,000.
 	Verdicts []*Verdict `protobuf:"bytes,3,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
-	// The repairs that answer them.
+	// The repairs that cover those verdicts.
 	Repairs []*Repair `protobuf:"bytes,4,rep,name=repairs,proto3" json:"repairs,omitempty"`
 	// A run has had a host of that name, or a verdict names it. Healthy chips are not recorded. Without
 	// TLS, only hosts count that the judging node has heard from.
@@ -1735,7 +1739,7 @@ func (x *MachineHistory) GetSuspicions() []*Suspicion {
 	return nil
 }
 
-// Suspicion is an unresolved case, as one of its suspects' hosts is concerned.
+// Suspicion is an unresolved case in which a host is among the suspects.
 type Suspicion struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Run    string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -3218,7 +3222,7 @@ type RunStatus struct {
 	Resume *CheckpointStatus `protobuf:"bytes,6,opt,name=resume,proto3" json:"resume,omitempty"`
 	// How many chips are named.
 	Named uint32 `protobuf:"varint,7,opt,name=named,proto3" json:"named,omitempty"`
-	// Against how many of them a verdict stands that no repair has answered.
+	// How many of those have not been repaired since.
 	Unrepaired uint32 `protobuf:"varint,50,opt,name=unrepaired,proto3" json:"unrepaired,omitempty"`
 	// The share of training time that workers say the audit takes, as a mean over hosts. 0 if unknown.
 	AuditShare float64 `protobuf:"fixed64,51,opt,name=audit_share,json=auditShare,proto3" json:"audit_share,omitempty"`
@@ -3230,19 +3234,21 @@ type RunStatus struct {
 	// Records that did not fit in their hosts' spools, as far as the judging node has heard.
 	Dropped          uint32 `protobuf:"varint,10,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	NotDeterministic bool   `protobuf:"varint,11,opt,name=not_deterministic,json=notDeterministic,proto3" json:"not_deterministic,omitempty"`
-	// Why the run is certified no more, and the id by which an operator can lift that.
+	// Why the run is halted and gets no more certificates, and the id by which an operator can lift
+	// the halt.
 	Halted string `protobuf:"bytes,12,opt,name=halted,proto3" json:"halted,omitempty"`
 	HaltId string `protobuf:"bytes,25,opt,name=halt_id,json=haltId,proto3" json:"halt_id,omitempty"`
 	// Earlier halts that operators have lifted, oldest first; at most the newest 100.
 	LiftedHalts []*LiftedHalt `protobuf:"bytes,26,rep,name=lifted_halts,json=liftedHalts,proto3" json:"lifted_halts,omitempty"`
-	// Corrupt or rejected files in the spools of this run's hosts, likewise.
+	// Corrupt or rejected files in the spools of this run's hosts, as far as the judging node has
+	// heard.
 	SetAside uint32 `protobuf:"varint,13,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// The first step that the job applied though it was wrong or unresolved, whether it knows so or not.
 	FirstBad *pb.Point `protobuf:"bytes,14,opt,name=first_bad,json=firstBad,proto3" json:"first_bad,omitempty"`
 	// Newer certified checkpoints than `resume` whose files are not usable, as in NewestCleanResponse.
 	Lost []*CheckpointStatus `protobuf:"bytes,15,rep,name=lost,proto3" json:"lost,omitempty"`
 	// The grade that the steps so far have earned, and the share of micro-batches that are replayed
-	// (0 until the judging node has heard a report). Both are one host's word.
+	// (0 until the judging node has had a report). Both come from a single host's report.
 	Grade       pb.Grade `protobuf:"varint,16,opt,name=grade,proto3,enum=replayaudit.Grade" json:"grade,omitempty"`
 	ReplayShare float64  `protobuf:"fixed64,17,opt,name=replay_share,json=replayShare,proto3" json:"replay_share,omitempty"`
 	// The newest checkpoints whose certificates are disputed, at most 16, and how many there have been.

@@ -1,4 +1,6 @@
-// Package api is the service's API: the generated messages, their limits, and their JSON.
+// Package api holds the messages of the service's API, generated from proto/replayaudit/api.proto. json.go
+// adds their size limits and their JSON encoding. The subpackage apiconnect has the generated client and
+// handler.
 package api
 
 import (
@@ -24,7 +26,8 @@ func JSON(m proto.Message) ([]byte, error) {
 	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(m)
 }
 
-// JSONCodec makes Connect use JSON above. Its value is the content subtype that it serves.
+// JSONCodec makes Connect encode messages as the function JSON does. Its value is the content subtype that it
+// serves.
 type JSONCodec string
 
 // Name implements connect.Codec.

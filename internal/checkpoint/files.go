@@ -1,4 +1,7 @@
-// Package checkpoint says whether a certified checkpoint's files are still there and intact.
+// Package checkpoint checks whether a certified checkpoint's files are still there and intact.
+//
+// files.go compares the files with their certificate once. monitor.go repeats that cheaply, by hashing again
+// only when a file's metadata has changed or enough time has passed.
 package checkpoint
 
 import (
@@ -21,7 +24,7 @@ const (
 	// the manifest, and leaves the rest to the ranks that load it, who do that in parallel.
 	// python/replayaudit/record/checkpoint.py has the same limit.
 	MaxWatchedBytes = 1 << 30
-	// Damaged is the file that ranks leave in a checkpoint in which they found rot.
+	// Damaged is the name of the file that ranks leave in a checkpoint that they found corrupted.
 	Damaged = "damaged.txt"
 
 	manifest       = "manifest.json"
@@ -38,7 +41,8 @@ func Visible(c *pb.Checkpoint) bool {
 	return err == nil && info.IsDir()
 }
 
-// Verify returns why the checkpoint cannot be used, or nil if it can. It reads every file of a small one.
+// Verify returns why checkpoint c cannot be used, or nil if it can. It checks every file's size, and every
+// file's digest unless the total exceeds MaxWatchedBytes.
 func Verify(c *pb.Checkpoint) error {
 	if _, err := statFiles(c); err != nil {
 		return err
@@ -65,6 +69,7 @@ type stamp struct {
 	changedNs int64
 }
 
+// statFiles checks that every file exists and has its certified size, and returns their stamps.
 func statFiles(c *pb.Checkpoint) ([]stamp, error) {
 	if len(c.GetFiles()) == 0 {
 		return nil, errors.New("it has no files")
@@ -102,7 +107,7 @@ func statFiles(c *pb.Checkpoint) ([]stamp, error) {
 func markedDamaged(folder string) error {
 	file, err := open(locate(folder, Damaged))
 	if err != nil {
-		return nil // If the folder is at fault, looking at its files says so.
+		return nil // If the folder itself is unreadable, checking its files reports that.
 	}
 	defer file.Close()
 	reason, _ := io.ReadAll(io.LimitReader(file, maxReasonBytes))
@@ -144,12 +149,13 @@ func Digest(path string) (string, error) {
 	return hex.EncodeToString(sum[:]), nil
 }
 
-// open follows no link, and does not wait on a pipe.
+// open opens a file for reading, without following a symbolic link or blocking on a named pipe.
 func open(path string) (*os.File, error) {
 	return os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
 }
 
-// ID names a checkpoint's folder together with its contents, since a rollback can use a folder again.
+// ID identifies a checkpoint by its path and its contents. The path alone is not enough, because a job that
+// rolls back may write to it again.
 func ID(c *pb.Checkpoint) string {
 	hash := xxh3.New()
 	fmt.Fprintf(hash, "%q", c.GetPath())

@@ -23,23 +23,25 @@ var (
 )
 
 const (
-	// A result is reused for this many times as long as the stat calls took. So a small checkpoint
-	// is looked at for nearly every answer, and a huge one cannot keep the file system busy.
+	// A result is reused for statRestFactor times as long as the stat calls took. So a small checkpoint is
+	// checked for nearly every answer, and a huge one cannot keep the file system busy.
 	statRestFactor = 10
 	maxStatRest    = time.Second
-	// Rot changes no stamp, so contents are read again, for at most 1/200 of the time.
+	// Silent corruption changes no metadata, so contents are hashed again now and then, using at most 1/200
+	// of the time.
 	hashRestFactor = 200
 	minHashRest    = 2 * time.Second
 	// Change times come from a coarse clock: a write this soon after another may not move them.
 	clockTick = 20 * time.Millisecond
 )
 
-// Monitor checks one checkpoint again and again, at little cost while its files do not change.
+// Monitor checks one checkpoint repeatedly, at little cost while its files do not change. It is safe for
+// concurrent use.
 type Monitor struct {
 	// These belong to the look in progress. Until list has been called, checkpoint has only its path.
 	checkpoint *pb.Checkpoint
 	list       func() (*pb.Checkpoint, error)
-	// A folder that was there once and is not now is lost.
+	// seen is set once the folder has been visible. If it then disappears, the checkpoint is lost.
 	seen bool
 
 	mu         sync.Mutex
@@ -56,10 +58,11 @@ type hashResult struct {
 	due    time.Time
 }
 
-// NewMonitor touches no file until the first Check.
+// NewMonitor returns a monitor of c. It touches no file until the first Check.
 func NewMonitor(c *pb.Checkpoint) *Monitor { return &Monitor{checkpoint: c} }
 
-// NewLazyMonitor calls list for the checkpoint's files only if its folder is there. Most old ones are gone.
+// NewLazyMonitor returns a monitor of the checkpoint at path. It calls list to get the checkpoint's files
+// only if the path exists, which for most old checkpoints it does not.
 func NewLazyMonitor(path string, list func() (*pb.Checkpoint, error)) *Monitor {
 	return &Monitor{checkpoint: &pb.Checkpoint{Path: path}, list: list}
 }
@@ -89,6 +92,7 @@ func (m *Monitor) Check(ctx context.Context) error {
 	}
 }
 
+// look runs one check in the background, given the last hashing, and publishes the result.
 func (m *Monitor) look(hashed hashResult) {
 	start := time.Now()
 	stamps, err := m.stat()
@@ -132,7 +136,8 @@ func (m *Monitor) stat() ([]stamp, error) {
 	return statFiles(m.checkpoint)
 }
 
-// rehash looks for rot. Answers do not wait for it, since nothing suggests that the files changed.
+// rehash looks for silent corruption. Check does not wait for it, since nothing suggests that the files have
+// changed.
 func (m *Monitor) rehash(stamps []stamp) {
 	hashed := m.hash(stamps)
 	m.mu.Lock()

@@ -1,4 +1,7 @@
 // Package client calls the service through whichever of its nodes can answer.
+//
+// client.go picks the node and fails over. resume.go finds a checkpoint to resume from, and runs.go works out
+// which run a folder or a name refers to. wrap.go lets a drill intercept the calls.
 package client
 
 import (
@@ -19,13 +22,15 @@ import (
 	"github.com/replayaudit/replayaudit/internal/credential"
 )
 
-// A paused node neither answers nor refuses. After this long the next node is asked as well.
-const patience = 800 * time.Millisecond
+// hedgeDelay is how long a call waits for one node before it asks the next as well. A paused node neither
+// answers nor refuses.
+const hedgeDelay = 800 * time.Millisecond
 
 // Node is NodeAs without TLS.
 func Node(address string) apiconnect.AuditClient { return NodeAs(nil, address) }
 
-// NodeAs returns a client of the one node at HOST:PORT, with connections of its own.
+// NodeAs returns a client of the one node at address (HOST:PORT), with connections of its own. own is the
+// caller's credential, or nil without TLS.
 func NodeAs(own *credential.Credential, address string) apiconnect.AuditClient {
 	transport := &http.Transport{
 		TLSClientConfig:     own.Client(),
@@ -37,7 +42,7 @@ func NodeAs(own *credential.Credential, address string) apiconnect.AuditClient {
 		connect.WithAcceptCompression("gzip", nil, nil)), transport}
 }
 
-// Client is safe for concurrent use.
+// Client is a client of all the service's nodes; use it through Call. It is safe for concurrent use.
 type Client struct {
 	addresses []string
 	nodes     []apiconnect.AuditClient
@@ -47,7 +52,8 @@ type Client struct {
 // New is NewAs without TLS.
 func New(service string) (*Client, error) { return NewAs(nil, service) }
 
-// NewAs takes the nodes' addresses as HOST:PORT,HOST:PORT,...
+// NewAs returns a client of the nodes listed in service, as HOST:PORT,HOST:PORT,... own is the caller's
+// credential, or nil without TLS.
 func NewAs(own *credential.Credential, service string) (*Client, error) {
 	c := &Client{}
 	for address := range strings.SplitSeq(service, ",") {
@@ -68,8 +74,9 @@ func (c *Client) Addresses() []string { return c.addresses }
 // Prefer makes calls begin at the node with this index, until another node gives the answer.
 func (c *Client) Prefer(node int) { c.preferred.Store(int64(node)) }
 
-// Call makes one call, such as apiconnect.AuditClient.Verdicts, asking each node at most once.
-// It returns a stale answer only if no node gave a better one. Every call is safe to repeat.
+// Call sends request with the given method, such as apiconnect.AuditClient.Verdicts. It begins at the node
+// that last answered, and moves on to the next when one fails or is slow, asking each at most once. It
+// returns a stale answer only if no node gave a fresh one. Every method is safe to repeat.
 func Call[Request, Response any](ctx context.Context, c *Client,
 	method func(apiconnect.AuditClient, context.Context, *Request) (*Response, error), request *Request,
 ) (*Response, error) {
@@ -96,12 +103,12 @@ func Call[Request, Response any](ctx context.Context, c *Client,
 
 	var stale *Response
 	var failures []string
-	impatient := time.NewTicker(patience)
-	defer impatient.Stop()
+	hedge := time.NewTicker(hedgeDelay)
+	defer hedge.Stop()
 	askNext()
 	for answered := 0; answered < len(c.nodes); {
 		select {
-		case <-impatient.C:
+		case <-hedge.C:
 		case r := <-results:
 			answered++
 			switch code := connect.CodeOf(r.err); {
@@ -117,7 +124,8 @@ func Call[Request, Response any](ctx context.Context, c *Client,
 				}
 				return Call(ctx, c, method, exact)
 			case code == connect.CodeResourceExhausted:
-				// All nodes lead to the same judge. To ask the others now would multiply its load.
+				// Every node forwards to the same leader, so asking the others now would only multiply its
+				// load.
 				c.Prefer((r.node + 1) % len(c.nodes))
 				return nil, r.err
 			default:
@@ -146,8 +154,9 @@ func Message(err error) string {
 	return err.Error()
 }
 
-// AllVerdicts joins the pages that fetch returns, such as a Node's Verdicts. The list only grows,
-// and in the same order on every node, so it is as fresh as its last page.
+// AllVerdicts returns all of a run's verdicts, by joining the pages that fetch returns. fetch is, for
+// example, a node's Verdicts method. The list only grows, and in the same order on every node, so the result
+// is as fresh as its last page.
 func AllVerdicts(ctx context.Context, run string,
 	fetch func(context.Context, *api.VerdictsRequest) (*api.VerdictsResponse, error),
 ) (*api.VerdictsResponse, error) {

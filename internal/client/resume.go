@@ -8,11 +8,14 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// Best, as the grade to accept, stands for the best of which the run has a usable checkpoint.
+// Best, as the grade to accept, means the best grade of which the run has a usable checkpoint.
 const Best = pb.Grade_pending
 
-// Resume finds where to resume. The service may only have an old report on the files, so if this
-// machine can see them it reads them too, says so in verified, and passes over any that are spoilt.
+// Resume finds the checkpoint of grade accept or better from which run should resume. ask calls the service's
+// NewestClean.
+//
+// The service's knowledge of the files may be out of date. So if this machine can see them, Resume checks
+// them too, skips any checkpoint that is damaged, and sets verified.
 func Resume(run string, accept pb.Grade, ask func(*api.NewestCleanRequest) (*api.NewestCleanResponse, error),
 ) (answer *api.NewestCleanResponse, verified bool, err error) {
 	if accept != Best {

@@ -13,10 +13,11 @@ import (
 	"github.com/replayaudit/replayaudit/internal/identity"
 )
 
-// RunIn returns what to ask the service for, to get the run that a folder belongs to.
+// RunIn returns the name by which to ask the service for the run that a folder belongs to. status calls the
+// service's Status.
 //
-// If the job began before runs had identities, its checkpoints are those of a run without an ID,
-// until it has saved one under its new name.
+// If the job began before runs had IDs, its checkpoints belong to a run without an ID, until it has saved one
+// under its new name.
 func RunIn(folder string, status func(*api.StatusRequest) (*api.StatusResponse, error)) (string, error) {
 	label, err := identity.ReadLabel(folder)
 	if err != nil {
@@ -39,8 +40,8 @@ func RunIn(folder string, status func(*api.StatusRequest) (*api.StatusResponse, 
 	return old.Runs[0].FullName, nil
 }
 
-// disambiguate takes the service's refusal of a name that several runs share. If this machine's view
-// of their folders leaves only one, it returns the request again with that run's full name.
+// disambiguate handles the service's refusal of a name that several runs share. If this machine's view of
+// their folders leaves only one, it returns a copy of the request with that run's full name.
 func disambiguate[Request any](request *Request, refusal error) (*Request, error) {
 	var ambiguous *connect.Error
 	if !errors.As(refusal, &ambiguous) {

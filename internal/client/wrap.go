@@ -12,8 +12,8 @@ type connected struct {
 	transport *http.Transport
 }
 
-// Wrap puts something in the way of each node's calls, as a drill's network does. It must come
-// before any call. hangUp closes the connections that are not in use.
+// Wrap replaces each node's client by what wrap returns for it, so that a drill can delay or drop calls. It
+// must be called before any call is made. hangUp closes the idle connections.
 func (c *Client) Wrap(wrap func(index int, node apiconnect.AuditClient) apiconnect.AuditClient) (hangUp func()) {
 	var transports []*http.Transport
 	for i, node := range c.nodes {

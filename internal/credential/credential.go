@@ -1,5 +1,8 @@
-// Package credential says who is calling. Whoever can write evidence can evict machines, so every
-// connection is mutual TLS, and a certificate carries its holder's role and name.
+// Package credential authenticates callers. Whoever can write evidence can get machines evicted, so every
+// connection uses mutual TLS, and each certificate carries its holder's role and name.
+//
+// credential.go loads a credential and checks callers' roles, issue.go is the certificate authority,
+// revoke.go refuses revoked holders, and token.go lets a browser read without a client certificate.
 package credential
 
 import (
@@ -27,7 +30,7 @@ const (
 	Operator Role = "operator" // also changes the cluster, takes backups, records repairs and revokes credentials
 )
 
-// Roles lists them all.
+// Roles lists every role.
 var Roles = []Role{Node, Host, Reader, Operator}
 
 // The files of a credential's folder.
@@ -47,7 +50,8 @@ type Identity struct {
 	Name string
 }
 
-// Credential is this process's own. A nil one means plain HTTP, on which everyone may do anything.
+// Credential is this process's own certificate and key, and the authority that it trusts. A nil Credential
+// means plain HTTP, on which everyone may do anything.
 type Credential struct {
 	Identity
 	Dir       string
@@ -56,7 +60,8 @@ type Credential struct {
 	revoked   revocations
 }
 
-// Load reads a credential's folder. It returns nil for the empty string.
+// Load reads the credential in the folder dir, and checks it against its authority. It returns nil if dir is
+// empty.
 func Load(dir string) (*Credential, error) {
 	if dir == "" {
 		return nil, nil
@@ -94,7 +99,7 @@ func identityOf(certificate *x509.Certificate) Identity {
 	return identity
 }
 
-// URL is the base URL of the node at HOST:PORT.
+// URL returns the base URL of the node at address (HOST:PORT): https with a credential, and http without.
 func (c *Credential) URL(address string) string {
 	if c == nil {
 		return "http://" + address
@@ -102,7 +107,7 @@ func (c *Credential) URL(address string) string {
 	return "https://" + address
 }
 
-// Client is how to dial a node.
+// Client returns the TLS configuration for dialling a node, or nil without a credential.
 func (c *Credential) Client() *tls.Config {
 	if c == nil {
 		return nil
@@ -110,8 +115,8 @@ func (c *Credential) Client() *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.pair}, RootCAs: c.authority, ServerName: NodeName}
 }
 
-// Secure makes a listener speak TLS. It lets in callers without a credential, so that health checks
-// work: put everything else behind Require.
+// Secure wraps a listener in TLS, offering the given ALPN protocols. It accepts callers without a
+// certificate, so that health checks work; put everything else behind Require.
 func (c *Credential) Secure(listener net.Listener, protocols ...string) net.Listener {
 	if c == nil {
 		return listener
@@ -122,13 +127,14 @@ func (c *Credential) Secure(listener net.Listener, protocols ...string) net.List
 	})
 }
 
-// A revocation cannot find the connections of a token, so a call with one, such as a watch, ends after this.
+// tokenCallLimit ends a long call made with a token, such as a watch. Its connection has no certificate, so a
+// revocation could not find and close it.
 const tokenCallLimit = time.Minute
 
 type callerKey struct{}
 
-// Require lets a request by only if its caller has one of the roles that allowed lists for its path.
-// A path for which it lists none is open to all.
+// Require passes a request on to next only if its caller has one of the roles that allowed returns for its
+// path. A path for which allowed returns none is open to everyone.
 func (c *Credential) Require(allowed func(path string) []Role, next http.Handler) http.Handler {
 	if c == nil {
 		return next
@@ -174,7 +180,7 @@ func refuse(w http.ResponseWriter, status int, code, message string) {
 	fmt.Fprintf(w, `{"code": %q, "message": %q}`+"\n", code, message)
 }
 
-// Caller returns who sent the request that Require let by. It is false without TLS.
+// Caller returns who sent a request that passed Require. The result is false without TLS.
 func Caller(ctx context.Context) (Identity, bool) {
 	caller, known := ctx.Value(callerKey{}).(Identity)
 	return caller, known

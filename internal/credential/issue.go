@@ -43,7 +43,8 @@ func OpenAuthority(dir string) (*Authority, error) {
 	return &Authority{dir: dir, pair: pair}, err
 }
 
-// Issue writes a new credential to the folder ROLE-NAME, which it returns. It never overwrites one.
+// Issue writes a new credential for holder, valid for life, to the folder ROLE-NAME beside the authority's.
+// It returns that folder, and never overwrites one.
 func (a *Authority) Issue(holder Identity, life time.Duration) (string, error) {
 	if !validName.MatchString(holder.Name) {
 		return "", fmt.Errorf("%q cannot be a name: use up to 64 letters, digits, '.', '_' and '-'", holder.Name)

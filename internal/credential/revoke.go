@@ -30,7 +30,7 @@ func ParseIdentity(holder string) (Identity, error) {
 	return Identity{Role(role), name}, nil
 }
 
-// Fingerprint tells this credential from others of the same holder.
+// Fingerprint returns the SHA-256 of the certificate, which tells it from others of the same holder.
 func (c *Credential) Fingerprint() string { return fingerprint(c.pair.Leaf) }
 
 func fingerprint(certificate *x509.Certificate) string {
@@ -38,7 +38,7 @@ func fingerprint(certificate *x509.Certificate) string {
 	return hex.EncodeToString(sum[:])
 }
 
-// revocations is whom a node refuses, and who is connected to it.
+// revocations holds the revoked holders, and the open connections that a revocation may have to close.
 type revocations struct {
 	mu sync.RWMutex
 	// kept has each revoked holder, with the fingerprint of the one credential that is still good, or "".
@@ -62,8 +62,9 @@ func (c *Credential) isRevoked(certificate *x509.Certificate) bool {
 	return c.revoked.refuses(certificate)
 }
 
-// KeepRevocationsIn loads a node's own copy of the revocations, and keeps it up to date. The ledger
-// has the original, but a node that restarts must refuse callers before it can read that.
+// KeepRevocationsIn loads this node's copy of the revocations from file, and has SetRevoked keep that file up
+// to date. The ledger has the original, but a node that restarts must refuse revoked callers before it can
+// read the ledger.
 func (c *Credential) KeepRevocationsIn(file string) error {
 	if c == nil {
 		return nil
@@ -78,8 +79,9 @@ func (c *Credential) KeepRevocationsIn(file string) error {
 	return json.Unmarshal(data, &c.revoked.kept)
 }
 
-// SetRevoked replaces the revoked holders, and hangs up on them. Each has the Fingerprint of the one
-// credential that is still good, or "". An error means only that the copy on disk is out of date.
+// SetRevoked replaces the set of revoked holders, and closes their connections. kept maps each holder, as
+// ROLE-NAME, to the Fingerprint of its one credential that is still valid, or to "". An error means only that
+// the copy on disk is out of date.
 func (c *Credential) SetRevoked(kept map[string]string) error {
 	if c == nil {
 		return nil
@@ -107,8 +109,8 @@ func (c *Credential) SetRevoked(kept map[string]string) error {
 	return os.Rename(r.file+".tmp", r.file)
 }
 
-// Track is for the ConnState of each http.Server that uses Require. It lets a revocation end calls
-// that are under way, such as a watch or raft's streams.
+// Track must be called from the ConnState of each http.Server that uses Require. It lets a revocation end
+// calls in progress, such as a watch or raft's streams.
 func (c *Credential) Track(conn net.Conn, state http.ConnState) {
 	secure, ok := conn.(*tls.Conn)
 	if c == nil || !ok || state != http.StateActive && state != http.StateClosed {

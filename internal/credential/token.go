@@ -22,7 +22,7 @@ var (
 	errBadToken   = errors.New("that is not a reader's token of this cluster; make one with 'replayaudit token'")
 )
 
-// Token returns a token that is good until a time. Only a reader's credential can make one.
+// Token returns a bearer token that is valid until the given time. Only a reader's credential can make one.
 func (c *Credential) Token(until time.Time) (string, error) {
 	if c == nil || c.Role != Reader {
 		return "", errors.New("a token is made from a reader's credential; give one with --credential")
@@ -36,7 +36,8 @@ func (c *Credential) Token(until time.Time) (string, error) {
 	return claim + "." + tokenEncoding.EncodeToString(signature), err
 }
 
-// tokenDigest has a prefix, so that nothing else that the key signs can pass for a token.
+// tokenDigest is what a token signs. It has a prefix, so that nothing else that the key signs can pass for a
+// token.
 func tokenDigest(claim string) []byte {
 	sum := sha256.Sum256([]byte("replayaudit token\x00" + claim))
 	return sum[:]

@@ -26,18 +26,21 @@ import (
 
 const (
 	minFreeBytes = 256 << 20
-	// A credential should outlast the longest run that starts now.
+	// minCredentialLife is how long a credential should remain valid, to outlast a long run that starts now.
 	minCredentialLife = 40 * 24 * time.Hour
 )
 
-// Config says what to check. What is left empty is not checked.
+// Config says what to check. A field that is left empty is not checked.
 type Config struct {
+	// Nodes are the addresses of the service's nodes.
 	Nodes      []string
 	Credential *credential.Credential
-	// Host is what this machine's workers call it.
+	// Host is what this machine's workers call it, Spool is the path of its spool, and Folder is the run's
+	// folder.
 	Host, Spool, Folder string
 	// Library is the worker library's release.
 	Library string
+	// Timeout is how long to wait for the nodes.
 	Timeout time.Duration
 }
 
@@ -46,7 +49,7 @@ type Level string
 
 const (
 	OK Level = "ok"
-	// Warning is for what may mend itself, or only costs time. A job starts in spite of it.
+	// Warning is for a problem that may clear up by itself, or only costs time. A job starts in spite of it.
 	Warning Level = "warning"
 	// Failure means that the job's evidence could never count, so the job does not start.
 	Failure Level = "failure"
@@ -59,7 +62,8 @@ type Finding struct {
 	Text  string `json:"text"`
 }
 
-// Examine runs every check. It makes the spool and the folder if they are missing.
+// Examine runs every check that c asks for, and returns a finding for each. It creates the spool and the
+// folder if they are missing.
 func Examine(ctx context.Context, c Config) []Finding {
 	findings := slices.Concat(c.checkService(ctx), c.checkCredential())
 	// An agent that is running has a credential of its own, and the job needs none.
@@ -133,7 +137,8 @@ func (c Config) checkNode(ctx context.Context, address string) Finding {
 	return say(Warning, "does not answer, so evidence may have to wait in the spool: %s", client.Message(err))
 }
 
-// speaksTLS needs no trust in the node: a certificate that cannot be verified is answer enough.
+// speaksTLS reports whether the server at address uses TLS. A certificate that cannot be verified shows that
+// too.
 func speaksTLS(ctx context.Context, address string) bool {
 	conn, err := (&tls.Dialer{}).DialContext(ctx, "tcp", address)
 	if err == nil {
@@ -174,8 +179,8 @@ func (c Config) checkSpool() []Finding {
 	return []Finding{found("spool", OK, "%s can be written; %d records wait in it", c.Spool, len(waiting))}
 }
 
-// checkFolder leaves a trace of this host in the run's folder, and lists the other hosts' traces. One
-// machine cannot tell shared storage from its own disk in any other way.
+// checkFolder checks that the run's folder can be written. It leaves a marker file for this host and lists
+// those of other hosts, which is the only way for one machine to tell shared storage from a local disk.
 func (c Config) checkFolder() Finding {
 	traces := filepath.Join(c.Folder, "doctor")
 	err := errors.Join(os.MkdirAll(traces, 0o777), tryWriting(traces))
@@ -198,6 +203,7 @@ func (c Config) checkFolder() Finding {
 	return found("storage", OK, "%s can be written, and is shared with %d other hosts, such as %s", c.Folder, len(others), others[0])
 }
 
+// tryWriting checks that a file can be created in dir, and that its disk has room.
 func tryWriting(dir string) error {
 	file, err := os.CreateTemp(dir, ".doctor-*")
 	if err != nil {

@@ -38,10 +38,10 @@ func TestChaos(t *testing.T) {
 	for _, nodes := range []int{3, 5} {
 		t.Run(fmt.Sprint(nodes, "-nodes"), func(t *testing.T) {
 			t.Parallel()
-			staged := map[string]int{}
+			occurrence := map[string]int{}
 			var moves, rejoins, waits []float64
 			t.Cleanup(func() {
-				t.Logf("staged: %v", staged)
+				t.Logf("staged: %v", occurrence)
 				t.Logf("heal to a newer clean checkpoint: %+v", history.SpreadOf(moves))
 				t.Logf("heal to a node serving:           %+v", history.SpreadOf(rejoins))
 				t.Logf("corrupted step to verdict:        %+v", history.SpreadOf(waits))
@@ -71,7 +71,7 @@ func TestChaos(t *testing.T) {
 					mu.Lock()
 					defer mu.Unlock()
 					for kind, count := range summary.Staged {
-						staged[kind], total = staged[kind]+count, total+count
+						occurrence[kind], total = occurrence[kind]+count, total+count
 					}
 					rejoins = append(rejoins, h.Rejoins()...)
 					for _, run := range s.Runs {
@@ -86,7 +86,7 @@ func TestChaos(t *testing.T) {
 // A node exits when its disk is full.
 var nodeRestart = regexp.MustCompile(`^n\d ended by itself and is restarted`)
 
-// damagedOnceChosen tells whether a note is the trainer's refusal of a checkpoint that an event
+// damagedOnceChosen reports whether a note is the trainer's refusal of a checkpoint that an event
 // damaged after the service had recommended it for the last time.
 func damagedOnceChosen(h *history.History, note string) bool {
 	return slices.ContainsFunc(h.Events, func(e history.Record) bool {

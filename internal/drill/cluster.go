@@ -16,12 +16,13 @@ import (
 	"github.com/replayaudit/replayaudit/internal/drill/scenario"
 )
 
+// node is one node of the service under test.
 type node struct {
 	process.Program
 	name, address, dir string
 	args               []string
 	conn               apiconnect.AuditClient
-	// served is when the newest question was sent that the node answered as up to date.
+	// served is the send time of the newest request that the node answered as up to date.
 	served float64
 }
 
@@ -32,19 +33,20 @@ type cluster struct {
 	// memory belongs to watchMemory while that runs.
 	memory []process.Memory
 
-	mu       sync.Mutex
-	outages  []*outage
-	upset    float64 // When the newest outage began.
-	leader   *node
-	ledSince float64 // When the question was sent whose answer named the leader.
+	mu           sync.Mutex
+	outages      []*outage
+	lastOutageAt float64 // When the newest outage began.
+	leader       *node
+	ledSince     float64 // The send time of the request whose answer named the leader.
 }
 
-// outage is the nodes that one event took out. It lasts until they serve again.
+// outage is the set of nodes that one event took out. It lasts until they serve again.
 type outage struct {
-	nodes          []*node
-	drawn, forGood bool
+	nodes             []*node
+	random, permanent bool // Whether chance chose the event's time or target, and whether it is never healed.
 }
 
+// newCluster prepares the nodes without starting them, or connects to the cluster in Options.Service.
 func newCluster(d *drill) (*cluster, error) {
 	c := &cluster{drill: d}
 	if d.Service != "" {
@@ -89,6 +91,7 @@ func newCluster(d *drill) (*cluster, error) {
 	return c, nil
 }
 
+// each maps f over items.
 func each[T, U any](items []T, f func(T) U) []U {
 	results := make([]U, len(items))
 	for i, item := range items {
@@ -111,14 +114,15 @@ func (n *node) status(ctx context.Context, run string) (*api.StatusResponse, err
 	return n.conn.Status(ctx, &api.StatusRequest{Run: run})
 }
 
+// start starts the nodes, and waits until every one gives up-to-date answers.
 func (c *cluster) start(ctx context.Context) error {
-	const patience = 60 * time.Second
+	const timeout = 60 * time.Second
 	for _, n := range c.nodes {
 		if n.args != nil {
 			c.drill.keep(n.name, &n.Program, n.args...)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for _, n := range c.nodes {
 		for {
@@ -133,7 +137,7 @@ func (c *cluster) start(ctx context.Context) error {
 	return nil
 }
 
-// watchLeader keeps track of the leader, so that an event that strikes it need not stop to ask.
+// watchLeader keeps track of the leader if any event targets it, so that the event need not stop to ask.
 func (c *cluster) watchLeader(ctx context.Context, watchers *sync.WaitGroup) {
 	byRole := func(t scenario.Target) bool { return t.Pick == "leader" || t.Pick == "follower" }
 	if !slices.ContainsFunc(c.drill.scenario.Events, func(e scenario.Event) bool { return slices.ContainsFunc(e.Targets(), byRole) }) {
@@ -153,11 +157,11 @@ func (c *cluster) watchLeader(ctx context.Context, watchers *sync.WaitGroup) {
 	}
 }
 
-// lastLeader returns the node that was last seen to lead, and whether it is sure to lead still.
+// lastLeader returns the node that was last seen to lead, and whether that is recent enough to rely on.
 func (c *cluster) lastLeader() (leader *node, sure bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.leader, c.ledSince > max(c.upset, c.drill.history.Now()-2)
+	return c.leader, c.ledSince > max(c.lastOutageAt, c.drill.history.Now()-2)
 }
 
 func (c *cluster) markServed(n *node, sent float64) {
@@ -173,13 +177,13 @@ func (c *cluster) servedSince(n *node, t float64) bool {
 }
 
 // out returns the nodes that are in an outage, or only those that will not come back.
-func (c *cluster) out(onlyForGood bool) map[*node]bool {
+func (c *cluster) out(onlyPermanent bool) map[*node]bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	out := map[*node]bool{}
 	for _, o := range c.outages {
 		for _, n := range o.nodes {
-			if o.forGood || !onlyForGood {
+			if o.permanent || !onlyPermanent {
 				out[n] = true
 			}
 		}
@@ -189,36 +193,37 @@ func (c *cluster) out(onlyForGood bool) map[*node]bool {
 
 func (c *cluster) isMinority(nodes int) bool { return 2*nodes < len(c.nodes) }
 
-// mayServe tells whether there is any point in waiting for n.
+// mayServe reports whether n can ever serve again: neither it nor a majority is permanently down.
 func (c *cluster) mayServe(n *node) bool {
 	gone := c.out(true)
 	return !gone[n] && c.isMinority(len(gone))
 }
 
-// begin records an outage, unless chance would have it take the majority down along with others.
+// begin records an outage, and returns the function that ends it. It refuses if random events would overlap
+// to take down a majority, which the scenario's author did not ask for.
 func (c *cluster) begin(o *outage) (end func(), ok bool) {
 	if len(o.nodes) == 0 {
 		return func() {}, true
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	out, drawn := map[*node]bool{}, o.drawn
+	out, random := map[*node]bool{}, o.random
 	for _, other := range c.outages {
-		drawn = drawn || other.drawn
+		random = random || other.random
 		for _, n := range other.nodes {
 			out[n] = true
 		}
 	}
 	for _, n := range o.nodes {
-		if out[n] && o.drawn {
+		if out[n] && o.random {
 			return nil, false
 		}
 		out[n] = true
 	}
-	if drawn && len(c.outages) > 0 && !c.isMinority(len(out)) {
+	if random && len(c.outages) > 0 && !c.isMinority(len(out)) {
 		return nil, false
 	}
-	c.outages, c.upset = append(c.outages, o), c.drill.history.Now()
+	c.outages, c.lastOutageAt = append(c.outages, o), c.drill.history.Now()
 	return func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()

@@ -16,7 +16,7 @@ const (
 	memorySpans  = 8
 )
 
-// watchMemory keeps taking that of the node that has the most.
+// watchMemory samples the memory of whichever node uses the most, until ctx ends.
 func (c *cluster) watchMemory(ctx context.Context) {
 	for process.Sleep(ctx, memoryPeriod) {
 		var most process.Memory

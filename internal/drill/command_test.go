@@ -56,11 +56,11 @@ func TestNoProcessOutlivesTheDrill(t *testing.T) {
 		out := t.TempDir()
 		text := strings.Replace(shortRun, "steps = 5", "steps = 100000", 1) + "[[event]]\nkind = 'stall'\ntarget = 'h1'\nat_step = 2\nfor_s = 600"
 		cmd := command(t, text, out)
-		story, _ := cmd.StdoutPipe()
+		console, _ := cmd.StdoutPipe()
 		if err := cmd.Start(); err != nil {
 			t.Fatal(err)
 		}
-		for lines := bufio.NewScanner(story); lines.Scan() && !strings.Contains(lines.Text(), "event: stall"); {
+		for lines := bufio.NewScanner(console); lines.Scan() && !strings.Contains(lines.Text(), "event: stall"); {
 		}
 		if running := processesIn(out); len(running) != 7 {
 			t.Errorf("want a node, 3 agents and 3 workers, got %q", running)

@@ -1,8 +1,3 @@
-// Package drill starts a real cluster, trains under it, stages a scenario's faults, and checks what
-// happened against the promises. The product never sees the scenario or the injector's log.
-//
-// A drill has one cluster, a job for each [[run]] and an event for each [[event]], and the files are
-// named after these three. They write the history, which is all that the summary's check reads.
 package drill
 
 import (
@@ -31,15 +26,17 @@ import (
 type Options struct {
 	Out    string    // The folder for history.jsonl, summary.json and the machines' disks and logs.
 	Binary string    // The replayaudit command. Python is looked for beside it.
-	Story  io.Writer // What happens is told here as it happens.
-	// Service, as HOST:PORT,..., is a running cluster to use. The drill cannot strike its nodes.
+	Output io.Writer // Where progress is printed.
+	// Service, as HOST:PORT,..., is a running cluster to use instead of starting one. Events that target its
+	// nodes are skipped.
 	Service string
 	// Credential is what the drill's own clients show to that cluster, if it wants TLS. Synthetic hosts
 	// take theirs from the folders beside it.
 	Credential *credential.Credential
-	// Only, unless empty, lists the runs to play and maybe "reads", so that machines can share a load.
+	// Only, unless empty, lists the runs to play, and "reads" to include the readers. It lets several
+	// machines share one scenario's load.
 	Only []string
-	// Stay keeps the service up after the summary, to be looked at, until the context ends.
+	// Stay keeps the service running after the summary, until the context ends.
 	Stay bool
 }
 
@@ -51,23 +48,24 @@ type drill struct {
 	jobs     []*job
 	fleet    *synthetic.Fleet // Nil unless the hosts are synthetic.
 	history  *history.Writer
-	story    story
-	cues     cues
+	console  console
+	triggers triggers
 	late     time.Duration
 
-	// powered ends when the machines are to be switched off; machines then waits for them.
-	powered  context.Context
-	machines sync.WaitGroup
-	// trained ends once every job has.
+	// machinesCtx is cancelled to stop the nodes, agents and hosts. machines then waits for them.
+	machinesCtx context.Context
+	machines    sync.WaitGroup
+	// trained is cancelled once every job has ended.
 	trained context.Context
-	// busy counts the events and readers that the drain has to wait for; stirred counts all so far.
-	busy, stirred atomic.Int64
+	// busy counts the events and readers that drain has to wait for. everBusy counts all that ever began.
+	busy, everBusy atomic.Int64
 }
 
-// Run plays a scenario. An error means that the drill could not run, or was interrupted.
+// Run plays scenario s, checks the history, and returns the summary. A broken promise is in the summary's
+// Violations. An error means that the drill could not run, or was interrupted.
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Summary, error) {
 	began := time.Now()
-	d := &drill{Options: options, scenario: s, story: story{out: options.Story}}
+	d := &drill{Options: options, scenario: s, console: console{out: options.Output}}
 	trainers, err := trainersFor(s, options.Binary)
 	if err != nil {
 		return nil, err
@@ -78,18 +76,18 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Summary, 
 	}
 	defer lock.Close()
 
-	d.network = network.New(s.Draws("network"))
+	d.network = network.New(s.Rand("network"))
 	defer d.network.Close()
-	powered, switchOff := context.WithCancel(context.Background())
-	d.powered = powered
+	machinesCtx, stopMachines := context.WithCancel(context.Background())
+	d.machinesCtx = machinesCtx
 	if s.Mode == "synthetic" {
 		d.fleet = &synthetic.Fleet{}
-		d.machines.Go(func() { <-powered.Done(); d.fleet.Stop() })
+		d.machines.Go(func() { <-machinesCtx.Done(); d.fleet.Stop() })
 	}
-	shutDown := func() { switchOff(); d.machines.Wait() }
+	shutDown := func() { stopMachines(); d.machines.Wait() }
 	defer shutDown()
 
-	d.story.say("%s: %s", s.Name, s.Purpose)
+	d.console.println("%s: %s", s.Name, s.Purpose)
 	if err := d.build(trainers); err != nil {
 		return nil, err
 	}
@@ -102,16 +100,16 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Summary, 
 	if d.history, err = history.Create(filepath.Join(d.Out, "history.jsonl")); err != nil {
 		return nil, err
 	}
-	d.story.setClock(d.history.Now)
-	d.story.tell("", "the service is up on %s", d.cluster.addresses())
-	d.story.tell("", "the dashboard is at %s", d.cluster.dashboard())
+	d.console.setClock(d.history.Now)
+	d.console.logf("", "the service is up on %s", d.cluster.addresses())
+	d.console.logf("", "the dashboard is at %s", d.cluster.dashboard())
 	for _, j := range d.jobs {
 		j.recordPreloaded()
 	}
-	defer time.AfterFunc(s.TimeLimit.Duration(), d.leaveOwnStacks).Stop()
+	defer time.AfterFunc(s.TimeLimit.Duration(), d.dumpOwnStacks).Stop()
 	timedOut, failure := d.play(ctx)
 	if timedOut && !d.Stay {
-		leaveStacks(slices.Concat(each(d.allMachines(), func(m machine) []*process.Program { return m.programs })...))
+		dumpStacks(slices.Concat(each(d.allMachines(), func(m machine) []*process.Program { return m.programs })...))
 	}
 	if failure == nil && d.fleet != nil {
 		failure = d.fleet.Err()
@@ -129,15 +127,15 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Summary, 
 	if err != nil || failure != nil && len(summary.Violations) == 0 {
 		return nil, errors.Join(failure, err)
 	}
-	d.story.say("\n%s  history: %s", summary, filepath.Join(d.Out, "history.jsonl"))
+	d.console.println("\n%s  history: %s", summary, filepath.Join(d.Out, "history.jsonl"))
 	if d.Stay {
-		d.story.say("\nThe dashboard stays up at %s until you press Ctrl-C.\nFor the other commands: export REPLAYAUDIT_SERVICE=%s", d.cluster.dashboard(), d.cluster.addresses())
+		d.console.println("\nThe dashboard stays up at %s until you press Ctrl-C.\nFor the other commands: export REPLAYAUDIT_SERVICE=%s", d.cluster.dashboard(), d.cluster.addresses())
 		<-ctx.Done()
 	}
 	return summary, nil
 }
 
-// claimFolder clears what an earlier drill left in the output folder, and nothing else.
+// claimFolder locks the output folder, and clears what an earlier drill left in it and nothing else.
 func (d *drill) claimFolder() (lock *os.File, err error) {
 	if d.Out, err = filepath.Abs(d.Out); err != nil {
 		return nil, err
@@ -171,6 +169,7 @@ func (d *drill) diskPath(names ...string) string {
 
 func (d *drill) logPath(name string) string { return filepath.Join(d.Out, "drill-logs", name+".log") }
 
+// build creates the cluster and the jobs, without starting them.
 func (d *drill) build(trainers []trainer) (err error) {
 	if d.Credential != nil && (d.fleet == nil || slices.ContainsFunc(d.scenario.Runs, func(r scenario.Run) bool { return r.StartStep > 0 })) {
 		return errors.New("only a synthetic drill without start_step can use a credential")
@@ -196,20 +195,20 @@ func (d *drill) build(trainers []trainer) (err error) {
 	return nil
 }
 
-// keep runs a node or an agent until the drill ends.
+// keep runs a node or an agent, and restarts it whenever it exits, until the drill ends.
 func (d *drill) keep(name string, program *process.Program, args ...string) {
 	command := process.Command{Args: append([]string{d.Binary}, args...), Log: d.logPath(name)}
 	d.machines.Go(func() {
-		program.Keep(d.powered, command, func(code int, err error) {
+		program.Keep(d.machinesCtx, command, func(code int, err error) {
 			if err == nil {
 				err = fmt.Errorf("exit code %d; see %s", code, command.Log)
 			}
-			d.story.note(name, "%s ended by itself and is restarted: %v", name, err)
+			d.console.note(name, "%s ended by itself and is restarted: %v", name, err)
 		})
 	})
 }
 
-// play trains, stages the events, waits for quiet, and reads the final answers.
+// play runs the jobs, events and readers, waits for the service to settle, and reads the final answers.
 func (d *drill) play(ctx context.Context) (timedOut bool, failure error) {
 	live, end := context.WithTimeout(ctx, d.scenario.TimeLimit.Duration())
 	defer end()
@@ -233,7 +232,7 @@ func (d *drill) play(ctx context.Context) (timedOut bool, failure error) {
 		if len(d.Only) > 0 && !slices.Contains(d.Only, "reads") {
 			break
 		}
-		done := d.occupy()
+		done := d.holdDrain()
 		events.Go(func() { defer done(); d.read(live, i) })
 	}
 	failures := make([]error, len(d.jobs))
@@ -254,7 +253,7 @@ func (d *drill) play(ctx context.Context) (timedOut bool, failure error) {
 	end()
 	events.Wait()
 	if timedOut {
-		d.story.note("", "the time limit of %v s was reached; the logs in drill-logs end with every process's stacks", d.scenario.TimeLimit)
+		d.console.note("", "the time limit of %v s was reached; the logs in drill-logs end with every process's stacks", d.scenario.TimeLimit)
 		process.Sleep(ctx, d.scenario.Drain.Duration())
 	}
 	stopWatching()
@@ -266,20 +265,20 @@ func (d *drill) play(ctx context.Context) (timedOut bool, failure error) {
 	return timedOut, failure
 }
 
-// drain waits until no event or reader has been at work for the scenario's quiet time.
+// drain waits until no event or reader has been active for the scenario's drain_s.
 func (d *drill) drain(ctx context.Context) {
-	for stirred := int64(-1); stirred != d.stirred.Load() && ctx.Err() == nil; {
+	for everBusy := int64(-1); everBusy != d.everBusy.Load() && ctx.Err() == nil; {
 		for d.busy.Load() > 0 && process.Sleep(ctx, 20*time.Millisecond) {
 		}
-		stirred = d.stirred.Load()
+		everBusy = d.everBusy.Load()
 		process.Sleep(ctx, d.scenario.Drain.Duration())
 	}
 }
 
-// occupy holds the drain back until done is called.
-func (d *drill) occupy() (done func()) {
+// holdDrain makes drain wait until done is called.
+func (d *drill) holdDrain() (done func()) {
 	d.busy.Add(1)
-	d.stirred.Add(1)
+	d.everBusy.Add(1)
 	return sync.OnceFunc(func() { d.busy.Add(-1) })
 }
 
@@ -288,6 +287,7 @@ func (d *drill) sleepUntil(ctx context.Context, t scenario.Seconds) bool {
 	return process.Sleep(ctx, (t - scenario.Seconds(d.history.Now())).Duration())
 }
 
+// read runs one [[reads]] table.
 func (d *drill) read(ctx context.Context, index int) {
 	table := d.scenario.Reads[index]
 	d.sleepUntil(ctx, table.At)
@@ -302,6 +302,6 @@ func (d *drill) read(ctx context.Context, index int) {
 		nodes = append(nodes, readers.Node{Name: n.name, Address: n.address, Credential: d.Credential, Reaches: reaches})
 	}
 	r := readers.Run(ctx, d.scenario, index, nodes, d.history)
-	d.story.tell("", "%d reads of %s, %d failed and %d stale; half within %.1f ms, 99%% within %.1f ms, all within %.0f ms",
+	d.console.logf("", "%d reads of %s, %d failed and %d stale; half within %.1f ms, 99%% within %.1f ms, all within %.0f ms",
 		r.Count, r.Query, r.Errors, r.Stale, r.P50Ms, r.P99Ms, r.MaxMs)
 }

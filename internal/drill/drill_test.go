@@ -216,17 +216,17 @@ func play(t *testing.T, s *scenario.Scenario) (*drill.Summary, *history.History)
 	if err != nil {
 		t.Fatal(err)
 	}
-	var story bytes.Buffer
+	var console bytes.Buffer
 	t.Cleanup(func() {
 		if t.Failed() {
-			t.Log(story.String())
+			t.Log(console.String())
 		} else if *keep {
 			t.Log("kept", out)
 		} else {
 			os.RemoveAll(out)
 		}
 	})
-	summary, err := drill.Run(t.Context(), s, drill.Options{Out: out, Binary: path, Story: &story})
+	summary, err := drill.Run(t.Context(), s, drill.Options{Out: out, Binary: path, Output: &console})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -16,64 +16,65 @@ import (
 	"github.com/replayaudit/replayaudit/internal/drill/scenario"
 )
 
-// event is one [[event]] table at work.
+// event is the running state of one [[event]] table.
 type event struct {
 	scenario.Event
 	drill  *drill
 	index  int
 	jobs   []*job
-	draws  *rand.Rand
-	moment moment // What set it off.
+	rng    *rand.Rand
+	moment moment // What triggered it.
 	heals  sync.WaitGroup
 }
 
-// staged is one occurrence of an event.
-type staged struct {
+// occurrence is one time that an event happens: its record in the history, and what heals it.
+type occurrence struct {
 	record history.Record
 	undos  []func()
 }
 
-func (s *staged) undo() {
+func (s *occurrence) undo() {
 	for _, undo := range slices.Backward(s.undos) {
 		undo()
 	}
 }
 
 const (
-	// How long an event waits for a leader, or for its turn to take a node out.
-	turnPatience = 60 * time.Second
-	// How long the drill waits for a node to serve again after a heal.
-	rejoinPatience = 45 * time.Second
+	// turnTimeout is how long an event waits for a leader, or for its turn to take a node out.
+	turnTimeout = 60 * time.Second
+	// rejoinTimeout is how long the drill waits for a node to serve again after a heal.
+	rejoinTimeout = 45 * time.Second
 )
 
-// prepareEvent sets an event's cue before any job starts, and returns the function that plays it.
+// prepareEvent registers an event's trigger before any job starts, and returns the function that plays the
+// event.
 func (d *drill) prepareEvent(ctx context.Context, index int) func() {
-	e := &event{Event: d.scenario.Events[index], drill: d, index: index, draws: d.scenario.Draws(fmt.Sprint("event ", index))}
+	e := &event{Event: d.scenario.Events[index], drill: d, index: index, rng: d.scenario.Rand(fmt.Sprint("event ", index))}
 	e.jobs = slices.DeleteFunc(slices.Clone(d.jobs), func(j *job) bool { return !j.Is(e.Run) })
 	if e.Kind == "data_anomaly" {
-		done := d.occupy()
+		done := d.holdDrain()
 		return func() { defer done(); e.recordAnomalies() }
 	}
-	var trigger *cue
+	var awaited *trigger
 	done := func() {}
 	switch {
 	case e.On != "":
-		trigger = d.cues.expect(func(m moment) bool { return m.isCueFor(e.Event) })
+		awaited = d.triggers.expect(func(m moment) bool { return m.isTriggerFor(e.Event) })
 	case e.AtStep != nil && *e.AtStep > 0:
-		trigger = d.cues.expect(func(m moment) bool { return m.on == "step" && m.step >= *e.AtStep && m.job.Is(e.Run) })
+		awaited = d.triggers.expect(func(m moment) bool { return m.on == "step" && m.step >= *e.AtStep && m.job.Is(e.Run) })
 	default:
-		done = d.occupy()
+		done = d.holdDrain()
 	}
 	return func() {
 		if e.Kind == "disk_old" {
 			e.heals.Go(func() { e.copyDisks(ctx) })
 		}
 		release, happened := func() {}, true
-		if trigger != nil {
-			if e.moment, happened = trigger.wait(ctx); happened {
-				done = d.occupy()
+		if awaited != nil {
+			if e.moment, happened = awaited.wait(ctx); happened {
+				done = d.holdDrain()
 			}
-			release = trigger.release
+			release = awaited.release
 		}
 		if happened {
 			e.play(ctx, release)
@@ -86,7 +87,7 @@ func (d *drill) prepareEvent(ctx context.Context, index int) func() {
 	}
 }
 
-// play stages each occurrence. release lets go of whoever set the event off.
+// play stages each occurrence of the event. release unblocks whatever triggered it.
 func (e *event) play(ctx context.Context, release func()) {
 	if e.At != nil || e.Delay > 0 || e.Every > 0 {
 		release()
@@ -109,7 +110,7 @@ func (e *event) play(ctx context.Context, release func()) {
 		defer cancel()
 	}
 	passed := func(j *job) bool { return locked(j, func() bool { return j.highest >= e.UntilStep || j.ended != "" }) }
-	gaps, occurred := e.drill.scenario.Draws(fmt.Sprint("gaps ", e.index)), false
+	gaps, occurred := e.drill.scenario.Rand(fmt.Sprint("gaps ", e.index)), false
 	for process.Sleep(period, (e.Every * scenario.Seconds(gaps.ExpFloat64())).Duration()) {
 		if e.UntilStep > 0 && !slices.ContainsFunc(e.jobs, func(j *job) bool { return !passed(j) }) {
 			break
@@ -124,10 +125,10 @@ func (e *event) play(ctx context.Context, release func()) {
 
 func (e *event) skip(why error) {
 	e.drill.history.Add(history.Record{Kind: "event", Run: e.Run, Event: e.Kind, Target: e.Target.Text, Skipped: why.Error()})
-	e.drill.story.tell("skip", "skipped %s: %v", strings.TrimSpace(e.Kind+" "+e.Target.Text), why)
+	e.drill.console.logf("skip", "skipped %s: %v", strings.TrimSpace(e.Kind+" "+e.Target.Text), why)
 }
 
-// occur stages the event once, within period, and sees to its healing.
+// occur stages the event once, provided that period has not ended, and schedules its healing.
 func (e *event) occur(ctx, period context.Context, release func()) {
 	d := e.drill
 	if period.Err() != nil {
@@ -135,7 +136,7 @@ func (e *event) occur(ctx, period context.Context, release func()) {
 		return
 	}
 	if wantsAuditor(e.Event) && e.auditor() == "" {
-		witness := d.cues.expect(func(m moment) bool { return m.on == "replay_started" && m.job.Is(e.Run) })
+		witness := d.triggers.expect(func(m moment) bool { return m.on == "replay_started" && m.job.Is(e.Run) })
 		defer witness.release()
 		release()
 		m, _ := witness.wait(d.trained)
@@ -150,7 +151,7 @@ func (e *event) occur(ctx, period context.Context, release func()) {
 		e.skip(err)
 		return
 	}
-	s := &staged{record: history.Record{Kind: "event", Run: e.Run, Event: e.Kind, Target: e.Target.Text, Struck: v.names(), On: e.moment.on}}
+	s := &occurrence{record: history.Record{Kind: "event", Run: e.Run, Event: e.Kind, Target: e.Target.Text, Struck: v.names(), On: e.moment.on}}
 	if err := e.stage(period, s, v, release); err != nil {
 		s.undo()
 		endOutage()
@@ -159,11 +160,11 @@ func (e *event) occur(ctx, period context.Context, release func()) {
 	}
 	d.history.Add(s.record)
 	if s.record.RuinsLedger(d.cluster.names()) {
-		d.story.note("ruin", "%s struck more than a minority of the ledger; what was acknowledged before it is not promised after it", e.Kind)
+		d.console.note("ruin", "%s struck more than a minority of the ledger; what was acknowledged before it is not promised after it", e.Kind)
 	}
-	d.story.tell("event "+e.Kind, "event: %s %s %s", e.Kind, brief(s.record.Struck), s.record.Path)
+	d.console.logf("event "+e.Kind, "event: %s %s %s", e.Kind, brief(s.record.Struck), s.record.Path)
 	release()
-	if len(s.undos) == 0 || out.forGood {
+	if len(s.undos) == 0 || out.permanent {
 		return
 	}
 	e.heals.Go(func() {
@@ -172,18 +173,18 @@ func (e *event) occur(ctx, period context.Context, release func()) {
 		s.undo()
 		s.record.Kind = "healed"
 		d.history.Add(s.record)
-		d.story.tell("heal "+e.Kind, "healed: %s %s", e.Kind, brief(s.record.Struck))
+		d.console.logf("heal "+e.Kind, "healed: %s %s", e.Kind, brief(s.record.Struck))
 		d.awaitServing(ctx, out.nodes)
 	})
 }
 
-// takeTurn draws the victims, and waits until they can be struck.
+// takeTurn chooses the victims, and waits until taking them out is allowed (see cluster.begin).
 func (e *event) takeTurn(ctx context.Context) (v victims, out *outage, end func(), err error) {
-	ctx, cancel := context.WithTimeout(ctx, turnPatience)
+	ctx, cancel := context.WithTimeout(ctx, turnTimeout)
 	defer cancel()
 	for {
-		if v, err = e.aim(); err == nil {
-			out = &outage{nodes: e.disabled(v), drawn: e.Drawn(), forGood: e.isForGood(v)}
+		if v, err = e.resolveTargets(); err == nil {
+			out = &outage{nodes: e.disabled(v), random: e.IsRandom(), permanent: e.isPermanent(v)}
 			if end, ok := e.drill.cluster.begin(out); ok {
 				return v, out, end, nil
 			}
@@ -200,9 +201,9 @@ var (
 	errNoLeader = errors.New("there was no leader")
 )
 
-// isForGood tells whether the event never heals. Without for_s a lost disk still returns, and a
-// scheduler still does something about a worker that has died or hangs.
-func (e *event) isForGood(v victims) bool {
+// isPermanent reports whether the event never heals. Even without for_s, a node that lost its disk comes
+// back, and the scheduler still replaces a worker that has died or hangs.
+func (e *event) isPermanent(v victims) bool {
 	switch e.Kind {
 	case "disk_loss", "disk_old", "disk_rot":
 		return false
@@ -212,9 +213,10 @@ func (e *event) isForGood(v victims) bool {
 	return e.isOpenEnded()
 }
 
+// isOpenEnded reports whether the scenario gives the event no duration.
 func (e *event) isOpenEnded() bool { return e.For == nil && e.Every == 0 }
 
-// losesHosts tells whether a host that the event strikes is gone, and gives its place to a spare.
+// losesHosts reports whether a host that the event strikes is gone for good, and is replaced by a spare.
 func (e *event) losesHosts() bool {
 	return e.isOpenEnded() && (e.Kind == "crash" || e.Kind == "power_loss")
 }
@@ -229,7 +231,8 @@ func (e *event) duration() time.Duration {
 	return time.Second
 }
 
-func (e *event) stage(ctx context.Context, s *staged, v victims, release func()) error {
+// stage applies the event's fault, and adds to s what undoes it.
+func (e *event) stage(ctx context.Context, s *occurrence, v victims, release func()) error {
 	switch e.Kind {
 	case "partition", "net_noise", "drop_evidence":
 		e.drill.disturb(s, e.networkRule(v))
@@ -247,10 +250,10 @@ func (e *event) stage(ctx context.Context, s *staged, v victims, release func())
 // awaitServing records how long each node takes to give an up-to-date answer again.
 func (d *drill) awaitServing(ctx context.Context, nodes []*node) {
 	healed := d.history.Now()
-	patient, cancel := context.WithTimeout(ctx, rejoinPatience)
+	waiting, cancel := context.WithTimeout(ctx, rejoinTimeout)
 	defer cancel()
 	for _, n := range nodes {
-		for !d.cluster.servedSince(n, healed) && d.cluster.mayServe(n) && process.Sleep(patient, 20*time.Millisecond) {
+		for !d.cluster.servedSince(n, healed) && d.cluster.mayServe(n) && process.Sleep(waiting, 20*time.Millisecond) {
 		}
 		r := history.Record{Kind: "serving", Node: n.name, WallS: d.history.Now() - healed}
 		if d.cluster.servedSince(n, healed) {
@@ -258,7 +261,7 @@ func (d *drill) awaitServing(ctx context.Context, nodes []*node) {
 		} else if d.cluster.mayServe(n) && ctx.Err() == nil {
 			r.Error = "not yet"
 			d.history.Add(r)
-			d.story.note(n.name+" serving", "%s does not serve %.0f s after a heal", n.name, r.WallS)
+			d.console.note(n.name+" serving", "%s does not serve %.0f s after a heal", n.name, r.WallS)
 		}
 	}
 }

@@ -39,11 +39,12 @@ func (j *job) findCheckpoint(c scenario.Checkpoint) (history.Record, error) {
 	return history.Record{}, fmt.Errorf("run %s has no %s checkpoint on disk", j.ID, c.Which)
 }
 
-// oneJob is the run that an event of the job strikes, where its `run` could mean several.
-func (e *event) oneJob() *job { return cmp.Or(e.moment.job, e.jobs[e.draws.IntN(len(e.jobs))]) }
+// oneJob picks the run that the event acts on, if its `run` key matches several.
+func (e *event) oneJob() *job { return cmp.Or(e.moment.job, e.jobs[e.rng.IntN(len(e.jobs))]) }
 
-func (e *event) restartJob(s *staged) error {
-	j, o := e.oneJob(), &order{dataSeed: e.DataSeed, remap: e.Kind == "remap_ranks", rollback: e.Kind == "rollback"}
+// restartJob stages a rollback or remap_ranks event, by asking the job's scheduler for a restart.
+func (e *event) restartJob(s *occurrence) error {
+	j, o := e.oneJob(), &restartRequest{dataSeed: e.DataSeed, remap: e.Kind == "remap_ranks", rollback: e.Kind == "rollback"}
 	if j.isOver() {
 		return errors.New("the run had ended")
 	}
@@ -58,17 +59,18 @@ func (e *event) restartJob(s *staged) error {
 	}
 	s.record.Run = j.ID
 	j.mu.Lock()
-	if other := j.order; other != nil { // Two events at once share one restart.
-		o = &order{cmp.Or(o.from, other.from), cmp.Or(o.dataSeed, other.dataSeed), o.rollback || other.rollback, o.remap || other.remap}
+	if other := j.restartRequest; other != nil { // Two events at once share one restart.
+		o = &restartRequest{cmp.Or(o.from, other.from), cmp.Or(o.dataSeed, other.dataSeed), o.rollback || other.rollback, o.remap || other.remap}
 	}
-	j.order = o
+	j.restartRequest = o
 	j.mu.Unlock()
-	j.nudge()
+	j.wakeScheduler()
 	return nil
 }
 
-// damageCheckpoint waits for a checkpoint that the job has yet to write.
-func (e *event) damageCheckpoint(s *staged, release func()) error {
+// damageCheckpoint tears, corrupts or deletes a checkpoint. If the job has not written that one yet, it
+// waits.
+func (e *event) damageCheckpoint(s *occurrence, release func()) error {
 	j := e.oneJob()
 	c, err := j.findCheckpoint(e.Checkpoint)
 	for more := true; err != nil && more; {
@@ -82,16 +84,16 @@ func (e *event) damageCheckpoint(s *staged, release func()) error {
 	s.record.Run, s.record.Attempt, s.record.Step, s.record.Path = j.ID, c.Attempt, c.Step, c.Path
 	switch e.Kind {
 	case "checkpoint_torn":
-		return disk.Tear(c.Path, e.draws)
+		return disk.Tear(c.Path, e.rng)
 	case "checkpoint_rot":
-		return disk.Rot(c.Path, 1, 1, e.draws)
+		return disk.Rot(c.Path, 1, 1, e.rng)
 	}
 	return os.RemoveAll(c.Path)
 }
 
-// anomalySteps lists the steps that an event gives odd data. They are fixed before the job starts,
-// because a step must have the same data each time that it is run. So times become steps at the
-// run's pace.
+// anomalySteps lists the steps that a data_anomaly event gives unusual data. They are fixed before the job
+// starts, because a step must have the same data each time that it runs. So times are converted to steps at
+// the run's pace.
 func (j *job) anomalySteps(index int) []int {
 	e := j.drill.scenario.Events[index]
 	if e.Kind != "data_anomaly" {
@@ -111,7 +113,7 @@ func (j *job) anomalySteps(index int) []int {
 	}
 	starts := []int{max(first+steps(e.Delay), 1)}
 	if e.Every > 0 {
-		gaps, last := j.drill.scenario.Draws(fmt.Sprint("gaps ", index)), cmp.Or(e.UntilStep, steps(e.Until), j.Steps)
+		gaps, last := j.drill.scenario.Rand(fmt.Sprint("gaps ", index)), cmp.Or(e.UntilStep, steps(e.Until), j.Steps)
 		for starts[len(starts)-1] <= min(last, j.Steps) {
 			starts = append(starts, starts[len(starts)-1]+1+steps(e.Every*scenario.Seconds(gaps.ExpFloat64())))
 		}
@@ -127,6 +129,7 @@ func (j *job) anomalySteps(index int) []int {
 	return slices.Compact(all)
 }
 
+// recordAnomalies adds each anomalous step to the history when the job reaches it.
 func (e *event) recordAnomalies() {
 	for _, j := range e.jobs {
 		e.heals.Go(func() {
@@ -139,7 +142,7 @@ func (e *event) recordAnomalies() {
 					return
 				}
 				e.drill.history.Add(history.Record{Kind: "event", Run: j.ID, Event: e.Kind, Target: e.Target.Text, Step: step})
-				j.tell("anomaly", "event: step %d has odd but correct data (%s)", step, e.Anomaly)
+				j.logf("anomaly", "event: step %d has odd but correct data (%s)", step, e.Anomaly)
 			}
 		})
 	}

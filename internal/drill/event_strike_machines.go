@@ -16,12 +16,12 @@ import (
 	"github.com/replayaudit/replayaudit/internal/drill/scenario"
 )
 
-// strikeMachines stages the events of processes and disks.
-func (e *event) strikeMachines(s *staged, machines []machine) error {
+// strikeMachines stages the events that act on processes and disks.
+func (e *event) strikeMachines(s *occurrence, machines []machine) error {
 	machines = slices.Clone(machines)
 	for i, m := range machines {
 		if m.chip != "" && (e.Kind == "power_loss" || strings.HasPrefix(e.Kind, "disk_")) {
-			machines[i] = m.job.hostMachine(m.host) // A chip has neither its own supply nor its own disk.
+			machines[i] = m.job.hostMachine(m.host) // A chip has no power supply or disk of its own.
 		}
 	}
 	machines = slices.CompactFunc(machines, func(a, b machine) bool { return a.name == b.name })
@@ -31,14 +31,15 @@ func (e *event) strikeMachines(s *staged, machines []machine) error {
 	if e.drill.fleet != nil && slices.ContainsFunc(machines, func(m machine) bool { return m.host != nil }) {
 		return e.strikeSynthetic(s, machines)
 	}
-	// Several machines die in the same instant: none may act on the death of another.
+	// Freeze all victims first, so that they fail in the same instant and none can react to another's
+	// failure.
 	var thaws []func()
 	if !slices.Contains([]string{"stall", "clock_skew", "disk_full", "disk_slow"}, e.Kind) {
 		for _, m := range machines {
 			thaws = append(thaws, each(m.programs, (*process.Program).Freeze)...)
 		}
 	}
-	defer (&staged{undos: thaws}).undo()
+	defer (&occurrence{undos: thaws}).undo()
 	for _, m := range machines {
 		if err := e.strike(s, m); err != nil {
 			return fmt.Errorf("%s: %w", m.name, err)
@@ -47,7 +48,7 @@ func (e *event) strikeMachines(s *staged, machines []machine) error {
 	return nil
 }
 
-func (e *event) strike(s *staged, m machine) error {
+func (e *event) strike(s *occurrence, m machine) error {
 	add := func(undo func(), err error) error {
 		if err == nil {
 			s.undos = append(s.undos, undo)
@@ -64,15 +65,15 @@ func (e *event) strike(s *staged, m machine) error {
 		if m.node != nil {
 			return add(m.node.FillDisk())
 		}
-		return add(disk.Jam(filepath.Join(m.dir, "outbox")))
+		return add(disk.BlockWrites(filepath.Join(m.dir, "outbox")))
 	case "disk_slow":
 		return add(slowDisk(m, time.Duration(e.LatencyMs*float64(time.Millisecond))), nil)
 	case "disk_old":
 		if _, err := os.Stat(e.copyPath(m)); err != nil {
 			return errors.New("no copy of its disk had been taken; copy_at_s must come first")
 		}
-	case "power_loss": // Its peers hear nothing, not even that their connections are closed.
-		e.drill.disturb(s, network.Rule{Struck: map[string]bool{m.party: true}, Cut: true})
+	case "power_loss": // Its peers get no packets from it, not even to close their connections.
+		e.drill.disturb(s, network.Rule{Struck: map[string]bool{m.netName: true}, Cut: true})
 	}
 
 	restarts := each(m.programs, (*process.Program).Down)
@@ -87,15 +88,15 @@ func (e *event) strike(s *staged, m machine) error {
 	case e.Kind == "disk_old":
 		return disk.Copy(e.copyPath(m), m.dir)
 	case e.Kind == "disk_rot":
-		return disk.Rot(m.dir, 64, 4, e.draws)
+		return disk.Rot(m.dir, 64, 4, e.rng)
 	case e.Kind == "power_loss" && m.host != nil:
-		return disk.LoseUnsynced(m.dir, e.draws)
+		return disk.LoseUnsynced(m.dir, e.rng)
 	}
 	return nil
 }
 
 func (e *event) copyPath(m machine) string {
-	return e.drill.diskPath("copies", fmt.Sprint(e.index), m.party)
+	return e.drill.diskPath("copies", fmt.Sprint(e.index), m.netName)
 }
 
 // copyDisks copies every disk that a disk_old event may come to strike.
@@ -111,14 +112,15 @@ func (e *event) copyDisks(ctx context.Context) {
 		time.Sleep(5 * time.Millisecond) // A write that is under way ends first.
 		partial := e.copyPath(m) + ".partial"
 		err := disk.Copy(m.dir, partial)
-		(&staged{undos: thaws}).undo()
+		(&occurrence{undos: thaws}).undo()
 		if err = errors.Join(err, os.Rename(partial, e.copyPath(m))); err != nil {
-			e.drill.story.note("", "cannot copy the disk of %s: %v", m.name, err)
+			e.drill.console.note("", "cannot copy the disk of %s: %v", m.name, err)
 		}
 	}
 }
 
-// slowDisk stops the node, or the host's agent, for the latency whenever its disk has been written to.
+// slowDisk simulates a slow disk, by pausing the node or the host's agent for latency after each write to its
+// disk.
 func slowDisk(m machine, latency time.Duration) (undo func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan struct{})

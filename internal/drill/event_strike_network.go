@@ -16,22 +16,23 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
+// networkRule builds the rule for a partition, net_noise or drop_evidence event.
 func (e *event) networkRule(v victims) network.Rule {
 	if e.Kind == "partition" {
 		rule := network.Rule{Sides: map[string]int{}, OneWay: e.OneWay}
 		for i, machines := range v.sides {
 			for _, m := range machines {
-				rule.Sides[m.party] = i + 1
+				rule.Sides[m.netName] = i + 1
 			}
 		}
 		return rule
 	}
 	rule := network.Rule{Struck: map[string]bool{}}
 	for _, m := range v.machines {
-		rule.Struck[m.party] = true
+		rule.Struck[m.netName] = true
 	}
 	if e.Kind == "drop_evidence" {
-		rule.Drop = e.concerns(v)
+		rule.Drop = e.selection(v)
 	} else {
 		rule.Loss, rule.Duplicate, rule.Reorder = e.Loss, e.Duplicate, e.Reorder
 		rule.Latency = time.Duration(e.LatencyMs * float64(time.Millisecond))
@@ -39,8 +40,8 @@ func (e *event) networkRule(v victims) network.Rule {
 	return rule
 }
 
-// concerns selects the records of the event's run, steps and, if it strikes any, chips.
-func (e *event) concerns(v victims) *network.Selection {
+// selection picks the records that the event applies to, by run, step and chip.
+func (e *event) selection(v victims) *network.Selection {
 	s := &network.Selection{Runs: map[string]bool{}, FromStep: e.FromStep, ToStep: e.ToStep, Chips: map[string]bool{}}
 	for _, j := range e.jobs {
 		s.Runs[j.ID] = true
@@ -51,7 +52,7 @@ func (e *event) concerns(v victims) *network.Selection {
 	return s
 }
 
-// redeliver sends records again that agents have sent before, in a drawn order.
+// redeliver sends records that agents have sent before once more, in random order.
 func (e *event) redeliver(ctx context.Context, v victims) error {
 	if e.drill.fleet != nil {
 		return e.redeliverSynthetic(v)
@@ -65,17 +66,17 @@ func (e *event) redeliver(ctx context.Context, v victims) error {
 		var records [][]byte
 		for _, h := range j.hosts {
 			if slices.ContainsFunc(v.machines, func(m machine) bool { return m.host == h || m.node != nil }) {
-				records = append(records, h.uplink.Sent(e.concerns(v).Has)...)
+				records = append(records, h.uplink.Sent(e.selection(v).Has)...)
 			}
 		}
-		e.draws.Shuffle(len(records), func(a, b int) { records[a], records[b] = records[b], records[a] })
+		e.rng.Shuffle(len(records), func(a, b int) { records[a], records[b] = records[b], records[a] })
 		for batch := range slices.Chunk(records, 32) {
 			var first pb.Evidence
 			if err := proto.Unmarshal(batch[0], &first); err != nil {
 				return err
 			}
 			request := &api.SubmitRequest{Run: first.Run, Membership: first.Membership, Records: batch}
-			limited, cancel := context.WithTimeout(ctx, turnPatience)
+			limited, cancel := context.WithTimeout(ctx, turnTimeout)
 			for {
 				_, err = client.Call(limited, service, apiconnect.AuditClient.Submit, request)
 				if err == nil || !process.Sleep(limited, pollPeriod) {

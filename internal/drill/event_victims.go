@@ -10,10 +10,10 @@ import (
 	"github.com/replayaudit/replayaudit/internal/drill/scenario"
 )
 
-// machine is a node, a host or a chip, as an event sees it.
+// machine is a node, a host or a chip, as the target of an event.
 type machine struct {
 	name     string
-	party    string // Its name on the network.
+	netName  string // Its name on the network.
 	dir      string // Its disk.
 	programs []*process.Program
 
@@ -23,7 +23,7 @@ type machine struct {
 	chip string
 }
 
-// victims is what an event's target and sides stand for at one time.
+// victims are the machines that an event's target and sides resolve to at one time.
 type victims struct {
 	machines []machine
 	sides    [][]machine
@@ -38,13 +38,13 @@ func (v victims) names() []string {
 }
 
 func (n *node) machine() machine {
-	return machine{name: n.name, party: n.name, dir: n.dir, programs: []*process.Program{&n.Program}, node: n}
+	return machine{name: n.name, netName: n.name, dir: n.dir, programs: []*process.Program{&n.Program}, node: n}
 }
 
 func (j *job) hostMachine(h *host) machine {
-	m := machine{name: h.name, party: h.party, dir: h.spool, job: j, host: h}
+	m := machine{name: h.name, netName: h.netName, dir: h.spool, job: j, host: h}
 	if len(j.drill.jobs) > 1 {
-		m.name = h.party
+		m.name = h.netName
 	}
 	m.programs = append(each(h.workers, func(w *worker) *process.Program { return &w.Program }), &h.agent)
 	return m
@@ -68,8 +68,9 @@ func (d *drill) allMachines() []machine {
 	return all
 }
 
-// aim resolves the target, or the sides. A machine that is on two sides stays on the first.
-func (e *event) aim() (v victims, err error) {
+// resolveTargets resolves the event's target, or the sides of a partition. Specific targets are resolved
+// first, then random ones, then "others"; a machine stays on the side that it got first.
+func (e *event) resolveTargets() (v victims, err error) {
 	if e.Kind != "partition" {
 		v.machines, err = e.resolve(e.Target, nil)
 		return v, err
@@ -96,8 +97,8 @@ func (e *event) aim() (v victims, err error) {
 					return v, err
 				}
 				for _, m := range machines {
-					if !taken[m.party] {
-						taken[m.party], v.sides[i] = true, append(v.sides[i], m)
+					if !taken[m.netName] {
+						taken[m.netName], v.sides[i] = true, append(v.sides[i], m)
 					}
 				}
 			}
@@ -109,6 +110,7 @@ func (e *event) aim() (v victims, err error) {
 	return v, nil
 }
 
+// resolve returns the machines that t stands for. A random choice avoids those in taken.
 func (e *event) resolve(t scenario.Target, taken map[string]bool) ([]machine, error) {
 	var all []machine
 	switch t.Class {
@@ -146,17 +148,17 @@ func (e *event) resolve(t scenario.Target, taken map[string]bool) ([]machine, er
 		}
 	}
 	if t.Pick == "any" {
-		all = e.drawOne(all, func(m machine) bool { return taken[m.party] || m.programs[0].IsDown() || m.job.isOver() })
+		all = e.drawOne(all, func(m machine) bool { return taken[m.netName] || m.programs[0].IsDown() || m.job.isOver() })
 	}
 	return all, nil
 }
 
-// drawOne avoids the unfit, unless all are.
+// drawOne picks a machine at random, avoiding the unfit ones unless there are no others.
 func (e *event) drawOne(all []machine, unfit func(machine) bool) []machine {
 	if fit := slices.DeleteFunc(slices.Clone(all), unfit); len(fit) > 0 {
 		all = fit
 	}
-	return []machine{all[e.draws.IntN(len(all))]}
+	return []machine{all[e.rng.IntN(len(all))]}
 }
 
 func (e *event) nodes(t scenario.Target, taken map[string]bool) ([]machine, error) {
@@ -181,10 +183,10 @@ func (e *event) nodes(t scenario.Target, taken map[string]bool) ([]machine, erro
 			return nil, errors.New("a single node has no follower")
 		}
 	}
-	return e.drawOne(all, func(m machine) bool { return taken[m.party] || out[m.node] }), nil
+	return e.drawOne(all, func(m machine) bool { return taken[m.netName] || out[m.node] }), nil
 }
 
-// job is the run whose culprit or auditor is meant.
+// job returns the run whose culprit or auditor the event targets.
 func (e *event) job() *job {
 	i := slices.IndexFunc(e.jobs, func(j *job) bool { return j.culprit(e.Of, "") != "" })
 	return cmp.Or(e.moment.job, e.jobs[max(i, 0)])
@@ -205,6 +207,7 @@ func (e *event) culprit() ([]machine, error) {
 	return []machine{j.chipMachine(chip)}, nil
 }
 
+// auditor returns the witness that triggered the event, or else the job's latest, or "".
 func (e *event) auditor() string {
 	j := e.job()
 	return cmp.Or(e.moment.auditor, locked(j, func() string { return j.auditor }))

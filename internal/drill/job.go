@@ -14,12 +14,12 @@ import (
 	"github.com/replayaudit/replayaudit/internal/drill/scenario"
 )
 
-// job is one run: its machines, the scheduler that keeps it going, and what has been seen of it.
+// job is one run: its machines, the scheduler that keeps it going, and what the drill has seen of it.
 type job struct {
 	scenario.Run
 	drill       *drill
-	trainer     trainer       // Nil in a synthetic drill,
-	synthetic   *syntheticJob // and this is nil in a real one.
+	trainer     trainer       // Nil in a synthetic drill.
+	synthetic   *syntheticJob // Nil in a real drill.
 	plan        []scenario.Corruption
 	anomalies   map[int]string
 	pauseOn     []string
@@ -29,16 +29,16 @@ type job struct {
 
 	mu sync.Mutex
 	// The scheduler's state.
-	slots    []*host
-	spares   []*host
-	dataSeed *int64
-	order    *order
-	begun    bool // A step has begun since all workers were last started.
-	restarts int
-	ended    string // Why the run is over.
+	slots          []*host
+	spares         []*host
+	dataSeed       *int64
+	restartRequest *restartRequest
+	begun          bool // A step has begun since all workers were last started.
+	restarts       int
+	ended          string // Why the run is over.
 
 	// What the trainer and the injector have said.
-	told          map[fact]bool
+	seen          map[lineKey]bool
 	attempt       int
 	step, highest int
 	loss          float64
@@ -53,13 +53,14 @@ type job struct {
 	stepAtNaming int
 	resume       *api.NewestCleanResponse
 	status       *api.RunStatus
-	hurried      chan struct{} // Closed and replaced when a verdict becomes due.
+	newFault     chan struct{} // Closed and replaced when a new fault makes a verdict due.
 }
 
+// host is one machine of a job, with its agent and its workers.
 type host struct {
 	name, spool string
 	number      int
-	party       string // Its name on the network, where two runs' hosts must differ.
+	netName     string // Its name on the network, where two runs' hosts must differ.
 	agent       process.Program
 	uplink      *network.Uplink // Nil if the scenario needs no proxies.
 	workers     []*worker
@@ -73,13 +74,13 @@ type worker struct {
 	chip int
 
 	started    *process.Process
-	holdsState bool
+	holdsState bool // It has joined an attempt, so others could get the model's state from it.
 }
 
 func newJob(d *drill, run scenario.Run, t trainer) (*job, error) {
 	j := &job{
 		Run: run, drill: d, trainer: t, plan: d.scenario.Plan(run), anomalies: map[int]string{},
-		wake: make(chan struct{}, 1), told: map[fact]bool{}, named: map[string]bool{}, hurried: make(chan struct{}),
+		wake: make(chan struct{}, 1), seen: map[lineKey]bool{}, named: map[string]bool{}, newFault: make(chan struct{}),
 	}
 	var err error
 	if j.coordinator, err = d.network.Reserve(); err != nil {
@@ -87,7 +88,7 @@ func newJob(d *drill, run scenario.Run, t trainer) (*job, error) {
 	}
 	for i := range run.Hosts + run.SpareHosts {
 		h := &host{name: scenario.HostName(i), number: i}
-		h.party, h.spool = run.ID+"/"+h.name, j.path(h.name)
+		h.netName, h.spool = run.ID+"/"+h.name, j.path(h.name)
 		if d.fleet != nil {
 			h.workers, j.hosts = []*worker{{host: h, name: h.name}}, append(j.hosts, h)
 			continue
@@ -97,7 +98,7 @@ func newJob(d *drill, run scenario.Run, t trainer) (*job, error) {
 		}
 		if d.scenario.NeedsProxies() {
 			conns := each(d.cluster.nodes, func(n *node) apiconnect.AuditClient { return n.conn })
-			if h.uplink, err = d.network.ProxyAgent(h.party, d.cluster.names(), conns); err != nil {
+			if h.uplink, err = d.network.ProxyAgent(h.netName, d.cluster.names(), conns); err != nil {
 				return nil, err
 			}
 		}
@@ -136,15 +137,15 @@ func (j *job) startAgents() {
 	}
 }
 
-// tell adds to the story, with the run's name where there is more than one.
-func (j *job) tell(topic, format string, args ...any) {
+// logf prints a line of progress, with the run's name if there is more than one run.
+func (j *job) logf(topic, format string, args ...any) {
 	if len(j.drill.jobs) > 1 {
 		format = j.ID + ": " + format
 	}
 	if topic != "" {
 		topic = j.ID + " " + topic
 	}
-	j.drill.story.tell(topic, format, args...)
+	j.drill.console.logf(topic, format, args...)
 }
 
 // locked reads from a job under its lock.
@@ -165,7 +166,8 @@ func (j *job) allWorkers() []*worker {
 	return slices.Concat(each(j.hosts, func(h *host) []*worker { return h.workers })...)
 }
 
-func (j *job) nudge() {
+// wakeScheduler has the scheduler look at the workers now.
+func (j *job) wakeScheduler() {
 	select {
 	case j.wake <- struct{}{}:
 	default:
@@ -181,7 +183,7 @@ func (j *job) replace(h *host) bool {
 		return false
 	}
 	j.slots[slot], j.spares = j.spares[0], j.spares[1:]
-	j.tell("", "%s is replaced by the spare %s", h.name, j.slots[slot].name)
+	j.logf("", "%s is replaced by the spare %s", h.name, j.slots[slot].name)
 	return true
 }
 

@@ -18,8 +18,8 @@ type line struct {
 	Convicted []string `json:"convicted"`
 }
 
-// fact tells lines apart that several chips print alike.
-type fact struct {
+// lineKey identifies a line that several chips print, so that it is recorded only once.
+type lineKey struct {
 	kind string
 	history.Point
 }
@@ -31,42 +31,43 @@ type fault struct {
 	at               time.Time
 }
 
-// Python writes these though JSON has no such numbers.
+// notFinite matches the numbers that Python writes although JSON does not allow them.
 var notFinite = regexp.MustCompile(`: (NaN|-?Infinity)`)
 
-// hear handles a line of a worker's output. The worker may be paused until it returns.
-func (j *job) hear(w *worker, p *process.Process, text []byte) {
+// handleOutput handles one line of a worker's output. The worker may be paused until it returns.
+func (j *job) handleOutput(w *worker, p *process.Process, text []byte) {
 	var l line
 	if err := json.Unmarshal(notFinite.ReplaceAll(text, []byte(": null")), &l); err != nil {
-		j.drill.story.note(j.ID+" output", "%s printed %q: %v", w.name, text, err)
+		j.drill.console.note(j.ID+" output", "%s printed %q: %v", w.name, text, err)
 		return
 	}
-	j.heed(w, l)
+	j.handleLine(w, l)
 	if slices.Contains(j.pauseOn, l.Kind) {
 		_, _ = io.WriteString(p.Stdin, "\n") // The event may have killed it.
 	}
 }
 
-// heed returns once the events that the line sets off are staged.
-func (j *job) heed(w *worker, l line) {
+// handleLine records a line, and returns once the events that it triggers are staged.
+func (j *job) handleLine(w *worker, l line) {
 	l.Run = j.ID
 	j.mu.Lock()
-	m := j.learn(w, l)
+	m := j.recordLine(w, l)
 	j.mu.Unlock()
 	if m.on != "" {
 		m.job = j
-		j.drill.cues.announce(m)
+		j.drill.triggers.announce(m)
 	}
 }
 
-// learn records a line, and returns the moment that it marks, if any. The caller holds the lock.
-func (j *job) learn(w *worker, l line) moment {
+// recordLine updates the job and the history from a line, and returns the moment that it marks, if any. The
+// caller holds the lock.
+func (j *job) recordLine(w *worker, l line) moment {
 	switch l.Kind {
 	case "step":
 		j.step, j.highest, j.loss = l.Step, max(j.highest, l.Step), l.Loss
 		return moment{on: "step", step: l.Step}
 	case "injected":
-		return j.learnInjection(l)
+		return j.recordInjection(l)
 	case "replay_started":
 		j.auditor = l.Chip
 		return moment{on: "replay_started", step: l.Step, auditor: l.Chip}
@@ -79,37 +80,37 @@ func (j *job) learn(w *worker, l line) moment {
 		j.convicted = l.Convicted
 	}
 
-	if j.told[fact{l.Kind, l.Point()}] {
+	if j.seen[lineKey{l.Kind, l.Point()}] {
 		return moment{}
 	}
-	j.told[fact{l.Kind, l.Point()}], l.Chip = true, ""
+	j.seen[lineKey{l.Kind, l.Point()}], l.Chip = true, ""
 	j.drill.history.Add(l.Record)
 	switch l.Kind {
 	case "attempt":
 		resumed := !j.begun && j.restarts > 0 || j.OnNamed != "replace_and_resume"
 		j.attempt = l.Attempt
 		j.begun, j.step, j.stepAtNaming = true, l.FromStep, min(j.stepAtNaming, l.FromStep)
-		j.tell("attempt", "attempt %d trains from step %d to %d", l.Attempt, l.FromStep+1, j.Steps)
+		j.logf("attempt", "attempt %d trains from step %d to %d", l.Attempt, l.FromStep+1, j.Steps)
 		if resumed {
 			return moment{on: "resumed"}
 		}
 	case "alarm":
-		j.tell("alarm", "alarm in step %d: %s", l.Step, l.Reason)
+		j.logf("alarm", "alarm in step %d: %s", l.Step, l.Reason)
 	case "stopped":
-		j.tell("stop", "the job stops before applying step %d", l.Step)
+		j.logf("stop", "the job stops before applying step %d", l.Step)
 	case "checkpoint":
 		j.checkpoints = append(j.checkpoints, l.Record)
 		if l.Rescue {
-			j.tell("rescue", "rescue checkpoint %d is written", l.Step)
+			j.logf("rescue", "rescue checkpoint %d is written", l.Step)
 		}
 	case "finished":
 		j.finished = true
-		j.tell("", "finished step %d with state %.16s", l.Step, l.SHA256)
+		j.logf("", "finished step %d with state %.16s", l.Step, l.SHA256)
 	}
 	return moment{}
 }
 
-func (j *job) learnInjection(l line) moment {
+func (j *job) recordInjection(l line) moment {
 	for _, c := range j.plan {
 		if c.ID == l.ID {
 			l.ID = c.Of
@@ -117,12 +118,12 @@ func (j *job) learnInjection(l line) moment {
 		}
 	}
 	j.drill.history.Add(l.Record)
-	j.tell("fault", "fault: %s corrupts its %s in step %d (%s, during %s)", l.Chip, l.Output, l.Step, l.ID, l.During)
-	if first := (fact{kind: "injected " + l.ID + " " + l.Chip}); !j.told[first] {
-		j.told[first] = true
+	j.logf("fault", "fault: %s corrupts its %s in step %d (%s, during %s)", l.Chip, l.Output, l.Step, l.ID, l.During)
+	if first := (lineKey{kind: "injected " + l.ID + " " + l.Chip}); !j.seen[first] {
+		j.seen[first] = true
 		j.faults, j.auditor = append(j.faults, fault{l.ID, l.Chip, l.Step, time.Now()}), ""
-		close(j.hurried)
-		j.hurried = make(chan struct{})
+		close(j.newFault)
+		j.newFault = make(chan struct{})
 	}
 	return moment{on: "injected", step: l.Step, culprit: l.Chip, corruption: l.ID}
 }

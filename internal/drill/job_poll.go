@@ -18,18 +18,19 @@ import (
 
 const (
 	pollPeriod = 250 * time.Millisecond
-	// For a while after a new fault, verdicts are polled faster, so that the wait is measured finely.
-	hurriedPeriod = 20 * time.Millisecond
-	hurryFor      = 15 * time.Second
-	// How long a node that ought to serve has to give an up-to-date final answer.
-	finalPatience = 15 * time.Second
+	// For fastPollFor after a new fault, verdicts are polled faster, so that the wait for one is measured
+	// precisely.
+	fastPollPeriod = 20 * time.Millisecond
+	fastPollFor    = 15 * time.Second
+	// finalTimeout is how long a node that ought to serve has to give an up-to-date final answer.
+	finalTimeout = 15 * time.Second
 )
 
 func (j *job) asker(client string, n *node, repeat time.Duration) *readers.Asker {
 	return &readers.Asker{Client: client, Node: n.name, Conn: n.conn, Run: j.Run, History: j.drill.history, Repeat: repeat}
 }
 
-// upToDate tells whether a node vouched for its answer, which may be that it knows no such run.
+// upToDate reports whether an answer is not stale. That includes the answer that there is no such run.
 func upToDate(answer interface{ GetStale() bool }, err error) bool {
 	return err == nil && !answer.GetStale() || connect.CodeOf(err) == connect.CodeNotFound
 }
@@ -38,7 +39,7 @@ func upToDate(answer interface{ GetStale() bool }, err error) bool {
 func (j *job) poll(ctx context.Context, n *node) {
 	verdicts, resume := j.asker("poll", n, pollPeriod/2), j.asker("poll", n, 0)
 	for due := time.Now(); ctx.Err() == nil; {
-		hurried := locked(j, func() chan struct{} { return j.hurried })
+		newFault := locked(j, func() chan struct{} { return j.newFault })
 		j.askVerdicts(ctx, verdicts)
 		if time.Now().After(due) {
 			due = time.Now().Add(pollPeriod)
@@ -48,12 +49,12 @@ func (j *job) poll(ctx context.Context, n *node) {
 			}
 		}
 		pause := time.Until(due)
-		if slices.ContainsFunc(j.unnamedFaults(), func(f fault) bool { return time.Since(f.at) < hurryFor }) {
-			pause = hurriedPeriod
+		if slices.ContainsFunc(j.unnamedFaults(), func(f fault) bool { return time.Since(f.at) < fastPollFor }) {
+			pause = fastPollPeriod
 		}
 		select {
 		case <-ctx.Done():
-		case <-hurried:
+		case <-newFault:
 		case <-time.After(pause):
 		}
 	}
@@ -65,7 +66,7 @@ func (j *job) unnamedFaults() []fault {
 	return slices.DeleteFunc(slices.Clone(j.faults), func(f fault) bool { return j.named[f.chip] })
 }
 
-// askResume returns nil unless the answer is up to date.
+// askResume asks for the resume point. It returns nil unless the answer is up to date.
 func (j *job) askResume(ctx context.Context, a *readers.Asker) *api.NewestCleanResponse {
 	answer, err := a.NewestClean(ctx)
 	if !upToDate(answer, err) {
@@ -78,7 +79,7 @@ func (j *job) askResume(ctx context.Context, a *readers.Asker) *api.NewestCleanR
 	return answer
 }
 
-// askVerdicts reports whether the answer is up to date.
+// askVerdicts asks for the verdicts, announces any new one, and reports whether the answer is up to date.
 func (j *job) askVerdicts(ctx context.Context, a *readers.Asker) bool {
 	answer, err := a.Verdicts(ctx)
 	for _, v := range answer.GetVerdicts() {
@@ -90,18 +91,19 @@ func (j *job) askVerdicts(ctx context.Context, a *readers.Asker) bool {
 		j.mu.Unlock()
 		if !known {
 			witnesses := each(v.Witnesses, func(w *api.Witness) string { return w.Chip })
-			j.tell("witnesses", "witnesses %s replayed step %d and agree on %.12s; %s claimed %.12s",
+			j.logf("witnesses", "witnesses %s replayed step %d and agree on %.12s; %s claimed %.12s",
 				strings.Join(witnesses, ", "), v.Step, cmp.Or(v.Witnesses...).GetFingerprint(), v.Chip, v.Claimed)
-			j.tell("verdict", "verdict: %s on %s is named, and a majority of the ledger has it", v.Chip, v.Host)
-			j.drill.cues.announce(moment{on: "verdict_acked", job: j, culprit: v.Chip})
+			j.logf("verdict", "verdict: %s on %s is named, and a majority of the ledger has it", v.Chip, v.Host)
+			j.drill.triggers.announce(moment{on: "verdict_acked", job: j, culprit: v.Chip})
 		}
 	}
 	return upToDate(answer, err)
 }
 
-// consult asks the service, as a scheduler would, until enough is true of its resume point. Only
-// time in which the service answers counts against patience. It returns nil if ctx ends first.
-func (j *job) consult(ctx context.Context, patience time.Duration, enough func(*api.NewestCleanResponse) bool) *api.NewestCleanResponse {
+// awaitResumePoint polls the resume point, as a real scheduler would, until enough accepts it or the timeout
+// passes, and returns the last answer. Only time in which the service answers counts towards the timeout. It
+// returns nil if ctx ends first.
+func (j *job) awaitResumePoint(ctx context.Context, timeout time.Duration, enough func(*api.NewestCleanResponse) bool) *api.NewestCleanResponse {
 	const period = 50 * time.Millisecond
 	nodes := j.drill.cluster.nodes
 	askers := each(nodes, func(n *node) *readers.Asker { return j.asker("scheduler", n, time.Second) })
@@ -112,7 +114,7 @@ func (j *job) consult(ctx context.Context, patience time.Duration, enough func(*
 		cancel()
 		if answer == nil {
 			i = (i + 1) % len(nodes)
-		} else if patience -= period + time.Since(asked); patience < 0 || enough(answer) {
+		} else if timeout -= period + time.Since(asked); timeout < 0 || enough(answer) {
 			return answer
 		}
 	}
@@ -129,12 +131,12 @@ func (j *job) askStatus(ctx context.Context) *api.RunStatus {
 	return nil
 }
 
-// readFinalAnswers records each node's last word, once it serves or has had its chance to.
+// readFinalAnswers records each node's final answers, once it serves or finalTimeout has passed.
 func (j *job) readFinalAnswers(ctx context.Context) {
 	var all sync.WaitGroup
 	for _, n := range j.drill.cluster.nodes {
 		all.Go(func() {
-			waiting, cancel := context.WithTimeout(ctx, finalPatience)
+			waiting, cancel := context.WithTimeout(ctx, finalTimeout)
 			defer cancel()
 			a := j.asker("final", n, 0)
 			for j.drill.cluster.mayServe(n) && j.askResume(waiting, a) == nil && process.Sleep(waiting, pollPeriod) {
@@ -143,7 +145,7 @@ func (j *job) readFinalAnswers(ctx context.Context) {
 			served := j.askVerdicts(ctx, a)
 			if j.askResume(ctx, a) == nil || !served {
 				if j.drill.cluster.mayServe(n) && ctx.Err() == nil {
-					j.drill.story.note(n.name+" final", "%s gave no up-to-date final answer", n.name)
+					j.drill.console.note(n.name+" final", "%s gave no up-to-date final answer", n.name)
 				}
 			} else if status, err := n.status(ctx, j.ID); err == nil && len(status.Runs) == 1 {
 				j.mu.Lock()

@@ -21,31 +21,31 @@ type outcome int
 const (
 	running outcome = iota
 	finished
-	stopped // By an inquest, or because a chip was named.
-	lost    // A worker was, and the others could not wait for it.
-	refused // A worker would not take its input.
-	broken  // A worker hit a bug.
-	ordered // An event restarts the job.
-	void    // The generator could not put the load on.
+	stopped          // By an inquest, or because a chip was named.
+	lost             // A worker was lost, and the others could not wait for it.
+	refused          // A worker rejected its input, such as a damaged checkpoint.
+	broken           // A worker hit a bug.
+	restartRequested // An event restarts the job.
+	void             // The synthetic hosts could not keep up their load.
 )
 
-// order is a restart that an event asks for.
-type order struct {
-	from     *history.Record // Nil: as recommended.
+// restartRequest is a restart that an event asks for.
+type restartRequest struct {
+	from     *history.Record // Nil means the checkpoint that the service recommends.
 	dataSeed *int64
 	rollback bool
 	remap    bool
 }
 
 const (
-	// maxFruitless bounds the restarts in a row that get no further and replace no host.
+	// maxFruitless bounds the restarts in a row that reach no new step and replace no host.
 	maxFruitless = 4
-	// How long a scheduler waits for the other workers to end by themselves once one has.
+	// windDown is how long the scheduler waits for the other workers to end by themselves once one has.
 	windDown = 10 * time.Second
-	// How long it waits for a service that is up to name a convicted chip, and then to certify
-	// the newest checkpoint.
-	namingPatience = 20 * time.Second
-	rescuePatience = 4 * time.Second
+	// How long the scheduler waits for a working service to name a convicted chip, and then to certify the
+	// newest checkpoint.
+	namingTimeout = 20 * time.Second
+	rescueTimeout = 4 * time.Second
 )
 
 // run is the scheduler: it starts the job, and restarts it as the run's keys say, until it ends.
@@ -79,8 +79,8 @@ func (j *job) run(ctx context.Context) (err error) {
 			why = detail
 			return fmt.Errorf("run %s: %s", j.ID, detail)
 		case refused, broken:
-			j.drill.story.note(j.ID, "%s", detail)
-			if fruitless++; fruitless > maxFruitless || !locked(j, func() bool { return len(j.told) > 0 }) {
+			j.drill.console.note(j.ID, "%s", detail)
+			if fruitless++; fruitless > maxFruitless || !locked(j, func() bool { return len(j.seen) > 0 }) {
 				why = "the trainer cannot run"
 				return fmt.Errorf("run %s cannot go on: %s", j.ID, detail)
 			}
@@ -98,7 +98,7 @@ func (j *job) run(ctx context.Context) (err error) {
 				fruitless = 0
 			} else if fruitless++; fruitless > maxFruitless {
 				why = "it keeps being stopped, and no host can be replaced"
-				j.tell("", "the run is given up: %s", why)
+				j.logf("", "the run is given up: %s", why)
 				return nil
 			}
 		}
@@ -107,7 +107,8 @@ func (j *job) run(ctx context.Context) (err error) {
 	return nil
 }
 
-// launch starts all workers, has lost ones rejoin if they may, and leaves none running.
+// launch runs all workers from the checkpoint resume until they end, and leaves none running. Lost workers
+// are restarted to rejoin, if the run allows that.
 func (j *job) launch(ctx context.Context, resume string) (result outcome, detail string) {
 	defer j.killWorkers()
 	tick := time.NewTicker(200 * time.Millisecond)
@@ -115,12 +116,12 @@ func (j *job) launch(ctx context.Context, resume string) (result outcome, detail
 	var deadline time.Time
 	for ctx.Err() == nil {
 		j.mu.Lock()
-		now, why, alive := j.tend(resume, result == running)
+		now, why, alive := j.checkWorkers(resume, result == running)
 		j.mu.Unlock()
 		if result == running && now != running {
 			deadline = time.Now().Add(windDown)
 		}
-		if result == running || result == lost && now != running || now == finished || now == ordered {
+		if result == running || result == lost && now != running || now == finished || now == restartRequested {
 			result, detail = now, why
 		}
 		if result != running && (alive == 0 || time.Now().After(deadline)) {
@@ -133,13 +134,14 @@ func (j *job) launch(ctx context.Context, resume string) (result outcome, detail
 		}
 	}
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		leaveStacks(each(j.allWorkers(), func(w *worker) *process.Program { return &w.Program }))
+		dumpStacks(each(j.allWorkers(), func(w *worker) *process.Program { return &w.Program }))
 	}
 	return running, ""
 }
 
-// tend looks at the workers, starts those that are due, and counts those worth waiting for.
-func (j *job) tend(resume string, mayStart bool) (result outcome, detail string, alive int) {
+// checkWorkers works out the job's outcome so far, and starts any missing workers if mayStart is set. alive
+// counts those that are worth waiting for. The caller holds the lock.
+func (j *job) checkWorkers(resume string, mayStart bool) (result outcome, detail string, alive int) {
 	var missing []*worker
 	exits, holders := map[int]*worker{}, 0
 	for _, h := range j.slots {
@@ -157,18 +159,18 @@ func (j *job) tend(resume string, mayStart bool) (result outcome, detail string,
 		}
 	}
 	switch {
-	case j.order != nil:
-		return ordered, "", 0
+	case j.restartRequest != nil:
+		return restartRequested, "", 0
 	case j.finished:
 		return finished, "", alive
 	case exits[exitStopped] != nil:
 		return stopped, "", alive
 	case exits[exitBadInput] != nil:
-		return refused, j.lastWords(exits[exitBadInput]), 0
+		return refused, j.describeExit(exits[exitBadInput]), 0
 	}
 	for code, w := range exits {
 		if code != exitFinished && code != exitPeerLost {
-			return broken, j.lastWords(w), 0
+			return broken, j.describeExit(w), 0
 		}
 	}
 	mayRejoin := j.OnWorkerLoss == "rejoin" && j.Audit != "off" && !j.UsesTorch() && holders > 0 && exits[exitFinished] == nil
@@ -191,8 +193,9 @@ func (j *job) tend(resume string, mayStart bool) (result outcome, detail string,
 	return running, "", alive
 }
 
-// mustEvict tells whether a chip was named that did not stop the job, such as a bad auditor. The
-// job has to take another step first: if it is about to stop, it may be writing its rescue checkpoint.
+// mustEvict reports whether the scheduler must stop the job to replace a named chip that did not stop it,
+// such as a faulty witness. It waits for the job to take another step first: if the job is about to stop by
+// itself, it may be writing its rescue checkpoint.
 func (j *job) mustEvict() bool {
 	return j.OnNamed == "replace_and_resume" && len(j.spares) > 0 && len(j.namedHosts()) > 0 && j.step > j.stepAtNaming
 }
@@ -200,11 +203,11 @@ func (j *job) mustEvict() bool {
 func (j *job) start(w *worker, resume string) error {
 	command := j.trainer.command(j, w, slices.Index(j.slots, w.host), resume)
 	command.Log = j.drill.logPath(j.ID + "." + w.name)
-	command.OnLine = func(p *process.Process, line []byte) { j.hear(w, p, line) }
+	command.OnLine = func(p *process.Process, line []byte) { j.handleOutput(w, p, line) }
 	started, err := w.Start(command)
 	if started != nil {
 		w.started, w.holdsState = started, false
-		go func() { <-started.Done; j.nudge() }()
+		go func() { <-started.Done; j.wakeScheduler() }()
 	}
 	return err
 }
@@ -227,17 +230,18 @@ func (j *job) killWorkers() {
 	j.begun, j.restarts = false, j.restarts+1
 }
 
-func (j *job) lastWords(w *worker) string {
+// describeExit gives a worker's exit code and the last line of its log.
+func (j *job) describeExit(w *worker) string {
 	path := j.drill.logPath(j.ID + "." + w.name)
 	log, _ := os.ReadFile(path) // Without it there is still the exit code.
 	lines := strings.Split(strings.TrimSpace(string(log)), "\n")
 	return fmt.Sprintf("%s ended with exit code %d: %s (%s)", w.name, w.started.Code, lines[len(lines)-1], path)
 }
 
-// awaitNaming waits for the service's word on the chips that the job convicted, and reports whether
-// there were any.
+// awaitNaming waits for the service to name the chips that the job convicted, and reports whether there were
+// any.
 func (j *job) awaitNaming(ctx context.Context) (convicted bool) {
-	j.consult(ctx, namingPatience, func(*api.NewestCleanResponse) bool {
+	j.awaitResumePoint(ctx, namingTimeout, func(*api.NewestCleanResponse) bool {
 		return locked(j, func() bool {
 			return !slices.ContainsFunc(j.convicted, func(chip string) bool { return !j.named[chip] })
 		})
@@ -256,14 +260,14 @@ func (j *job) replaceLoneSuspects(ctx context.Context) (swapped bool) {
 	}
 	stoppedIn := locked(j, func() uint32 { return uint32(j.attempt) })
 	var cases []*api.Case
-	j.consult(ctx, rescuePatience, func(*api.NewestCleanResponse) bool {
+	j.awaitResumePoint(ctx, rescueTimeout, func(*api.NewestCleanResponse) bool {
 		cases = slices.DeleteFunc(j.askStatus(ctx).GetUnresolved(), func(c *api.Case) bool { return c.Work.GetAttempt() != stoppedIn })
 		return len(cases) > 0
 	})
 	for _, c := range cases {
 		active := j.activeHosts()
 		if i := slices.IndexFunc(active, func(h *host) bool { return h.name == c.LoneSuspect }); i >= 0 && j.replace(active[i]) {
-			j.tell("", "there is no verdict against %s; it is left out as the lone suspect of step %d", c.LoneSuspect, c.Work.Step)
+			j.logf("", "there is no verdict against %s; it is left out as the lone suspect of step %d", c.LoneSuspect, c.Work.Step)
 			j.drill.history.Add(history.Record{Kind: "left_out", Run: j.ID, Attempt: int(stoppedIn), Step: int(c.Work.Step), Target: c.LoneSuspect})
 			swapped = true
 		}
@@ -271,8 +275,9 @@ func (j *job) replaceLoneSuspects(ctx context.Context) (swapped bool) {
 	return swapped
 }
 
-// replaceNamed swaps every host with a named chip for a spare, and reports whether it swapped any.
-// A job that repairs keeps its hosts unless it is stuck, as a Llama is whose chip errs in every redo.
+// replaceNamed swaps every host that has a named chip for a spare, and reports whether it swapped any. A job
+// with on_named = "repair" keeps its hosts unless it is stuck, as when a chip errs every time that the step
+// is redone.
 func (j *job) replaceNamed(stuck bool) (swapped bool) {
 	for j.OnNamed == "replace_and_resume" || j.OnNamed == "repair" && stuck {
 		named := locked(j, j.namedHosts)
@@ -284,11 +289,11 @@ func (j *job) replaceNamed(stuck bool) (swapped bool) {
 	return swapped
 }
 
-// nextStart carries out an event's order, if there is one, and returns the checkpoint to start from.
+// nextStart applies an event's restart request, if there is one, and returns the checkpoint to start from.
 func (j *job) nextStart(ctx context.Context) (from history.Record) {
 	j.mu.Lock()
-	o := cmp.Or(j.order, &order{})
-	j.order, j.dataSeed = nil, cmp.Or(o.dataSeed, j.dataSeed)
+	o := cmp.Or(j.restartRequest, &restartRequest{})
+	j.restartRequest, j.dataSeed = nil, cmp.Or(o.dataSeed, j.dataSeed)
 	if o.remap {
 		j.slots = append(j.slots[1:], j.slots[0])
 	}
@@ -301,7 +306,7 @@ func (j *job) nextStart(ctx context.Context) (from history.Record) {
 	case o.remap && !o.rollback || j.Audit == "off":
 		from, from.Reason = newest, "the newest"
 	default:
-		answer := j.consult(ctx, rescuePatience, func(a *api.NewestCleanResponse) bool {
+		answer := j.awaitResumePoint(ctx, rescueTimeout, func(a *api.NewestCleanResponse) bool {
 			return a.Path == newest.Path || len(a.Lost) > 0 && a.Lost[0].Path == newest.Path
 		})
 		if from.Reason = cmp.Or(answer.GetProblem(), "nothing is certified"); answer.GetAvailable() {
@@ -310,7 +315,7 @@ func (j *job) nextStart(ctx context.Context) (from history.Record) {
 	}
 	if ctx.Err() == nil {
 		j.drill.history.Add(history.Record{Kind: "resumed", Run: j.ID, Attempt: from.Attempt, Step: from.Step, Path: from.Path, Reason: from.Reason})
-		j.tell("resume", "resume point: checkpoint %d (%s)", from.Step, from.Reason)
+		j.logf("resume", "resume point: checkpoint %d (%s)", from.Step, from.Reason)
 	}
 	return from
 }

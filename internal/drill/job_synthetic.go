@@ -16,19 +16,19 @@ import (
 	"github.com/replayaudit/replayaudit/internal/drill/synthetic"
 )
 
-// syntheticJob is a job of a synthetic drill. Faults of its hosts hold it up between steps.
+// syntheticJob is a job of a synthetic drill. A fault of one of its hosts pauses it between steps.
 type syntheticJob struct {
 	*synthetic.Job
-	// preloaded is the lines of its history up to start_step, until it goes on from there.
+	// preloaded has the lines of its history up to start_step. It is cleared once the job goes on from there.
 	preloaded []history.Record
-	waiting   atomic.Int64 // For this many faults to be healed.
+	waiting   atomic.Int64 // How many faults it is waiting to have healed.
 	peerLost  atomic.Bool
 }
 
 func (j *job) makeSynthetic() {
 	j.synthetic = &syntheticJob{Job: synthetic.NewJob(j.drill.scenario, j.Run, j.path("checkpoints"), j.drill.fleet)}
-	j.synthetic.Tell = func(r history.Record, convicted []string) {
-		j.heed(j.hosts[0].workers[0], line{Record: r, Convicted: convicted})
+	j.synthetic.OnLine = func(r history.Record, convicted []string) {
+		j.handleLine(j.hosts[0].workers[0], line{Record: r, Convicted: convicted})
 	}
 }
 
@@ -36,12 +36,12 @@ func (j *job) slotNumbers() []int {
 	return each(j.activeHosts(), func(h *host) int { return h.number })
 }
 
-// startFleet comes before the history's clock starts.
+// startFleet preloads the ledger and starts the synthetic hosts. It runs before the history's clock starts.
 func (d *drill) startFleet(ctx context.Context) error {
 	if d.fleet == nil {
 		return nil
 	}
-	d.story.say("The hosts are synthetic. This shows what the service can carry, and nothing about detection.")
+	d.console.println("The hosts are synthetic. This shows what the service can carry, and nothing about detection.")
 	service, err := client.New(d.cluster.addresses())
 	for _, j := range d.jobs {
 		if err == nil && j.StartStep > 0 {
@@ -62,7 +62,7 @@ func (d *drill) startFleet(ctx context.Context) error {
 func (j *job) recordPreloaded() {
 	if j.synthetic != nil {
 		for _, r := range j.synthetic.preloaded {
-			j.synthetic.Tell(r, nil)
+			j.synthetic.OnLine(r, nil)
 		}
 	}
 }
@@ -81,8 +81,8 @@ func (j *job) generate(ctx context.Context, resume string) (result outcome, deta
 		var halted bool
 		var err error
 		switch {
-		case locked(j, func() bool { return j.order != nil }):
-			return ordered, ""
+		case locked(j, func() bool { return j.restartRequest != nil }):
+			return restartRequested, ""
 		case g.peerLost.Swap(false) && joined:
 			if joined = false; j.OnWorkerLoss != "rejoin" {
 				return lost, ""
@@ -108,12 +108,12 @@ func (j *job) generate(ctx context.Context, resume string) (result outcome, deta
 	return running, ""
 }
 
-// strikeSynthetic stages the events of processes and disks on synthetic hosts.
-func (e *event) strikeSynthetic(s *staged, machines []machine) error {
+// strikeSynthetic is strikeMachines for synthetic hosts.
+func (e *event) strikeSynthetic(s *occurrence, machines []machine) error {
 	if !slices.Contains([]string{"crash", "stall", "power_loss", "disk_loss"}, e.Kind) {
 		return errors.New("a synthetic host has no disk and no clock")
 	}
-	forGood := e.losesHosts()
+	permanent := e.losesHosts()
 	for _, j := range e.drill.jobs {
 		var replaced, returning []int
 		struck, working := false, map[*host]bool{}
@@ -124,14 +124,14 @@ func (e *event) strikeSynthetic(s *staged, machines []machine) error {
 			if struck = struck || m.job == j && working[m.host]; m.job != j || m.chip != "" {
 				continue
 			}
-			if forGood && j.replace(m.host) {
+			if permanent && j.replace(m.host) {
 				replaced = append(replaced, m.host.number)
 			} else {
 				returning = append(returning, m.host.number)
 			}
 		}
 		e.drill.fleet.Down(j.ID, replaced, true)
-		s.undos = append(s.undos, e.drill.fleet.Down(j.ID, returning, forGood || e.Kind == "disk_loss"))
+		s.undos = append(s.undos, e.drill.fleet.Down(j.ID, returning, permanent || e.Kind == "disk_loss"))
 		if g := j.synthetic; struck {
 			g.waiting.Add(1)
 			g.peerLost.CompareAndSwap(false, e.Kind != "stall")
@@ -144,14 +144,14 @@ func (e *event) strikeSynthetic(s *staged, machines []machine) error {
 func (e *event) redeliverSynthetic(v victims) error {
 	struck := map[string]bool{}
 	for _, m := range v.machines {
-		struck[m.party], struck[""] = true, struck[""] || m.node != nil
+		struck[m.netName], struck[""] = true, struck[""] || m.node != nil
 	}
 	from := func(run string, host int) bool { return struck[""] || struck[fmt.Sprintf("%s/h%d", run, host)] }
-	return e.drill.fleet.Redeliver(e.concerns(v), from, e.draws)
+	return e.drill.fleet.Redeliver(e.selection(v), from, e.rng)
 }
 
-// disturb begins a fault of the network, in the drill's proxies and in synthetic hosts.
-func (d *drill) disturb(s *staged, rule network.Rule) {
+// disturb starts a network fault, both in the drill's proxies and in synthetic hosts.
+func (d *drill) disturb(s *occurrence, rule network.Rule) {
 	s.undos = append(s.undos, d.network.Add(rule.Fault()))
 	if d.fleet != nil {
 		s.undos = append(s.undos, d.fleet.Disturb(rule))

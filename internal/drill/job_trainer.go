@@ -14,11 +14,12 @@ import (
 	"github.com/replayaudit/replayaudit/internal/drill/scenario"
 )
 
-// trainer is a kind of job. Its processes print the lines and end with the exit codes that
+// trainer is a kind of training job. Its processes print the lines and end with the exit codes that
 // docs/standin.md lists; the rest of the drill knows nothing else about them.
 type trainer interface {
 	// prepare writes what the workers read as they start.
 	prepare(j *job) error
+	// command returns how to start worker w in the given slot, from the checkpoint resume if that is not "".
 	command(j *job, w *worker, slot int, resume string) process.Command
 }
 
@@ -52,7 +53,7 @@ func trainersFor(s *scenario.Scenario, binary string) ([]trainer, error) {
 	return trainers, nil
 }
 
-// FindPython returns the Python that the binary was installed with, or else the one on PATH.
+// FindPython returns the Python that was installed beside the given binary, or else the one on PATH.
 func FindPython(binary string) (string, error) {
 	beside := filepath.Dir(binary)
 	for _, name := range []string{filepath.Join(beside, "python"), filepath.Join(beside, "python3"), "python3"} {
@@ -72,12 +73,12 @@ func (standin) prepare(j *job) error {
 		DataSeed  *int64         `json:"data_seed,omitempty"`
 		Anomalies map[int]string `json:"anomalies,omitempty"`
 	}{j.Run, j.path("checkpoints"), j.dataSeed, j.anomalies}
-	plan := map[string]any{"seed": j.drill.scenario.Draws("injector " + j.ID).Uint32(), "corruptions": j.plan}
+	plan := map[string]any{"seed": j.drill.scenario.Rand("injector " + j.ID).Uint32(), "corruptions": j.plan}
 	return errors.Join(writeJSON(j.path("job.json"), config), writeJSON(j.path("faults.json"), plan))
 }
 
-// command gives no --service: with one, the library would start an agent of its own whenever the
-// drill's is down, and that agent would outlive the drill.
+// command passes no --service. With one, the library would start an agent of its own whenever the drill's is
+// down, and that agent would outlive the drill.
 func (s standin) command(j *job, w *worker, slot int, resume string) process.Command {
 	args := []string{
 		s.python, "-m", "replayaudit.standin", j.path("job.json"), "--host", w.host.name, "--slot", strconv.Itoa(slot),

@@ -25,11 +25,13 @@ type Summary struct {
 	Skipped    []string            `json:"skipped"`
 	Reads      []history.Record    `json:"reads"`
 
-	// Waits are from a chip's first corruption until a client saw its verdict.
+	// Waits are the times from a chip's first corruption until a client saw its verdict.
 	Waits history.Spread `json:"verdict_waits"`
-	// CleanWaits are from a sound checkpoint being written until a client saw it, or a newer one, clean.
+	// CleanWaits are the times from a sound checkpoint being written until a client saw it, or a newer one,
+	// as clean.
 	CleanWaits history.Spread `json:"clean_waits"`
-	// CleanMoves and Rejoins are from a heal until a newer checkpoint is clean, and until a node serves.
+	// CleanMoves are the times from a heal until a newer checkpoint is clean, and Rejoins those until the
+	// healed node serves.
 	CleanMoves history.Spread `json:"clean_moves"`
 	Rejoins    history.Spread `json:"rejoins"`
 
@@ -40,7 +42,7 @@ type Summary struct {
 	CPUS map[string]float64 `json:"cpu_s"`
 	// NodeMiB is the most memory that any node had at any time.
 	NodeMiB float64 `json:"node_mib"`
-	// NodeMemory is the largest node's, in equal spans of the drill.
+	// NodeMemory is the memory of the largest node, over equal spans of the drill.
 	NodeMemory []process.Memory `json:"node_memory"`
 	// Synthetic is the load of a synthetic drill.
 	Synthetic *synthetic.Load `json:"synthetic,omitempty"`
@@ -56,7 +58,7 @@ type RunSummary struct {
 	Injected int    `json:"injected"`
 	// WallS is from the first step to the last, as rank 0 has seen them since it last started.
 	WallS float64 `json:"wall_s"`
-	// Unnamed are the chips that corrupted training and were not named.
+	// Named are the chips with a verdict, and Unnamed those that corrupted training and have none.
 	Named            []string `json:"named"`
 	Unnamed          []string `json:"unnamed"`
 	Unstruck         []string `json:"unstruck"` // Corruptions whose chips never did the work that they name.
@@ -72,14 +74,15 @@ type RunSummary struct {
 	NewestClean history.Body `json:"newest_clean"`
 }
 
-// summarize checks the history as it is on disk, so that the verdict rests on nothing else.
+// summarize reads the history back from disk and checks it, so that the result rests on nothing but that
+// file.
 func (d *drill) summarize(wall time.Duration, timedOut bool) (*Summary, error) {
 	h, err := history.Load(filepath.Join(d.Out, "history.jsonl"))
 	if err != nil {
 		return nil, err
 	}
 	s := &Summary{
-		Name: d.scenario.Name, Notes: d.story.notes, TimedOut: timedOut, Staged: map[string]int{}, Reads: h.Reads,
+		Name: d.scenario.Name, Notes: d.console.notes, TimedOut: timedOut, Staged: map[string]int{}, Reads: h.Reads,
 		Rejoins: history.SpreadOf(h.Rejoins()), WallS: wall.Seconds(), LateS: d.late.Seconds(), CPUS: d.cpu(),
 	}
 	s.Violations = h.Check(each(d.jobs, func(j *job) history.Job {

@@ -52,7 +52,7 @@ func TestAGeneratorThatFallsBehindVoidsTheRun(t *testing.T) {
 		t.Fatal(err)
 	}
 	path, _ := binary()
-	_, err = drill.Run(t.Context(), s, drill.Options{Out: t.TempDir(), Binary: path, Story: t.Output()})
+	_, err = drill.Run(t.Context(), s, drill.Options{Out: t.TempDir(), Binary: path, Output: t.Output()})
 	if err == nil || !strings.Contains(err.Error(), "the run is void") {
 		t.Errorf("the drill ended with %v", err)
 	}

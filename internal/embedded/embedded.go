@@ -1,7 +1,7 @@
-// Package embedded runs a service of one node, and its agents, for a job that was given no service.
+// Package embedded runs a single-node service, and its agents, for a job that was given no service.
 //
-// All its data lies in the run's folder. It runs while the job does, or while a command asks it.
-// Evidence that it had not read when it last ended is still in the spools, and is read first.
+// All of its data is in the run's folder. It runs while the job does, or while a command queries it. Evidence
+// that it had not read when it last stopped is still in the spools, and is read before it answers.
 package embedded
 
 import (
@@ -27,7 +27,8 @@ import (
 
 const (
 	pollEvery = 50 * time.Millisecond
-	// A job that died may leave records that never settle. They are not waited for any longer.
+	// settleWithin is how long to wait for the next old record to settle. A job that died may leave some that
+	// never do.
 	settleWithin = 5 * time.Second
 	quotaBytes   = 2 << 30
 )
@@ -38,7 +39,8 @@ func Exists(folder string) bool {
 	return err == nil
 }
 
-// Serve runs the service until ctx ends. If another process runs it, Serve waits for its turn.
+// Serve runs the service for the run in folder until ctx ends. If another process is running it, Serve waits
+// to take over.
 func Serve(ctx context.Context, folder string, log *slog.Logger) error {
 	dir := dirOf(folder)
 	lock, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_CREATE|os.O_RDWR, 0o600)
@@ -81,8 +83,8 @@ func Serve(ctx context.Context, folder string, log *slog.Logger) error {
 	return server.Serve(ctx, listener, l, server.Config{Log: log, SilentAfter: server.DefaultSilentAfter})
 }
 
-// Reach returns the service's address, and runs it in this process unless another does.
-// The caller must call stop when it is done.
+// Reach returns the address of the service for the run in folder, and starts that service in this process
+// unless another is running it. The caller must call stop when it is done.
 func Reach(ctx context.Context, folder string, log *slog.Logger) (address string, stop func(), err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var running sync.WaitGroup
@@ -144,7 +146,7 @@ func pause(ctx context.Context) bool {
 	}
 }
 
-// escaped keeps a folder's name from being taken for a pattern.
+// escaped quotes the characters of a path that filepath.Glob would interpret.
 func escaped(path string) string {
 	return strings.NewReplacer(`\`, `\\`, "[", `\[`, "*", `\*`, "?", `\?`).Replace(path)
 }

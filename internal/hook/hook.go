@@ -22,16 +22,18 @@ const (
 	commandTimeout = time.Minute
 )
 
-// Hook is somewhere that verdicts go. It may be told the same one again.
+// Hook is a destination for verdicts. It may be sent the same verdict more than once.
 type Hook struct {
-	// Name is the hook's name in the ledger, which holds what it has been told.
+	// Name identifies the hook in the ledger, which records what has been delivered to it.
 	Name string
 	// HostsPerHour bounds how many different hosts it is told of in any hour, unless it is 0.
 	HostsPerHour int
-	Tell         func(context.Context, *api.Verdict) error
+	// Tell delivers one verdict. After an error it is called again later.
+	Tell func(context.Context, *api.Verdict) error
 }
 
-// Webhook posts each verdict as JSON, and takes any 2xx as a receipt.
+// Webhook returns a hook that posts each verdict as JSON to the URL address. Any 2xx status counts as
+// delivered.
 func Webhook(address string) (Hook, error) {
 	if u, err := url.Parse(address); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 		return Hook{}, errors.New("a webhook's address must begin with http:// or https://")
@@ -62,8 +64,9 @@ func Webhook(address string) (Hook, error) {
 	}}, nil
 }
 
-// Command runs a program for each verdict, with the verdict as JSON on its standard input and the
-// main fields in its environment. No shell sees them. Exit code 0 is its receipt.
+// Command returns a hook that runs program for each verdict, for at most hostsPerHour different hosts in any
+// hour. The program gets the verdict as JSON on its standard input and the main fields in its environment; no
+// shell is involved. Exit code 0 counts as delivered.
 func Command(program string, hostsPerHour int) (Hook, error) {
 	path, err := exec.LookPath(program)
 	if err != nil {

@@ -30,9 +30,9 @@ type Label struct {
 	Folder string `json:"folder"`
 }
 
-// ReadLabel says which run a folder belongs to.
+// ReadLabel reads the label in a run's folder.
 func ReadLabel(folder string) (Label, error) {
-	// Any host can choose the path, so it may be a pipe, or endless.
+	// Any host can choose this path, so do not block on a named pipe or read without a limit.
 	file, err := os.OpenFile(filepath.Join(folder, LabelFile), os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return Label{}, err
@@ -59,8 +59,8 @@ func readTraining(folder string) (attempt uint32, since time.Time) {
 	return attempt, since
 }
 
-// Sighting is what one machine sees of a run's folder. The zero value means that it cannot tell.
-type Sighting struct {
+// FolderState is what one machine sees of a run's folder. The zero value means that it cannot tell.
+type FolderState struct {
 	// Run is the run that the folder belongs to now.
 	Run string
 	// Missing says that the folder's parent is here, and the folder is not.
@@ -70,26 +70,27 @@ type Sighting struct {
 	Since   time.Time
 }
 
-// Look looks at a run's folder.
-func Look(folder string) Sighting {
+// Look returns the state of a run's folder, as seen from this machine.
+func Look(folder string) FolderState {
 	if !filepath.IsAbs(folder) {
-		return Sighting{}
+		return FolderState{}
 	}
 	if _, err := os.Stat(folder); !errors.Is(err, fs.ErrNotExist) {
 		label, _ := ReadLabel(folder)
 		attempt, since := readTraining(folder)
-		return Sighting{Run: label.Run, Attempt: attempt, Since: since}
+		return FolderState{Run: label.Run, Attempt: attempt, Since: since}
 	}
 	_, err := os.Stat(filepath.Dir(folder))
-	return Sighting{Missing: err == nil}
+	return FolderState{Missing: err == nil}
 }
 
-// Choose returns those of the runs with one name that the name may mean, and those that have given
-// way to another because their folder was deleted. Unless exactly one is meant, refuse to guess.
+// Choose works out which of several runs with the same name the bare name refers to, using look to examine
+// their folders. meant are the candidates; unless there is exactly one, the caller must refuse to guess.
+// replaced are the runs whose folder was deleted or now belongs to another.
 //
-// Any host can begin a run under any name. So a run on the word of one host, which can have no
-// checkpoint to resume from, never makes the name of a confirmed run ambiguous.
-func Choose(namesakes []*api.Namesake, look func(folder string) Sighting) (meant, replaced []*api.Namesake) {
+// Any host can start a run under any name. So a run that only one host backs never makes the name of a
+// confirmed run ambiguous.
+func Choose(namesakes []*api.Namesake, look func(folder string) FolderState) (meant, replaced []*api.Namesake) {
 	pool := slices.DeleteFunc(slices.Clone(namesakes), func(n *api.Namesake) bool { return !n.Confirmed })
 	if len(pool) == 0 {
 		pool = namesakes
@@ -115,7 +116,8 @@ func Choose(namesakes []*api.Namesake, look func(folder string) Sighting) (meant
 			meant = append(meant, owner)
 		}
 	}
-	// A missing folder may be on storage that is not mounted here, unless a namesake's is beside it.
+	// A missing folder may just be on storage that is not mounted here. It counts as deleted only if a
+	// namesake's folder is visible in the same parent.
 	for _, n := range missing {
 		if seenIn[filepath.Dir(n.Folder)] {
 			replaced = append(replaced, n)
@@ -126,8 +128,8 @@ func Choose(namesakes []*api.Namesake, look func(folder string) Sighting) (meant
 	return meant, replaced
 }
 
-// Ambiguous is the refusal of a name that may mean any of these runs. It carries them as details,
-// since the caller may see folders that the node cannot.
+// Ambiguous returns the API error for a name that could refer to any of these runs. The error carries them as
+// details, since the caller may be able to see folders that the node cannot.
 func Ambiguous(runs []*api.Namesake) error {
 	const maxListed, maxDetails = 16, 256
 	var list strings.Builder

@@ -29,7 +29,7 @@ func (s *session) certify(at *pb.Point, ancestors ...*pb.Point) pb.Grade {
 	r := reportAt(at)
 	r.Lineage.Ancestors = ancestors
 	s.send(reported(r, "h0", "h1", "h2")...)
-	return s.judge.shelf.byKey[keyOfReport(r)].Grade
+	return s.judge.checkpoints.byKey[keyOfReport(r)].Grade
 }
 
 // TestFloods has a dispute in every step. The workers always report `clean`, so the grades are the
@@ -104,7 +104,7 @@ func TestAlarmsThatDoNotFitAreNotPassed(t *testing.T) {
 			}
 		}
 	}
-	for _, attempt := range []uint32{1, maxCredit + 1, maxHeldWeight, alarms} {
+	for _, attempt := range []uint32{1, maxBudget + 1, maxHeldWeight, alarms} {
 		if grade := s.certify(&pb.Point{Attempt: attempt, Step: 5}); grade == pb.Grade_clean {
 			t.Errorf("the alarm of attempt %d was forgotten", attempt)
 		}
@@ -113,7 +113,7 @@ func TestAlarmsThatDoNotFitAreNotPassed(t *testing.T) {
 
 func TestAForgottenOpenCaseSpoilsItsStep(t *testing.T) {
 	s := newSession(t)
-	s.judge.docket.credit, s.judge.docket.creditLimit = 2*maxCases, 2*maxCases
+	s.judge.cases.budget, s.judge.cases.budgetLimit = 2*maxCases, 2*maxCases
 	for attempt := uint32(1); attempt <= maxCases+1; attempt++ {
 		s.send(inquest(attempt, 5, wrongChip)[0])
 	}
@@ -200,7 +200,7 @@ func BenchmarkTakeOver(b *testing.B) {
 // A node may answer when it has applied only part of a proposal.
 func TestACaseFileThatWasLetGoStaysSettled(t *testing.T) {
 	s := newSession(t)
-	s.judge.docket.credit = 1
+	s.judge.cases.budget = 1
 	first, second := inquest(1, 6, noTwoAgreeing), inquest(1, 7, noTwoAgreeing)
 	s.send(first[0])
 	s.certify(&pb.Point{Attempt: 1, Step: 1})

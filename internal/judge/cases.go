@@ -8,62 +8,70 @@ import (
 )
 
 const (
-	// maxUnheardClaims is how many claims a case takes one by one. The rest come with its case file.
+	// maxUnheardClaims is how many claims a case accepts one at a time. Any others arrive with its case file.
 	maxUnheardClaims = 128
-	maxSummaryCases  = 64
+	// maxSummaryCases is how many outcomes go into one Summary entry.
+	maxSummaryCases = 64
 
-	reasonErratic = "the job is not deterministic, so replays prove nothing"
+	reasonNotDeterministic = "the job is not deterministic, so replays prove nothing"
 )
 
+// claimSettled reports whether a single claim would tell the ledger nothing new.
 func (j *Judge) claimSettled(claim *pb.Claim) bool {
 	key := keyOfWork(claim.Work)
-	if agreed, over := j.docket.over.get(key); over {
-		// A case file is no excuse for a training result that it left out.
+	if agreed, finished := j.cases.finished.get(key); finished {
+		// Even a finished case must take a training result that differs from the one it found harmless,
+		// because the case file may have left that result out.
 		return agreed == "" || claim.Replay || claim.Fingerprint == agreed
 	}
-	c := j.docket.cases[key]
+	c := j.cases.byWork[key]
 	if c == nil {
-		return j.docket.needless(key)
+		return j.cases.skippable(key)
 	}
 	same := func(other *pb.Claim) bool { return keyOfClaim(other) == keyOfClaim(claim) }
 	return len(c.Unheard) >= maxUnheardClaims || slices.ContainsFunc(c.Heard, same) || slices.ContainsFunc(c.Unheard, same)
 }
 
-func (j *Judge) caseFileSettled(h *pb.CaseFile) bool {
-	key := keyOfWork(h.Work)
-	if agreed, over := j.docket.over.get(key); over {
-		return agreed == "" || !contradicts(h, agreed)
+// caseFileSettled reports whether a case file would tell the ledger nothing new.
+func (j *Judge) caseFileSettled(file *pb.CaseFile) bool {
+	key := keyOfWork(file.Work)
+	if agreed, finished := j.cases.finished.get(key); finished {
+		return agreed == "" || !contradicts(file, agreed)
 	}
-	c := j.docket.cases[key]
-	// A verdict may put a needless case on record after some copies of its case file were let go.
-	needless := j.docket.swamped(key.point) && (c == nil || c.Outcome == pb.Case_convicted)
-	if len(c.GetClosedBy()) == 0 && !needless {
+	c := j.cases.byWork[key]
+	// A case that was being skipped (see caseIndex.skippable) is recorded after all if it leads to a verdict.
+	// By then agents may have deleted other copies of its case file, so this copy must not wait for a second.
+	skippable := j.cases.floodedAndSpoiled(key.point) && (c == nil || c.Outcome == pb.Case_convicted)
+	if len(c.GetClosedBy()) == 0 && !skippable {
 		return false
 	}
-	// The ledger must get as far as a named chip's error before its evidence goes. Or a node that
-	// took over could find the other copies, and hold them against the chip after its repair.
-	if key.compare(j.recordedUpTo) > 0 && slices.ContainsFunc(chipsIn(h.Claims, h.Links), func(c *pb.Chip) bool { return j.named[keyOfChip(c)] != nil }) {
+	// Keep the evidence of a named chip's error until the ledger has reached that step. Otherwise a node that
+	// takes over could receive the remaining copies after the chip's repair, mistake them for a new error,
+	// and name the chip again.
+	if key.compare(j.recordedUpTo) > 0 && slices.ContainsFunc(chipsIn(file.Claims, file.Links), func(c *pb.Chip) bool { return j.named[keyOfChip(c)] != nil }) {
 		return false
 	}
 	// The work is spoiled whatever this case file says, so it matters only if it would name someone.
-	ifClosed := merge(c, &pb.Case{Work: h.Work, Heard: h.Claims, Links: h.Links})
-	return len(ifClosed.Heard) > 2*maxCaseFileClaims || len(j.try(ifClosed)) == 0
+	ifClosed := merge(c, &pb.Case{Work: file.Work, Heard: file.Claims, Links: file.Links})
+	return len(ifClosed.Heard) > 2*maxCaseFileClaims || len(j.decide(ifClosed)) == 0
 }
 
-// try sets a case's outcome. It returns the verdicts, and the halt, that the ledger still lacks.
-func (j *Judge) try(c *pb.Case) (findings []*pb.Entry) {
+// decide applies the voting rules to a case and sets its outcome. It returns the verdicts and the halt that
+// follow from the case and are not yet in the ledger.
+func (j *Judge) decide(c *pb.Case) (findings []*pb.Entry) {
 	if c.Work.Kind == pb.Work_message {
-		return j.tryLink(c)
+		return j.decideLink(c)
 	}
-	b := newBench(c)
+	votes := newVote(c)
 	namedNow := map[chipKey]bool{}
-	barred := func(chip *pb.Chip) bool { return j.barred(chip) || namedNow[keyOfChip(chip)] }
-	// Where results vary by themselves, two replays can agree by chance.
-	erratic := c.Work.Attempt <= j.facts.GetNotDeterministicAttempt()
+	disqualified := func(chip *pb.Chip) bool { return j.disqualified(chip) || namedNow[keyOfChip(chip)] }
+	// In a job that is not deterministic two replays can agree by chance, so only a chip whose own checks
+	// failed can be named.
+	notDeterministic := c.Work.Attempt <= j.facts.GetNotDeterministicAttempt()
 	halted := j.halts.standing != nil
-	for i, claim := range b.claims {
-		witnesses := b.convict(i, barred)
-		if witnesses == nil || erratic && sound(claim) {
+	for i, claim := range votes.claims {
+		witnesses := votes.convict(i, disqualified)
+		if witnesses == nil || notDeterministic && sound(claim) {
 			continue
 		}
 		if spoils(claim, witnesses) {
@@ -78,74 +86,82 @@ func (j *Judge) try(c *pb.Case) (findings []*pb.Entry) {
 		}
 		if follows, ok := j.mayName(claim); ok && !namedNow[keyOfChip(claim.Chip)] {
 			namedNow[keyOfChip(claim.Chip)] = true
-			v := newVerdict(j.run, follows, claim, witnesses, b.claims, c.ClosedBy)
+			v := newVerdict(j.run, follows, claim, witnesses, votes.claims, c.ClosedBy)
 			findings = append(findings, &pb.Entry{Body: &pb.Entry_Verdict{Verdict: v}})
 		}
 	}
-	// Once spoiled, always spoiled: a certificate may have said so.
+	// A convicted or unresolved case never becomes harmless, because a certificate may already rely on that
+	// outcome.
 	if len(c.ClosedBy) > 0 && (c.Outcome == pb.Case_open || c.Outcome == pb.Case_harmless) {
-		if agreed, ok := b.acquit(); ok {
+		if agreed, ok := votes.acquit(); ok {
 			c.Outcome, c.Agreed = pb.Case_harmless, agreed
-		} else if erratic {
-			c.Outcome, c.Reason = pb.Case_unresolved, reasonErratic
+		} else if notDeterministic {
+			c.Outcome, c.Reason = pb.Case_unresolved, reasonNotDeterministic
 		} else {
-			c.Outcome, c.Reason = pb.Case_unresolved, b.doubt()
+			c.Outcome, c.Reason = pb.Case_unresolved, votes.whyUnresolved()
 		}
 	}
 	return findings
 }
 
-// review returns the entries that follow from a bundle now, and its case if that is for a summary.
-func (j *Judge) review(b *bundle, hasCredit bool) (entries []*pb.Entry, summary *pb.Case) {
+// review adds the held records of a bundle to their case, and returns the entries to append. If the case is
+// not to be recorded with its claims, it returns the bare outcome for a Summary entry instead. hasBudget says
+// whether the run may record another case in full.
+func (j *Judge) review(b *bundle, hasBudget bool) (entries []*pb.Entry, summary *pb.Case) {
 	key := keyOfWork(b.work)
-	old := j.docket.cases[key]
+	old := j.cases.byWork[key]
 	hostsToClose := 2
 	if !j.Confirmed() && j.Progress().Hosts == 1 && !b.spansHosts() {
 		hostsToClose = 1
 	}
-	news, note := b.admit(hostsToClose)
-	agreed, _ := j.docket.over.get(key)
+	update, note := b.admit(hostsToClose)
+	agreed, _ := j.cases.finished.get(key)
 	if agreed != "" {
-		if len(news.Unheard)+len(news.ClosedBy) == 0 && !b.outvotes(agreed) {
-			// One host's copy of the case file may have been damaged in relay. It waits for a second.
+		if len(update.Unheard)+len(update.ClosedBy) == 0 && !b.outvotes(agreed) {
+			// A single differing copy of the case file may have been damaged on its way to that host. Wait
+			// for a second copy before overturning a harmless outcome.
 			return nil, nil
 		}
-		// Two case files disagree. That spoils the work, but the second cannot outvote the first one's witnesses.
-		news = &pb.Case{Work: news.Work, Unheard: slices.Concat(news.Unheard, news.Heard)}
+		// The new evidence contradicts a harmless outcome. That spoils the work, but it must not outvote the
+		// first case file's witnesses, so its claims are added as unheard.
+		update = &pb.Case{Work: update.Work, Unheard: slices.Concat(update.Unheard, update.Heard)}
 	}
-	c := merge(old, news)
+	c := merge(old, update)
 	if agreed != "" {
 		c.Outcome, c.Reason = pb.Case_unresolved, "a different result came to light after the hearing"
 	}
-	entries = j.try(c)
+	entries = j.decide(c)
 	if c.Outcome == pb.Case_unresolved && len(old.GetClosedBy()) == 0 && note != "" {
 		c.Reason += " (the workers say: " + note + ")"
 	}
-	contested := c.Outcome == pb.Case_open && !j.docket.alarmed[key] && b.contested()
+	contested := c.Outcome == pb.Case_open && !j.cases.alarmed[key] && b.contested()
 	switch {
-	case old == nil && (!hasCredit || j.docket.needless(key)) && agreed == "" && len(entries) == 0:
+	case old == nil && (!hasBudget || j.cases.skippable(key)) && agreed == "" && len(entries) == 0:
 		if len(c.ClosedBy) > 0 {
 			summary = &pb.Case{Work: c.Work, Outcome: c.Outcome, Agreed: c.Agreed, ClosedBy: c.ClosedBy}
 		}
-	case old == nil || agreed != "" || contested || len(news.Unheard) > 0 || len(news.ClosedBy) > 0:
-		// The case goes last, because it settles the records from which the findings follow.
-		news = merge(nil, news)
-		news.Outcome, news.Agreed, news.Reason, news.Contested = c.Outcome, c.Agreed, c.Reason, contested
-		entries = append(entries, &pb.Entry{Body: &pb.Entry_Case{Case: news}})
+	case old == nil || agreed != "" || contested || len(update.Unheard) > 0 || len(update.ClosedBy) > 0:
+		// The Case entry goes last, because it lets agents delete the records. If only a prefix of the
+		// entries is appended, the verdicts can then still be derived again.
+		update = merge(nil, update)
+		update.Outcome, update.Agreed, update.Reason, update.Contested = c.Outcome, c.Agreed, c.Reason, contested
+		entries = append(entries, &pb.Entry{Body: &pb.Entry_Case{Case: update}})
 	}
 	return entries, summary
 }
 
+// proposeCases reviews the bundles that have changed, and proposes their verdicts, cases and summary.
 func (j *Judge) proposeCases(p *proposal) {
 	var summary []*pb.Case
 	var stillDue []*bundle
 	var named []*pb.Verdict
-	credit, enough := j.docket.credit, false
+	budget, enough := j.cases.budget, false
 	// A chip is named once, and the verdict tells the operator since when it has been faulty. So the
 	// earliest work is judged first, in whatever order the evidence arrived.
 	slices.SortStableFunc(j.inbox.due, func(a, b *bundle) int { return pointOf(a.work).compare(pointOf(b.work)) })
 	for _, b := range j.inbox.due {
-		// A verdict bars a witness, so cases that its chip has a part in wait until it is recorded.
+		// A verdict disqualifies its chip as a witness, so other cases that involve the chip wait until the
+		// verdict is recorded.
 		if enough || p.full() || len(summary) == maxSummaryCases || len(named) > 0 && j.involves(b, named) {
 			stillDue = append(stillDue, b)
 			continue
@@ -153,7 +169,7 @@ func (j *Judge) proposeCases(p *proposal) {
 		var entries []*pb.Entry
 		if b.summary == nil {
 			if j.inbox.release(b, j.recorded); len(b.records) > 0 {
-				entries, b.summary = j.review(b, credit > 0)
+				entries, b.summary = j.review(b, budget > 0)
 			}
 		}
 		if b.due = len(entries) > 0 || b.summary != nil; b.due {
@@ -162,8 +178,8 @@ func (j *Judge) proposeCases(p *proposal) {
 		if b.summary != nil {
 			summary = append(summary, b.summary)
 		}
-		if len(entries) > 0 && j.docket.cases[keyOfWork(b.work)] == nil {
-			credit--
+		if len(entries) > 0 && j.cases.byWork[keyOfWork(b.work)] == nil {
+			budget--
 		}
 		for _, e := range entries {
 			p.add(e)
@@ -171,9 +187,10 @@ func (j *Judge) proposeCases(p *proposal) {
 				named = append(named, e.GetVerdict())
 			}
 		}
-		// In a flood an outcome can make other cases needless, so they wait, unless they are already.
-		flooded := credit <= 0 || b.work.Attempt <= j.docket.floodedAttempt
-		enough = enough || len(entries) > 0 && flooded && !j.docket.swamped(pointOf(b.work))
+		// During a flood of cases, one outcome can make the others skippable. Stop here and let it be
+		// recorded first, unless this step's cases are skippable already.
+		flooded := budget <= 0 || b.work.Attempt <= j.cases.floodedAttempt
+		enough = enough || len(entries) > 0 && flooded && !j.cases.floodedAndSpoiled(pointOf(b.work))
 	}
 	j.inbox.due = stillDue
 
@@ -192,14 +209,15 @@ func (j *Judge) involves(b *bundle, verdicts []*pb.Verdict) bool {
 			return keyOfChip(c) == chipKey{v.Host, v.Chip, v.Serial} || v.Serial != "" && v.Serial == c.Serial
 		})
 	}
-	c := j.docket.cases[keyOfWork(b.work)]
+	c := j.cases.byWork[keyOfWork(b.work)]
 	return slices.ContainsFunc(chipsIn(slices.Concat(c.GetHeard(), c.GetUnheard()), c.GetLinks()), named) ||
 		slices.ContainsFunc(b.records, func(r record) bool {
-			h := r.GetCaseFile()
-			return r.GetClaim() != nil && named(r.GetClaim().Chip) || slices.ContainsFunc(chipsIn(h.GetClaims(), h.GetLinks()), named)
+			file := r.GetCaseFile()
+			return r.GetClaim() != nil && named(r.GetClaim().Chip) || slices.ContainsFunc(chipsIn(file.GetClaims(), file.GetLinks()), named)
 		})
 }
 
+// chipsIn lists the chips that made the claims or are at either end of the links.
 func chipsIn(claims []*pb.Claim, links []*pb.Link) []*pb.Chip {
 	chips := endsOf(links)
 	for _, c := range claims {
@@ -208,12 +226,14 @@ func chipsIn(claims []*pb.Claim, links []*pb.Link) []*pb.Chip {
 	return chips
 }
 
-// proposeGivingUp makes room in a full inbox. Whatever goes is still with its agents, and comes
-// again. But to forget an alarm would be to pass its step, so unless that is spoiled already, the
-// oldest cases are recorded as unresolved.
-func (j *Judge) proposeGivingUp(p *proposal) {
-	j.inbox.thin(func(b *bundle) bool {
-		_, spoiled := j.docket.spoiledBy(pointOf(b.work))
+// proposeEvictions makes room when the inbox is over its limit.
+//
+// Bundles about steps that are already spoiled are simply dropped: their agents still have them, and will
+// send them again. Forgetting any other alarm could let a checkpoint be certified past it, so the oldest of
+// those cases are recorded as unresolved instead.
+func (j *Judge) proposeEvictions(p *proposal) {
+	j.inbox.shed(func(b *bundle) bool {
+		_, spoiled := j.cases.spoiledBy(pointOf(b.work))
 		return spoiled
 	})
 	if j.inbox.weight <= maxHeldWeight {
@@ -244,13 +264,13 @@ func (j *Judge) firstOpenSteps() map[uint32]uint32 {
 			first[p.attempt] = p.step
 		}
 	}
-	for key, c := range j.docket.cases {
+	for key, c := range j.cases.byWork {
 		if c.Outcome == pb.Case_open {
 			note(key.point)
 		}
 	}
 	for key := range j.inbox.byWork {
-		if !j.docket.isOver(key) {
+		if !j.cases.isFinished(key) {
 			note(key.point)
 		}
 	}

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// matchingReports is how many hosts must say the same of a checkpoint.
-	matchingReports     = 3
+	// matchingReports is how many hosts must send the same report to certify a checkpoint.
+	matchingReports = 3
+	// Bounds on the state in reports. A report that does not fit is sent again by its agent.
 	maxUnmatchedReports = 1 << 14
 	maxRelays           = 1 << 12
 	maxDrafts           = 64
@@ -22,14 +23,16 @@ const (
 // reports holds what follows from reports and is not yet in the ledger.
 type reports struct {
 	// senders lists the hosts that sent each report with a checkpoint.
-	senders *recent[digest, []string]
-	// firstRelay has the first host that relayed another's word for a report.
-	firstRelay *recent[relayKey, string]
+	senders *boundedMap[digest, []string]
+	// firstRelay has, for a report and a host, the first other host that relayed the report on its behalf.
+	firstRelay *boundedMap[relayKey, string]
 	// drafts are certificates that have their reports, but have not been checked against the cases.
-	drafts     []*pb.Certificate
+	drafts []*pb.Certificate
+	// overwrites are checkpoints that a report shows to have been replaced on disk.
 	overwrites []*pb.Overwrite
-	facts      *pb.Facts
-	// objections are reports that say something bad which the ledger does not know.
+	// facts is the next Facts entry.
+	facts *pb.Facts
+	// objections are reports of a taint or a damaged file that the ledger does not have yet.
 	objections []*pb.Evidence
 }
 
@@ -38,8 +41,8 @@ type relayKey struct {
 	host   string
 }
 
-// backers notes a report, and returns the hosts that stand behind it. As with a case file's claims, a
-// host's word counts if it sent it itself, or two others relay it.
+// backers records that sender sent the report with digest d, and returns all hosts that back that report. A
+// host counts if it sent the report itself, or if two other hosts relayed it on its behalf.
 func (held *reports) backers(d digest, sender string, relayedFor []string) []string {
 	hosts, _ := held.senders.get(d)
 	add := func(host string) {
@@ -64,17 +67,20 @@ func addsFacts(r *pb.Report, known *pb.Facts) bool {
 	return known == nil || r.Lineage.NotDeterministic && r.Lineage.Attempt > known.NotDeterministicAttempt
 }
 
+// reportSettled reports whether a report would tell the ledger nothing new.
 func (j *Judge) reportSettled(r *pb.Report) bool {
 	return !addsFacts(r, j.facts) && j.newTaint(r) == nil && j.objectedTo(r) == nil &&
-		(r.Checkpoint == nil || j.shelf.knows(keyOfReport(r)))
+		(r.Checkpoint == nil || j.checkpoints.knows(keyOfReport(r)))
 }
 
+// holdReport takes in a report that is not settled. Once enough hosts have sent the same one, it drafts the
+// checkpoint's certificate. One host is enough if it says that the checkpoint is bad.
 func (j *Judge) holdReport(ev *pb.Evidence) {
 	held, r := &j.reports, ev.GetReport()
 	if j.facts == nil && held.facts == nil {
 		held.facts = &pb.Facts{Hosts: r.Hosts, Chips: r.Chips}
 	}
-	if r.Lineage.NotDeterministic && addsFacts(r, j.facts) && addsFacts(r, held.facts) && j.secondsNotDeterministic(ev) {
+	if r.Lineage.NotDeterministic && addsFacts(r, j.facts) && addsFacts(r, held.facts) && j.confirmsNotDeterministic(ev) {
 		held.facts = &pb.Facts{Hosts: r.Hosts, Chips: r.Chips, NotDeterministicAttempt: r.Lineage.Attempt}
 	}
 	j.holdObjection(ev)
@@ -96,7 +102,8 @@ func (j *Judge) holdReport(ev *pb.Evidence) {
 			held.drafts = append(held.drafts, j.draft(r, d, senders))
 		}
 	case len(held.overwrites) < maxDrafts:
-		// The other reports may never come, but the older files are gone already.
+		// Too few hosts have reported to certify the new checkpoint, and the rest may never do so. But
+		// whatever was at that path before is already gone, and must no longer be offered.
 		by := &pb.Point{Attempt: key.attempt, Step: key.step}
 		held.overwrites = append(held.overwrites, &pb.Overwrite{Path: key.path, By: by, State: key.state})
 	}
@@ -121,8 +128,8 @@ func (j *Judge) draft(r *pb.Report, d digest, senders []string) *pb.Certificate 
 	case pb.Grade_clean:
 		c.PeerShadow = l.PeerShadow
 	}
-	c.Reason = flaw(r)
-	// Or one member of a new run could pose as a job on one host, and have any path certified.
+	c.Reason = whyNotCertifiable(r)
+	// Without this rule, one member of a new run could pose as a single-host job and have any path certified.
 	if first := cmp.Or(j.facts, j.reports.facts); c.Reason == "" && r.Hosts == 1 && first.GetHosts() > 1 {
 		c.Reason = "the run began on several hosts, so one host's word does not certify it"
 	}
@@ -132,18 +139,18 @@ func (j *Judge) draft(r *pb.Report, d digest, senders []string) *pb.Certificate 
 	return c
 }
 
-// flaw says why a report cannot certify its checkpoint, or returns "".
-func flaw(r *pb.Report) string {
+// whyNotCertifiable says why a report cannot certify its checkpoint, or returns "" if it can.
+func whyNotCertifiable(r *pb.Report) string {
 	switch l := r.Lineage; {
 	case l.NotDeterministic:
-		return reasonErratic
+		return reasonNotDeterministic
 	case l.FirstBad.GetAttempt() != 0:
 		return fmt.Sprintf("%s was applied though wrong or unresolved", pointOf(l.FirstBad))
 	case l.Grade <= pb.Grade_tainted:
 		return "the workers could not vouch for every step that led here"
 	case r.ChipsCounted != r.Chips:
 		return fmt.Sprintf("its tally counted %d of %d chips", r.ChipsCounted, r.Chips)
-	case r.Hosts == 1 && l.Grade != pb.Grade_screened: // which rests on each chip's own checks
+	case r.Hosts == 1 && l.Grade != pb.Grade_screened: // screened needs only each chip's own checks
 		return "a job on one host has no other host to check it"
 	case len(r.Checkpoint.Files) == 0:
 		return "it has no files"
@@ -165,15 +172,17 @@ func (j *Judge) proposeFacts(p *proposal) {
 	}
 }
 
+// proposeCertificates proposes a certificate for each draft, and a final one for each pending checkpoint
+// whose cases have ended.
 func (j *Judge) proposeCertificates(p *proposal) {
 	held := &j.reports
-	held.drafts = slices.DeleteFunc(held.drafts, func(c *pb.Certificate) bool { return j.shelf.knows(keyOfCertificate(c)) })
-	if len(held.drafts)+len(j.shelf.pending) == 0 {
+	held.drafts = slices.DeleteFunc(held.drafts, func(c *pb.Certificate) bool { return j.checkpoints.knows(keyOfCertificate(c)) })
+	if len(held.drafts)+len(j.checkpoints.pending) == 0 {
 		return
 	}
-	// Pending ones go first, as a new certificate may push one of them off the shelf.
+	// Pending certificates go first, because a new certificate may evict one of them from the index.
 	var candidates []*pb.Certificate
-	for _, c := range j.shelf.pending {
+	for _, c := range j.checkpoints.pending {
 		candidates = append(candidates, c.Certificate)
 	}
 	open, awaited := j.firstOpenSteps(), map[uint32]uint32{}
@@ -191,11 +200,11 @@ func (j *Judge) proposeCertificates(p *proposal) {
 			due = append(due, &pb.Entry{Body: &pb.Entry_Certificate{Certificate: c}})
 		}
 	}
-	// A case that holds up a certificate must be in the ledger before it. Or the next node would
-	// find the certificate, see nothing open, and call it clean.
+	// An open case that holds up a certificate must be in the ledger before that certificate. Otherwise a
+	// node that takes over would find the pending certificate, see no open case, and grade it clean.
 	for _, b := range j.inbox.oldestFirst() {
 		key := keyOfWork(b.work)
-		if step, ok := awaited[b.work.Attempt]; ok && b.work.Step <= step && j.docket.cases[key] == nil && !j.docket.isOver(key) {
+		if step, ok := awaited[b.work.Attempt]; ok && b.work.Step <= step && j.cases.byWork[key] == nil && !j.cases.isFinished(key) {
 			p.add(&pb.Entry{Body: &pb.Entry_Case{Case: &pb.Case{Work: b.work}}})
 		}
 	}
@@ -206,7 +215,7 @@ func (j *Judge) proposeCertificates(p *proposal) {
 
 func (j *Judge) proposeOverwrites(p *proposal) {
 	held := &j.reports
-	held.overwrites = slices.DeleteFunc(held.overwrites, func(o *pb.Overwrite) bool { return len(j.shelf.victims(o)) == 0 })
+	held.overwrites = slices.DeleteFunc(held.overwrites, func(o *pb.Overwrite) bool { return len(j.checkpoints.overwrittenBy(o)) == 0 })
 	if len(held.overwrites) > 0 {
 		p.add(&pb.Entry{Body: &pb.Entry_Overwrite{Overwrite: held.overwrites[0]}})
 	}
@@ -217,7 +226,7 @@ func (j *Judge) grade(c *pb.Certificate, firstOpenSteps map[uint32]uint32) (grad
 	if c.Grade == pb.Grade_tainted {
 		return c.Grade, c.Reason
 	}
-	if known := j.shelf.byKey[keyOfCertificate(c)]; known != nil && known.Dispute != "" {
+	if known := j.checkpoints.byKey[keyOfCertificate(c)]; known != nil && known.Dispute != "" {
 		return pb.Grade_tainted, known.Dispute
 	}
 	if halt := j.halts.standing; halt != nil {
@@ -227,7 +236,7 @@ func (j *Judge) grade(c *pb.Certificate, firstOpenSteps map[uint32]uint32) (grad
 		return pb.Grade_tainted, fmt.Sprintf("it descends from %s, which was convicted or unresolved", bad)
 	}
 	for _, p := range ancestry(c) {
-		if p.attempt <= j.docket.forgottenAttempt && j.docket.forgottenAttempt > 0 {
+		if p.attempt <= j.cases.forgottenAttempt && j.cases.forgottenAttempt > 0 {
 			return pb.Grade_tainted, fmt.Sprintf("it descends from attempt %d, whose cases are too old to look up", p.attempt)
 		}
 		if step, ok := firstOpenSteps[p.attempt]; ok && step <= p.step {
@@ -253,9 +262,10 @@ func ancestry(c descendant) []point {
 	return append(points, pointOf(c))
 }
 
+// spoiledAncestor returns a spoiled step that led to the given state, if there is one.
 func (j *Judge) spoiledAncestor(c descendant) (point, bool) {
 	for _, p := range ancestry(c) {
-		if bad, ok := j.docket.spoiledBy(p); ok {
+		if bad, ok := j.cases.spoiledBy(p); ok {
 			return bad, true
 		}
 	}

@@ -14,20 +14,22 @@ const (
 	maxPostponedBytes = 4 << 20
 )
 
-// corroboration keeps one member's word from reaching further than it must. One host may raise an
-// alarm or report a taint, since that errs on the safe side. But it cannot make the job out to be
-// on one host or not deterministic, or touch attempts that are still to come.
+// corroboration limits what a single faulty or hostile host can do to a run.
+//
+// One host may raise an alarm or report a taint, since that errs on the safe side. But it takes two hosts to
+// establish that the job is not deterministic or that it has reached a much later attempt, and a run that has
+// had several hosts ignores reports of a single-host job.
 type corroboration struct {
-	// recorded is the newest attempt in an entry that two hosts stand behind, or 0.
+	// recorded is the newest attempt in a ledger entry that two hosts back, or 0.
 	recorded uint32
-	// heard is the newest attempt that two hosts have spoken of.
+	// heard is the newest attempt that records from two different hosts have reached.
 	heard uint32
-	// foremost is the host that has spoken of the newest attempt, and foremostAttempt that attempt.
-	foremost        string
-	foremostAttempt uint32
+	// newestHost is the host whose records have reached the newest attempt, newestAttempt.
+	newestHost    string
+	newestAttempt uint32
 	// notDeterministic has the first host that reported each attempt as not deterministic.
-	notDeterministic *recent[uint32, string]
-	// postponed are the records about an attempt that only one host has spoken of so far.
+	notDeterministic *boundedMap[uint32, string]
+	// postponed are records about an attempt that only one host has reached so far.
 	postponed      []record
 	postponedBytes int
 }
@@ -40,8 +42,9 @@ func (c *corroboration) postpone(ev *pb.Evidence) {
 	}
 }
 
-// takePostponed takes in the records whose attempt a second host has reached. If they waited until
-// their agents sent them again, the second host's report could complete a certificate past the first host's alarm.
+// takePostponed takes in the postponed records whose attempt a second host has now reached. It cannot wait
+// for their agents to send them again: meanwhile the second host's report could complete a certificate in
+// spite of the first host's alarm.
 func (j *Judge) takePostponed() {
 	c := &j.corroboration
 	c.postponed = slices.DeleteFunc(c.postponed, func(r record) bool {
@@ -54,8 +57,8 @@ func (j *Judge) takePostponed() {
 	})
 }
 
-// ForgetPostponed is for when a credential is revoked, so that nothing its holder left behind takes
-// effect later. Other hosts send theirs again.
+// ForgetPostponed drops all postponed records. Call it when a credential is revoked, so that nothing that its
+// holder sent takes effect later. Other hosts' agents will send their records again.
 func (j *Judge) ForgetPostponed() { j.corroboration.postponed, j.corroboration.postponedBytes = nil, 0 }
 
 func (c *corroboration) apply(e *pb.Entry) {
@@ -71,19 +74,19 @@ func (c *corroboration) apply(e *pb.Entry) {
 
 func (c *corroboration) note(ev *pb.Evidence) {
 	host, attempt := ev.Sender.Host, attemptOf(ev)
-	if host != c.foremost {
-		c.heard = max(c.heard, min(attempt, c.foremostAttempt))
+	if host != c.newestHost {
+		c.heard = max(c.heard, min(attempt, c.newestAttempt))
 	}
-	if attempt > c.foremostAttempt {
-		c.foremost, c.foremostAttempt = host, attempt
+	if attempt > c.newestAttempt {
+		c.newestHost, c.newestAttempt = host, attempt
 	}
 }
 
-// Heeds reports whether a submitted record counts. One about a later attempt than the next does only
-// once a second host has got as far.
-func (j *Judge) Heeds(ev *pb.Evidence) bool {
+// Accepts reports whether a submitted record counts now. A record that skips an attempt counts only once a
+// second host has reached that attempt too, and a single-host report in a larger run never does.
+func (j *Judge) Accepts(ev *pb.Evidence) bool {
 	c := &j.corroboration
-	return !j.Confirmed() || !j.alone(ev) && attemptOf(ev)-1 <= max(c.recorded, c.heard)
+	return !j.Confirmed() || !j.isSingleHostReport(ev) && attemptOf(ev)-1 <= max(c.recorded, c.heard)
 }
 
 // attemptOf returns the newest attempt that a record says anything about.
@@ -92,9 +95,10 @@ func attemptOf(ev *pb.Evidence) uint32 {
 	return max(ev.GetClaim().GetWork().GetAttempt(), ev.GetCaseFile().GetWork().GetAttempt(), l.GetAttempt(), l.GetFirstBad().GetAttempt())
 }
 
-// secondsNotDeterministic takes a report that the job is not deterministic, and says whether another
-// host has said so too. That finding keeps chips from being named, so one host is not enough.
-func (j *Judge) secondsNotDeterministic(ev *pb.Evidence) bool {
+// confirmsNotDeterministic notes a report that the job is not deterministic, and returns whether another host
+// has reported the same. That finding keeps chips from being named, so one host is not enough unless the job
+// has only one.
+func (j *Judge) confirmsNotDeterministic(ev *pb.Evidence) bool {
 	reported := j.corroboration.notDeterministic
 	attempt := ev.GetReport().Lineage.Attempt
 	first, ok := reported.get(attempt)
@@ -104,9 +108,11 @@ func (j *Judge) secondsNotDeterministic(ev *pb.Evidence) bool {
 	return ok && first != ev.Sender.Host || ev.GetReport().Hosts == 1 && len(j.hosts.values) == 1
 }
 
-// Confirmed reports whether two hosts stand behind something in the run's stream.
+// Confirmed reports whether the run's stream has an entry that at least two hosts back.
 func (j *Judge) Confirmed() bool { return j.corroboration.recorded > 0 }
 
-// alone reports whether a record is a report from a job of one host, in a run that has had more.
-// Such a job can have nothing certified, so the report is let go unheard.
-func (j *Judge) alone(ev *pb.Evidence) bool { return ev.GetReport().GetHosts() == 1 && j.Confirmed() }
+// isSingleHostReport reports whether a record is a report from a single-host job, in a run that has had more
+// hosts. Such a job can have nothing certified, so the report is settled without being read.
+func (j *Judge) isSingleHostReport(ev *pb.Evidence) bool {
+	return ev.GetReport().GetHosts() == 1 && j.Confirmed()
+}

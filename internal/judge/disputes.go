@@ -11,7 +11,7 @@ import (
 // Before, the certificate says `tainted`. After, the certificate stays as it is, a Dispute is appended,
 // and the checkpoint is never offered again.
 
-// taintIn returns the first bad step that a lineage admits to, or nil.
+// taintIn returns the first bad step that a lineage reports, or nil.
 func taintIn(l *pb.Lineage) *pb.Point {
 	switch {
 	case l.FirstBad.GetAttempt() != 0:
@@ -22,8 +22,8 @@ func taintIn(l *pb.Lineage) *pb.Point {
 	return nil
 }
 
-// objects reports whether a report says that its own checkpoint holds wrong numbers. One host's word
-// is enough for that, and outweighs any number of others.
+// objects reports whether a report says that its own checkpoint holds wrong numbers. One such report is
+// enough, however many other hosts say that the checkpoint is good.
 func objects(r *pb.Report) bool {
 	return taintIn(r.Lineage) != nil || slices.ContainsFunc(r.Checkpoint.Files, func(f *pb.File) bool { return !f.Matches })
 }
@@ -31,7 +31,7 @@ func objects(r *pb.Report) bool {
 // newTaint returns a report's first bad step, unless the ledger has that as spoiled already.
 func (j *Judge) newTaint(r *pb.Report) *pb.Point {
 	bad := taintIn(r.Lineage)
-	if _, known := j.docket.spoiledBy(pointOf(bad)); known {
+	if _, known := j.cases.spoiledBy(pointOf(bad)); known {
 		return nil
 	}
 	return bad
@@ -42,13 +42,13 @@ func (j *Judge) objectedTo(r *pb.Report) *Checkpoint {
 	if r.Checkpoint == nil || !objects(r) {
 		return nil
 	}
-	if c := j.shelf.byKey[keyOfReport(r)]; c != nil && c.Grade != pb.Grade_tainted && c.Dispute == "" {
+	if c := j.checkpoints.byKey[keyOfReport(r)]; c != nil && c.Grade != pb.Grade_tainted && c.Dispute == "" {
 		return c
 	}
 	return nil
 }
 
-// holdObjection keeps a report that says something bad which the ledger does not know.
+// holdObjection keeps a report of a taint or a damaged file that the ledger does not have yet.
 func (j *Judge) holdObjection(ev *pb.Evidence) {
 	r := ev.GetReport()
 	if (j.newTaint(r) != nil || j.objectedTo(r) != nil) && len(j.reports.objections) < maxDrafts {
@@ -56,7 +56,8 @@ func (j *Judge) holdObjection(ev *pb.Evidence) {
 	}
 }
 
-// proposeObjections takes one report at a time, since many hosts send the same.
+// proposeObjections proposes a Taint or Dispute entry for the first objection that is still new. It takes one
+// at a time, because many hosts send the same report and one entry answers them all.
 func (j *Judge) proposeObjections(p *proposal) {
 	for held := &j.reports; len(held.objections) > 0; held.objections = held.objections[1:] {
 		r, host := held.objections[0].GetReport(), held.objections[0].Sender.Host
@@ -65,15 +66,15 @@ func (j *Judge) proposeObjections(p *proposal) {
 			return
 		}
 		if c := j.objectedTo(r); c != nil {
-			p.add(disputeOf(c, fmt.Sprintf("%s reported that %s", host, flaw(r))))
+			p.add(disputeOf(c, fmt.Sprintf("%s reported that %s", host, whyNotCertifiable(r))))
 			return
 		}
 	}
 }
 
-// proposeDisputes puts on record what disputeDescendants has found.
+// proposeDisputes proposes an entry for each dispute that disputeDescendants has found.
 func (j *Judge) proposeDisputes(p *proposal) {
-	for _, c := range j.shelf.disputesDue {
+	for _, c := range j.checkpoints.disputesDue {
 		p.add(disputeOf(c, c.Dispute))
 	}
 }
@@ -84,45 +85,47 @@ func disputeOf(c *Checkpoint, reason string) *pb.Entry {
 	}}}
 }
 
-// disputeDescendants follows every entry, so it does not matter how a step came to be spoiled. It
-// withdraws the step's certified descendants at once, without waiting for their Dispute entries.
+// disputeDescendants withdraws the certified checkpoints that descend from the steps that entry e has just
+// spoiled. It runs after every entry, so it covers every way in which a step can be spoiled, and it takes
+// effect at once, before the Dispute entries are appended.
 func (j *Judge) disputeDescendants(e *pb.Entry) {
-	if len(j.docket.justSpoiled) == 0 {
+	if len(j.cases.justSpoiled) == 0 {
 		return
 	}
 	cause := "was convicted or left unresolved"
 	if t := e.GetTaint(); t != nil {
 		cause = "was reported as tainted by " + t.Host
 	}
-	oldest := slices.MinFunc(j.docket.justSpoiled, point.compare)
-	first, _ := slices.BinarySearchFunc(j.shelf.all, oldest, func(c *Checkpoint, p point) int { return pointOf(c).compare(p) })
-	for _, c := range j.shelf.all[first:] {
+	oldest := slices.MinFunc(j.cases.justSpoiled, point.compare)
+	first, _ := slices.BinarySearchFunc(j.checkpoints.all, oldest, func(c *Checkpoint, p point) int { return pointOf(c).compare(p) })
+	for _, c := range j.checkpoints.all[first:] {
 		bad, spoiled := j.spoiledAncestor(c.Certificate)
 		if !spoiled || c.Grade <= pb.Grade_tainted {
 			continue
 		}
-		// A certificate lists only its last 64 ancestors, so later ones learn of it from this one.
-		j.docket.spoil(pointOf(c))
+		// A certificate lists only its last 64 ancestors. Spoiling this checkpoint's own step passes the
+		// taint on to descendants that no longer list the bad attempt.
+		j.cases.spoil(pointOf(c))
 		if c.Dispute == "" {
-			j.shelf.dispute(c, fmt.Sprintf("it descends from %s, which %s after it was certified", bad, cause))
-			j.shelf.disputesDue = append(j.shelf.disputesDue, c)
+			j.checkpoints.dispute(c, fmt.Sprintf("it descends from %s, which %s after it was certified", bad, cause))
+			j.checkpoints.disputesDue = append(j.checkpoints.disputesDue, c)
 		}
 	}
-	j.docket.justSpoiled = nil
+	j.cases.justSpoiled = nil
 }
 
-func (s *shelf) applyDispute(d *pb.Dispute) {
+func (ix *checkpointIndex) applyDispute(d *pb.Dispute) {
 	key := checkpointKey{pointOf(d), d.Path, d.State}
-	s.disputesDue = slices.DeleteFunc(s.disputesDue, func(c *Checkpoint) bool { return keyOfCertificate(c.Certificate) == key })
-	if c := s.byKey[key]; c != nil && c.Dispute == "" {
-		s.dispute(c, d.Reason)
+	ix.disputesDue = slices.DeleteFunc(ix.disputesDue, func(c *Checkpoint) bool { return keyOfCertificate(c.Certificate) == key })
+	if c := ix.byKey[key]; c != nil && c.Dispute == "" {
+		ix.dispute(c, d.Reason)
 	}
 }
 
-func (s *shelf) dispute(c *Checkpoint, reason string) {
+func (ix *checkpointIndex) dispute(c *Checkpoint, reason string) {
 	c.Dispute = reason
 	if c.Grade > pb.Grade_tainted { // A pending one was never offered, and is about to be graded `tainted`.
-		s.disputes++
+		ix.disputes++
 	}
 }
 
@@ -135,57 +138,59 @@ func isAlarm(c *pb.Claim) bool {
 // contested reports whether any one host has sent a case file that would not find the work harmless.
 func (b *bundle) contested() bool {
 	return slices.ContainsFunc(b.records, func(r record) bool {
-		_, harmless := newBench(&pb.Case{Heard: r.GetCaseFile().GetClaims()}).acquit()
+		_, harmless := newVote(&pb.Case{Heard: r.GetCaseFile().GetClaims()}).acquit()
 		return r.GetCaseFile() != nil && !harmless
 	})
 }
 
-// suspension says why a certified checkpoint is not offered for now, or returns "". An alarm that
-// comes late may never be heard, so it cannot wait for its outcome. It may prove harmless, so no
-// Dispute is appended until then.
+// suspension says why a certified checkpoint is temporarily not offered, or returns "".
+//
+// An alarm that arrives after the certificate may never get an outcome, so the checkpoint is withheld while
+// the case is open. The alarm may also prove harmless, so no Dispute is appended yet.
 func (j *Judge) suspension(c *Checkpoint) string {
-	if len(j.docket.openAlarms) == 0 || c.Grade <= pb.Grade_tainted {
+	if len(j.cases.openAlarms) == 0 || c.Grade <= pb.Grade_tainted {
 		return ""
 	}
 	for _, p := range ancestry(c) {
-		if step, ok := j.docket.openAlarms[p.attempt]; ok && step <= p.step {
+		if step, ok := j.cases.openAlarms[p.attempt]; ok && step <= p.step {
 			return fmt.Sprintf("an alarm about %s came after it was certified, and has yet to be heard", point{p.attempt, step})
 		}
 	}
 	return ""
 }
 
-// noteOpenAlarms works out openAlarms again.
-func (d *docket) noteOpenAlarms() {
-	clear(d.openAlarms)
-	for key := range d.alarmed {
-		if c := d.cases[key]; c == nil || c.Outcome != pb.Case_open {
-			delete(d.alarmed, key)
-		} else if first, ok := d.openAlarms[key.attempt]; !ok || key.step < first {
-			d.openAlarms[key.attempt] = key.step
+// updateOpenAlarms recomputes openAlarms, and removes from alarmed the cases that have ended.
+func (ix *caseIndex) updateOpenAlarms() {
+	clear(ix.openAlarms)
+	for key := range ix.alarmed {
+		if c := ix.byWork[key]; c == nil || c.Outcome != pb.Case_open {
+			delete(ix.alarmed, key)
+		} else if first, ok := ix.openAlarms[key.attempt]; !ok || key.step < first {
+			ix.openAlarms[key.attempt] = key.step
 		}
 	}
 }
 
 // contradicts reports whether a case file speaks against the fingerprint that an earlier one had
 // found harmless: training got another, or two hosts that replayed the work agree on another.
-func contradicts(h *pb.CaseFile, agreed string) bool {
-	if slices.ContainsFunc(h.Claims, func(c *pb.Claim) bool { return !c.Replay && c.Fingerprint != agreed }) {
+func contradicts(file *pb.CaseFile, agreed string) bool {
+	if slices.ContainsFunc(file.Claims, func(c *pb.Claim) bool { return !c.Replay && c.Fingerprint != agreed }) {
 		return true
 	}
-	b := newBench(&pb.Case{Heard: h.Claims})
-	_, harmless := b.acquit()
-	return !harmless && slices.ContainsFunc(b.shared, func(fingerprint string) bool { return fingerprint != agreed })
+	votes := newVote(&pb.Case{Heard: file.Claims})
+	_, harmless := votes.acquit()
+	return !harmless && slices.ContainsFunc(votes.shared, func(fingerprint string) bool { return fingerprint != agreed })
 }
 
-// outvotes reports whether any copy of a case file has two hosts agree on another output than training
-// used. Damage in relay cannot make two claims agree, so one host's copy is believed in that.
+// outvotes reports whether, in any copy of a case file, two hosts agree on a different output from the one
+// that training used. Damage in transit cannot make two claims agree, so here a single copy is believed.
 func (b *bundle) outvotes(agreed string) bool {
 	return slices.ContainsFunc(b.records, func(r record) bool {
 		claims := r.GetCaseFile().GetClaims()
-		shared := newBench(&pb.Case{Heard: claims}).shared
+		shared := newVote(&pb.Case{Heard: claims}).shared
 		return slices.ContainsFunc(claims, func(w *pb.Claim) bool {
-			// A harmless case may have had such witnesses all along, if the chip only misreported.
+			// Such witnesses are consistent with a harmless case if the chip only misreported its
+			// fingerprint.
 			excuses := func(c *pb.Claim) bool { return misreported(c, []*pb.Claim{w}) }
 			return w.Fingerprint != agreed && slices.Contains(shared, w.Fingerprint) && !slices.ContainsFunc(claims, excuses)
 		})

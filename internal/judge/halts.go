@@ -11,28 +11,32 @@ import (
 
 const maxLiftedHaltsListed = 100
 
-// halts is what the ledger says about errors that the exact self-check missed. Such an error puts
-// every grade in doubt, so the run is not certified until an operator has answered it.
+// halts is what the ledger says about errors that the exact self-check missed. Such an error puts every grade
+// in doubt, so the run gets no certificates until an operator lifts the halt.
 type halts struct {
+	// standing is the halt in force, or nil.
 	standing *pb.Halt
 	lifted   []*pb.HaltLifted
-	// answeredUpTo keeps old evidence, which agents may send again, from undoing an operator's decision.
+	// answeredUpTo has, for each chip, the last step that a lifted halt covers. It keeps old evidence, which
+	// agents may send again, from undoing the operator's decision.
 	answeredUpTo map[chipKey]point
 }
 
 // checksMissed reports whether a convicted claim shows an error that the exact self-check passed.
-// The accused computed its result with keys in its own memory, so a result that other hosts did not
-// confirm shows only that the chip is faulty.
+//
+// The accused chip computed its result with keys in its own memory. If other hosts did not confirm that
+// result, it shows only that the chip is faulty, and not that the self-check is.
 func checksMissed(c *pb.Claim, witnesses []*pb.Claim) bool {
 	return exactlyChecked(c) && !c.ResultUnconfirmed && !sameResult(c, witnesses)
 }
 
+// answered reports whether an operator has already lifted a halt that covers this claim.
 func (h *halts) answered(c *pb.Claim) bool {
 	upTo, ok := h.answeredUpTo[keyOfChip(c.Chip)]
 	return ok && pointOf(c.Work).compare(upTo) <= 0
 }
 
-// lift relies on the fenced append: the entry was made for the halt that stands.
+// lift applies a HaltLifted entry. Appends are fenced, so the entry must be about the standing halt.
 func (h *halts) lift(entry *pb.HaltLifted, at *timestamppb.Timestamp) {
 	if h.standing == nil {
 		return
@@ -46,10 +50,11 @@ func (h *halts) lift(entry *pb.HaltLifted, at *timestamppb.Timestamp) {
 	h.standing, h.lifted = nil, append(h.lifted, entry)
 }
 
-// Halt says why the run is certified no more, or is nil.
+// Halt returns the halt that stops the run's certification, or nil if there is none.
 func (j *Judge) Halt() *pb.Halt { return j.halts.standing }
 
-// HaltID tells the standing halt from the run's others. It is empty if none stands.
+// HaltID returns an id for the standing halt that differs from those of the run's other halts, or "" if there
+// is none.
 func (j *Judge) HaltID() string {
 	if j.halts.standing == nil {
 		return ""
@@ -63,8 +68,8 @@ func (j *Judge) LiftedHalts() []*pb.HaltLifted {
 	return slices.Clone(j.halts.lifted[max(0, len(j.halts.lifted)-maxLiftedHaltsListed):])
 }
 
-// LiftHalt returns the entry that lifts the standing halt. It changes nothing: append the entry,
-// fenced on the stream's head, and Apply it.
+// LiftHalt returns the entry that lifts the standing halt, with the operator's name and note. There must be
+// one. It changes no state: the caller appends the entry, fenced on the stream's head, and Applies it.
 func (j *Judge) LiftHalt(note, operator string) *pb.Entry {
 	halt := j.halts.standing
 	after := later(j.recordedUpTo, pointOf(halt.Claims[0].Work))

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxHeldWeight is about how many claims are held. Past it some cases are left with their
-	// agents for now, and past twice as much all new records are.
+	// maxHeldWeight is roughly how many claims the inbox holds. Above it, the inbox evicts bundles; above
+	// twice as much, it takes no new records. Agents keep such records and send them again.
 	maxHeldWeight = 1 << 15
 	// maxBundleRecords bounds what is held about one piece of work.
 	maxBundleRecords = 256
@@ -19,9 +19,11 @@ const (
 // inbox holds the claims and case files that are not settled.
 type inbox struct {
 	byWork map[workKey]*bundle
-	// due are the bundles from which an entry may follow.
-	due      []*bundle
-	weight   int
+	// due are the bundles that the next proposal must review.
+	due []*bundle
+	// weight is the total weight of the held records.
+	weight int
+	// arrivals counts the bundles created so far, and so orders them by age.
 	arrivals uint64
 }
 
@@ -31,7 +33,7 @@ type bundle struct {
 	records []record
 	arrival uint64
 	due     bool
-	// summary is its case, if that is decided and only waits for a summary to fill.
+	// summary is the bundle's case, if that is decided and is only waiting for a Summary entry.
 	summary *pb.Case
 }
 
@@ -40,18 +42,20 @@ type record struct {
 	digest digest
 }
 
+// weight estimates the memory that a record takes, in claims.
 func (r record) weight() int {
 	return 1 + len(r.GetCaseFile().GetClaims()) + len(r.GetCaseFile().GetSuspects()) + len(r.GetCaseFile().GetLinks())
 }
 
+// hold adds a claim or a case file to the bundle for its work, unless the same host has already sent it.
 func (in *inbox) hold(ev *pb.Evidence) {
 	if in.weight >= 2*maxHeldWeight {
 		return
 	}
 	var work *pb.Work
 	r := record{Evidence: ev}
-	if h := ev.GetCaseFile(); h != nil {
-		work, r.digest = h.Work, digestOfCaseFile(h)
+	if file := ev.GetCaseFile(); file != nil {
+		work, r.digest = file.Work, digestOfCaseFile(file)
 	} else {
 		work, r.digest = ev.GetClaim().Work, digestOf(ev.GetClaim())
 	}
@@ -62,7 +66,7 @@ func (in *inbox) hold(ev *pb.Evidence) {
 		b = &bundle{work: work, arrival: in.arrivals}
 		in.byWork[key] = b
 	}
-	// Claims leave half of the room to the case files that will settle them.
+	// Claims may fill only half of a bundle, so that there is room for the case files that settle them.
 	room := maxBundleRecords
 	if ev.GetClaim() != nil {
 		room /= 2
@@ -75,7 +79,7 @@ func (in *inbox) hold(ev *pb.Evidence) {
 	in.touch(key)
 }
 
-// touch has the next proposal look at a case again.
+// touch marks a bundle, if there is one, for review by the next proposal.
 func (in *inbox) touch(key workKey) {
 	b := in.byWork[key]
 	if b == nil {
@@ -87,14 +91,15 @@ func (in *inbox) touch(key workKey) {
 	}
 }
 
-// reconsider has the cases that wait for a summary tried again, when one may lead to a verdict or a halt after all.
+// reconsider has the cases that are waiting for a summary decided again. After a repair or a lifted halt, one
+// of them may lead to a new verdict or halt.
 func (in *inbox) reconsider() {
 	for _, b := range in.due {
 		b.summary = nil
 	}
 }
 
-// release lets go of the records of b for which done is true.
+// release removes the records of b for which done is true, and b itself once it is empty.
 func (in *inbox) release(b *bundle, done func(*pb.Evidence) bool) {
 	b.records = slices.DeleteFunc(b.records, func(r record) bool {
 		if !done(r.Evidence) {
@@ -115,9 +120,10 @@ func (in *inbox) drop(key workKey) {
 	}
 }
 
-// thin brings a full inbox well below its limit, if enough bundles are expendable. It takes them from
-// all over. Were it always the oldest, one host's copies could push out another's just before they met.
-func (in *inbox) thin(expendable func(*bundle) bool) {
+// shed drops expendable bundles until the inbox is under its limit. It takes every eighth bundle and not
+// simply the oldest. Otherwise, under overload, each host's copy of a case file could always be dropped just
+// before a second host's copy arrived, and no case would ever close.
+func (in *inbox) shed(expendable func(*bundle) bool) {
 	if in.weight <= maxHeldWeight {
 		return
 	}
@@ -134,22 +140,22 @@ func (in *inbox) oldestFirst() []*bundle {
 	return slices.SortedFunc(maps.Values(in.byWork), func(a, b *bundle) int { return cmp.Compare(a.arrival, b.arrival) })
 }
 
-// admit returns what the bundle adds to its case: the claims that their own hosts sent, and a
-// case file that enough hosts sent alike.
-func (b *bundle) admit(hostsToClose int) (news *pb.Case, note string) {
-	news = &pb.Case{Work: b.work}
+// admit returns what the bundle adds to its case: the claims that their own hosts sent, and a case file of
+// which hostsToClose hosts sent the same copy. note is that case file's note.
+func (b *bundle) admit(hostsToClose int) (update *pb.Case, note string) {
+	update = &pb.Case{Work: b.work}
 	senders := map[digest][]string{}
 	for _, r := range b.records {
-		h := r.GetCaseFile()
-		if h == nil {
-			news.Unheard = append(news.Unheard, r.GetClaim())
+		file := r.GetCaseFile()
+		if file == nil {
+			update.Unheard = append(update.Unheard, r.GetClaim())
 			continue
 		}
 		senders[r.digest] = append(senders[r.digest], r.Sender.Host)
-		if news.ClosedBy == nil && len(senders[r.digest]) == hostsToClose {
-			news.Heard, news.Suspects, news.Links, note = h.Claims, h.Suspects, h.Links, h.Note
-			news.ClosedBy = slices.Clone(senders[r.digest])
+		if update.ClosedBy == nil && len(senders[r.digest]) == hostsToClose {
+			update.Heard, update.Suspects, update.Links, note = file.Claims, file.Suspects, file.Links, file.Note
+			update.ClosedBy = slices.Clone(senders[r.digest])
 		}
 	}
-	return news, note
+	return update, note
 }

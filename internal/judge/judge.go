@@ -1,16 +1,3 @@
-// Package judge turns one run's evidence into ledger entries. It has no clock, disk or network.
-// docs/protocol.md states its rules.
-//
-// A Judge keeps two kinds of state. What it learned from Apply is in the ledger, and is the same
-// on every node. What it learned from Submit is only held: the agents keep those records until
-// Settled says that they may go. So any node can take over a run by applying the run's stream and
-// waiting for the agents to send again.
-//
-// The caller's loop is
-//
-//	Submit each record
-//	until Propose returns nothing: append the entries, fenced on the stream's head, and Apply them
-//	answer each record with Settled
 package judge
 
 import (
@@ -19,60 +6,65 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// Limits on one proposal. It may pass the second by one entry.
+// Limits on one proposal. Its last entry may take it over maxProposalBytes.
 const (
 	maxProposalEntries = 64
 	maxProposalBytes   = 256 << 10
 )
 
-// Judge judges one run. Views and Settled change nothing, so they can share a read lock.
-// Messages that go in or come out must not be changed afterwards, except for Entry.Time.
+// Judge is the state machine for one run. It does no locking of its own. Settled and the methods in views.go
+// only read, so they can share a read lock. Messages passed in or returned must not be modified afterwards,
+// except for Entry.Time.
 type Judge struct {
 	run            string
 	namedElsewhere func(serial string) bool
 
-	// From the ledger.
+	// State derived from the ledger, which is the same on every node.
 	applied      uint64
 	verdicts     []*pb.Verdict
-	named        map[chipKey]*naming
-	standing     map[string]*naming // by verdict, until it is repaired
+	named        map[chipKey]*namedChip
+	standing     map[string]*namedChip // by verdict id, until the repair is recorded
 	namedSerials map[string]bool
 	recordedUpTo point // the newest step in any entry
-	docket       docket
-	shelf        shelf
+	cases        caseIndex
+	checkpoints  checkpointIndex
 	halts        halts
 	facts        *pb.Facts
 
 	corroboration corroboration
 
-	// Held.
+	// State derived from submitted records, which a node that takes over gets again from the agents.
 	inbox     inbox
 	reports   reports
 	progress  Progress
-	hosts     *recent[string, Host]
-	repairs   []*naming
+	hosts     *boundedMap[string, Host]
+	repairs   []*namedChip
 	heardUpTo point // the newest step in any record
 }
 
-// New returns the judge of a run whose stream is empty. Chips for which namedElsewhere is true do
-// not count as witnesses. It may be nil.
+// New returns the judge of a run, given its full name, as if the run's stream were empty. Apply the stream's
+// entries to bring it up to date.
+//
+// namedElsewhere reports whether another run has named the chip with that serial; such a chip does not count
+// as a witness. It may be nil.
 func New(run string, namedElsewhere func(serial string) bool) *Judge {
 	return &Judge{
 		run:            run,
 		namedElsewhere: namedElsewhere,
-		named:          map[chipKey]*naming{},
-		standing:       map[string]*naming{},
+		named:          map[chipKey]*namedChip{},
+		standing:       map[string]*namedChip{},
 		namedSerials:   map[string]bool{},
-		docket:         newDocket(),
-		corroboration:  corroboration{notDeterministic: newRecent[uint32, string](maxAncestors)},
-		shelf:          shelf{byKey: map[checkpointKey]*Checkpoint{}},
+		cases:          newCaseIndex(),
+		corroboration:  corroboration{notDeterministic: newBoundedMap[uint32, string](maxAncestors)},
+		checkpoints:    checkpointIndex{byKey: map[checkpointKey]*Checkpoint{}},
 		inbox:          inbox{byWork: map[workKey]*bundle{}},
-		reports:        reports{senders: newRecent[digest, []string](maxUnmatchedReports), firstRelay: newRecent[relayKey, string](maxRelays)},
-		hosts:          newRecent[string, Host](maxHosts),
+		reports:        reports{senders: newBoundedMap[digest, []string](maxUnmatchedReports), firstRelay: newBoundedMap[relayKey, string](maxRelays)},
+		hosts:          newBoundedMap[string, Host](maxHosts),
 	}
 }
 
-// Submit takes in one record. An error means that it is malformed and will never be of use.
+// Submit takes in one record, which may be late, repeated or out of order. It returns an error if the record
+// is malformed or belongs to another run; sending it again would not help.
 func (j *Judge) Submit(ev *pb.Evidence) error {
 	if err := Validate(ev); err != nil {
 		return err
@@ -80,16 +72,16 @@ func (j *Judge) Submit(ev *pb.Evidence) error {
 	if ev.Run != j.run {
 		return errOtherRun(ev.Run, j.run)
 	}
-	if j.corroboration.note(ev); j.Heeds(ev) {
+	if j.corroboration.note(ev); j.Accepts(ev) {
 		j.take(ev)
-	} else if !j.alone(ev) {
+	} else if !j.isSingleHostReport(ev) {
 		j.corroboration.postpone(ev)
 	}
 	return nil
 }
 
 func (j *Judge) take(ev *pb.Evidence) {
-	j.notice(ev)
+	j.updateProgress(ev)
 	switch {
 	case j.recorded(ev):
 	case ev.GetReport() != nil:
@@ -99,10 +91,10 @@ func (j *Judge) take(ev *pb.Evidence) {
 	}
 }
 
-// Settled reports whether all that follows from a valid record is in the ledger, so that its agent
-// may delete it. Otherwise the agent must send it again later.
+// Settled reports whether everything that follows from a valid record is in the ledger, so that its agent may
+// delete it. Otherwise the agent must send it again later.
 func (j *Judge) Settled(ev *pb.Evidence) bool {
-	return len(j.shelf.disputesDue) == 0 && j.recorded(ev)
+	return len(j.checkpoints.disputesDue) == 0 && j.recorded(ev)
 }
 
 // recorded reports whether a record would tell the ledger nothing new.
@@ -113,7 +105,7 @@ func (j *Judge) recorded(ev *pb.Evidence) bool {
 	case *pb.Evidence_CaseFile:
 		return j.caseFileSettled(body.CaseFile)
 	default:
-		return j.alone(ev) || j.reportSettled(ev.GetReport())
+		return j.isSingleHostReport(ev) || j.reportSettled(ev.GetReport())
 	}
 }
 
@@ -121,10 +113,10 @@ func (j *Judge) recorded(ev *pb.Evidence) bool {
 // of them, or none, and to ask again.
 func (j *Judge) Propose() []*pb.Entry {
 	j.takePostponed()
-	// Each stage waits until those before it are in the ledger, so it never has to reckon with
-	// entries that are only proposed.
+	// Only the first stage that has entries is proposed. A later stage therefore always sees the earlier
+	// stages' entries applied, and never has to allow for entries that may not be appended.
 	stages := []func(*proposal){
-		j.proposeRepairs, j.proposeFacts, j.proposeCases, j.proposeGivingUp,
+		j.proposeRepairs, j.proposeFacts, j.proposeCases, j.proposeEvictions,
 		j.proposeObjections, j.proposeDisputes, j.proposeCertificates, j.proposeOverwrites,
 	}
 	for _, stage := range stages {
@@ -136,7 +128,8 @@ func (j *Judge) Propose() []*pb.Entry {
 	return nil
 }
 
-// Apply takes in the next entry of the run's stream.
+// Apply takes in the next entry of the run's stream. Every entry must be applied exactly once and in order,
+// whichever node proposed it.
 func (j *Judge) Apply(e *pb.Entry) {
 	j.applied++
 	defer j.disputeDescendants(e)
@@ -151,26 +144,26 @@ func (j *Judge) Apply(e *pb.Entry) {
 		j.inbox.reconsider()
 	case *pb.Entry_Case:
 		j.recordedUpTo = later(j.recordedUpTo, pointOf(body.Case.Work))
-		j.docket.record(body.Case, e.Time)
+		j.cases.record(body.Case, e.Time)
 		j.inbox.touch(keyOfWork(body.Case.Work))
 	case *pb.Entry_Summary:
 		for _, c := range body.Summary.Cases {
 			j.recordedUpTo = later(j.recordedUpTo, pointOf(c.Work))
-			j.docket.conclude(c)
+			j.cases.conclude(c)
 			j.inbox.drop(keyOfWork(c.Work))
 		}
 	case *pb.Entry_Certificate:
 		c := proto.CloneOf(body.Certificate)
 		c.Time = e.Time
 		j.recordedUpTo = later(j.recordedUpTo, pointOf(c))
-		j.shelf.put(c, j.applied)
-		j.docket.earn(1)
+		j.checkpoints.put(c, j.applied)
+		j.cases.addBudget(1)
 	case *pb.Entry_Taint:
-		j.docket.spoil(pointOf(body.Taint.FirstBad))
+		j.cases.spoil(pointOf(body.Taint.FirstBad))
 	case *pb.Entry_Dispute:
-		j.shelf.applyDispute(body.Dispute)
+		j.checkpoints.applyDispute(body.Dispute)
 	case *pb.Entry_Overwrite:
-		j.shelf.overwrite(body.Overwrite)
+		j.checkpoints.overwrite(body.Overwrite)
 	case *pb.Entry_Halt:
 		j.halts.standing = proto.CloneOf(body.Halt)
 		j.halts.standing.Time = e.Time
@@ -185,26 +178,29 @@ func (j *Judge) Apply(e *pb.Entry) {
 func (j *Judge) applyVerdict(v *pb.Verdict) {
 	j.verdicts = append(j.verdicts, v)
 	j.recordedUpTo = later(j.recordedUpTo, pointOf(v))
-	j.standing[v.Id] = &naming{verdict: v.Id}
+	j.standing[v.Id] = &namedChip{verdict: v.Id}
 	j.named[chipKey{v.Host, v.Chip, v.Serial}] = j.standing[v.Id]
 	if v.Serial != "" {
 		j.namedSerials[v.Serial] = true
 	}
-	// The entry for its case comes next, but a crash may come first.
+	// Spoil the step now. The Case entry that would do so comes next, but the node may crash before it is
+	// appended.
 	if n := len(v.Witnesses); len(v.Claims) > n && spoils(v.Claims[0], v.Claims[1:1+n]) {
-		j.docket.spoil(point{v.Attempt, v.Step})
+		j.cases.spoil(point{v.Attempt, v.Step})
 	}
-	j.docket.earn(maxCredit)
+	j.cases.addBudget(maxBudget)
 }
 
-// barred reports whether a chip's replays no longer count. In the run that named it, no repair changes that.
-func (j *Judge) barred(chip *pb.Chip) bool {
+// disqualified reports whether a chip's replays no longer count, because it has been named. A repair does not
+// change that in the run that named it.
+func (j *Judge) disqualified(chip *pb.Chip) bool {
 	if j.named[keyOfChip(chip)] != nil || j.namedSerials[chip.Serial] {
 		return true
 	}
 	return chip.Serial != "" && j.namedElsewhere != nil && j.namedElsewhere(chip.Serial)
 }
 
+// proposal collects the entries that one call of Propose returns.
 type proposal struct {
 	entries []*pb.Entry
 	bytes   int
@@ -214,7 +210,7 @@ func (p *proposal) full() bool {
 	return len(p.entries) >= maxProposalEntries || p.bytes >= maxProposalBytes
 }
 
-// add leaves the entry for a later proposal if this one is full.
+// add appends an entry, unless the proposal is full. A later proposal will then derive it again.
 func (p *proposal) add(e *pb.Entry) {
 	if !p.full() {
 		p.entries = append(p.entries, e)

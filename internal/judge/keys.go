@@ -52,7 +52,7 @@ func keyOfWork(w *pb.Work) workKey {
 	return workKey{pointOf(w), w.GetKind(), w.GetRank(), w.GetPart(), w.GetInputs()}
 }
 
-// claimKey tells apart the claims of one case.
+// claimKey identifies a claim within one case.
 type claimKey struct {
 	chip                chipKey
 	replay              bool
@@ -79,33 +79,36 @@ func keyOfCertificate(c *pb.Certificate) checkpointKey {
 
 type digest [sha256.Size]byte
 
-// digestOf is for comparing valid messages within one process, and for the record.
+// digestOf hashes a valid message. Protobuf's encoding is deterministic only within one build, so digests are
+// compared only within one process; those in certificates are informational.
 func digestOf(m proto.Message) digest {
 	// Marshalling fails only on invalid UTF-8, which decoding has already refused.
 	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(m)
 	return sha256.Sum256(encoded)
 }
 
-// digestOfCaseFile ignores the note, and the order of claims and suspects.
-func digestOfCaseFile(h *pb.CaseFile) digest {
+// digestOfCaseFile hashes what two copies of a case file must have in common. It ignores the note, and the
+// order of claims and suspects.
+func digestOfCaseFile(file *pb.CaseFile) digest {
 	var parts []string
-	for _, c := range h.Claims {
+	for _, c := range file.Claims {
 		d := digestOf(c)
 		parts = append(parts, "c"+string(d[:]))
 	}
-	for _, s := range h.Suspects {
+	for _, s := range file.Suspects {
 		d := digestOf(s)
 		parts = append(parts, "s"+string(d[:]))
 	}
 	slices.Sort(parts)
-	for _, l := range h.Links {
+	for _, l := range file.Links {
 		d := digestOf(l)
 		parts = append(parts, "l"+string(d[:]))
 	}
 	return sha256.Sum256([]byte(strings.Join(parts, "")))
 }
 
-// id is the same on whichever node, and however often, an entry is proposed.
+// id derives an entry's id from its identifying parts, so that the id is the same whichever node proposes the
+// entry, and however often.
 func id(parts ...any) string {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%#v", parts))
 	return hex.EncodeToString(sum[:8])

@@ -8,9 +8,13 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// A message that left as one thing and arrived as another accuses a link. Its case file carries that
-// link first, and then the other accused links around it. So a case needs no earlier record: it does
-// not matter in what order case files arrive, whether the first was lost, or which node saw it.
+// A message that arrived different from how it was sent accuses a link: either end may be faulty. The workers
+// then route that end's messages through a relay, a chip on another host, so that a second fault shows which
+// end it is. See "Links" in docs/protocol.md.
+//
+// A link's case file lists that link first, and then the other accused links around it. So the case needs no
+// earlier record, and it does not matter in what order case files arrive, whether an earlier one was lost, or
+// which node saw it.
 
 // role is one end of a link.
 type role int
@@ -65,16 +69,17 @@ func (r role) firstAccusation(links []*pb.Link) (first *pb.Link) {
 
 // linkConviction is what convicts one end of a link.
 type linkConviction struct {
-	// accused is the claim that the end is held to: what arrived.
+	// accused is the claim attributed to that end: the fingerprint of what arrived.
 	accused   *pb.Claim
 	witnesses []*pb.Claim
-	first     *pb.Link
-	// links leaves out those that another named chip explains.
+	// first is the earlier link that accused the same chip.
+	first *pb.Link
+	// links are the case's links, except those that another named chip explains.
 	links []*pb.Link
 }
 
 // convictEnd applies the link rule to a closed case. It returns nil if neither end can be named.
-func convictEnd(c *pb.Case, named, barred func(*pb.Chip) bool) *linkConviction {
+func convictEnd(c *pb.Case, named, disqualified func(*pb.Chip) bool) *linkConviction {
 	for _, r := range []role{sender, receiver} {
 		link := c.Links[0]
 		chip := r.of(link)
@@ -84,7 +89,7 @@ func convictEnd(c *pb.Case, named, barred func(*pb.Chip) bool) *linkConviction {
 			continue
 		}
 		accused := &pb.Claim{Work: c.Work, Chip: chip, Fingerprint: link.Arrived}
-		first, witnesses := r.firstAccusation(links), newBench(c).outvote(accused, c.Heard, barred)
+		first, witnesses := r.firstAccusation(links), newVote(c).outvote(accused, c.Heard, disqualified)
 		if first != nil && witnesses != nil && witnesses[0].Fingerprint == link.Sent {
 			return &linkConviction{accused, witnesses, first, links}
 		}
@@ -92,12 +97,12 @@ func convictEnd(c *pb.Case, named, barred func(*pb.Chip) bool) *linkConviction {
 	return nil
 }
 
-// tryLink is try for a message.
-func (j *Judge) tryLink(c *pb.Case) (findings []*pb.Entry) {
+// decideLink is decide for a damaged message.
+func (j *Judge) decideLink(c *pb.Case) (findings []*pb.Entry) {
 	if len(c.Links) == 0 {
 		return nil // Its case file is still to come.
 	}
-	found := convictEnd(c, j.barred, j.barred)
+	found := convictEnd(c, j.disqualified, j.disqualified)
 	if found == nil {
 		if link := c.Links[0]; c.Outcome == pb.Case_open {
 			c.Outcome, c.Reason = pb.Case_unresolved, fmt.Sprintf(
@@ -107,7 +112,7 @@ func (j *Judge) tryLink(c *pb.Case) (findings []*pb.Entry) {
 		return nil
 	}
 	c.Outcome, c.Reason = pb.Case_convicted, ""
-	// After a repair, both faults must be new.
+	// To name a repaired chip again, both faults must be later than the repair. So test the earlier one.
 	firstFault := &pb.Claim{Chip: found.accused.Chip, Work: &pb.Work{Attempt: found.first.At.Attempt, Step: found.first.At.Step}}
 	if follows, ok := j.mayName(firstFault); ok {
 		findings = append(findings, &pb.Entry{Body: &pb.Entry_Verdict{Verdict: found.verdict(j.run, follows, c)}})
@@ -121,7 +126,8 @@ func (found *linkConviction) verdict(run, follows string, c *pb.Case) *pb.Verdic
 	return v
 }
 
-// cleared reports whether a case is about a link, one end of which this run has named.
+// cleared reports whether an unresolved case is about a link that a verdict of this run explains, because one
+// of its ends was named.
 func (j *Judge) cleared(c *pb.Case) bool {
 	return c.Outcome == pb.Case_unresolved && len(c.Links) > 0 && slices.ContainsFunc(endsOf(c.Links[:1]), func(end *pb.Chip) bool {
 		n := j.named[keyOfChip(end)]
@@ -136,18 +142,18 @@ func endsOf(links []*pb.Link) (ends []*pb.Chip) {
 	return ends
 }
 
-func validateLinks(h *pb.CaseFile) error {
-	if (h.Work.Kind == pb.Work_message) != (len(h.Links) > 0) || len(h.Links) > maxCaseFileClaims {
+func validateLinks(file *pb.CaseFile) error {
+	if (file.Work.Kind == pb.Work_message) != (len(file.Links) > 0) || len(file.Links) > maxCaseFileClaims {
 		return fmt.Errorf("the case file of a message, and no other, must have 1 to %d links", maxCaseFileClaims)
 	}
-	for i, l := range h.Links {
+	for i, l := range file.Links {
 		if l.Sent == "" || l.Arrived == "" || l.Sent == l.Arrived || l.At.GetAttempt() == 0 {
 			return errors.New("a link needs an attempt, and two fingerprints that differ")
 		}
-		if i == 0 && (pointOf(l.At) != pointOf(h.Work) || l.Sent != h.Work.Inputs) {
+		if i == 0 && (pointOf(l.At) != pointOf(file.Work) || l.Sent != file.Work.Inputs) {
 			return errors.New("a case file's first link must be that of its work")
 		}
-		if err := errors.Join(validateChip(l.Sender), validateChip(l.Receiver), short("a fingerprint", l.Sent, l.Arrived)); err != nil {
+		if err := errors.Join(validateChip(l.Sender), validateChip(l.Receiver), checkLength("a fingerprint", l.Sent, l.Arrived)); err != nil {
 			return fmt.Errorf("link: %w", err)
 		}
 	}

@@ -6,19 +6,21 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// naming is the newest verdict against a chip. Only a repair lets the chip be named again, so one
-// that is left in the job costs the ledger one verdict, however often it errs.
-type naming struct {
+// namedChip is the newest verdict against a chip. The chip can be named again only after a repair, so a
+// faulty chip that stays in the job adds one verdict to the ledger, however often it errs.
+type namedChip struct {
 	verdict string
-	// Once it is repaired, work later than after counts against the chip. Until that is recorded,
-	// only this judge knows.
+	// repaired says that an operator has reported a repair, and recorded that the run's stream has the
+	// Repaired entry. Only work later than after can name the chip again.
 	repaired, recorded bool
 	after              point
 }
 
-// Repair takes note that an operator has answered a verdict. Evidence has no clock, so all steps
-// that the judge has heard of by now count as before the repair: call it before any later Submit.
-// To say it again, or of a verdict that is not this run's, changes nothing.
+// Repair notes that an operator has repaired the chip of the verdict with the given id. Repeating the call,
+// or passing another run's verdict, changes nothing.
+//
+// Evidence carries no time, so every step that the judge has seen so far counts as before the repair. Call
+// Repair before submitting any later record.
 func (j *Judge) Repair(verdict string) {
 	if n := j.standing[verdict]; n != nil && !n.repaired {
 		n.repaired, n.after = true, j.heardUpTo
@@ -26,7 +28,8 @@ func (j *Judge) Repair(verdict string) {
 	}
 }
 
-// mayName reports whether a convicted claim calls for a verdict, and which one that would follow.
+// mayName reports whether a convicted claim calls for a new verdict. If the chip has been named before,
+// follows is the id of that verdict.
 func (j *Judge) mayName(c *pb.Claim) (follows string, ok bool) {
 	n := j.named[keyOfChip(c.Chip)]
 	if n == nil {
@@ -35,16 +38,17 @@ func (j *Judge) mayName(c *pb.Claim) (follows string, ok bool) {
 	return n.verdict, n.repaired && pointOf(c.Work).compare(j.lastBeforeRepair(n)) > 0
 }
 
-func (j *Judge) lastBeforeRepair(n *naming) point {
+// lastBeforeRepair returns the last step that counts as before a chip's repair.
+func (j *Judge) lastBeforeRepair(n *namedChip) point {
 	if n.recorded {
 		return n.after
 	}
-	// Whoever wrote the entries so far had not heard of the repair.
+	// The entries so far were written without knowledge of the repair, so their steps precede it too.
 	return later(n.after, j.recordedUpTo)
 }
 
 func (j *Judge) proposeRepairs(p *proposal) {
-	j.repairs = slices.DeleteFunc(j.repairs, func(n *naming) bool { return n.recorded })
+	j.repairs = slices.DeleteFunc(j.repairs, func(n *namedChip) bool { return n.recorded })
 	for _, n := range j.repairs[:min(len(j.repairs), maxProposalEntries)] {
 		after := j.lastBeforeRepair(n)
 		repaired := &pb.Repaired{Verdict: n.verdict, After: &pb.Point{Attempt: after.attempt, Step: after.step}}

@@ -269,7 +269,7 @@ func (w *world) orphan(ev *pb.Evidence, quorum int) bool {
 	case ev.GetCaseFile() != nil:
 		return w.surviving(d.caseFiles[digestOfCaseFile(ev.GetCaseFile())]) < 2
 	default:
-		return w.creditLimit < maxCredit && w.onlyCaseFile(d) == nil
+		return w.budgetLimit < maxBudget && w.onlyCaseFile(d) == nil
 	}
 }
 

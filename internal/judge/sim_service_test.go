@@ -14,7 +14,7 @@ type service struct {
 	inFlight []message
 	// pace is how many events may come between two of the job's.
 	pace        int
-	creditLimit int
+	budgetLimit int
 	// barredSerial was named in another run.
 	barredSerial string
 	everSpooled  []*pb.Evidence
@@ -44,7 +44,7 @@ type message struct {
 func (w *world) buildService() {
 	w.pace = pick(w, 1, 4, 12)
 	// A small limit gets short schedules to where a flood would get a long run.
-	w.creditLimit = pick(w, 0, 1, maxCredit)
+	w.budgetLimit = pick(w, 0, 1, maxBudget)
 	w.repairChance = pick(w, 0, 0.3)
 	if c := pick(w, w.chips...); c.faulty() {
 		w.barredSerial = c.Serial
@@ -56,7 +56,7 @@ func (w *world) buildService() {
 
 func (w *world) newNode() *node {
 	j := New("run", func(serial string) bool { return serial == w.barredSerial })
-	j.docket.credit, j.docket.creditLimit = w.creditLimit, w.creditLimit
+	j.cases.budget, j.cases.budgetLimit = w.budgetLimit, w.budgetLimit
 	return &node{Judge: j}
 }
 

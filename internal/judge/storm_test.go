@@ -53,8 +53,8 @@ func TestEveryChipOfAStormIsNamed(t *testing.T) {
 					if held, s.spooled = append(held, s.spooled...), nil; round == 0 && i == 20 {
 						s.failover()
 					}
-					if s.judge.inbox.weight > maxHeldWeight || len(s.judge.docket.cases) > maxCases {
-						t.Fatalf("%d claims are held, and %d cases kept", s.judge.inbox.weight, len(s.judge.docket.cases))
+					if s.judge.inbox.weight > maxHeldWeight || len(s.judge.cases.byWork) > maxCases {
+						t.Fatalf("%d claims are held, and %d cases kept", s.judge.inbox.weight, len(s.judge.cases.byWork))
 					}
 				}
 				due = held

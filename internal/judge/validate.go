@@ -27,7 +27,8 @@ func errOtherRun(got, want string) error {
 	return fmt.Errorf("a record of run %q came to the judge of run %q", got, want)
 }
 
-// Validate says what is wrong with a record, if anything.
+// Validate returns an error if a record is malformed or over a limit. It needs no state, so any node can call
+// it before passing the record on.
 func Validate(ev *pb.Evidence) error {
 	if err := identity.CheckRun(ev.GetRun()); err != nil {
 		return err
@@ -53,7 +54,7 @@ func Validate(ev *pb.Evidence) error {
 		if len(ev.RelayedFor) >= matchingReports {
 			return fmt.Errorf("a report may be relayed for at most %d hosts", matchingReports-1)
 		}
-		return errors.Join(short("a host's name", ev.RelayedFor...), validateReport(ev.GetReport()))
+		return errors.Join(checkLength("a host's name", ev.RelayedFor...), validateReport(ev.GetReport()))
 	}
 	return errors.New("the record holds no claim, case file or report; is the service older than the library?")
 }
@@ -62,10 +63,11 @@ func validateChip(c *pb.Chip) error {
 	if c.GetHost() == "" || c.GetName() == "" {
 		return errors.New("a chip needs a host and a name")
 	}
-	return short("a chip's host, name and serial", c.Host, c.Name, c.Serial)
+	return checkLength("a chip's host, name and serial", c.Host, c.Name, c.Serial)
 }
 
-func short(what string, values ...string) error {
+// checkLength returns an error about what if any of the values is longer than maxNameBytes.
+func checkLength(what string, values ...string) error {
 	for _, v := range values {
 		if len(v) > maxNameBytes {
 			return fmt.Errorf("%s may have at most %d bytes", what, maxNameBytes)
@@ -81,7 +83,7 @@ func validateWork(w *pb.Work) error {
 	case w.Kind == pb.Work_unknown || pb.Work_Kind_name[int32(w.Kind)] == "":
 		return fmt.Errorf("work has the unknown kind %d", w.Kind)
 	}
-	return short("the digest of the inputs", w.Inputs)
+	return checkLength("the digest of the inputs", w.Inputs)
 }
 
 func validateClaim(c *pb.Claim) error {
@@ -93,33 +95,33 @@ func validateClaim(c *pb.Claim) error {
 	case proto.Size(c) > maxClaimBytes:
 		return fmt.Errorf("a claim may have at most %d bytes", maxClaimBytes)
 	}
-	return errors.Join(validateWork(c.Work), validateChip(c.Chip), short("a fingerprint", c.Fingerprint, c.Result))
+	return errors.Join(validateWork(c.Work), validateChip(c.Chip), checkLength("a fingerprint", c.Fingerprint, c.Result))
 }
 
-func validateCaseFile(h *pb.CaseFile) error {
-	if err := validateWork(h.Work); err != nil {
+func validateCaseFile(file *pb.CaseFile) error {
+	if err := validateWork(file.Work); err != nil {
 		return err
 	}
-	if len(h.Claims)+len(h.Links)+len(h.Suspects) == 0 {
+	if len(file.Claims)+len(file.Links)+len(file.Suspects) == 0 {
 		return errors.New("a case file needs claims, links or suspects")
 	}
-	if len(h.Claims) > maxCaseFileClaims || len(h.Suspects) > maxCaseFileClaims || len(h.Note) > maxTextBytes {
+	if len(file.Claims) > maxCaseFileClaims || len(file.Suspects) > maxCaseFileClaims || len(file.Note) > maxTextBytes {
 		return fmt.Errorf("a case file may have at most %d claims, as many suspects, and a note of %d bytes", maxCaseFileClaims, maxTextBytes)
 	}
-	for _, c := range h.Claims {
+	for _, c := range file.Claims {
 		if err := validateClaim(c); err != nil {
 			return err
 		}
-		if keyOfWork(c.Work) != keyOfWork(h.Work) {
+		if keyOfWork(c.Work) != keyOfWork(file.Work) {
 			return fmt.Errorf("a case file holds a claim by %s about other work", c.Chip.Name)
 		}
 	}
-	for _, s := range h.Suspects {
+	for _, s := range file.Suspects {
 		if err := validateChip(s); err != nil {
 			return fmt.Errorf("suspect: %w", err)
 		}
 	}
-	return validateLinks(h)
+	return validateLinks(file)
 }
 
 func validateReport(r *pb.Report) error {
@@ -141,7 +143,7 @@ func validateReport(r *pb.Report) error {
 	case len(l.Ancestors) > maxAncestors:
 		return fmt.Errorf("a lineage may list at most %d ancestors", maxAncestors)
 	}
-	if err := short("a lineage's state and digest", l.State, l.Digest, l.PeerShadow.GetGivenState()); err != nil || r.Checkpoint == nil {
+	if err := checkLength("a lineage's state and digest", l.State, l.Digest, l.PeerShadow.GetGivenState()); err != nil || r.Checkpoint == nil {
 		return err
 	}
 	return validateCheckpoint(r.Checkpoint)

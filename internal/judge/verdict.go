@@ -13,6 +13,8 @@ import (
 // maxVerdictClaims keeps a case file with hundreds of dissenters from being stored hundreds of times.
 const maxVerdictClaims = 32
 
+// newVerdict builds the verdict against the chip of the accused claim. The verdict stores that claim first,
+// then the witnesses', then as many of all as fit; Rederive relies on this order.
 func newVerdict(run, follows string, accused *pb.Claim, witnesses, all []*pb.Claim, closedBy []string) *pb.Verdict {
 	chip := accused.Chip
 	v := &pb.Verdict{
@@ -37,7 +39,8 @@ func newVerdict(run, follows string, accused *pb.Claim, witnesses, all []*pb.Cla
 	return v
 }
 
-// Rederive judges a verdict's stored claims again, and says how they fail to give that verdict.
+// Rederive applies the voting rules again to the claims stored in a verdict. It returns an error unless they
+// give exactly that verdict. Readers use it to check the ledger without trusting the node that wrote it.
 func Rederive(v *pb.Verdict) error {
 	if len(v.GetClaims()) <= len(v.GetWitnesses()) {
 		return errors.New("it lacks the claims of the accused and the witnesses")
@@ -58,15 +61,15 @@ func Rederive(v *pb.Verdict) error {
 
 // rejudge returns the verdict that the stored claims give, or nil.
 func rejudge(v *pb.Verdict) *pb.Verdict {
-	// Any other chip may have been barred at the time.
+	// The verdict does not say which chips were disqualified at the time, so count only its witnesses.
 	listed := v.Claims[1 : 1+len(v.Witnesses)]
-	barred := func(chip *pb.Chip) bool {
+	disqualified := func(chip *pb.Chip) bool {
 		return !slices.ContainsFunc(listed, func(w *pb.Claim) bool { return keyOfChip(w.Chip) == keyOfChip(chip) })
 	}
 	closed := len(v.ClosedBy) == 2 && v.ClosedBy[0] != v.ClosedBy[1]
 	if v.Claims[0].Work.Kind == pb.Work_message {
 		c := &pb.Case{Work: v.Claims[0].Work, Heard: v.Claims[1:], Links: v.Links, ClosedBy: v.ClosedBy}
-		if found := convictEnd(c, func(*pb.Chip) bool { return false }, barred); found != nil && closed {
+		if found := convictEnd(c, func(*pb.Chip) bool { return false }, disqualified); found != nil && closed {
 			return found.verdict(v.Run, v.Follows, c)
 		}
 		return nil
@@ -75,7 +78,7 @@ func rejudge(v *pb.Verdict) *pb.Verdict {
 	if closed {
 		c = &pb.Case{Heard: v.Claims}
 	}
-	if witnesses := newBench(c).convict(0, barred); witnesses != nil {
+	if witnesses := newVote(c).convict(0, disqualified); witnesses != nil {
 		return newVerdict(v.Run, v.Follows, v.Claims[0], witnesses, v.Claims, v.ClosedBy)
 	}
 	return nil

@@ -16,18 +16,20 @@ type Checkpoint struct {
 	*pb.Certificate
 	// Overwritten says that another state was later written to its folder.
 	Overwritten bool
-	// Dispute says what came to light against it after it was certified, if anything. The certificate
+	// Dispute describes the evidence against it that arrived after it was certified, if any. The certificate
 	// stands, but nobody should resume from it.
 	Dispute string
-	// Folder is its path and files. It is nil for all but the newest of each grade: read entry number
-	// Seq of the run's stream. The certificate's own Files are only kept while it is pending.
+	// Folder is its path and files. It is nil for all but the newest checkpoints of each grade; for the
+	// others, read entry number Seq of the run's stream. The certificate's own Files are kept only while it
+	// is pending.
 	Folder *pb.Checkpoint
 	Seq    uint64
 	// FolderID is the checkpoint.ID of the folder.
 	FolderID string
 }
 
-// Progress is the newest report. It is one host's word, and not in the ledger.
+// Progress is the position of the job, from the newest report. It may rest on a single host, and is not in
+// the ledger.
 type Progress struct {
 	Attempt, Step, Hosts, Chips uint32
 	Grade                       pb.Grade
@@ -46,8 +48,8 @@ type Host struct {
 	AuditShare float64
 }
 
-// notice updates the views that do not come from the ledger.
-func (j *Judge) notice(ev *pb.Evidence) {
+// updateProgress updates the views that come from submitted records and not from the ledger.
+func (j *Judge) updateProgress(ev *pb.Evidence) {
 	h, _ := j.hosts.get(ev.Sender.Host)
 	h.Name, h.Dropped = ev.Sender.Host, max(h.Dropped, ev.Dropped)
 	if work := cmp.Or(ev.GetClaim().GetWork(), ev.GetCaseFile().GetWork()); work != nil {
@@ -68,7 +70,7 @@ func (j *Judge) notice(ev *pb.Evidence) {
 	j.hosts.put(h.Name, h)
 }
 
-// Verdicts returns the namings in the order of the ledger.
+// Verdicts returns the run's verdicts in the order of the ledger.
 func (j *Judge) Verdicts() []*pb.Verdict { return slices.Clip(j.verdicts) }
 
 // Named returns how many chips have been named, repaired or not.
@@ -77,23 +79,23 @@ func (j *Judge) Named() int { return len(j.named) }
 // Cases returns the latest cases that were recorded with their claims, oldest first. It leaves out
 // an accused link once either end is named, as the other end is then no suspect.
 func (j *Judge) Cases() []*pb.Case {
-	cases := make([]*pb.Case, len(j.docket.order))
-	for i, key := range j.docket.order {
-		cases[i] = j.docket.cases[key]
+	cases := make([]*pb.Case, len(j.cases.order))
+	for i, key := range j.cases.order {
+		cases[i] = j.cases.byWork[key]
 	}
 	return slices.DeleteFunc(cases, j.cleared)
 }
 
 // Checkpoints yields the latest checkpoints of every grade, newest first.
 func (j *Judge) Checkpoints() iter.Seq[Checkpoint] {
-	return j.checkpoints(func(*Checkpoint) bool { return true })
+	return j.selectCheckpoints(func(*Checkpoint) bool { return true })
 }
 
-// Resumable yields the checkpoints that are certified as accept or better, newest first, except
-// those of some grades. Whether their files are still intact is for the caller to find out.
+// Resumable yields, newest first, the checkpoints of grade accept or better that are neither overwritten nor
+// disputed, leaving out the grades in except. The caller must still check that their files are intact.
 func (j *Judge) Resumable(accept pb.Grade, except ...pb.Grade) iter.Seq[Checkpoint] {
 	accept = max(accept, pb.Grade_sampled)
-	return j.checkpoints(func(c *Checkpoint) bool {
+	return j.selectCheckpoints(func(c *Checkpoint) bool {
 		return c.Grade >= accept && !c.Overwritten && c.Dispute == "" && !slices.Contains(except, c.Grade)
 	})
 }
@@ -101,18 +103,18 @@ func (j *Judge) Resumable(accept pb.Grade, except ...pb.Grade) iter.Seq[Checkpoi
 // Disputed yields the latest checkpoints whose certificates are disputed, newest first. total also
 // counts those that are no longer listed.
 func (j *Judge) Disputed() (latest iter.Seq[Checkpoint], total int) {
-	total = j.shelf.disputes
-	for _, c := range j.shelf.all {
+	total = j.checkpoints.disputes
+	for _, c := range j.checkpoints.all {
 		if j.suspension(c) != "" && c.Dispute == "" {
 			total++
 		}
 	}
-	return j.checkpoints(func(c *Checkpoint) bool { return c.Dispute != "" && c.Grade > pb.Grade_tainted }), total
+	return j.selectCheckpoints(func(c *Checkpoint) bool { return c.Dispute != "" && c.Grade > pb.Grade_tainted }), total
 }
 
-func (j *Judge) checkpoints(wanted func(*Checkpoint) bool) iter.Seq[Checkpoint] {
+func (j *Judge) selectCheckpoints(wanted func(*Checkpoint) bool) iter.Seq[Checkpoint] {
 	return func(yield func(Checkpoint) bool) {
-		for _, stored := range slices.Backward(j.shelf.all) {
+		for _, stored := range slices.Backward(j.checkpoints.all) {
 			if suspension := j.suspension(stored); suspension != "" && stored.Dispute == "" {
 				suspended := *stored
 				suspended.Dispute, stored = suspension, &suspended
@@ -129,8 +131,8 @@ func (j *Judge) Facts() *pb.Facts { return j.facts }
 
 // Progress returns the newest report that was submitted or certified.
 func (j *Judge) Progress() Progress {
-	if n := len(j.shelf.all); n > 0 {
-		if c := j.shelf.all[n-1]; pointOf(c).compare(j.progress.point()) > 0 {
+	if n := len(j.checkpoints.all); n > 0 {
+		if c := j.checkpoints.all[n-1]; pointOf(c).compare(j.progress.point()) > 0 {
 			return Progress{Attempt: c.Attempt, Step: c.Step, Hosts: c.Hosts, Chips: c.Chips, Grade: c.Earned, ancestors: c.Ancestors}
 		}
 	}
@@ -147,7 +149,7 @@ func (j *Judge) FirstBad() *pb.Point {
 	return p.FirstBad
 }
 
-// Hosts yields the hosts that have submitted to this judge, in no order.
+// Hosts yields the hosts that have submitted to this judge, in no particular order.
 func (j *Judge) Hosts() iter.Seq[Host] { return maps.Values(j.hosts.values) }
 
 // HasHeardFrom reports whether a host is among Hosts.

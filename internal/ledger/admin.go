@@ -5,33 +5,34 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"strconv"
 	"time"
 )
 
 const (
-	// The database cannot reuse its free pages while a backup reads it.
+	// maxBackups and backupTimeout are limits because the database cannot reuse its free pages while a backup
+	// reads it.
 	maxBackups    = 2
 	backupTimeout = 30 * time.Minute
 	// stallTimeout ends a copy that has stopped moving.
 	stallTimeout = 5 * time.Second
-	// overrideFor keeps a forgotten override from applying to some later outage.
+	// overrideFor is how long an override stays in force, so that a forgotten one cannot apply to a later
+	// outage.
 	overrideFor = time.Minute
-	// changePatience leaves the last try time to end before Remote gives up.
-	changePatience = 2 * requestTimeout
+	// changeTimeout is how long a membership change is retried. It leaves time for the last try to end before
+	// Remote gives up.
+	changeTimeout = 2 * requestTimeout
 )
 
-// Member is a configured node and its own account of itself.
+// Member is a configured node, and the Status that it reported if it answered.
 type Member struct {
 	Peer
 	Answers bool   `json:"answers"`
 	Status  Status `json:"status,omitzero"`
 }
 
-// AdminHandler serves the read-only /ledger/members and /ledger/backup, for the public port. What
-// changes the cluster is served on the peer port only.
+// AdminHandler serves the read-only /ledger/members and /ledger/backup, for the public port. Requests that
+// change the cluster are served on the peer port only.
 func (l *Ledger) AdminHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /ledger/members", handler(l.serveMembers))
@@ -51,13 +52,14 @@ func (l *Ledger) routePeerPort() {
 		l.asked.Store(true)
 		return json.NewEncoder(w).Encode(l.report())
 	}))
-	l.mux.Handle("GET /ledger/lifeline/{ticket}", handler(l.serveLifeline))
+	l.mux.Handle("GET /ledger/lifeline/{ticket}", handler(l.serveLiveness))
 	l.mux.Handle("GET /ledger/copy", handler(l.serveCopy))
 	l.mux.Handle("POST /ledger/add", handler(l.serveAdd))
 	l.mux.Handle("POST /ledger/remove", handler(l.serveRemove))
 	l.mux.Handle("POST /ledger/override", handler(l.serveOverride))
 }
 
+// handler is an HTTP handler that returns an error. ErrInvalid becomes 400, and any other 503.
 type handler func(http.ResponseWriter, *http.Request) error
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -78,9 +80,9 @@ func (l *Ledger) serveMembers(w http.ResponseWriter, r *http.Request) error {
 	return json.NewEncoder(w).Encode(l.Ask(r.Context(), peers))
 }
 
-// Ask asks nodes how they are, all at once.
+// Ask fetches the status of the given nodes concurrently, and returns one Member for each, in order.
 func (l *Ledger) Ask(ctx context.Context, peers []Peer) []Member {
-	rs := l.survey(ctx, peers)
+	rs := l.pollPeers(ctx, peers)
 	members := make([]Member, len(peers))
 	for i, p := range peers {
 		report, answers := rs[p.Name]
@@ -89,70 +91,37 @@ func (l *Ledger) Ask(ctx context.Context, peers []Peer) []Member {
 	return members
 }
 
-func (l *Ledger) serveBackup(w http.ResponseWriter, r *http.Request) error {
-	m, err := l.current(r.Context())
-	if err != nil {
-		return err
-	}
-	select {
-	case l.backups <- struct{}{}:
-		defer func() { <-l.backups }()
-	default:
-		return fmt.Errorf("%w: %s is sending %d backups already", ErrUnavailable, l.cfg.Name, maxBackups)
-	}
-	ctx, cancel := context.WithTimeout(m.ctx, backupTimeout)
-	defer cancel()
-	if writeBackup(impatientWriter{ctx, w, time.Minute}, m.walk) != nil {
-		panic(http.ErrAbortHandler) // too late for a status code
-	}
-	return nil
-}
-
-// serveCopy sends the database to a node that is being admitted.
-func (l *Ledger) serveCopy(w http.ResponseWriter, _ *http.Request) error {
-	m := l.runningMember()
-	if m == nil {
-		return fmt.Errorf("%w: %s", ErrUnavailable, l.Status().Reason)
-	}
-	return m.attached(func() error {
-		db := m.etcd.Snapshot()
-		defer db.Close()
-		w.Header().Set("Content-Length", strconv.FormatInt(db.Size(), 10))
-		db.WriteTo(impatientWriter{m.ctx, w, stallTimeout}) // the receiver notices a short copy
-		return nil
-	})
-}
-
-// serveAdd seats a node that is up and waiting, so that the larger cluster is never short of it.
-// Under a name that has a seat, it moves that seat to the new address.
+// serveAdd adds a node to the roster. The node must already be up and waiting, so that the larger cluster
+// does not start with a member down. If the name is already in the roster, that member moves to the new
+// address.
 func (l *Ledger) serveAdd(_ http.ResponseWriter, req *http.Request) error {
 	p := Peer{Name: req.FormValue("name"), Addr: req.FormValue("addr")}
-	return l.changeRoster(req.Context(), p.Name, func(r roster) (seat, error) {
+	return l.changeRoster(req.Context(), p.Name, func(r roster) (voter, error) {
 		asking := l.ask(req.Context(), p)
 		if asking.Peer != p || asking.Phase != waiting {
-			return seat{}, fmt.Errorf("%w: no node %s is waiting at %s; start it first, with %[2]s=%[3]s in its --cluster", ErrInvalid, p.Name, p.Addr)
+			return voter{}, fmt.Errorf("%w: no node %s is waiting at %s; start it first, with %[2]s=%[3]s in its --cluster", ErrInvalid, p.Name, p.Addr)
 		}
-		return asking.seat, nil
+		return asking.voter, nil
 	})
 }
 
 func (l *Ledger) serveRemove(_ http.ResponseWriter, req *http.Request) error {
 	name := req.FormValue("name")
-	return l.changeRoster(req.Context(), name, func(r roster) (seat, error) {
-		if r.seat(name) == (seat{}) {
-			return seat{}, fmt.Errorf("%w: %q is not a member", ErrInvalid, name)
+	return l.changeRoster(req.Context(), name, func(r roster) (voter, error) {
+		if r.voter(name) == (voter{}) {
+			return voter{}, fmt.Errorf("%w: %q is not a member", ErrInvalid, name)
 		}
 		if name == l.cfg.Name {
-			return seat{}, fmt.Errorf("%w: ask another node to remove %s", ErrInvalid, name)
+			return voter{}, fmt.Errorf("%w: ask another node to remove %s", ErrInvalid, name)
 		}
-		return seat{}, nil
+		return voter{}, nil
 	})
 }
 
-// changeRoster gives the named seat to whom choose returns, unless that would cost the quorum. It sits
-// out an election, or the operator could not tell whether the change had been made.
-func (l *Ledger) changeRoster(ctx context.Context, name string, choose func(roster) (seat, error)) error {
-	var proposed *seat
+// changeRoster replaces the named voter by the one that choose returns, unless that would lose the quorum. It
+// retries through an election; otherwise the operator could not tell whether the change had been made.
+func (l *Ledger) changeRoster(ctx context.Context, name string, choose func(roster) (voter, error)) error {
+	var proposed *voter
 	try := func() error {
 		m, err := l.current(ctx)
 		if err != nil {
@@ -162,10 +131,10 @@ func (l *Ledger) changeRoster(ctx context.Context, name string, choose func(rost
 		if err != nil {
 			return err
 		}
-		if proposed != nil && r.seat(name).Peer == proposed.Peer { // an earlier try was recorded after all
+		if proposed != nil && r.voter(name).Peer == proposed.Peer { // an earlier try was recorded after all
 			return m.finishChange(ctx, r)
 		}
-		rs := l.survey(ctx, r.peers())
+		rs := l.pollPeers(ctx, r.peers())
 		in, err := choose(r)
 		if err != nil {
 			return err
@@ -174,9 +143,9 @@ func (l *Ledger) changeRoster(ctx context.Context, name string, choose func(rost
 			return err
 		}
 		proposed = &in
-		return m.changeSeat(ctx, r, head, name, in)
+		return m.changeVoter(ctx, r, head, name, in)
 	}
-	for deadline := time.Now().Add(changePatience); ; sleep(ctx, runningPoll) {
+	for deadline := time.Now().Add(changeTimeout); ; sleep(ctx, runningPoll) {
 		err := try()
 		passing := errors.Is(err, ErrUnavailable) || errors.Is(err, ErrConflict)
 		if !passing || ctx.Err() != nil || time.Now().After(deadline) {
@@ -185,61 +154,35 @@ func (l *Ledger) changeRoster(ctx context.Context, name string, choose func(rost
 	}
 }
 
-func checkQuorumAfter(r roster, name string, in seat, rs reports) error {
+// checkQuorumAfter fails unless a majority would be ready once in has replaced the named voter. The error is
+// ErrUnavailable if that looks temporary, and otherwise ErrInvalid.
+func checkQuorumAfter(r roster, name string, in voter, rs reports) error {
 	next, err := r.with(name, in)
 	if err != nil {
 		return err
 	}
 	ready, soon := 0, 0
-	for _, s := range next.Seats {
+	for _, s := range next.Voters {
 		if s == in || rs[s.Name].Status.Ready {
 			ready++
 		} else if rs[s.Name].Phase == running { // it may not have heard of a new leader yet
 			soon++
 		}
 	}
-	needed, kind := majority(len(next.Seats)), ErrInvalid
+	needed, kind := majority(len(next.Voters)), ErrInvalid
 	if ready >= needed {
 		return nil
 	} else if ready+soon >= needed {
 		kind = ErrUnavailable
 	}
-	return fmt.Errorf("%w: only %d of the %d nodes would be ready; bring the others back first", kind, ready, len(next.Seats))
+	return fmt.Errorf("%w: only %d of the %d nodes would be ready; bring the others back first", kind, ready, len(next.Voters))
 }
 
 func (l *Ledger) serveOverride(_ http.ResponseWriter, r *http.Request) error {
-	if l.survey(r.Context(), l.Status().Members).any(func(r report) bool { return r.Status.Ready }) {
+	if l.pollPeers(r.Context(), l.Status().Members).any(func(r report) bool { return r.Status.Ready }) {
 		return fmt.Errorf("%w: the cluster has a quorum, and needs no override", ErrInvalid)
 	}
 	l.cfg.Log.Warn("ledger: an operator allows a start that may lose acknowledged entries", "from", r.RemoteAddr)
 	l.update(func() { l.overrideUntil = time.Now().Add(overrideFor) })
 	return nil
-}
-
-// impatientWriter fails when the receiver stalls or ctx ends, so that no reader pins the database.
-type impatientWriter struct {
-	ctx      context.Context
-	w        http.ResponseWriter
-	patience time.Duration
-}
-
-func (w impatientWriter) Write(p []byte) (int, error) {
-	control := http.NewResponseController(w.w)
-	control.SetWriteDeadline(time.Now().Add(w.patience))
-	defer context.AfterFunc(w.ctx, func() { control.SetWriteDeadline(time.Now()) })()
-	if err := w.ctx.Err(); err != nil {
-		return 0, err
-	}
-	return w.w.Write(p)
-}
-
-// progressReader calls moved after each read.
-type progressReader struct {
-	io.Reader
-	moved func()
-}
-
-func (r progressReader) Read(p []byte) (int, error) {
-	defer r.moved()
-	return r.Reader.Read(p)
 }

@@ -15,49 +15,54 @@ const (
 	retryPause  = time.Second
 )
 
-// live is a node's whole life: draw a ticket, wait until it has a seat and a fresh copy of the
-// ledger, serve until that ends, and begin again. The old disk is never run, only compared.
-func (l *Ledger) live(ctx context.Context) {
+// run is a node's main loop: choose a new raft ID, wait until that ID is admitted and the disk holds a fresh
+// copy of the ledger, serve until the member stops, and start again.
+//
+// etcd is never started on the files of an earlier run, because they may be out of date. They are only read,
+// to compare logs in a cold start.
+func (l *Ledger) run(ctx context.Context) {
 	for ctx.Err() == nil {
-		t := newTicket()
-		l.update(func() { l.ticket, l.phase, l.holding = t, waiting, nil })
-		r, err := l.awaitSeat(ctx, t)
+		id := newRaftID()
+		l.update(func() { l.raftID, l.phase, l.diskState = id, waiting, nil })
+		r, err := l.awaitAdmission(ctx, id)
 		if err == nil {
 			err = l.serve(ctx, r)
 		}
 		l.notReady(err.Error())
-		if !errors.Is(err, errLeft) {
+		if !errors.Is(err, errStoppedForColdStart) {
 			sleep(ctx, retryPause)
 		}
 	}
 }
 
-// awaitSeat returns once the disk holds a checked copy of a ledger in which t votes.
-func (l *Ledger) awaitSeat(ctx context.Context, t ticket) (roster, error) {
+// awaitAdmission returns once the disk holds a verified copy of a ledger in which id is a voter. The copy
+// comes from a running member that has admitted id or, in a cold start, from this node's own disk. Meanwhile
+// Status says what the node is waiting for.
+func (l *Ledger) awaitAdmission(ctx context.Context, id raftID) (roster, error) {
 	var known []Peer // the command line may be older than the roster
 	for ; ctx.Err() == nil; sleep(ctx, waitingPoll) {
-		rs := l.survey(ctx, known)
+		rs := l.pollPeers(ctx, known)
 		asked := slices.Concat(known, l.cfg.Cluster)
 		known = nil
 		var donors, live []report
 		for _, r := range rs {
 			known = append(known, r.Status.Members...)
-			if r.Holding != nil {
-				known = append(known, r.Holding.Roster.peers()...)
+			if r.DiskState != nil {
+				known = append(known, r.DiskState.Roster.peers()...)
 			}
-			if r.Name != l.cfg.Name && r.Ticket.clashes(t) ||
-				slices.ContainsFunc(r.Voters, func(s seat) bool { return s.Ticket != t && s.Ticket.clashes(t) }) {
-				return roster{}, errors.New("drawing another ticket")
+			if r.Name != l.cfg.Name && r.RaftID.clashes(id) ||
+				slices.ContainsFunc(r.Voters, func(s voter) bool { return s.RaftID != id && s.RaftID.clashes(id) }) {
+				return roster{}, errors.New("choosing another raft ID")
 			}
-			if r.counts(t) {
+			if r.hasVoter(id) {
 				donors = append(donors, r)
 			} else if r.Phase == running {
 				live = append(live, r)
 			}
 		}
 		switch {
-		case len(donors) > 0: // in the random order of a map, so one bad donor cannot hold us up
-			r, err := l.copyFrom(ctx, donors[0], t)
+		case len(donors) > 0: // Map order is random, so one bad donor cannot block us for long.
+			r, err := l.copyFrom(ctx, donors[0], id)
 			if err == nil {
 				return r, nil
 			}
@@ -65,27 +70,28 @@ func (l *Ledger) awaitSeat(ctx context.Context, t ticket) (roster, error) {
 			sleep(ctx, retryPause)
 		case len(live) > 0:
 			l.notReady(l.whyNotAdmitted(rs, live))
-		case rs[l.cfg.Name].Holding == nil:
+		case rs[l.cfg.Name].DiskState == nil:
 			l.notReady("checking its disk")
 			h := l.disk.inspect()
-			l.update(func() { l.holding = &h })
+			l.update(func() { l.diskState = &h })
 		case slices.ContainsFunc(known, func(p Peer) bool { return !slices.Contains(asked, p) }):
-			// Ask the nodes that we have just heard of, before calling them silent.
+			// Poll the nodes that we have just learned of before concluding that they are down.
 		default:
-			plan, err := planFounding(rs, l.cfg.Cluster)
+			plan, err := planBootstrap(rs, l.cfg.Cluster)
 			if err != nil {
 				l.notReady(err.Error())
-			} else if plan.founder != l.cfg.Name {
-				l.notReady("waiting for " + plan.founder + ", which holds the best log, to start the cluster")
-			} else if l.claimFounding(ctx, rs) {
+			} else if plan.source != l.cfg.Name {
+				l.notReady("waiting for " + plan.source + ", which holds the best log, to start the cluster")
+			} else if l.claimBootstrap(ctx, rs) {
 				l.notReady("starting the cluster from its own disk, the best of all")
-				return plan.roster, l.disk.found(t, plan.roster, rs[l.cfg.Name].Holding.End)
+				return plan.roster, l.disk.bootstrap(id, plan.roster, rs[l.cfg.Name].DiskState.End)
 			}
 		}
 	}
 	return roster{}, ctx.Err()
 }
 
+// whyNotAdmitted tells the operator why the live nodes have not admitted this one yet.
 func (l *Ledger) whyNotAdmitted(rs reports, live []report) string {
 	for _, r := range live {
 		if !r.Status.Ready {
@@ -102,18 +108,21 @@ func (l *Ledger) whyNotAdmitted(rs reports, live []report) string {
 	return "waiting for the running nodes to elect a leader, or to stop and compare disks"
 }
 
-// claimFounding turns busy and then asks everyone again. If nothing has changed, there was an instant
-// at which all were stopped with the disks that they reported, so no older generation can commit
-// again. And of two would-be founders, at least one sees that the other is busy.
-func (l *Ledger) claimFounding(ctx context.Context, first reports) bool {
+// claimBootstrap reports whether this node may start the new generation. It publishes that it is busy, and
+// then polls all nodes a second time.
+//
+// If nothing has changed since the first poll, there was an instant at which all were stopped with the disks
+// that they reported, so no older generation can commit again. And if two nodes try at once, at least one
+// sees that the other is busy and backs off.
+func (l *Ledger) claimBootstrap(ctx context.Context, first reports) bool {
 	l.update(func() { l.phase = busy })
 	var peers []Peer
 	for _, r := range first {
 		peers = append(peers, r.Peer)
 	}
-	second := l.survey(ctx, peers)
+	second := l.pollPeers(ctx, peers)
 	changed := len(second) != len(first) || second.any(func(r report) bool {
-		return r.Name != l.cfg.Name && (r.Phase != waiting || r.Ticket != first[r.Name].Ticket)
+		return r.Name != l.cfg.Name && (r.Phase != waiting || r.RaftID != first[r.Name].RaftID)
 	})
 	if changed {
 		l.update(func() { l.phase = waiting })
@@ -121,9 +130,9 @@ func (l *Ledger) claimFounding(ctx context.Context, first reports) bool {
 	return !changed
 }
 
-// copyFrom replaces the disk with the donor's state, which includes our own admission and so
-// everything that was acknowledged before it.
-func (l *Ledger) copyFrom(ctx context.Context, donor report, t ticket) (r roster, err error) {
+// copyFrom replaces the disk with a copy of the donor's database. That copy includes our own admission, and
+// therefore everything that was acknowledged before it.
+func (l *Ledger) copyFrom(ctx context.Context, donor report, id raftID) (r roster, err error) {
 	if err := l.disk.checkRoom(donor.Status.SizeBytes); err != nil {
 		return roster{}, err
 	}
@@ -131,7 +140,7 @@ func (l *Ledger) copyFrom(ctx context.Context, donor report, t ticket) (r roster
 	l.notReady("copying the ledger from " + donor.Name)
 	defer func() {
 		if err != nil {
-			l.update(func() { l.phase, l.holding = waiting, nil })
+			l.update(func() { l.phase, l.diskState = waiting, nil })
 		}
 	}()
 	ctx, cancel := context.WithCancel(ctx)
@@ -143,9 +152,10 @@ func (l *Ledger) copyFrom(ctx context.Context, donor report, t ticket) (r roster
 		return roster{}, err
 	}
 	defer body.Close()
-	return l.disk.adopt(t, progressReader{body, func() { stalled.Reset(stallTimeout) }})
+	return l.disk.adopt(id, progressReader{body, func() { stalled.Reset(stallTimeout) }})
 }
 
+// sleep waits for d, or until ctx ends.
 func sleep(ctx context.Context, d time.Duration) {
 	select {
 	case <-ctx.Done():

@@ -111,7 +111,7 @@ func TestCrashesDuringReadmission(t *testing.T) {
 		roles[1].wipe()
 		admissions := strings.Count(c.log.String(), "admitting")
 		c.start(roles[1])
-		for deadline := time.Now().Add(patience); strings.Count(c.log.String(), "admitting") == admissions && time.Now().Before(deadline); {
+		for deadline := time.Now().Add(timeout); strings.Count(c.log.String(), "admitting") == admissions && time.Now().Before(deadline); {
 			time.Sleep(100 * time.Microsecond)
 		}
 		time.Sleep(time.Duration(round) * time.Millisecond) // so as to land between different steps
@@ -238,7 +238,7 @@ func TestQuorumNeverShrinksBelowAMajorityOfTheSeats(t *testing.T) {
 				changed[[2]uint64{uint64(change.Type), change.NodeID}] = true
 				voters += map[raftpb.ConfChangeType]int{raftpb.ConfChangeAddNode: 1, raftpb.ConfChangeRemoveNode: -1}[change.Type]
 				if majority(voters) < majority(size) {
-					t.Fatalf("log entry %d leaves %d voters for %d seats", e.Index, voters, size)
+					t.Fatalf("log entry %d leaves %d voters for %d nodes", e.Index, voters, size)
 				}
 			}
 			if voters != size || len(changed) < 6*len(returning) {

@@ -15,8 +15,8 @@ import (
 	"github.com/replayaudit/replayaudit/internal/version"
 )
 
-// A backup is JSON, one line for each entry in the order of appending, and a last line that counts
-// them. It does not depend on etcd's formats, and anyone can check its chains.
+// backupLine is one line of a backup. A backup has a JSON line for each entry, in the order of appending, and
+// a last line that counts them. It does not depend on etcd's formats, so anyone can verify its hash chains.
 type backupLine struct {
 	Format uint32  `json:"format,omitempty"` // on the first line
 	Stream string  `json:"stream,omitempty"`
@@ -26,7 +26,8 @@ type backupLine struct {
 	Total  *uint64 `json:"total,omitempty"`
 }
 
-// writeBackup closes the backup only if walk succeeds, so a failure cannot pass for a shorter ledger.
+// writeBackup writes the entries that walk visits. It writes the last line only if walk succeeds, so a failed
+// backup cannot be mistaken for a shorter ledger.
 func writeBackup(w io.Writer, walk func(visitor) error) error {
 	buffered := bufio.NewWriterSize(w, 64<<10)
 	out, total := json.NewEncoder(buffered), uint64(0)
@@ -48,7 +49,8 @@ func writeBackup(w io.Writer, walk func(visitor) error) error {
 	return errors.Join(write(backupLine{Total: &total}), buffered.Flush())
 }
 
-// ReadBackup visits a backup's entries in order, checking every hash, and that none is missing.
+// ReadBackup reads a backup from r and calls visit for each entry, in order. It returns ErrDamaged if a hash
+// is wrong or an entry is missing, and stops at the first error from visit.
 func ReadBackup(r io.Reader, visit func(stream string, e Entry) error) error {
 	lines := bufio.NewScanner(r)
 	lines.Buffer(nil, 2*MaxAppendBytes)
@@ -80,9 +82,9 @@ func ReadBackup(r io.Reader, visit func(stream string, e Entry) error) error {
 	return errors.Join(fmt.Errorf("%w: the backup is cut short", ErrDamaged), lines.Err())
 }
 
-// BackupStopped backs up what a stopped node holds in dir, which may be less than the cluster has
-// acknowledged. If it meets damage, it still writes a whole backup of the entries before that, and
-// then returns ErrDamaged.
+// BackupStopped writes to w a backup of the stopped node whose directory is dir. That may hold less than the
+// cluster has acknowledged. If it meets damage, it still writes a valid backup of the entries before the
+// damage, and then returns ErrDamaged.
 func BackupStopped(dir string, w io.Writer) error {
 	if _, err := os.Stat(dir); err != nil {
 		return fmt.Errorf("no ledger there: %w", err)
@@ -121,7 +123,7 @@ func Restore(dir string, backup io.Reader) error {
 		return fmt.Errorf("%s already holds a ledger; move it away first", dir)
 	}
 	r := roster{History: rand.Text()[:8]}
-	_, err = d.replace(newTicket(), func(db string) (roster, error) {
+	_, err = d.replace(newRaftID(), func(db string) (roster, error) {
 		return r, d.seed(db, r, func(add visitor) (position, error) {
 			return position{Term: seedTerm, Index: 1}, ReadBackup(backup, add)
 		})

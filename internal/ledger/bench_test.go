@@ -74,7 +74,7 @@ func BenchmarkReturn(b *testing.B) {
 						began := time.Now()
 						c.start(how.nodes...)
 						for _, n := range c.nodes {
-							for n.do(request{Op: "head", Stream: "s"}).Err != "" && time.Since(began) < 10*patience {
+							for n.do(request{Op: "head", Stream: "s"}).Err != "" && time.Since(began) < 10*timeout {
 								time.Sleep(10 * time.Millisecond)
 							}
 						}

@@ -64,7 +64,8 @@ func (h Head) encode() []byte {
 	return binary.BigEndian.AppendUint32(value, crc32.ChecksumIEEE(value))
 }
 
-// fence is the value of a stream's head key while the stream ends at h. An empty stream has none.
+// fence is the value that a stream's head key must have for an append after h to succeed. It is nil for an
+// empty stream, which has no head key.
 func (h Head) fence() []byte {
 	if h == (Head{}) {
 		return nil

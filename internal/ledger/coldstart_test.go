@@ -11,22 +11,22 @@ import (
 func stopped(disks string) (reports, []Peer) {
 	var all roster
 	for i := range strings.Fields(disks) {
-		all.Seats = append(all.Seats, seat{Peer{fmt.Sprint("n", i), fmt.Sprint("host:", i+1)}, ticket(i + 1)})
+		all.Voters = append(all.Voters, voter{Peer{fmt.Sprint("n", i), fmt.Sprint("host:", i+1)}, raftID(i + 1)})
 	}
 	rs := reports{}
 	for i, word := range strings.Fields(disks) {
-		r := report{seat: all.Seats[i], Phase: waiting, Holding: &holding{}}
+		r := report{voter: all.Voters[i], Phase: waiting, DiskState: &diskState{}}
 		switch word, r.Override = strings.CutSuffix(word, "!"); word {
 		case "-":
 			continue
 		case "empty":
 		case "damaged":
-			r.Holding.Damage = "rot"
+			r.DiskState.Damage = "rot"
 		case "running":
 			r.Phase = running
 		default:
-			r.Holding.Roster = all
-			_, err := fmt.Sscan(strings.ReplaceAll(word, ":", " "), &r.Holding.Roster.History, &r.Holding.End.Term, &r.Holding.End.Index)
+			r.DiskState.Roster = all
+			_, err := fmt.Sscan(strings.ReplaceAll(word, ":", " "), &r.DiskState.Roster.History, &r.DiskState.End.Term, &r.DiskState.End.Index)
 			must(err)
 		}
 		rs[r.Name] = r
@@ -58,19 +58,19 @@ func TestPlanFounding(t *testing.T) {
 		"h/x:5:9 h/y:5:9 h/x:5:9 h:1:1": "different ledgers",
 	} {
 		rs, peers := stopped(disks)
-		plan, err := planFounding(rs, peers)
+		plan, err := planBootstrap(rs, peers)
 		if err != nil {
 			if !strings.Contains(err.Error(), want) || strings.Contains(want, "founds") {
 				t.Errorf("%s: got %q, want %q", disks, err, want)
 			}
 			continue
 		}
-		got := plan.founder + " founds"
-		if old := rs[plan.founder].Holding.Roster.History; old != "" && old != plan.roster.History {
+		got := plan.source + " founds"
+		if old := rs[plan.source].DiskState.Roster.History; old != "" && old != plan.roster.History {
 			got += " a new history"
 		}
-		if got != want || len(plan.roster.Seats) != len(peers) {
-			t.Errorf("%s: got %q with %d seats, want %q", disks, got, len(plan.roster.Seats), want)
+		if got != want || len(plan.roster.Voters) != len(peers) {
+			t.Errorf("%s: got %q with %d seats, want %q", disks, got, len(plan.roster.Voters), want)
 		}
 	}
 }

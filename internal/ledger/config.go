@@ -43,6 +43,7 @@ func ParseCluster(list string) ([]Peer, error) {
 	return peers, checkPeers(peers)
 }
 
+// checkPeers requires well-formed addresses, and no repeated name or address.
 func checkPeers(peers []Peer) error {
 	for i, p := range peers {
 		if host, port, err := net.SplitHostPort(p.Addr); err != nil || host == "" || port == "" || p.Name == "" {

@@ -29,6 +29,7 @@ const (
 	formatFile  = "format-%d"
 )
 
+// disk is a node's data directory. It holds the lock on it, and replaces its contents atomically.
 type disk struct {
 	dir  string
 	net  peerNet
@@ -61,15 +62,15 @@ func openDisk(dir string, net peerNet, log *zap.Logger) (*disk, error) {
 		d.close()
 		return nil, err
 	}
-	if err := d.settle(); err != nil {
+	if err := d.finishReplace(); err != nil {
 		d.close()
 		return nil, fmt.Errorf("ledger: cannot tidy the data directory: %w", err)
 	}
 	return d, nil
 }
 
-// checkFormat refuses the disk of a later release, which would otherwise pass for a damaged one and
-// be replaced. The format is in the name of an empty file, where no rot can change it.
+// checkFormat refuses a directory written by a later release, which would otherwise look damaged and be
+// replaced. The format's number is in the name of an empty file, so corrupted contents cannot change it.
 func (d *disk) checkFormat() error {
 	entries, _ := os.ReadDir(d.dir)
 	for _, entry := range entries {
@@ -78,7 +79,7 @@ func (d *disk) checkFormat() error {
 			return version.Check("the ledger in "+d.dir, format, version.Ledger)
 		}
 	}
-	// A disk that is full or failing is found out later. Without the file it is of format 1.
+	// Ignore the error: a full or failing disk is detected later, and a missing file means format 1.
 	_ = os.WriteFile(d.path(fmt.Sprintf(formatFile, version.Ledger)), nil, 0o600)
 	return nil
 }
@@ -99,15 +100,16 @@ func (d *disk) checkRoom(bytes int64) error {
 	return nil
 }
 
-// found makes this disk's entries, those that raft had not yet committed included, the beginning of
-// a new generation. Its log still ends at end: the new copy knows no more than the old one did.
-func (d *disk) found(t ticket, r roster, end position) error {
+// bootstrap rewrites this disk as the start of a new generation with roster r. It keeps every entry,
+// including those that raft had not yet committed. The new log still ends at end, so that an interrupted
+// bootstrap does not outrank other disks.
+func (d *disk) bootstrap(id raftID, r roster, end position) error {
 	if info, err := os.Stat(etcd.DatabasePath(d.path(currentDir))); err == nil {
 		if err := d.checkRoom(info.Size()); err != nil {
 			return err
 		}
 	}
-	_, err := d.replace(t, func(db string) (roster, error) {
+	_, err := d.replace(id, func(db string) (roster, error) {
 		return r, d.seed(db, r, func(add visitor) (position, error) {
 			if end == (position{}) {
 				return position{Term: seedTerm, Index: 1}, nil
@@ -122,13 +124,13 @@ func (d *disk) found(t ticket, r roster, end position) error {
 	return err
 }
 
-// adopt checks another member's database, and makes it ours.
-func (d *disk) adopt(t ticket, from io.Reader) (roster, error) {
-	return d.replace(t, func(db string) (roster, error) {
+// adopt verifies another member's database as read from from, and makes it this node's.
+func (d *disk) adopt(id raftID, from io.Reader) (roster, error) {
+	return d.replace(id, func(db string) (roster, error) {
 		if err := writeFile(db, from); err != nil {
 			return roster{}, err
 		}
-		c := newChains(func(string, Entry) error { return nil })
+		c := newChainVerifier(func(string, Entry) error { return nil })
 		if _, err := c.readDatabase(db); err != nil {
 			return roster{}, err
 		}
@@ -136,11 +138,12 @@ func (d *disk) adopt(t ticket, from io.Reader) (roster, error) {
 	})
 }
 
-// replace makes an etcd data directory for t around the database that write provides.
-func (d *disk) replace(t ticket, write func(db string) (roster, error)) (r roster, err error) {
+// replace builds a new etcd data directory for the member id around the database that write creates, and
+// atomically makes it the current one.
+func (d *disk) replace(id raftID, write func(db string) (roster, error)) (r roster, err error) {
 	dir := d.path(partialDir)
 	defer os.RemoveAll(dir)
-	if err := d.settle(); err != nil {
+	if err := d.finishReplace(); err != nil {
 		return r, err
 	}
 	if err := os.MkdirAll(etcd.Folders(dir)[0], 0o700); err != nil {
@@ -149,7 +152,7 @@ func (d *disk) replace(t ticket, write func(db string) (roster, error)) (r roste
 	if r, err = write(etcd.DatabasePath(dir)); err != nil {
 		return r, err
 	}
-	if err := survive(func() error { return d.writeLog(dir, t, r) }); err != nil {
+	if err := recoverDamage(func() error { return d.writeLog(dir, id, r) }); err != nil {
 		return r, err
 	}
 	err = errors.Join(
@@ -159,22 +162,23 @@ func (d *disk) replace(t ticket, write func(db string) (roster, error)) (r roste
 		err = d.rename(partialDir, nextDir)
 	}
 	if err == nil {
-		err = d.settle()
+		err = d.finishReplace()
 	}
 	return r, err
 }
 
-func (d *disk) writeLog(dir string, t ticket, r roster) error {
-	members, err := etcd.WriteLog(d.log, dir, uint64(t), r.ClusterID, r.firstTerm())
-	if err == nil && len(r.Seats) > 0 && !slices.Contains(members, uint64(t)) {
-		return errors.New("this node has no seat in the copy")
+func (d *disk) writeLog(dir string, id raftID, r roster) error {
+	members, err := etcd.WriteLog(d.log, dir, uint64(id), r.ClusterID, r.firstTerm())
+	if err == nil && len(r.Voters) > 0 && !slices.Contains(members, uint64(id)) {
+		return errors.New("this node is not a voter in the copy")
 	}
 	return err
 }
 
-// settle finishes a replacement. The new copy contains all that was acknowledged in its own history;
-// a copy of any other history may be the last of its kind, and is set aside.
-func (d *disk) settle() error {
+// finishReplace completes or discards an interrupted replacement. The old copy is deleted if it has the same
+// history as the new one, which then contains all that was acknowledged. A copy of another history may be the
+// only one left, so it is set aside instead.
+func (d *disk) finishReplace() error {
 	if err := errors.Join(os.RemoveAll(d.path(partialDir)), os.RemoveAll(d.path(trashDir))); err != nil {
 		return err
 	}
@@ -201,9 +205,9 @@ func (d *disk) rename(from, to string) error {
 	if err := os.Rename(d.path(from), d.path(to)); err != nil {
 		return err
 	}
-	// The directories above may be as new as this one, and a power cut would take it with them.
+	// The parent directories may have just been created too, and a power cut could lose them.
 	parent := filepath.Dir(d.path())
-	syncPaths(parent, filepath.Dir(parent)) // they need not be ours to open
+	syncPaths(parent, filepath.Dir(parent)) // best effort: we may not be allowed to open them
 	return syncPaths(d.dir)
 }
 

@@ -21,8 +21,8 @@ import (
 	"time"
 )
 
-// patience is how long a test waits for something that must happen. It is the promised 30 s.
-const patience = 30 * time.Second
+// timeout is how long a test waits for something that must happen. It is the promised 30 s.
+const timeout = 30 * time.Second
 
 type node struct {
 	nodeSpec

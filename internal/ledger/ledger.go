@@ -1,10 +1,3 @@
-// Package ledger stores opaque entries in named, append-only, hash-chained streams, replicated by an
-// embedded etcd. docs/ledger.md says how to operate it and why it is safe.
-//
-// To read the code: streams.go is the API, and chain.go its encoding. admission.go is a node's life,
-// with roster.go for joining a live quorum and coldstart.go for when there is none. member.go and
-// tend.go run etcd, and succession.go replaces a dead leader early. disk.go writes etcd's files, and
-// scan.go reads them back without trusting them. All use of etcd itself goes through the package etcd.
 package ledger
 
 import (
@@ -21,7 +14,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/version"
 )
 
-// Ledger is one node's share of the ledger. Its methods are safe for concurrent use.
+// Ledger is one node of the replicated ledger. Its methods are safe for concurrent use.
 type Ledger struct {
 	cfg     Config
 	disk    *disk
@@ -31,19 +24,19 @@ type Ledger struct {
 	stop    context.CancelFunc
 	done    chan struct{}
 	backups chan struct{} // one token for each backup being sent
-	asked   atomic.Bool   // for its report, since it last surveyed as the leader
+	asked   atomic.Bool   // a peer has fetched our report since we last polled as the leader
 
 	mu            sync.Mutex
 	changed       chan struct{}
 	status        Status
-	ticket        ticket
+	raftID        raftID
 	phase         phase
-	holding       *holding
+	diskState     *diskState
 	member        *member
 	overrideUntil time.Time
 }
 
-// Status is what this node believes. It involves no other node, and may be stale.
+// Status is a node's own view of itself and the cluster. It may be stale.
 type Status struct {
 	Name      string `json:"name"`
 	Release   string `json:"release,omitempty"`
@@ -56,8 +49,8 @@ type Status struct {
 	DiskFull  bool   `json:"disk_full,omitempty"` // this node refuses appends, though it still stores those of others
 }
 
-// Open returns at once and joins the cluster in the background. Until it has, calls fail with
-// ErrUnavailable. The node stops when ctx ends or on Close.
+// Open starts a node. It returns at once and joins the cluster in the background; until it has, calls fail
+// with ErrUnavailable. The node stops when ctx ends or on Close.
 func Open(ctx context.Context, cfg Config) (*Ledger, error) {
 	cfg, err := cfg.withDefaults()
 	if err != nil {
@@ -90,7 +83,7 @@ func Open(ctx context.Context, cfg Config) (*Ledger, error) {
 	ctx, l.stop = context.WithCancel(ctx)
 	go func() {
 		defer close(l.done)
-		l.live(ctx)
+		l.run(ctx)
 		server.Close()
 		l.disk.close()
 	}()
@@ -103,7 +96,8 @@ func (l *Ledger) Close() {
 	<-l.done
 }
 
-// Status is cheap enough to call on every request. Do not modify its Members.
+// Status returns this node's view without asking any other, so it is cheap enough to call on every request.
+// Do not modify its Members.
 func (l *Ledger) Status() Status {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -121,7 +115,7 @@ func (l *Ledger) update(change func()) {
 
 func (l *Ledger) notReady(reason string) { l.setLeader(Peer{}, reason) }
 
-// setLeader makes the node ready unless there is a reason why not.
+// setLeader updates the status. The node is ready if reason is empty.
 func (l *Ledger) setLeader(leader Peer, reason string) {
 	if reason == context.Canceled.Error() {
 		reason = "shutting down"
@@ -143,6 +137,7 @@ func (l *Ledger) runningMember() *member {
 	return l.member
 }
 
+// serving returns the running member, or ErrUnavailable if this node is not ready.
 func (l *Ledger) serving() (*member, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

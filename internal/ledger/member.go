@@ -15,8 +15,8 @@ import (
 	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 )
 
-// A follower calls an election after 8 to 16 heartbeats of silence: 0.8 to 1.6 s. Only the tests of
-// succession.go change it.
+// electionTicks makes a follower call an election after 8 to 16 heartbeats of silence: 0.8 to 1.6 s. Only the
+// tests of failover.go change it.
 var electionTicks = 8
 
 const (
@@ -28,7 +28,7 @@ const (
 	releaseEveryBytes = 4 << 20
 )
 
-// A member is one run of etcd under one ticket.
+// A member is one run of etcd under one raft ID. It is never restarted.
 type member struct {
 	etcd          *etcd.Node
 	net           peerNet
@@ -37,8 +37,9 @@ type member struct {
 
 	ctx context.Context // ends with the member, and its cause says why
 	end context.CancelCauseFunc
-	// reign ends when the leader changes. Requests then fail at once: raft has probably dropped them.
-	reign atomic.Pointer[context.Context]
+	// leaderCtx is cancelled when the leader changes. Pending requests then fail at once instead of timing
+	// out, because raft has probably dropped them.
+	leaderCtx atomic.Pointer[context.Context]
 }
 
 // serve runs etcd on the disk that admission has just written, and returns why it stopped.
@@ -52,25 +53,25 @@ func (l *Ledger) serve(ctx context.Context, r roster) error {
 	}
 	m := &member{etcd: node, net: l.net, firstRevision: Revision(r.Generation << 40)}
 	m.ctx, m.end = context.WithCancelCause(ctx)
-	m.reign.Store(&m.ctx)
+	m.leaderCtx.Store(&m.ctx)
 	l.update(func() {
-		l.member, l.phase, l.holding, l.overrideUntil, l.status.Members = m, running, nil, time.Time{}, r.peers()
+		l.member, l.phase, l.diskState, l.overrideUntil, l.status.Members = m, running, nil, time.Time{}, r.peers()
 	})
 
 	var wg sync.WaitGroup
-	wg.Go(func() { m.attached(func() error { l.watch(m); return nil }) })
+	wg.Go(func() { m.withStorage(func() error { l.watch(m); return nil }) })
 	wg.Go(m.catchUp)
 	wg.Go(m.scrub)
-	go l.tend(m) // not awaited: etcd can leave a change of members hanging when it stops
+	go l.maintain(m) // not awaited: etcd can leave a membership change hanging when it stops
 	select {
 	case <-m.ctx.Done():
 	case <-node.Stopping():
-		m.fail(errors.New("its seat was taken away"))
+		m.fail(errors.New("it was removed from the cluster"))
 	}
 	wg.Wait()
 	l.notReady(context.Cause(m.ctx).Error())
 	l.update(func() { l.member, l.phase = nil, busy })
-	if ctx.Err() != nil { // a planned stop hands over, and spares the others an election
+	if ctx.Err() != nil { // On a planned stop, transfer leadership to spare the others an election.
 		defer time.AfterFunc(time.Second, node.HardStop).Stop()
 		node.Stop()
 	}
@@ -78,17 +79,18 @@ func (l *Ledger) serve(ctx context.Context, r roster) error {
 	return context.Cause(m.ctx)
 }
 
-// fail ends the member. The node then asks for a seat again, and gets a fresh copy with it.
+// fail stops the member, and returns err as an ErrUnavailable. The node then asks to be admitted again, and
+// gets a fresh copy of the ledger.
 func (m *member) fail(err error) error {
 	m.end(err)
 	return fmt.Errorf("%w: %w", ErrUnavailable, err)
 }
 
-// attached runs f while etcd's storage is sure to stay open, or not at all. Reading a damaged
-// database can panic; that ends the member, not the process.
-func (m *member) attached(f func() error) error {
+// withStorage runs f while etcd's storage is sure to stay open, or returns ErrUnavailable. If f finds damage,
+// or panics on it, the member stops but the process goes on.
+func (m *member) withStorage(f func() error) error {
 	done := make(chan error, 1)
-	m.etcd.Attach(func() { done <- survive(f) })
+	m.etcd.Attach(func() { done <- recoverDamage(f) })
 	select {
 	case err := <-done:
 		if errors.Is(err, ErrDamaged) {
@@ -100,13 +102,14 @@ func (m *member) attached(f func() error) error {
 	}
 }
 
-// bound limits a request to requestTimeout and to the present leader's reign.
-func (m *member) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+// requestContext limits a request to requestTimeout, and cancels it if the leader changes.
+func (m *member) requestContext(ctx context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	stop := context.AfterFunc(*m.reign.Load(), cancel)
+	stop := context.AfterFunc(*m.leaderCtx.Load(), cancel)
 	return ctx, func() { stop(); cancel() }
 }
 
+// catchUp sets caughtUp once a majority has confirmed that this member's copy is current.
 func (m *member) catchUp() {
 	for m.ctx.Err() == nil && m.barrier(m.ctx) != nil {
 		sleep(m.ctx, leaderPoll)
@@ -114,8 +117,9 @@ func (m *member) catchUp() {
 	m.caughtUp.Store(true)
 }
 
-// scrub finds rot that no read has met, while other copies are still good; damage ends the member.
-// Heads are checked far more often, since a rotten one makes this copy skip appends that others apply.
+// scrub verifies the whole database now and then, to find corruption while other nodes' copies are still
+// good. Damage stops the member. Stream heads are checked far more often, because a corrupted head makes this
+// copy skip appends that the others apply.
 func (m *member) scrub() {
 	releasedAtBytes := int64(0)
 	for last := time.Now(); m.ctx.Err() == nil; sleep(m.ctx, untilPoll()) {
@@ -132,10 +136,10 @@ func (m *member) scrub() {
 }
 
 func (m *member) releasePages() {
-	m.attached(func() error { m.etcd.ReleasePages(); return nil })
+	m.withStorage(func() error { m.etcd.ReleasePages(); return nil })
 }
 
-// watch keeps the status current, and wakes whoever waits on Changed.
+// watch keeps the status and leaderCtx up to date, and wakes whoever waits on Changed.
 func (l *Ledger) watch(m *member) {
 	// The watch only ends the wait early. If etcd drops it, polling still sees every change.
 	changes, stop := m.etcd.Watch([]byte(headPrefix), []byte(headsEnd))
@@ -143,17 +147,17 @@ func (l *Ledger) watch(m *member) {
 
 	var leader uint64
 	var revision Revision
-	endReign := func() {}
-	defer func() { endReign() }()
+	cancelLeaderCtx := func() {}
+	defer func() { cancelLeaderCtx() }()
 	for first := true; m.ctx.Err() == nil; first = false {
 		elected := m.etcd.LeaderChanged()
 		if now := m.etcd.Leader(); now != leader || first {
-			reign, cancel := context.WithCancel(m.ctx)
-			m.reign.Store(&reign)
-			endReign()
-			leader, endReign = now, cancel
+			leaderCtx, cancel := context.WithCancel(m.ctx)
+			m.leaderCtx.Store(&leaderCtx)
+			cancelLeaderCtx()
+			leader, cancelLeaderCtx = now, cancel
 			if leader != 0 && leader != m.etcd.ID() {
-				go l.follow(m.ctx, reign, m, ticket(leader))
+				go l.watchLeader(m.ctx, leaderCtx, m, raftID(leader))
 			}
 		}
 		peer, unready := m.describe(leader)
@@ -181,36 +185,37 @@ func (m *member) describe(leader uint64) (Peer, string) {
 		return Peer{}, "without a leader: an election is under way, or a majority is out of reach"
 	}
 	for _, s := range m.voters() {
-		if s.Ticket == ticket(leader) && m.caughtUp.Load() {
+		if s.RaftID == raftID(leader) && m.caughtUp.Load() {
 			return s.Peer, ""
 		}
 	}
 	return Peer{}, "catching up with the leader"
 }
 
-func (m *member) voters() (seats []seat) {
+func (m *member) voters() (voters []voter) {
 	for _, v := range m.etcd.Members() {
 		_, addr, _ := strings.Cut(v.URL, "://")
-		seats = append(seats, seat{Peer{v.Name, addr}, ticket(v.ID)})
+		voters = append(voters, voter{Peer{v.Name, addr}, raftID(v.ID)})
 	}
-	return seats
+	return voters
 }
 
-// serveRaft passes a request to the present member.
+// serveRaft passes a raft message to the running member.
 func (l *Ledger) serveRaft(w http.ResponseWriter, r *http.Request) {
 	m := l.runningMember()
 	if m == nil {
 		http.Error(w, l.Status().Reason, http.StatusServiceUnavailable)
 		return
 	}
-	// etcd answers 403 to a message meant for our previous ticket, and a sender that gets a 403
-	// believes that it has been removed itself, and stops.
+	// etcd answers 403 to a message addressed to our previous raft ID. A sender that gets a 403 concludes
+	// that it has itself been removed, and stops. So hide that status unless the sender really was removed.
 	if from, _ := strconv.ParseUint(r.Header.Get("X-Server-From"), 16, 64); r.Method == http.MethodPost && !m.etcd.WasRemoved(from) {
 		w = neverForbidden{w}
 	}
 	m.etcd.Handler.ServeHTTP(w, r)
 }
 
+// neverForbidden turns the status 403 into 404.
 type neverForbidden struct{ http.ResponseWriter }
 
 func (w neverForbidden) WriteHeader(code int) {

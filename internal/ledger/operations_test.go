@@ -87,7 +87,7 @@ func TestFailingDiskCostsOnlyItsNode(t *testing.T) {
 	}
 	select {
 	case <-sick.exited:
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		t.Fatal("the node with the failed disk still runs")
 	}
 	if after := c.log.String()[logged:]; !strings.Contains(after, "file too large") {

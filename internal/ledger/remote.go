@@ -19,18 +19,19 @@ type Remote struct {
 	client *http.Client
 }
 
-// NewRemote takes HOST:PORT.
+// NewRemote returns a handle on the node at addr (HOST:PORT). own is the operator's credential, or nil
+// without TLS.
 func NewRemote(addr string, own *credential.Credential) (*Remote, error) {
 	net := peerNet{own}
 	client, err := net.client("operator")
 	if err != nil {
 		return nil, err
 	}
-	client.Transport.(signed).ResponseHeaderTimeout = 4 * requestTimeout // a paused node must not hang a script
+	client.Transport.(fromTransport).ResponseHeaderTimeout = 4 * requestTimeout // a paused node must not hang a script
 	return &Remote{base: net.url(strings.TrimPrefix(addr, "http://")) + "/ledger/", client: client}, nil
 }
 
-// Members lists the configured nodes, each with its own account of itself.
+// Members lists the configured nodes, each with the status that it reports.
 func (r *Remote) Members(ctx context.Context) (members []Member, err error) {
 	body, err := call(ctx, r.client, http.MethodGet, r.base+"members")
 	if err != nil {
@@ -45,12 +46,13 @@ func (r *Remote) Backup(ctx context.Context) (io.ReadCloser, error) {
 	return call(ctx, r.client, http.MethodGet, r.base+"backup")
 }
 
-// Add gives a seat to a node that is up and waiting for one.
+// Add adds node p, which must be up and waiting to be admitted. If its name is a member's, that member moves
+// to p's address.
 func (r *Remote) Add(ctx context.Context, p Peer) error {
 	return r.post(ctx, "add?"+url.Values{"name": {p.Name}, "addr": {p.Addr}}.Encode())
 }
 
-// Remove takes a node's seat away.
+// Remove removes the named node. It must be sent to another node than that one.
 func (r *Remote) Remove(ctx context.Context, name string) error {
 	return r.post(ctx, "remove?"+url.Values{"name": {name}}.Encode())
 }
@@ -85,7 +87,7 @@ func call(ctx context.Context, client *http.Client, method, url string) (io.Read
 	return resp.Body, nil
 }
 
-// refusal is a node's own explanation of an error.
+// refusal is an error that a node answered with, and its HTTP status.
 type refusal struct {
 	text string
 	code int

@@ -11,40 +11,44 @@ import (
 	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 )
 
-// A ticket is a raft member ID. A node draws a new one each time it asks to take part, keeps it in
-// memory only, and runs etcd under it at most once. So no node is ever asked to honour a vote or an
-// acknowledgement that it would have to remember from its disk.
-type ticket uint64
+// raftID is a raft member ID. A node chooses a new random one each time it asks to join, keeps it in memory
+// only, and runs etcd under it at most once. So safety never depends on a node remembering a vote or an
+// acknowledgement from its disk, which may have been wiped or rolled back.
+//
+// On disk and between nodes it is called "ticket".
+type raftID uint64
 
-func newTicket() ticket {
+func newRaftID() raftID {
 	var b [8]byte
 	rand.Read(b[:])
-	return ticket(binary.BigEndian.Uint64(b[:])>>2 | 1<<62) // never 0, nor one of raft's reserved IDs
+	return raftID(binary.BigEndian.Uint64(b[:])>>2 | 1<<62) // never 0, nor one of raft's reserved IDs
 }
 
 // clashes reports whether etcd could confuse two members' requests: it tags them with 16 bits of the ID.
-func (t ticket) clashes(other ticket) bool { return uint16(t) == uint16(other) }
+func (id raftID) clashes(other raftID) bool { return uint16(id) == uint16(other) }
 
-// A seat is a configured node and the ticket that votes for it now.
-type seat struct {
+// A voter is a configured node, and the raft ID under which it currently votes.
+type voter struct {
 	Peer
-	Ticket ticket `json:"ticket"`
+	RaftID raftID `json:"ticket"`
 }
 
 // rosterStream holds the cluster's own configuration; its last entry is in force.
 const rosterStream = ".roster"
 
-// A roster is the configured cluster. Raft's membership follows it, one seat at a time.
+// A roster is the list of the cluster's nodes, as stored in the ledger itself. Raft's membership is changed
+// to follow it, one voter at a time.
 type roster struct {
-	// History names the ledger's past. An override extends it with "/" and a new name.
+	// History identifies the ledger's past. An override appends "/" and a new random name, so that disks from
+	// before it can be recognised.
 	History string `json:"history"`
 	// Generation counts cold starts, and ClusterID keeps each one's raft traffic apart.
-	Generation uint64 `json:"generation"`
-	ClusterID  uint64 `json:"cluster_id"`
-	Seats      []seat `json:"seats"`
-	// Out and In are the change that led to this roster.
-	Out seat `json:"out,omitzero"`
-	In  seat `json:"in,omitzero"`
+	Generation uint64  `json:"generation"`
+	ClusterID  uint64  `json:"cluster_id"`
+	Voters     []voter `json:"seats"`
+	// Out and In are the voters that the last change removed and added. Either may be zero.
+	Out voter `json:"out,omitzero"`
+	In  voter `json:"in,omitzero"`
 }
 
 func majority(of int) int { return of/2 + 1 }
@@ -53,34 +57,36 @@ func majority(of int) int { return of/2 + 1 }
 func (r roster) firstTerm() uint64 { return r.Generation << 32 }
 
 func (r roster) peers() []Peer {
-	peers := make([]Peer, len(r.Seats))
-	for i, s := range r.Seats {
+	peers := make([]Peer, len(r.Voters))
+	for i, s := range r.Voters {
 		peers[i] = s.Peer
 	}
 	return peers
 }
 
-func (r roster) seat(name string) seat {
-	for _, s := range r.Seats {
+// voter returns the voter with the given name, or the zero voter.
+func (r roster) voter(name string) voter {
+	for _, s := range r.Voters {
 		if s.Name == name {
 			return s
 		}
 	}
-	return seat{}
+	return voter{}
 }
 
-// with gives the named seat to in, which adds a node, replaces its ticket or, if in is zero, removes it.
-func (r roster) with(name string, in seat) (roster, error) {
-	r.Out, r.In, r.Seats = r.seat(name), in, slices.Clone(r.Seats)
-	switch i := slices.Index(r.Seats, r.Out); {
-	case in != seat{} && slices.ContainsFunc(r.Seats, func(s seat) bool { return s.Ticket.clashes(in.Ticket) }):
-		return r, fmt.Errorf("%w: %s must draw another ticket; try again", ErrUnavailable, name)
+// with returns the next roster, in which in replaces the named voter. That adds a node if the name is new,
+// and removes it if in is zero.
+func (r roster) with(name string, in voter) (roster, error) {
+	r.Out, r.In, r.Voters = r.voter(name), in, slices.Clone(r.Voters)
+	switch i := slices.Index(r.Voters, r.Out); {
+	case in != voter{} && slices.ContainsFunc(r.Voters, func(s voter) bool { return s.RaftID.clashes(in.RaftID) }):
+		return r, fmt.Errorf("%w: %s must choose another raft ID; try again", ErrUnavailable, name)
 	case i < 0:
-		r.Seats = append(r.Seats, in)
-	case in == seat{}:
-		r.Seats = slices.Delete(r.Seats, i, i+1)
+		r.Voters = append(r.Voters, in)
+	case in == voter{}:
+		r.Voters = slices.Delete(r.Voters, i, i+1)
 	default:
-		r.Seats[i] = in
+		r.Voters[i] = in
 	}
 	return r, checkPeers(r.peers())
 }
@@ -97,8 +103,8 @@ func decodeRoster(data []byte) (r roster, err error) {
 	return r, nil
 }
 
-func (n peerNet) raftMember(s seat) etcd.Member {
-	return etcd.Member{ID: uint64(s.Ticket), Name: s.Name, URL: n.url(s.Addr)}
+func (n peerNet) raftMember(s voter) etcd.Member {
+	return etcd.Member{ID: uint64(s.RaftID), Name: s.Name, URL: n.url(s.Addr)}
 }
 
 // readRoster reads this member's copy, which may be behind.
@@ -118,12 +124,12 @@ func (m *member) readRoster(ctx context.Context) (roster, Head, error) {
 	return r, head, err
 }
 
-// changeSeat records one change of the roster that ends at head, and carries it out.
+// changeVoter appends a change to roster r, whose stream ends at head, and then applies it to raft.
 //
-// Raft cannot make a change of members conditional, so two leaders in turn could each take a member
-// out and leave a quorum smaller than a majority of the seats. The append is the lock: it succeeds
-// only if no other change was recorded since the one that we have just seen finished.
-func (m *member) changeSeat(ctx context.Context, r roster, head Head, name string, in seat) error {
+// Raft has no conditional membership change, so two successive leaders could each remove a member and leave a
+// quorum smaller than a majority of the configured nodes. The fenced append acts as a lock: it succeeds only
+// if no other change has been recorded since the one that we have just finished.
+func (m *member) changeVoter(ctx context.Context, r roster, head Head, name string, in voter) error {
 	next, err := r.with(name, in)
 	if err != nil {
 		return err
@@ -137,20 +143,20 @@ func (m *member) changeSeat(ctx context.Context, r roster, head Head, name strin
 	return m.finishChange(ctx, next)
 }
 
-// finishChange brings raft's membership up to r. Anyone may run it, however late: etcd adds a given
-// ID at most once and removes it at most once, so a repeated step does nothing.
+// finishChange makes raft's membership match r. Any node may run it, however late: etcd adds a given ID at
+// most once and removes it at most once, so a repeated step does nothing.
 func (m *member) finishChange(ctx context.Context, r roster) error {
-	ctx, cancel := m.bound(ctx)
+	ctx, cancel := m.requestContext(ctx)
 	defer cancel()
-	gone := func(s seat) bool { return s == seat{} || m.etcd.WasRemoved(uint64(s.Ticket)) }
+	gone := func(s voter) bool { return s == voter{} || m.etcd.WasRemoved(uint64(s.RaftID)) }
 	remove := func() (err error) {
 		if !gone(r.Out) {
-			err = m.etcd.Remove(ctx, uint64(r.Out.Ticket))
+			err = m.etcd.Remove(ctx, uint64(r.Out.RaftID))
 		}
 		return err
 	}
 	add := func() (err error) {
-		if !gone(r.In) && !m.etcd.IsMember(uint64(r.In.Ticket)) {
+		if !gone(r.In) && !m.etcd.IsMember(uint64(r.In.RaftID)) {
 			err = m.etcd.Add(ctx, m.net.raftMember(r.In))
 		}
 		return err
@@ -163,14 +169,15 @@ func (m *member) finishChange(ctx context.Context, r roster) error {
 		}
 		return err
 	}
-	// Between the steps, the quorum stays what it is for the configured size: 2 of 2 for three
-	// seats and 3 of 4 for five, but 3 of 5 for four.
+	// Order the steps so that the quorum between them is still a majority of the configured size. With an odd
+	// size, remove first: 2 of 2 for three nodes, 3 of 4 for five. With an even size, add first: 3 of 5 for
+	// four nodes.
 	steps := []func() error{remove, add}
-	if len(r.Seats)%2 == 0 {
+	if len(r.Voters)%2 == 0 {
 		steps = []func() error{freeAddress, add, remove}
 	}
 	for _, step := range steps {
-		if err := step(); err != nil && (!gone(r.Out) || !gone(r.In) && !m.etcd.IsMember(uint64(r.In.Ticket))) {
+		if err := step(); err != nil && (!gone(r.Out) || !gone(r.In) && !m.etcd.IsMember(uint64(r.In.RaftID))) {
 			return unavailable(err)
 		}
 	}

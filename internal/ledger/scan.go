@@ -15,20 +15,20 @@ import (
 // A visitor is given entries in the order in which they were appended.
 type visitor func(stream string, e Entry) error
 
-// chains follows etcd's records in order, and accepts them only if every chain holds.
-type chains struct {
+// chainVerifier reads etcd's records in order, and accepts them only if every stream's hash chain holds.
+type chainVerifier struct {
 	visit    visitor
-	heads    map[string]Head // as the entries add up
-	stored   map[string]Head // as the head records claim
+	heads    map[string]Head // computed from the entries
+	stored   map[string]Head // as the head keys have them
 	revision int64           // of the last entry
-	roster   []byte
+	roster   []byte          // the last entry of rosterStream
 }
 
-func newChains(visit visitor) *chains {
-	return &chains{visit: visit, heads: map[string]Head{}, stored: map[string]Head{}, revision: 1}
+func newChainVerifier(visit visitor) *chainVerifier {
+	return &chainVerifier{visit: visit, heads: map[string]Head{}, stored: map[string]Head{}, revision: 1}
 }
 
-func (c *chains) put(key, value []byte) (err error) {
+func (c *chainVerifier) put(key, value []byte) (err error) {
 	if stream, ok := bytes.CutPrefix(key, []byte(headPrefix)); ok {
 		c.stored[string(stream)], err = decodeHead(value)
 		return err
@@ -49,7 +49,7 @@ func (c *chains) put(key, value []byte) (err error) {
 
 // record takes etcd's next record. Every revision appends an entry, and entries are never
 // compacted, so a gap in the revisions shows a loss even if it took a whole stream.
-func (c *chains) record(kv etcd.Record) error {
+func (c *chainVerifier) record(kv etcd.Record) error {
 	if kv.Revision != c.revision && kv.Revision != c.revision+1 {
 		return fmt.Errorf("%w: revision %d follows %d", ErrDamaged, kv.Revision, c.revision)
 	}
@@ -57,16 +57,16 @@ func (c *chains) record(kv etcd.Record) error {
 	return c.put(kv.Key, kv.Value)
 }
 
-func (c *chains) checkHeads() error {
+func (c *chainVerifier) checkHeads() error {
 	if !maps.Equal(c.heads, c.stored) {
 		return fmt.Errorf("%w: a stream does not end at its head", ErrDamaged)
 	}
 	return nil
 }
 
-// readDatabase follows a database file, and returns the last log entry that was applied to it.
-func (c *chains) readDatabase(path string) (applied position, err error) {
-	err = survive(func() error {
+// readDatabase verifies a database file, and returns the last log entry that was applied to it.
+func (c *chainVerifier) readDatabase(path string) (applied position, err error) {
+	err = recoverDamage(func() error {
 		at, err := etcd.ReadDatabase(path, c.record)
 		applied = position(at)
 		return err
@@ -77,9 +77,9 @@ func (c *chains) readDatabase(path string) (applied position, err error) {
 	return applied, err
 }
 
-// replay does to the chains what etcd would do with a log entry. An entry that the database claims
-// to have applied must have no effect left: its fence was a head that had already existed.
-func (c *chains) replay(e etcd.LogEntry, applied bool) error {
+// replay applies a raft log entry as etcd would. applied says that the database claims to contain it already.
+// In that case its fence must no longer hold; if it does, the database has lost the write.
+func (c *chainVerifier) replay(e etcd.LogEntry, applied bool) error {
 	write, ok := etcd.WriteIn(e)
 	if !ok || !bytes.Equal(write.Fence.Value, c.heads[string(write.Fence.Key[len(headPrefix):])].fence()) {
 		return nil
@@ -95,12 +95,12 @@ func (c *chains) replay(e etcd.LogEntry, applied bool) error {
 	return nil
 }
 
-// scan visits all that a stopped node holds: its database, and then the rest of its log.
-func (d *disk) scan(visit visitor) (h holding, err error) {
+// scan verifies and visits all that a stopped node holds: its database, and then the rest of its log.
+func (d *disk) scan(visit visitor) (h diskState, err error) {
 	dir := d.path(currentDir)
-	c := newChains(visit)
+	c := newChainVerifier(visit)
 	var log []etcd.LogEntry
-	logErr := survive(func() (err error) { h.End, log, err = d.readLog(dir); return err })
+	logErr := recoverDamage(func() (err error) { h.End, log, err = d.readLog(dir); return err })
 
 	// A snapshot from the leader is in the log a moment before its database takes the old one's place.
 	db := etcd.ReceivedDatabasePath(dir, h.End.Index)
@@ -118,7 +118,7 @@ func (d *disk) scan(visit visitor) (h holding, err error) {
 	}
 	for _, e := range log {
 		if e.Term < h.End.Term || e.Index == applied.Index && e.Term != applied.Term {
-			break // the rest was overruled by a later leader
+			break // the rest was overwritten by a later leader
 		}
 		if err := c.replay(e, e.Index <= applied.Index); err != nil {
 			return h, err
@@ -139,24 +139,25 @@ func (d *disk) empty() bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
-func (d *disk) inspect() holding {
-	if err := d.settle(); err != nil {
-		return holding{Damage: err.Error()}
+// inspect returns the state of the disk, for comparison in a cold start.
+func (d *disk) inspect() diskState {
+	if err := d.finishReplace(); err != nil {
+		return diskState{Damage: err.Error()}
 	}
 	if d.empty() {
-		return holding{}
+		return diskState{}
 	}
 	h, err := d.scan(func(string, Entry) error { return nil })
 	if err != nil {
-		return holding{Damage: err.Error()}
+		return diskState{Damage: err.Error()}
 	}
 	return h
 }
 
-// walk visits a running member's entries as of one moment. Damage ends the member.
+// walk verifies and visits a running member's entries as of one moment. Damage stops the member.
 func (m *member) walk(visit visitor) error {
-	return m.attached(func() error {
-		c := newChains(visit)
+	return m.withStorage(func() error {
+		c := newChainVerifier(visit)
 		if err := m.etcd.Walk(func(r etcd.Record) error { return errors.Join(m.ctx.Err(), c.record(r)) }); err != nil {
 			return err
 		}
@@ -164,8 +165,9 @@ func (m *member) walk(visit visitor) error {
 	})
 }
 
-// survive turns the panics and bad memory accesses of reading a damaged file into ErrDamaged.
-func survive(read func() error) (err error) {
+// recoverDamage runs read, and turns the panics and bad memory accesses that a damaged file causes into
+// ErrDamaged.
+func recoverDamage(read func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if p := recover(); p != nil {

@@ -8,11 +8,11 @@ import (
 	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 )
 
-// seed writes a new database: the entries that fill adds, then r, with r's seats as raft's members.
-// fill returns where the log behind those entries ends.
+// seed writes a new database at path with the entries that fill adds, followed by r, whose voters become
+// raft's members. fill returns the position of the log that those entries reflect.
 func (d *disk) seed(path string, r roster, fill func(add visitor) (position, error)) error {
 	var members []etcd.Member
-	for _, s := range r.Seats {
+	for _, s := range r.Voters {
 		members = append(members, d.net.raftMember(s))
 	}
 	return etcd.Seed(d.log, path, members, func(commit func([]etcd.Record)) (etcd.Position, error) {

@@ -11,7 +11,7 @@ import (
 // These are a member's operations on etcd. Reads are local; a barrier before them makes them linearizable.
 
 func (m *member) barrier(ctx context.Context) error {
-	ctx, cancel := m.bound(ctx)
+	ctx, cancel := m.requestContext(ctx)
 	defer cancel()
 	return unavailable(m.etcd.Barrier(ctx))
 }
@@ -20,7 +20,8 @@ func (m *member) revision() Revision {
 	return m.firstRevision + Revision(m.etcd.Revision())
 }
 
-// append is the only kind of write that the ledger makes. chains.replay mirrors it.
+// append is the only kind of write that the ledger makes. chainVerifier.replay must interpret it the same
+// way.
 func (m *member) append(ctx context.Context, stream string, after Head, entries ...[]byte) (Head, error) {
 	if err := m.checkReached(ctx, stream, after); err != nil {
 		return Head{}, err
@@ -34,7 +35,7 @@ func (m *member) append(ctx context.Context, stream string, after Head, entries 
 	}
 	write.Puts = append(write.Puts, etcd.Record{Key: key, Value: head.encode()})
 
-	ctx, cancel := m.bound(ctx)
+	ctx, cancel := m.requestContext(ctx)
 	defer cancel()
 	held, err := m.etcd.Write(ctx, write)
 	if err != nil {
@@ -46,8 +47,8 @@ func (m *member) append(ctx context.Context, stream string, after Head, entries 
 	return head, nil
 }
 
-// checkReached keeps a fence on a future head out of the log, where it could not be told from an
-// append that the database has lost.
+// checkReached fails if the stream has not yet reached the head after. An append fenced on a future head must
+// stay out of raft's log, because a scan could not tell it from an append that the database has lost.
 func (m *member) checkReached(ctx context.Context, stream string, after Head) error {
 	head, err := m.head(ctx, stream)
 	if err != nil || head.Seq >= after.Seq {
@@ -89,7 +90,8 @@ func (m *member) streams(ctx context.Context, since Revision) (streams []Stream,
 	return streams, err
 }
 
-// read fetches a few entries at a time, so that a page of large ones stays bounded.
+// read returns a page of entries from this member's copy. It fetches a few at a time, so that a page of large
+// entries stays bounded.
 func (m *member) read(ctx context.Context, stream string, from uint64, limit int) (page []Entry, err error) {
 	const step = 16
 	for size := 0; len(page) < limit && size < MaxAppendBytes; {
@@ -117,7 +119,7 @@ func (m *member) read(ctx context.Context, stream string, from uint64, limit int
 
 func (m *member) get(ctx context.Context, key, end []byte) ([]etcd.Record, error) {
 	var records []etcd.Record
-	err := m.attached(func() (err error) {
+	err := m.withStorage(func() (err error) {
 		records, err = m.etcd.Range(ctx, key, end)
 		return unavailable(err)
 	})

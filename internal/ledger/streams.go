@@ -35,8 +35,9 @@ const (
 // sometimes without one.
 type Revision int64
 
-// Append adds entries to the stream, all or none, if the stream still ends at after. It returns the
-// new head once a majority of the configured nodes has the entries on disk. Any node may call it.
+// Append adds entries to the stream, all or none, provided that the stream still ends at after; otherwise it
+// returns ErrConflict. It returns the new head once a majority of the configured nodes has the entries on
+// disk. Any node may call it.
 func (l *Ledger) Append(ctx context.Context, stream string, after Head, entries ...[]byte) (Head, error) {
 	if err := checkName(stream); err != nil {
 		return Head{}, err
@@ -63,14 +64,15 @@ func (l *Ledger) Append(ctx context.Context, stream string, after Head, entries 
 	return m.append(ctx, stream, after, entries...)
 }
 
-// Read returns up to limit entries of the stream, beginning with number from (the first is 1). It is
-// linearizable. A page may be short of limit anywhere; only an empty page marks the end.
+// Read returns up to limit entries of the stream, beginning with number from (the first is 1). A limit of 0
+// means MaxPageEntries. It is linearizable. A page may have fewer than limit entries anywhere; only an empty
+// page marks the end.
 func (l *Ledger) Read(ctx context.Context, stream string, from uint64, limit int) ([]Entry, error) {
 	return l.readFrom(ctx, l.current, stream, from, limit)
 }
 
-// ReadCopy is Read without asking a majority. It may end early, but has at least the entries up to
-// any head that this node has returned.
+// ReadCopy is Read from this node's own copy, without asking a majority. It may miss the newest entries, but
+// has all those up to any head that this node has returned.
 func (l *Ledger) ReadCopy(ctx context.Context, stream string, from uint64, limit int) ([]Entry, error) {
 	return l.readFrom(ctx, func(context.Context) (*member, error) { return l.serving() }, stream, from, limit)
 }

@@ -13,8 +13,8 @@ import (
 // FromHeader names the node that sent a request to a peer port.
 const FromHeader = "X-Replayaudit-From"
 
-// peerNet is how nodes reach each other. Raft, admission and forwarding all take their listener,
-// scheme and client from here.
+// peerNet is how nodes reach each other. Raft, admission and forwarding all take their URL scheme and HTTP
+// client from here.
 type peerNet struct {
 	own *credential.Credential
 }
@@ -46,15 +46,16 @@ func (n peerNet) client(from string) (*http.Client, error) {
 		return nil, err
 	}
 	t.Proxy, t.MaxIdleConnsPerHost, t.IdleConnTimeout = nil, 256, time.Minute
-	return &http.Client{Transport: signed{from, t}}, nil
+	return &http.Client{Transport: fromTransport{from, t}}, nil
 }
 
-type signed struct {
+// fromTransport adds FromHeader to every request.
+type fromTransport struct {
 	from string
 	*http.Transport
 }
 
-func (s signed) RoundTrip(r *http.Request) (*http.Response, error) {
+func (s fromTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
 	r.Header.Set(FromHeader, s.from)
 	return s.Transport.RoundTrip(r)

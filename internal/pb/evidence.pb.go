@@ -23,15 +23,21 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Grade says how well the steps that led to a checkpoint were checked, from worst to best.
 // The values are in lower case because JSON and the command line show them as they are.
 type Grade int32
 
 const (
-	Grade_pending  Grade = 0
-	Grade_tainted  Grade = 1
-	Grade_sampled  Grade = 2
+	// Evidence is still due.
+	Grade_pending Grade = 0
+	// A step was wrong, or may have been. Do not resume from it.
+	Grade_tainted Grade = 1
+	// Only a sample of the work was replayed.
+	Grade_sampled Grade = 2
+	// Every step passed checks that have a tolerance.
 	Grade_screened Grade = 3
-	Grade_clean    Grade = 4
+	// Every step was verified exactly.
+	Grade_clean Grade = 4
 )
 
 // Enum value maps for Grade.
@@ -221,7 +227,7 @@ type Evidence struct {
 	Dropped uint32 `protobuf:"varint,6,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	// With a report from a job of three hosts: the other hosts that showed the sender the same one.
 	RelayedFor []string `protobuf:"bytes,7,rep,name=relayed_for,json=relayedFor,proto3" json:"relayed_for,omitempty"`
-	// For the agent, which shows it to the service. It never goes into the ledger.
+	// The agent sends this with its calls, as proof of membership. It never goes into the ledger.
 	Membership *Membership `protobuf:"bytes,40,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The share of its training time that the sender has spent on the audit, by its own clock. 0 if unknown.
 	AuditShare float64 `protobuf:"fixed64,41,opt,name=audit_share,json=auditShare,proto3" json:"audit_share,omitempty"`
@@ -423,6 +429,7 @@ func (x *Membership) GetToken() []byte {
 	return nil
 }
 
+// Chip is one accelerator, or one CPU worker.
 type Chip struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The machine's name in this run. Two witnesses are independent if their hosts differ.
@@ -671,15 +678,16 @@ func (x *Claim) GetResultUnconfirmed() bool {
 	return false
 }
 
-// CaseFile is the closed file on one piece of disputed work: every claim that was made about it.
-// Several hosts spool it, so that it outlives any one of them.
+// CaseFile holds every claim that the workers collected about one piece of disputed work. Several
+// hosts spool the same one, so that it survives the loss of any of them, and so that the judge can
+// require two matching copies.
 type CaseFile struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Work   *Work                  `protobuf:"bytes,1,opt,name=work,proto3" json:"work,omitempty"`
 	Claims []*Claim               `protobuf:"bytes,2,rep,name=claims,proto3" json:"claims,omitempty"`
 	// Chips that may be at fault where the claims cannot single one out.
 	Suspects []*Chip `protobuf:"bytes,3,rep,name=suspects,proto3" json:"suspects,omitempty"`
-	// Why the workers could not settle it, for the operator. It decides nothing.
+	// Why the workers could not decide the case. It is only shown to the operator.
 	Note string `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
 	// For a `message`: the link that damaged it, and then the other accused links that lead to or
 	// from either end, or to or from the far end of one of those.
@@ -1205,6 +1213,8 @@ func (x *Screening) GetArithmetic() float64 {
 	return 0
 }
 
+// Point is a step of an attempt. An attempt is one start of the job; each has a higher number than
+// the last, so points are ordered in time even when a restart repeats steps.
 type Point struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attempt       uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`

@@ -131,9 +131,10 @@ func (Activity_State) EnumDescriptor() ([]byte, []int) {
 	return file_replayaudit_ledger_proto_rawDescGZIP(), []int{9, 0}
 }
 
+// Entry is one record of a run's stream.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The clock of the node that appended it. It is for people, and decides nothing. Views copy it
+	// By the clock of the node that appended it. It is only for display. Views copy it
 	// into the `time` of the message below.
 	Time *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=time,proto3" json:"time,omitempty"`
 	// Types that are valid to be assigned to Body:
@@ -540,7 +541,7 @@ func (x *Verdict) GetLinks() []*Link {
 	return nil
 }
 
-// Repaired says that an operator has answered a verdict, so that later work can name the chip again.
+// Repaired says that an operator has repaired a named chip, so that later work can name the chip again.
 // The repair itself is in another stream. This entry gives it a place in the order of this one.
 type Repaired struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1394,7 +1395,7 @@ func (x *Halt) GetTime() *timestamppb.Timestamp {
 	return nil
 }
 
-// HaltLifted says that an operator has answered a Halt. Checkpoints that were graded meanwhile stay
+// HaltLifted says that an operator has lifted a Halt. Checkpoints that were graded meanwhile stay
 // tainted, and so does whatever descends from the wrong step.
 type HaltLifted struct {
 	state protoimpl.MessageState `protogen:"open.v1"`

@@ -16,13 +16,14 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// rolesFor says who may use a path of the public port. Anything that writes must be listed here.
+// rolesFor returns the roles that may use a path of the public port; nil means that it needs no credential.
+// Unlisted paths are open to every role, so anything that writes must be listed here.
 func rolesFor(path string) []credential.Role {
 	if strings.HasPrefix(path, "/assets/") {
 		return nil
 	}
 	switch path {
-	case "/healthz", "/readyz", "/": // The dashboard's files hold no data, and it asks for a token.
+	case "/healthz", "/readyz", "/": // The dashboard's files hold no data, and the page asks for a token.
 		return nil
 	case apiconnect.AuditSubmitProcedure:
 		return []credential.Role{credential.Host}
@@ -33,7 +34,7 @@ func rolesFor(path string) []credential.Role {
 	return credential.Roles
 }
 
-// checkMember refuses a host that is not in the run, whatever it sends.
+// checkMember refuses a request that does not carry the run's membership token.
 func (s *server) checkMember(request *api.SubmitRequest) error {
 	err := identity.CheckRun(request.Run)
 	switch {
@@ -50,8 +51,9 @@ func (s *server) checkMember(request *api.SubmitRequest) error {
 	return nil
 }
 
-// checkSender keeps one host from posing as two witnesses. It refuses the request and not the record,
-// so that an agent with the wrong credential keeps its evidence.
+// checkSender requires every record to come from the host that the caller's credential names, so that one
+// host cannot pose as two witnesses. It refuses the whole request instead of rejecting the record, so that an
+// agent with the wrong credential keeps its evidence.
 func checkSender(ctx context.Context, request *api.SubmitRequest) error {
 	caller, known := credential.Caller(ctx)
 	if !known {

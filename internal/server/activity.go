@@ -16,20 +16,21 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// A job whose evidence does not arrive is not being audited, and that must not look like health.
-// A few of its hosts send a report every 2 s, however long its steps and checkpoints take, and all
-// send a last one when it ends. The judging node watches for these, and records each change between
-// training, silent and ended in the run's stream, where it outlives the node.
+// A job whose evidence does not arrive is not being audited, and that must not look healthy. So a few of its
+// hosts send a report every 2 s as a heartbeat, however long its steps take, and all hosts send a last one
+// when it ends. The leader watches for these. It records each change between training, silent and ended in
+// the run's stream, so that the state survives a failover.
 
 const (
 	// DefaultSilentAfter leaves room for the agents of a large job, which hold a report back for up to 16 s.
 	DefaultSilentAfter = 20 * time.Second
 	activityPeriod     = 250 * time.Millisecond
-	// A node that did not get to look for this long was stalled, and could not have heard anything.
+	// stalledAfter is the gap between two checks that shows that this node was itself stalled. It could not
+	// have received anything meanwhile, so that time does not count as silence.
 	stalledAfter = 3 * time.Second
 )
 
-// heartbeats is what this node has heard from a run's hosts while it judged.
+// heartbeats tracks the reports that this node, as the leader, has received from a run's hosts.
 type heartbeats struct {
 	mu sync.Mutex
 	// newest is the newest step that was reported, and needed is how many hosts must be heard from.
@@ -39,7 +40,7 @@ type heartbeats struct {
 	latest []heartbeat
 	// ended lists the hosts that said that the newest attempt has ended.
 	ended []string
-	// listeningSince is when this node last had reason to expect the run's reports afresh.
+	// listeningSince is when the silence timer was last reset, by a new attempt or a return to training.
 	listeningSince time.Time
 }
 
@@ -53,12 +54,13 @@ type stepOfAttempt interface {
 	GetStep() uint32
 }
 
+// isAfter reports whether a is a later step than b. A later attempt is always later.
 func isAfter(a, b stepOfAttempt) bool {
 	return cmp.Or(cmp.Compare(a.GetAttempt(), b.GetAttempt()), cmp.Compare(a.GetStep(), b.GetStep())) > 0
 }
 
-// hostsNeeded is how many hosts must get through for a checkpoint to be certified. In a job of
-// three, two can relay the third's word.
+// hostsNeeded is how many of a job's hosts must reach the service for a checkpoint to be certified. In a job
+// of three, two can relay the third's report.
 func hostsNeeded(hosts uint32) int {
 	if hosts > 3 {
 		return 3
@@ -66,7 +68,8 @@ func hostsNeeded(hosts uint32) int {
 	return int(min(hosts, 2))
 }
 
-func (h *heartbeats) hear(host string, report *pb.Report, now time.Time) {
+// record notes a report from host. Reports of earlier attempts are ignored.
+func (h *heartbeats) record(host string, report *pb.Report, now time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	l := report.Lineage
@@ -87,7 +90,8 @@ func (h *heartbeats) hear(host string, report *pb.Report, now time.Time) {
 	}
 }
 
-// heardWithin lists the hosts that still get through, if they are too few for the run not to be silent.
+// heardWithin lists the hosts that have reported within period. It knows only the last few, so the list is
+// complete only while the run is silent.
 func (h *heartbeats) heardWithin(period time.Duration) (hosts []string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -99,8 +103,8 @@ func (h *heartbeats) heardWithin(period time.Duration) (hosts []string) {
 	return hosts
 }
 
-// next returns what should follow the recorded activity, which may be nil, or nil for no change.
-// reached is the newest step that the judge knows of, and the node has been listening since `since`.
+// next returns the activity that should follow recorded (which may be nil), or nil if nothing has changed.
+// reached is the newest step that the judge knows of, and since is when this node began to listen.
 func (h *heartbeats) next(recorded *pb.Activity, reached *pb.Point, since, now time.Time, silentAfter time.Duration) *pb.Activity {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -125,30 +129,31 @@ func (h *heartbeats) next(recorded *pb.Activity, reached *pb.Point, since, now t
 	return nil
 }
 
-// hearHeartbeats takes the signs of life from a request's receipts. A held report is none, since its
-// agent sends it again and again, also after the job has died.
+// recordHeartbeats counts a request's settled reports as heartbeats. A held report does not count, because
+// its agent keeps sending it even after the job has died.
 //
-// A host's last report is held until the end is in the ledger, so that a new leader hears it too.
-func (r *run) hearHeartbeats(evidence map[*api.Receipt]*pb.Evidence) {
+// A host's last report is changed to held until the end of the run is in the ledger, so that a new leader
+// would receive it too.
+func (r *run) recordHeartbeats(evidence map[*api.Receipt]*pb.Evidence) {
 	for receipt, e := range evidence {
 		report := e.GetReport()
-		if report == nil || receipt.Outcome != api.Receipt_settled || !r.heeds(e) {
+		if report == nil || receipt.Outcome != api.Receipt_settled || !r.accepts(e) {
 			continue
 		}
-		r.heartbeats.hear(e.Sender.Host, report, time.Now())
+		r.heartbeats.record(e.Sender.Host, report, time.Now())
 		if report.Ended && !r.isOver(report.Lineage.Attempt) {
 			receipt.Outcome = api.Receipt_held
 		}
 	}
 }
 
-func (r *run) heeds(e *pb.Evidence) bool {
+func (r *run) accepts(e *pb.Evidence) bool {
 	r.entries.RLock()
 	defer r.entries.RUnlock()
-	return r.judge.Heeds(e)
+	return r.judge.Accepts(e)
 }
 
-// isOver reports whether the ledger needs no more word of an attempt's end.
+// isOver reports whether the ledger already shows that an attempt has ended or been replaced.
 func (r *run) isOver(attempt uint32) bool {
 	r.entries.RLock()
 	defer r.entries.RUnlock()
@@ -156,7 +161,7 @@ func (r *run) isOver(attempt uint32) bool {
 	return attempt < r.reached().Attempt || a.GetState() == pb.Activity_ended && attempt <= a.Attempt
 }
 
-// reached is the newest step that was reported. The caller has locked the run's entries.
+// reached returns the newest step that was reported. The caller must hold the lock on the run's entries.
 func (r *run) reached() *pb.Point {
 	p := r.judge.Progress()
 	reached := &pb.Point{Attempt: p.Attempt, Step: p.Step}
@@ -166,7 +171,7 @@ func (r *run) reached() *pb.Point {
 	return reached
 }
 
-// watchActivity records changes in the runs' activity whenever this node judges.
+// watchActivity records changes in every run's activity, whenever this node is the leader.
 func (s *server) watchActivity(ctx context.Context) {
 	ticker := time.NewTicker(activityPeriod)
 	defer ticker.Stop()
@@ -187,15 +192,16 @@ func (s *server) watchActivity(ctx context.Context) {
 		}
 		lookedAt = now
 		for _, r := range s.recordedRuns() {
-			// A change that cannot be recorded now is found again at the next look.
-			_ = s.recordActivity(l.reign, r, func() *pb.Activity {
+			// If the append fails, the next tick finds the same change again.
+			_ = s.recordActivity(l.ctx, r, func() *pb.Activity {
 				return r.heartbeats.next(r.activity, r.reached(), since, now, s.SilentAfter)
 			})
 		}
 	}
 }
 
-// watchFolders finds runs that had ended and were resumed, but whose evidence has not arrived since.
+// watchFolders looks in the folders of ended runs, to find any that were resumed but whose evidence is not
+// arriving.
 func (s *server) watchFolders(ctx context.Context) {
 	for {
 		select {
@@ -215,22 +221,24 @@ func (s *server) watchFolders(ctx context.Context) {
 				continue
 			}
 			seen := s.look(r.describe().Folder, time.Now().Add(lookTimeout))
-			_ = s.recordActivity(l.reign, r, func() *pb.Activity { return UnheardAttempt(r.name, r.activity, seen, s.SilentAfter) })
+			_ = s.recordActivity(l.ctx, r, func() *pb.Activity { return UnheardAttempt(r.name, r.activity, seen, s.SilentAfter) })
 		}
 	}
 }
 
-// UnheardAttempt returns the silence of a run that has ended as far as the ledger knows, if its folder
-// shows that a later attempt began to train some time ago. Otherwise it returns nil.
-func UnheardAttempt(run string, recorded *pb.Activity, seen identity.Sighting, silentAfter time.Duration) *pb.Activity {
+// UnheardAttempt detects a resumed run whose evidence does not arrive. If the recorded activity says that the
+// run has ended, but its folder (seen) shows that a later attempt began over silentAfter ago, it returns a
+// silent Activity. Otherwise it returns nil.
+func UnheardAttempt(run string, recorded *pb.Activity, seen identity.FolderState, silentAfter time.Duration) *pb.Activity {
 	if recorded.GetState() != pb.Activity_ended || seen.Run != run || seen.Attempt <= recorded.Attempt || time.Since(seen.Since) < silentAfter {
 		return nil
 	}
-	// Any member can write the file, so it is believed only that there was a next attempt.
+	// Any host of the run can write that file. So believe only that there was a next attempt, and not its
+	// number.
 	return &pb.Activity{State: pb.Activity_silent, Attempt: recorded.Attempt + 1, Since: timestamppb.New(seen.Since)}
 }
 
-// recordActivity appends what change returns, unless that is nil. It calls it with the run's entries locked.
+// recordActivity calls change with the run's entries locked, and appends the result unless it is nil.
 func (s *server) recordActivity(ctx context.Context, r *run, change func() *pb.Activity) error {
 	r.entries.RLock()
 	a, after := change(), r.entries.head
@@ -245,7 +253,7 @@ func (s *server) recordActivity(ctx context.Context, r *run, change func() *pb.A
 	return nil
 }
 
-// End implements the API. If the job turns out to be alive, its next step undoes this.
+// End implements the API. If the job turns out to be alive, its next reported step undoes this.
 func (s *server) End(ctx context.Context, request *api.EndRequest) (*api.EndResponse, error) {
 	r, stale, err := s.runForReading(ctx, request.Run)
 	if err != nil {

@@ -9,21 +9,23 @@ import (
 )
 
 const (
-	// An idle connection takes about 30 KiB.
+	// maxConnections bounds memory: an idle connection takes about 30 KiB.
 	maxConnections = 8192
-	// The ledger and the other nodes must find a free file descriptor, whatever clients do.
+	// reservedFiles is how many file descriptors clients may not use, so that the ledger and the other nodes
+	// always find one.
 	reservedFiles = 4096
 )
 
-// connections bounds those of clients. At the limit the one that has been idle for longest is
-// closed, and its client dials again. So there may be any number of hosts.
+// connections bounds the number of client connections. At the limit it closes the one that has been idle the
+// longest, whose client simply dials again. So any number of hosts can use one node.
 type connections struct {
 	limit int
 
 	mu   sync.Mutex
 	open map[net.Conn]*list.Element // Its place in idle, or nil.
 	idle list.List
-	// Connections in use cannot be closed without harm, so they may go beyond limit, up to this.
+	// busyLimit is the hard limit. Closing a connection in use would fail its call, so those may exceed
+	// limit.
 	busyLimit int
 }
 
@@ -37,10 +39,11 @@ func newConnections() *connections {
 // track is the http.Server's ConnState.
 func (c *connections) track(conn net.Conn, state http.ConnState) {
 	if extra := c.update(conn, state); extra != nil {
-		go extra.Close() // Under TLS, closing writes.
+		go extra.Close() // in the background, because closing a TLS connection writes to it
 	}
 }
 
+// update records a connection's new state, and returns a connection to close, if any.
 func (c *connections) update(conn net.Conn, state http.ConnState) (extra net.Conn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

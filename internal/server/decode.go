@@ -13,19 +13,21 @@ import (
 	"github.com/replayaudit/replayaudit/internal/version"
 )
 
-// maxSharedBytes is counted as reports are sent. Decoded they take about four times as much.
+// maxSharedBytes bounds the cache by the encoded size of its reports. Decoded they take about four times as
+// much.
 const maxSharedBytes = 512 << 10
 
 var reportField = (&pb.Evidence{}).ProtoReflect().Descriptor().Fields().ByName("report").Number()
 
-// decoder decodes each report once. Every host of a job sends the same, and the copies that wait
-// for a judge would otherwise be most of a busy node's memory.
+// decoder decodes records, and shares one decoded copy among identical reports. Every host of a job sends the
+// same report, and the copies waiting for the judge would otherwise take most of a busy node's memory.
 type decoder struct {
 	mu      sync.Mutex
 	reports map[string]*pb.Report // by their encoding
 	bytes   int
 }
 
+// decode decodes and validates one record, which must belong to run.
 func (d *decoder) decode(run string, record []byte) (*pb.Evidence, error) {
 	if len(record) > api.MaxRecordBytes {
 		return nil, fmt.Errorf("the record is longer than %d bytes", api.MaxRecordBytes)
@@ -52,7 +54,8 @@ func (d *decoder) decode(run string, record []byte) (*pb.Evidence, error) {
 	return e, judge.Validate(e)
 }
 
-// splitReport takes the first report out of an encoded Evidence. It is nil if there is none.
+// splitReport separates the first report field from the rest of an encoded Evidence. report is nil if there
+// is none.
 func splitReport(record []byte) (rest, report []byte) {
 	for start := 0; start < len(record); {
 		number, kind, size := protowire.ConsumeField(record[start:])

@@ -1,3 +1,5 @@
+// A pin is a checkpoint that the job's retention must not delete, because it is the resume point of its
+// grade. The leader checks the files, works out the pins, and sends them to agents as feedback.
 package server
 
 import (
@@ -15,33 +17,37 @@ import (
 )
 
 const (
+	// pinsWait is how long a reply waits for new pins before it carries the old ones. Old pins are safe,
+	// because retention also keeps everything newer than `certified`.
 	pinsFreshFor = 200 * time.Millisecond
 	// A reply waits this long for new pins, and then carries the old ones. Old pins are safe:
 	// retention also keeps everything newer than `certified`.
 	pinsWait = 20 * time.Millisecond
-	// One agent checks a run's files, until it has been silent for this long.
+	// If the leader cannot see a run's files, one agent checks them. Another takes over once that agent has
+	// been silent for checkerTimeout.
 	checkerTimeout = 5 * time.Second
-	// Findings are kept current for this many usable checkpoints of each grade, and this many lost ones.
+	// The files of this many usable checkpoints of each grade, and of this many lost ones, are checked again
+	// and again.
 	watchedUsable   = 4
 	watchedLost     = 8
 	maxProblemBytes = 512
 )
 
-// pins is the leader's latest survey of a run's files. It is guarded by files.mu.
+// pins is the result of the leader's latest check of a run's files. It is guarded by files.mu.
 type pins struct {
-	surveying  bool
-	surveyedAt time.Time
-	seq        uint64 // how many of the judge's entries it took in
-	feedback   *pb.Feedback
-	unseen     []*pb.Checkpoint
+	refreshing  bool
+	refreshedAt time.Time
+	seq         uint64 // the length of the run's stream at that time
+	feedback    *pb.Feedback
+	unseen      []*pb.Checkpoint // checkpoints that this node cannot see, for an agent to check
 
-	checker   string
+	checker   string // the agent that checks them
 	checkerAt time.Time
-	checked   []*api.FileCheck // from the checker, for the next survey
+	checked   []*api.FileCheck // its findings, for the next refresh
 }
 
-// feedback returns what an agent should leave for its workers, and what it should check.
-// Agents' calls drive the surveys, so a run that has ended costs nothing.
+// feedback returns what an agent should leave for its workers, and which checkpoints it should check. Only
+// agents' calls trigger a refresh, so a run that has ended costs nothing.
 func (s *server) feedback(l *leader, r *run, request *api.SubmitRequest) (feedback *pb.Feedback, check []*pb.Checkpoint) {
 	f, seq, now := &r.files, r.entries.end().Seq, time.Now()
 	f.mu.Lock()
@@ -51,13 +57,13 @@ func (s *server) feedback(l *leader, r *run, request *api.SubmitRequest) (feedba
 	if isChecker {
 		p.checker, p.checkerAt, p.checked = request.Agent, now, request.Checked
 	}
-	if !p.surveying && (p.seq != seq || now.Sub(p.surveyedAt) > pinsFreshFor) {
+	if !p.refreshing && (p.seq != seq || now.Sub(p.refreshedAt) > pinsFreshFor) {
 		checked, done := p.checked, make(chan struct{})
-		p.surveying, p.seq, p.checked = true, seq, nil
+		p.refreshing, p.seq, p.checked = true, seq, nil
 		f.mu.Unlock()
 		go func() {
 			defer close(done)
-			s.survey(l.reign, r, checked)
+			s.refreshPins(l.ctx, r, checked)
 		}()
 		select {
 		case <-done:
@@ -74,20 +80,20 @@ func (s *server) feedback(l *leader, r *run, request *api.SubmitRequest) (feedba
 	return feedback, check
 }
 
-// survey records any change in the files that matter, for the nodes that cannot see them, and
-// works out the pins.
-func (s *server) survey(ctx context.Context, r *run, checked []*api.FileCheck) {
+// refreshPins checks the watched checkpoints and works out the pins. It records any change in their state in
+// the ledger, for the nodes that cannot see the files. checked has an agent's findings.
+func (s *server) refreshPins(ctx context.Context, r *run, checked []*api.FileCheck) {
 	f := &r.files
 	var unseen []*pb.Checkpoint
 	var changes []*api.FileCheck
 	after := f.checks.end()
 	for _, c := range r.watched() {
 		finding := &api.FileCheck{Id: c.FolderID}
-		switch err := f.look(ctx, c); {
+		switch err := f.checkLocally(ctx, c); {
 		case errors.Is(err, checkpoint.ErrUnfinished):
 			continue
 		case errors.Is(err, checkpoint.ErrUnseen):
-			if folder, err := r.folderOf(ctx, c); err == nil { // or else at the next survey
+			if folder, err := r.folderOf(ctx, c); err == nil { // if not, the next refresh tries again
 				unseen = append(unseen, folder)
 			}
 			i := slices.IndexFunc(checked, func(check *api.FileCheck) bool { return check.Id == c.FolderID })
@@ -112,8 +118,8 @@ func (s *server) survey(ctx context.Context, r *run, checked []*api.FileCheck) {
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.pins.surveying = false; ctx.Err() == nil {
-		f.pins.surveyedAt, f.pins.feedback, f.pins.unseen = time.Now(), feedback, unseen
+	if f.pins.refreshing = false; ctx.Err() == nil {
+		f.pins.refreshedAt, f.pins.feedback, f.pins.unseen = time.Now(), feedback, unseen
 	}
 }
 
@@ -127,7 +133,7 @@ func (r *run) watched() (watched []judge.Checkpoint) {
 		} else if lost++; lost <= watchedLost {
 			watched = append(watched, c)
 		}
-		// A job that keeps only a few has deleted all the rest.
+		// Stop early if many are lost: a job that keeps only a few checkpoints has deleted all older ones.
 		if usable[c.Grade] == watchedUsable || usable[c.Grade] > 0 && lost > watchedLost {
 			enough[c.Grade] = true
 		}
@@ -135,8 +141,8 @@ func (r *run) watched() (watched []judge.Checkpoint) {
 	return watched
 }
 
-// pin picks the newest usable checkpoint of each grade. One that is still being checked is pinned
-// too, but does not release the one before it.
+// pin picks the newest usable checkpoint of each grade. One that is still being checked is pinned too, in
+// addition to the one before it.
 func (r *run) pin(ctx context.Context) *pb.Feedback {
 	feedback, unfinished, enough := &pb.Feedback{}, map[pb.Grade]int{}, map[pb.Grade]bool{}
 	for c := range r.resumable(pb.Grade_sampled, enough) {

@@ -16,21 +16,23 @@ import (
 )
 
 const (
-	// How long to wait for one checkpoint's files to be checked. A search for a usable one ends at
-	// the third that takes longer, or it would set the node reading every checkpoint at once.
+	// checkTimeout is how long to wait for one checkpoint's files to be checked. A search for a usable
+	// checkpoint stops after maxUnfinished timeouts; otherwise it would have the node read every checkpoint
+	// at once.
 	checkTimeout  = 300 * time.Millisecond
 	maxUnfinished = 3
 	// Nearly always one of the newest few checkpoints is usable, so those are fetched first.
 	fewCheckpoints = 8
-	// A monitor holds a whole list of files. It goes once this many newer ones have been made, unless it is in use.
+	// A monitor holds a checkpoint's whole list of files. It is evicted once keptMonitors newer ones exist,
+	// unless it was used within inUseFor.
 	keptMonitors = 64
 	inUseFor     = 10 * time.Second
 )
 
-// files knows whether a run's checkpoints are usable: by looking if this node can see them, and
-// otherwise by what others found.
+// files knows whether a run's checkpoints are usable. It checks the files if this node can see them, and
+// otherwise relies on the findings in the ledger.
 type files struct {
-	blind bool
+	disabled bool // Config.NoFileChecks
 	// folderOf returns a checkpoint's path and files.
 	folderOf func(judge.Checkpoint) (*pb.Checkpoint, error)
 
@@ -50,7 +52,7 @@ type monitored struct {
 }
 
 func (f *files) init(s *server, r *run) {
-	f.blind, f.problems, f.monitors = s.NoFileChecks, map[string]string{}, map[string]*monitored{}
+	f.disabled, f.problems, f.monitors = s.NoFileChecks, map[string]string{}, map[string]*monitored{}
 	f.folderOf = func(c judge.Checkpoint) (*pb.Checkpoint, error) { return r.folderOf(s.alive, c) }
 	f.checks.ledger, f.checks.name = s.ledger, filesPrefix+r.name
 	f.checks.apply = func(check *api.FileCheck) {
@@ -60,7 +62,8 @@ func (f *files) init(s *server, r *run) {
 	}
 }
 
-// folderOf goes to the ledger for a checkpoint that is too old for the judge to keep its files.
+// folderOf returns a checkpoint's path and files. It reads them from the ledger if the judge no longer keeps
+// them.
 func (r *run) folderOf(ctx context.Context, c judge.Checkpoint) (*pb.Checkpoint, error) {
 	if c.Folder != nil {
 		return c.Folder, nil
@@ -70,18 +73,19 @@ func (r *run) folderOf(ctx context.Context, c judge.Checkpoint) (*pb.Checkpoint,
 		return nil, err
 	}
 	if len(page) == 0 {
-		return nil, astray(r.entries.name, c.Seq, "it is missing")
+		return nil, diverged(r.entries.name, c.Seq, "it is missing")
 	}
 	entry, err := r.entries.decode(page[0])
 	return &pb.Checkpoint{Path: c.Path, Files: entry.GetCertificate().GetFiles()}, err
 }
 
+// monitorOf returns the monitor of a checkpoint, and creates it if need be.
 func (f *files) monitorOf(c judge.Checkpoint) *checkpoint.Monitor {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	m := f.monitors[c.Id]
 	if m == nil {
-		// Looking at two for each that is made lets the list shrink again.
+		// Consider two monitors for eviction for each one created, so that the list can shrink again.
 		for i := 0; i < 2 && len(f.active) >= keptMonitors; i++ {
 			old := f.active[0]
 			if f.active[0], f.active = nil, f.active[1:]; time.Since(old.lookedAt) < inUseFor {
@@ -100,9 +104,9 @@ func (f *files) monitorOf(c judge.Checkpoint) *checkpoint.Monitor {
 	return m.Monitor
 }
 
-// look is this node's own finding, as from checkpoint.Monitor.
-func (f *files) look(ctx context.Context, c judge.Checkpoint) error {
-	if f.blind {
+// checkLocally checks a checkpoint's files on this machine. Its result is that of checkpoint.Monitor.Check.
+func (f *files) checkLocally(ctx context.Context, c judge.Checkpoint) error {
+	if f.disabled {
 		return checkpoint.ErrUnseen
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
@@ -110,8 +114,8 @@ func (f *files) look(ctx context.Context, c judge.Checkpoint) error {
 	return f.monitorOf(c).Check(ctx)
 }
 
-// reported is the last finding in the ledger. Until there is one, the last to look was the host
-// that read the files back for the certificate.
+// reported returns the last finding in the ledger. Without one the checkpoint counts as usable, since a host
+// read its files back for the certificate.
 func (f *files) reported(c judge.Checkpoint) error {
 	f.checks.RLock()
 	defer f.checks.RUnlock()
@@ -123,14 +127,15 @@ func (f *files) reported(c judge.Checkpoint) error {
 
 // check returns nil if c is usable, checkpoint.ErrUnfinished, or what is wrong with it.
 func (f *files) check(ctx context.Context, c judge.Checkpoint) error {
-	if err := f.look(ctx, c); !errors.Is(err, checkpoint.ErrUnseen) {
+	if err := f.checkLocally(ctx, c); !errors.Is(err, checkpoint.ErrUnseen) {
 		return err
 	}
 	return f.reported(c)
 }
 
-// resumable lists the checkpoints of at least a grade, newest first, until the caller says that it
-// has had enough of theirs. The judge is not locked while the caller looks at their files.
+// resumable yields the resumable checkpoints of grade accept or better, newest first. The caller may add
+// grades to enough as it goes, and those are then skipped. The judge is not locked while the caller runs, so
+// the caller may check files.
 func (r *run) resumable(accept pb.Grade, enough map[pb.Grade]bool) iter.Seq[judge.Checkpoint] {
 	fetch := func(limit int) (list []judge.Checkpoint) {
 		r.entries.RLock()

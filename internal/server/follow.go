@@ -13,30 +13,31 @@ import (
 )
 
 const (
-	// How long a read waits to be sure that it is up to date, before it answers as stale.
+	// barrierTimeout is how long a read waits to confirm that it is up to date, before it answers as stale.
 	barrierTimeout = time.Second
 	barrierRetry   = 10 * time.Millisecond
 	ledgerTimeout  = 2 * time.Second
 	retryPause     = 50 * time.Millisecond
 )
 
-// errAstray ends the node, since its memory can no longer be trusted or completed.
-var errAstray = errors.New("this node cannot follow the ledger")
+// errDiverged means that the node's memory no longer matches the ledger, or cannot be brought up to date. It
+// stops the node.
+var errDiverged = errors.New("this node cannot follow the ledger")
 
-// followed says how much of the ledger is in memory.
+// followed says how much of the ledger has been applied in memory. It is replaced, never modified.
 type followed struct {
 	revision ledger.Revision
 	// caughtUp is false until the node has been admitted and has read everything once.
 	caughtUp bool
-	replaced chan struct{}
+	replaced chan struct{} // closed when a newer followed is stored
 }
 
-// follow keeps memory up to date with the ledger.
+// follow applies new ledger entries in memory, until ctx ends or the node has diverged.
 func (s *server) follow(ctx context.Context) error {
 	for {
 		changed := s.ledger.Changed()
 		var retry <-chan time.Time
-		if err := s.catchUp(ctx); errors.Is(err, errAstray) {
+		if err := s.catchUp(ctx); errors.Is(err, errDiverged) {
 			return err
 		} else if err != nil {
 			retry = time.After(retryPause)
@@ -51,6 +52,7 @@ func (s *server) follow(ctx context.Context) error {
 	}
 }
 
+// catchUp reads every stream that has grown since the last call.
 func (s *server) catchUp(ctx context.Context) error {
 	old := s.followed.Load()
 	listing, cancel := context.WithTimeout(ctx, ledgerTimeout)
@@ -59,7 +61,8 @@ func (s *server) catchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// Answers wait for this, so it reads the node's own copy, which holds only what a majority has.
+	// Reads wait for this, so use the node's own copy and ask no majority. That copy holds only committed
+	// entries.
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(64)
 	for _, grown := range streams {
@@ -92,7 +95,9 @@ func (s *server) catchUp(ctx context.Context) error {
 	return nil
 }
 
-// barrier waits until memory holds all that was acknowledged before the call, or says that it may not.
+// barrier waits until memory holds everything that was acknowledged before the call, which makes the read
+// that follows linearizable. If it cannot confirm that in time, it returns stale. It fails only if the node
+// has never caught up.
 func (s *server) barrier(ctx context.Context) (stale bool, err error) {
 	if err := s.mustBeCaughtUp(); err != nil {
 		return true, err
@@ -117,8 +122,9 @@ func (s *server) barrier(ctx context.Context) (stale bool, err error) {
 	return false, nil
 }
 
-// awaitMajority sits out an election, and asks again the moment that it ends. A node that has had no
-// leader for longer is probably cut off, and gives up at once so that its client tries another.
+// awaitMajority returns the ledger's current revision. It waits through an election, and asks again as soon
+// as that ends. A node that has had no leader for longer is probably cut off, and gives up at once so that
+// its client tries another.
 func (s *server) awaitMajority(ctx context.Context) (ledger.Revision, error) {
 	for {
 		l := s.leader.Load()
@@ -127,7 +133,7 @@ func (s *server) awaitMajority(ctx context.Context) (ledger.Revision, error) {
 			return revision, err
 		}
 		select {
-		case <-l.reign.Done():
+		case <-l.ctx.Done():
 			if s.alive.Err() != nil {
 				return 0, err
 			}
@@ -144,6 +150,6 @@ func (s *server) mustBeCaughtUp() error {
 	return nil
 }
 
-func astray(stream string, seq uint64, why any) error {
-	return fmt.Errorf("%w at entry %d of %s: %v; start it again, and if that fails run 'replayaudit ledger verify'", errAstray, seq, stream, why)
+func diverged(stream string, seq uint64, why any) error {
+	return fmt.Errorf("%w at entry %d of %s: %v; start it again, and if that fails run 'replayaudit ledger verify'", errDiverged, seq, stream, why)
 }

@@ -14,8 +14,8 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// LiftHalt implements the API. Any node appends the entry itself. The append is fenced like the
-// judge's own, so every certificate comes clearly before it or after it.
+// LiftHalt implements the API. Any node appends the entry itself. The append is fenced like the judge's own,
+// so every certificate is ordered either before it or after it.
 func (s *server) LiftHalt(ctx context.Context, request *api.LiftHaltRequest) (*api.LiftedHalt, error) {
 	if request.Note == "" || len(request.Note) > maxNoteBytes || request.Halt == "" {
 		return nil, invalid(fmt.Errorf("give a note of 1 to %d bytes, and the halt's id", maxNoteBytes))
@@ -29,7 +29,7 @@ func (s *server) LiftHalt(ctx context.Context, request *api.LiftHaltRequest) (*a
 	}
 	caller, _ := credential.Caller(ctx)
 	for range maxAppends {
-		lifted, entry, after := r.lifting(request, caller.Name)
+		lifted, entry, after := r.prepareLift(request, caller.Name)
 		if lifted != nil {
 			return showLiftedHalt(lifted), nil
 		}
@@ -46,9 +46,9 @@ func (s *server) LiftHalt(ctx context.Context, request *api.LiftHaltRequest) (*a
 	return nil, unavailable("the run's stream is busy; try again")
 }
 
-// lifting returns the record of a halt that is lifted already, or else the entry that lifts it and
-// the head to append that after. It returns neither for a halt that the run does not have.
-func (r *run) lifting(request *api.LiftHaltRequest, operator string) (lifted *pb.HaltLifted, entry *pb.Entry, after ledger.Head) {
+// prepareLift returns the record of the halt if it has been lifted already. Otherwise it returns the entry
+// that lifts it, and the head to append that after. It returns neither if the run has no such halt.
+func (r *run) prepareLift(request *api.LiftHaltRequest, operator string) (lifted *pb.HaltLifted, entry *pb.Entry, after ledger.Head) {
 	r.entries.RLock()
 	defer r.entries.RUnlock()
 	if r.judge.HaltID() == request.Halt {

@@ -13,7 +13,8 @@ import (
 
 const hostPageSize = 100
 
-// Hosts implements the API. As with Status, only the leader hears from the hosts.
+// Hosts implements the API. Only the leader hears from the hosts, so other nodes ask it, and mark their own
+// answer as stale if they cannot.
 func (s *server) Hosts(ctx context.Context, request *api.HostsRequest) (*api.HostsResponse, error) {
 	if l := s.leader.Load(); l.client != nil {
 		ctx, cancel := context.WithTimeout(ctx, leaderStatusTimeout)
@@ -42,12 +43,13 @@ func (s *server) hostsHere(ctx context.Context, request *api.HostsRequest) (*api
 		}
 	}
 	slices.SortFunc(hosts, func(a, b *api.Host) int { // Shorter names first, so that h9 comes before h10.
-		return cmp.Or(trouble(b)-trouble(a), len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name))
+		return cmp.Or(severity(b)-severity(a), len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name))
 	})
 	return &api.HostsResponse{Stale: stale, Matched: uint32(len(hosts)), Hosts: hosts[:min(len(hosts), pageSize(request.Limit, hostPageSize))]}, nil
 }
 
-func trouble(h *api.Host) int {
+// severity ranks a host for the list, in which the worst come first.
+func severity(h *api.Host) int {
 	switch {
 	case len(h.Named) > 0:
 		return 3
@@ -59,6 +61,8 @@ func trouble(h *api.Host) int {
 	return 0
 }
 
+// hosts describes every host that has reported, or has been named or suspected. A host counts as silent if it
+// has not reported the last but one checkpoint.
 func (r *run) hosts(silentAfter time.Duration) map[string]*api.Host {
 	r.entries.RLock()
 	heard, verdicts := slices.Collect(r.judge.Hosts()), r.verdicts
@@ -88,7 +92,7 @@ func (r *run) hosts(silentAfter time.Duration) map[string]*api.Host {
 	for _, each := range heard {
 		h := host(each.Name)
 		h.Attempt, h.Step, h.Dropped = each.Attempt, each.Step, each.Dropped
-		h.Silent = len(lastTwo) == 2 && cmp.Or(cmp.Compare(h.Attempt, lastTwo[1].Attempt), cmp.Compare(h.Step, lastTwo[1].Step)) < 0 ||
+		h.Silent = len(lastTwo) == 2 && isAfter(lastTwo[1], h) ||
 			runIsSilent && !slices.Contains(heardLately, h.Name)
 	}
 	for _, v := range verdicts {

@@ -42,12 +42,12 @@ func TestADeposedWriterLearnsWhatCameFirstAndAppliesNothingOfItsOwn(t *testing.T
 			t.Error(got)
 		}
 	}
-	if err := writers[0].readUpTo(t.Context(), ledger.Head{Seq: 2}); !errors.Is(err, errAstray) {
+	if err := writers[0].readUpTo(t.Context(), ledger.Head{Seq: 2}); !errors.Is(err, errDiverged) {
 		t.Errorf("another history went unnoticed: %v", err)
 	}
 	fixture.Must(t, writers[0].readUpTo(t.Context(), ledger.Head{Seq: 1}))
 	writers[0].head.Seq++
-	if err := writers[0].readUpTo(t.Context(), writers[1].end()); !errors.Is(err, errAstray) {
+	if err := writers[0].readUpTo(t.Context(), writers[1].end()); !errors.Is(err, errDiverged) {
 		t.Errorf("a shorter history went unnoticed: %v", err)
 	}
 }

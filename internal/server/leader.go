@@ -16,21 +16,23 @@ import (
 	"github.com/replayaudit/replayaudit/internal/ledger"
 )
 
-// A submission waits this long for a leader, so that it lands the moment that an election ends.
+// forwardTimeout is how long a submission waits for a leader, so that it is judged as soon as an election
+// ends.
 const forwardTimeout = 10 * time.Second
 
-// leader is the node that judges, as far as this node knows.
+// leader is the ledger's leader, which is also the node that judges, as far as this node knows.
 type leader struct {
 	ledger.Peer
-	here  bool
+	here  bool // this node is the leader
 	since time.Time
 	// client is nil if the leader is this node, or if there is none.
 	client apiconnect.AuditClient
-	// reign ends when this node learns of another leader.
-	reign context.Context
-	end   context.CancelFunc
+	// ctx is cancelled when this node learns of another leader.
+	ctx    context.Context
+	cancel context.CancelFunc
 }
 
+// trackLeader keeps s.leader up to date.
 func (s *server) trackLeader(ctx context.Context) {
 	for {
 		changed := s.ledger.Changed()
@@ -48,16 +50,17 @@ func (s *server) trackLeader(ctx context.Context) {
 
 func (s *server) setLeader(peer ledger.Peer) {
 	l := &leader{Peer: peer, here: peer.Name == s.ledger.Status().Name, since: time.Now()}
-	l.reign, l.end = context.WithCancel(s.alive)
+	l.ctx, l.cancel = context.WithCancel(s.alive)
 	if peer.Name != "" && !l.here {
 		l.client = apiconnect.NewAuditClient(s.ledger.PeerClient(), s.ledger.PeerURL(peer), connect.WithAcceptCompression("gzip", nil, nil))
 	}
 	if old := s.leader.Swap(l); old != nil {
-		old.end()
+		old.cancel()
 	}
 }
 
-// Submit brings evidence to the leader, wherever that is.
+// Submit implements the API. It checks the caller, and then judges the evidence here or forwards it to the
+// leader, retrying through an election.
 func (s *server) Submit(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
 	if err := cmp.Or(s.checkMember(request), checkSender(ctx, request), s.mustBeCaughtUp()); err != nil {
 		return nil, err
@@ -73,11 +76,11 @@ func (s *server) Submit(ctx context.Context, request *api.SubmitRequest) (*api.S
 			return response, err
 		}
 		select {
-		case <-l.reign.Done():
+		case <-l.ctx.Done():
 			if s.alive.Err() != nil {
 				return nil, unavailable("this node is stopping")
 			}
-			// A new leader may turn the first try away, having yet to learn that it won.
+			// Retry soon: a new leader may refuse the first try because it does not yet know that it won.
 			pause = retryPause / 4
 		case <-time.After(pause):
 		case <-ctx.Done():
@@ -86,18 +89,19 @@ func (s *server) Submit(ctx context.Context, request *api.SubmitRequest) (*api.S
 	}
 }
 
-// submitTo gives up on a leader once it is deposed: a paused one would never answer.
+// submitTo sends a request to leader l. It gives up when the leader changes, because a paused one would never
+// answer.
 func (s *server) submitTo(ctx context.Context, l *leader, request *api.SubmitRequest) (*api.SubmitResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(l.reign, cancel)()
+	defer context.AfterFunc(l.ctx, cancel)()
 	switch {
 	case l.here:
 		return s.submitHere(ctx, request)
 	case l.client == nil:
 		return nil, errors.New(s.problem())
 	}
-	leave, err := s.lanes.enter(ctx, request.Run, proto.Size(request))
+	leave, err := s.forwards.enter(ctx, request.Run, proto.Size(request))
 	if err != nil {
 		return nil, err
 	}

@@ -20,22 +20,22 @@ import (
 )
 
 const (
-	// Feedback lists at most this many named chips, the newest.
+	// maxNamedSerials is how many named chips, the newest, the feedback to workers lists.
 	maxNamedSerials = 4096
 	maxNoteBytes    = 1024
 )
 
-// machines holds the verdicts of all runs by machine, and the repairs that answer them. A repair
-// lists its verdicts, so the order in which a node reads the two does not matter.
-// No other lock is taken under its own.
+// machines indexes the verdicts of all runs by machine, and the repairs that answer them. A repair lists its
+// verdicts, so the order in which a node reads the two does not matter. No other lock is taken while mu is
+// held.
 type machines struct {
 	mu       sync.RWMutex
 	byName   map[string][]*api.Verdict // by host, by chip and by serial
 	repaired map[string]*api.Repair    // by verdict
 	hosts    map[string]bool           // those that have shown a credential in any run
 
-	// These cover the verdicts that no repair has answered. Readers keep the slices, so they are
-	// appended to or replaced, and never changed.
+	// The rest covers the verdicts that have not been repaired. Readers keep these slices, so they are
+	// appended to or replaced, and never modified.
 	standing []*api.Verdict
 	named    map[string][]string // their hosts, by serial
 	serials  []string            // the keys of named
@@ -51,7 +51,7 @@ func (m *machines) add(v *api.Verdict) {
 	for name := range map[string]bool{v.Host: true, v.Chip: true, v.Serial: true} {
 		m.byName[name] = append(m.byName[name], v)
 	}
-	m.stand(v)
+	m.addStanding(v)
 }
 
 func (m *machines) addHosts(hosts []string) {
@@ -65,7 +65,8 @@ func (m *machines) addHosts(hosts []string) {
 	}
 }
 
-func (m *machines) stand(v *api.Verdict) {
+// addStanding adds a verdict to the standing ones, unless it has been repaired. The caller holds mu.
+func (m *machines) addStanding(v *api.Verdict) {
 	if m.repaired[v.Id] != nil {
 		return
 	}
@@ -79,6 +80,7 @@ func (m *machines) stand(v *api.Verdict) {
 	m.version = strconv.FormatUint(xxh3.HashString(m.version+" "+v.Serial), 36)
 }
 
+// repair applies an entry of the repairs stream.
 func (m *machines) repair(r *api.Repair) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -91,7 +93,7 @@ func (m *machines) repair(r *api.Repair) {
 	before := m.standing
 	m.standing, m.serials, m.version, m.named = nil, nil, "", map[string][]string{}
 	for _, v := range before {
-		m.stand(v)
+		m.addStanding(v)
 	}
 }
 
@@ -127,7 +129,8 @@ func (m *machines) unrepaired(verdicts []*api.Verdict) uint32 {
 	return uint32(len(chips))
 }
 
-// namedSerials covers every run, since a chip that was named in one is no witness in another.
+// namedSerials returns the serials of the unrepaired chips of all runs, since a chip that was named in one
+// run is no witness in another. version changes whenever the list does.
 func (m *machines) namedSerials() (serials []string, version string) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
@@ -140,7 +143,7 @@ func (m *machines) standingVerdicts() []*api.Verdict {
 	return m.standing
 }
 
-// markRepaired leaves its argument as it is.
+// markRepaired returns a copy of verdicts, with Repaired set on those that have been.
 func (m *machines) markRepaired(verdicts []*api.Verdict) []*api.Verdict {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
@@ -154,11 +157,14 @@ func (m *machines) markRepaired(verdicts []*api.Verdict) []*api.Verdict {
 	return verdicts
 }
 
+// record returns the verdicts and repairs of a machine, given as a host, a chip or a serial. If run is not
+// empty, it covers only that run.
 func (m *machines) record(machine, run string) *api.MachineResponse {
 	record := &api.MachineResponse{}
 	m.mu.RLock()
 	verdicts := slices.DeleteFunc(slices.Clone(m.byName[machine]), func(v *api.Verdict) bool {
-		// A host's name means that host, whatever another has called one of its chips.
+		// The name of an enrolled host means that host only, even if another host has given that name to one
+		// of its chips.
 		return run != "" && v.RunFullName != run || m.hosts[machine] && v.Host != machine
 	})
 	// Nodes read different runs' streams in different orders, but must give the same answer.
@@ -178,8 +184,8 @@ func (m *machines) record(machine, run string) *api.MachineResponse {
 	return record
 }
 
-// passOnRepairs tells a run's judge which of its verdicts are repaired, so that a chip which fails
-// again is named again.
+// passOnRepairs tells a run's judge which of its verdicts have been repaired, so that a chip that fails again
+// is named again.
 func (s *server) passOnRepairs(r *run) {
 	repairs := int(s.repairs.end().Seq)
 	r.entries.Lock()

@@ -16,15 +16,15 @@ import (
 )
 
 const (
-	// A large job's hosts all call within seconds, so they are recorded together.
+	// enrolEvery batches enrolments. A large job's hosts all call within seconds, and are recorded together.
 	enrolEvery       = time.Second
 	maxHostsPerEntry = 4096
 )
 
 // members is a run's folder, and the hosts that have shown both a credential and the run's token.
 //
-// Anyone can begin a run of their own, and two hosts can relay any claim in it. So a verdict reaches
-// beyond its run, to hooks and to the machine's record, only if the accused host is a member.
+// Anyone can start a run of their own, and two hosts can relay any claim in it. So a verdict has effects
+// outside its run, on hooks and on the machine's record, only if the accused host is a member of that run.
 type members struct {
 	stream[*api.Members]
 	// These are guarded by the stream.
@@ -42,8 +42,8 @@ type members struct {
 	named     namedSerials
 }
 
-// namedSerials is the named chips that are on a run's hosts, as of a version of all named chips and
-// a number of Members entries.
+// namedSerials caches the result of barredSerials. It is valid for one version of the list of all named
+// chips, and one length of the members stream.
 type namedSerials struct {
 	ofVersion string
 	ofEntries uint64
@@ -83,6 +83,7 @@ func (m *members) publish(v *api.Verdict, to *machines) {
 	}
 }
 
+// release publishes the withheld verdicts whose hosts have become members.
 func (m *members) release(to *machines) {
 	m.withheld = slices.DeleteFunc(m.withheld, func(v *api.Verdict) bool {
 		isMember := m.unchecked || m.hosts[v.Host]
@@ -93,8 +94,8 @@ func (m *members) release(to *machines) {
 	})
 }
 
-// bars reports whether a chip is no witness in this run. A host chooses the serials that it reports,
-// so a verdict of another run counts only if it is against a host of this one.
+// bars reports whether a chip is disqualified as a witness in this run. A host can report any serial that it
+// likes, so another run's verdict counts only if it is against a host of this run.
 func (m *members) bars(serial string, all *machines) bool {
 	hosts := all.hostsNamedWith(serial)
 	if len(hosts) == 0 {
@@ -105,7 +106,8 @@ func (m *members) bars(serial string, all *machines) bool {
 	return m.unchecked || slices.ContainsFunc(hosts, func(host string) bool { return m.hosts[host] })
 }
 
-// barredSerials is what the run's workers are told of named chips.
+// barredSerials returns the chips that the run's workers must not use as witnesses, and a version of that
+// list.
 func (m *members) barredSerials(all *machines) (serials []string, version string) {
 	serials, version = all.namedSerials()
 	m.RLock()
@@ -123,8 +125,9 @@ func (m *members) barredSerials(all *machines) (serials []string, version string
 	return m.named.serials, m.named.version
 }
 
-// enrol records the run's folder and the calling host, unless the ledger has them. It waits for that
-// if the run is new or it is urgent. A host that is lost on the way is enrolled by its next call.
+// enrol records the run's folder and the calling host, unless the ledger has them. If the run is new, or
+// urgent is set, it waits for the append. Otherwise the append is batched, and if it fails the host's next
+// call tries again.
 func (m *members) enrol(ctx context.Context, l *leader, request *api.SubmitRequest, urgent bool) error {
 	if !identity.HasID(request.Run) {
 		return nil
@@ -142,7 +145,7 @@ func (m *members) enrol(ctx context.Context, l *leader, request *api.SubmitReque
 	}
 	if urgent = urgent || isNew; !urgent && !m.scheduled {
 		m.scheduled = true
-		time.AfterFunc(enrolEvery, func() { _ = m.record(l.reign, l, folder) })
+		time.AfterFunc(enrolEvery, func() { _ = m.record(l.ctx, l, folder) })
 	}
 	m.mu.Unlock()
 	if urgent {
@@ -171,5 +174,5 @@ func (m *members) record(ctx context.Context, l *leader, folder string) error {
 	if len(hosts) == 0 && after.Seq > 0 {
 		return nil
 	}
-	return m.append(l.reign, after, []*api.Members{{Folder: folder, Hosts: hosts[:min(len(hosts), maxHostsPerEntry)]}})
+	return m.append(l.ctx, after, []*api.Members{{Folder: folder, Hosts: hosts[:min(len(hosts), maxHostsPerEntry)]}})
 }

@@ -18,8 +18,8 @@ const (
 	maxScrapes    = 8
 )
 
-// metricsHandler works everything out when it is scraped, so that judging pays nothing for it.
-// Every node gives the same figures for the runs: an alert outlives the node that raised it.
+// metricsHandler computes the metrics when it is scraped, so that judging pays nothing for them. Every node
+// gives the same figures for the runs, so an alert does not depend on one node staying up.
 func (s *server) metricsHandler() http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(metrics{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -28,7 +28,7 @@ func (s *server) metricsHandler() http.Handler {
 
 type metrics struct{ *server }
 
-// Describe describes nothing, which lets Collect say what there is.
+// Describe sends nothing, which makes this an unchecked collector: Collect may then vary the labels.
 func (metrics) Describe(chan<- *prometheus.Desc) {}
 
 func (s metrics) Collect(out chan<- prometheus.Metric) {
@@ -43,7 +43,7 @@ func (s metrics) Collect(out chan<- prometheus.Metric) {
 	node.flag("leader", "This node judges.", s.leader.Load().here)
 	node.set("ledger_nodes", "The size of the cluster.", float64(len(status.Members)))
 	node.set("ledger_size_bytes", "The size of this node's copy of the ledger.", status.LedgerMib*(1<<20))
-	for _, c := range s.couriers {
+	for _, c := range s.hookSenders {
 		gauges{out, prometheus.Labels{"hook": c.Name}}.set("hook_waiting_verdicts",
 			"Verdicts that the judging node has yet to deliver, because the hook fails or is at its limit.", float64(c.waiting.Load()))
 	}
@@ -75,6 +75,7 @@ func (s metrics) Collect(out chan<- prometheus.Metric) {
 	}
 }
 
+// gauges emits gauges that share their labels.
 type gauges struct {
 	out    chan<- prometheus.Metric
 	labels prometheus.Labels

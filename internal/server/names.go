@@ -11,10 +11,11 @@ import (
 	"github.com/replayaudit/replayaudit/internal/identity"
 )
 
-// Storage may hang, so a folder that takes longer counts as one that this node cannot see.
+// lookTimeout bounds a look at a run's folder. Storage may hang, so a folder that takes longer counts as one
+// that this node cannot see.
 const lookTimeout = 300 * time.Millisecond
 
-// checkAsked takes NAME, NAME@ID, or NAME@ for a run that has no ID.
+// checkAsked validates the name of a run in a query: NAME, NAME@ID, or NAME@ for a run that has no ID.
 func checkAsked(run string) error {
 	if err := identity.CheckRun(strings.TrimSuffix(run, "@")); err != nil {
 		return invalid(err)
@@ -22,7 +23,8 @@ func checkAsked(run string) error {
 	return nil
 }
 
-// resolve finds the run that a caller means. It is nil if the ledger has none.
+// resolve finds the run that a name in a query refers to. It returns nil if the ledger has no such run, and
+// an error if the name is ambiguous.
 func (s *server) resolve(asked string) (*run, error) {
 	if identity.HasID(asked) {
 		if r := s.findRun(strings.TrimSuffix(asked, "@")); r != nil && r.entries.end().Seq > 0 {
@@ -52,6 +54,7 @@ func (s *server) runsNamed(name string) []*run {
 	return slices.DeleteFunc(runs, func(r *run) bool { return r.entries.end().Seq == 0 })
 }
 
+// choose applies identity.Choose to runs that share a name.
 func (s *server) choose(runs []*run) (meant, replaced []*api.Namesake) {
 	var namesakes []*api.Namesake
 	for _, r := range runs {
@@ -59,22 +62,23 @@ func (s *server) choose(runs []*run) (meant, replaced []*api.Namesake) {
 	}
 	slices.SortFunc(namesakes, func(a, b *api.Namesake) int { return cmp.Compare(a.Run, b.Run) })
 	deadline := time.Now().Add(lookTimeout)
-	return identity.Choose(namesakes, func(folder string) identity.Sighting { return s.look(folder, deadline) })
+	return identity.Choose(namesakes, func(folder string) identity.FolderState { return s.look(folder, deadline) })
 }
 
-// look gives up at the deadline, since the storage may hang.
-func (s *server) look(folder string, deadline time.Time) identity.Sighting {
+// look reads a run's folder. It gives up at the deadline, since the storage may hang.
+func (s *server) look(folder string, deadline time.Time) identity.FolderState {
 	if s.NoFileChecks || time.Now().After(deadline) {
-		return identity.Sighting{}
+		return identity.FolderState{}
 	}
 	select {
 	case seen := <-s.looks.DoChan(folder, func() (any, error) { return identity.Look(folder), nil }):
-		return seen.Val.(identity.Sighting)
+		return seen.Val.(identity.FolderState)
 	case <-time.After(time.Until(deadline)):
-		return identity.Sighting{}
+		return identity.FolderState{}
 	}
 }
 
+// describe returns what tells a run from others of the same name.
 func (r *run) describe() *api.Namesake {
 	r.members.RLock()
 	n := &api.Namesake{Run: r.name, Folder: r.members.folder}
@@ -91,8 +95,8 @@ func (r *run) describe() *api.Namesake {
 	return n
 }
 
-// labels returns the shortest way to ask for each of some runs. It leaves out those whose folder was
-// deleted and whose name has gone to another run.
+// labels returns, by full name, the shortest name that refers to each of the runs. It leaves out a run whose
+// folder was deleted and whose name now belongs to another run.
 func (s *server) labels(runs []*run) map[string]string {
 	labels, done := map[string]string{}, map[string]bool{}
 	for _, r := range runs {

@@ -45,6 +45,8 @@ func (s *server) NewestClean(ctx context.Context, request *api.NewestCleanReques
 	return response, nil
 }
 
+// newest finds the newest usable checkpoint of grade accept or better, skipping those that the caller found
+// unusable. If there is none, it describes the newest certified one and says why that cannot be used.
 func (r *run) newest(ctx context.Context, accept pb.Grade, unusable map[string]error, withFiles bool) *api.NewestCleanResponse {
 	response, unfinished := &api.NewestCleanResponse{}, 0
 	for c := range r.resumable(accept, nil) {
@@ -68,7 +70,8 @@ func (r *run) newest(ctx context.Context, accept pb.Grade, unusable map[string]e
 		if len(response.Lost) < maxLostListed {
 			response.Lost = append(response.Lost, showCheckpoint(c.Certificate, err))
 		}
-		// One that is still being checked is passed over, and may be the right answer in a moment.
+		// This one is still being checked and may prove usable in a moment, so any older answer is marked
+		// stale.
 		if errors.Is(err, checkpoint.ErrUnfinished) {
 			if response.Stale, unfinished = true, unfinished+1; unfinished == maxUnfinished {
 				break
@@ -92,7 +95,8 @@ func (r *run) newest(ctx context.Context, accept pb.Grade, unusable map[string]e
 	return response
 }
 
-// rivalOf looks among the newest checkpoints for one that shows an older attempt training on beside c's.
+// rivalOf detects two jobs training under one run. It returns a recent checkpoint of an older attempt that is
+// further along than c and was certified after it, or nil.
 func (r *run) rivalOf(c judge.Checkpoint) *api.CheckpointStatus {
 	r.entries.RLock()
 	defer r.entries.RUnlock()
@@ -150,7 +154,7 @@ func (s *server) Checkpoints(ctx context.Context, request *api.CheckpointsReques
 			if newest[c.Grade] == nil {
 				newest[c.Grade] = r.newest(ctx, c.Grade, nil, false)
 			}
-			if n := newest[c.Grade]; n.Available && cmp.Or(cmp.Compare(n.Attempt, c.Attempt), cmp.Compare(n.Step, c.Step)) > 0 {
+			if n := newest[c.Grade]; n.Available && isAfter(n, c) {
 				status.Removed, status.Problem = true, "deleted, as retention does; a newer checkpoint is usable"
 			}
 		}
@@ -159,7 +163,8 @@ func (s *server) Checkpoints(ctx context.Context, request *api.CheckpointsReques
 	return response, nil
 }
 
-// pageOfCheckpoints is empty if first has aged out of memory, as have all that were to follow it.
+// pageOfCheckpoints returns up to size checkpoints, starting at the one whose id is first, and the id of the
+// next. The page is empty if first has been evicted from memory, as all older ones then have.
 func (r *run) pageOfCheckpoints(first string, size int) (page []judge.Checkpoint, next string) {
 	r.entries.RLock()
 	defer r.entries.RUnlock()
@@ -174,6 +179,7 @@ func (r *run) pageOfCheckpoints(first string, size int) (page []judge.Checkpoint
 	return page, ""
 }
 
+// whyNotResume returns why a job cannot resume from c, or nil if it can.
 func (r *run) whyNotResume(ctx context.Context, c judge.Checkpoint, watched func() []judge.Checkpoint) error {
 	switch {
 	case c.Grade < pb.Grade_sampled:
@@ -183,7 +189,7 @@ func (r *run) whyNotResume(ctx context.Context, c judge.Checkpoint, watched func
 	case c.Overwritten:
 		return errors.New("another state was written to its folder")
 	}
-	if err := r.files.look(ctx, c); !errors.Is(err, checkpoint.ErrUnseen) {
+	if err := r.files.checkLocally(ctx, c); !errors.Is(err, checkpoint.ErrUnseen) {
 		return err
 	}
 	same := func(other judge.Checkpoint) bool { return other.Id == c.Id }

@@ -28,7 +28,8 @@ func (r *revocations) list() []*api.Revocation {
 	return r.all
 }
 
-// enforceRevocations must have the whole stream in memory, since it replaces the node's copy on disk.
+// enforceRevocations passes the revoked credentials to the TLS layer. Call it only once the whole stream is
+// in memory, since it replaces the node's copy of the list on disk.
 func (s *server) enforceRevocations() {
 	defer func() {
 		for _, r := range s.recordedRuns() {

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// Runs that have sent evidence but have nothing in the ledger yet. Their agents keep that
-	// evidence, so forgetting such a run loses nothing.
+	// maxUnrecordedRuns bounds the runs that have sent evidence but have nothing in the ledger yet. Their
+	// agents keep that evidence, so forgetting such a run after forgetAfter loses nothing.
 	maxUnrecordedRuns = 1024
 	forgetAfter       = 10 * time.Minute
 )
@@ -29,7 +29,8 @@ const (
 // run is what this node knows of one run. Runs share no lock and no queue.
 type run struct {
 	name string // NAME@ID
-	// epoch tells agents when the judge that held their records is gone.
+	// epoch identifies this instance of the run's judge. When it changes, agents send their held records
+	// again.
 	epoch     string
 	createdAt time.Time
 	recorded  bool // guarded by server.mu
@@ -90,7 +91,7 @@ func (s *server) recordedRun(name string) *run {
 	return r
 }
 
-// runForEvidence returns the run, and begins it if it is new.
+// runForEvidence returns the run with the given full name, and creates it if it is new.
 func (s *server) runForEvidence(name string) (*run, error) {
 	if r := s.findRun(name); r != nil {
 		return r, nil
@@ -122,7 +123,7 @@ func (s *server) forget(r *run) {
 	}
 }
 
-// runForReading returns a run that the ledger knows, after the barrier.
+// runForReading waits for the barrier, and then resolves a name in a query to a run that the ledger knows.
 func (s *server) runForReading(ctx context.Context, name string) (r *run, stale bool, err error) {
 	if err := checkAsked(name); err != nil {
 		return nil, false, err

@@ -1,8 +1,3 @@
-// Package server is one node of the service. It follows the ledger in memory and answers from
-// there. The node that leads the ledger also judges; the others pass evidence on to it.
-//
-// Who judges matters only for speed. Every append is fenced on the head that its judge had seen,
-// so two nodes that both think they lead cannot contradict each other.
 package server
 
 import (
@@ -32,14 +27,14 @@ import (
 
 // Config describes what a node does besides keeping the ledger.
 type Config struct {
-	// NoFileChecks is for a node that must not look at checkpoints, because they are too large or
-	// because their paths mean something else on its machine. It goes by what agents report.
+	// NoFileChecks stops the node from reading checkpoints, because they are too large or because their paths
+	// mean something else on its machine. It then relies on what agents report.
 	NoFileChecks bool
-	// Credential turns on TLS and roles.
+	// Credential turns on TLS and roles. It may be nil.
 	Credential *credential.Credential
-	// AcceptBareNames takes evidence for runs that have no identity, as a node without TLS always does.
+	// AcceptBareNames accepts evidence for runs that have no ID, as a node without TLS always does.
 	AcceptBareNames bool
-	// Hooks are told of every verdict by the node that judges.
+	// Hooks are told of every verdict by the leader.
 	Hooks []hook.Hook
 	// SilentAfter is how long a run may go unheard before it counts as silent. Zero means the default.
 	SilentAfter time.Duration
@@ -49,26 +44,27 @@ type Config struct {
 type server struct {
 	Config
 	ledger *ledger.Ledger
-	// alive ends when the node stops. Work that outlasts a request runs under it.
+	// alive is cancelled when the node stops. Work that outlasts a request runs under it.
 	alive       context.Context
 	leader      atomic.Pointer[leader]
 	followed    atomic.Pointer[followed]
-	lagging     chan struct{}
+	lagging     chan struct{} // wakes follow when a read is waiting for it
 	watchers    atomic.Int32
 	machines    machines
-	couriers    []*courier
+	hookSenders []*hookSender
 	repairs     stream[*api.Repair]
 	revocations revocations
-	looks       singleflight.Group // at runs' folders
-	lanes       lanes
+	looks       singleflight.Group // shares concurrent looks at a run's folder
+	forwards    forwardLimiter
 	decoder     decoder
 
 	mu        sync.RWMutex
 	runs      map[string]*run   // by full name
-	namesakes map[string][]*run // the same, by name
+	namesakes map[string][]*run // the same, by name without the ID
 }
 
-// Serve answers on listener until ctx ends. The caller closes the ledger afterwards.
+// Serve serves the API, the dashboard and the metrics on listener, from the open ledger l. It returns when
+// ctx ends or on a fatal error. The caller closes the ledger afterwards.
 func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config Config) error {
 	group, ctx := errgroup.WithContext(ctx)
 	config.SilentAfter = cmp.Or(config.SilentAfter, DefaultSilentAfter)
@@ -116,8 +112,8 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	group.Go(func() error { s.watchActivity(ctx); return nil })
 	group.Go(func() error { s.watchFolders(ctx); return nil })
 	for _, h := range s.Hooks {
-		c := s.newCourier(h)
-		s.couriers = append(s.couriers, c)
+		c := s.newHookSender(h)
+		s.hookSenders = append(s.hookSenders, c)
 		group.Go(func() error { c.run(ctx); return nil })
 	}
 	group.Go(func() error { <-ctx.Done(); return web.Close() })
@@ -149,7 +145,7 @@ func (s *server) Hello(context.Context, *api.HelloRequest) (*api.HelloResponse, 
 	return hello, nil
 }
 
-// problem says why this node cannot give fresh answers, given that it cannot.
+// problem says why this node cannot give fresh answers. Call it only when that is so.
 func (s *server) problem() string {
 	if status := s.ledger.Status(); !status.Ready {
 		return status.Reason

@@ -10,7 +10,8 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// The API has messages of its own, so that it and the ledger's entries can change separately.
+// These functions convert ledger entries to the API's messages. The two are separate types so that each can
+// change without the other.
 
 func showVerdict(v *pb.Verdict, time *timestamppb.Timestamp) *api.Verdict {
 	shown := &api.Verdict{
@@ -48,7 +49,8 @@ func showCase(c *pb.Case) *api.Case {
 			listed[chip.Name], shown.Suspects = true, append(shown.Suspects, chip)
 		}
 	}
-	// The ends of a link stay in the job even if they share a host, so that the next fault names one.
+	// The ends of a damaged link are never a lone suspect, even if they share a host. They must stay in the
+	// job so that the next fault can name one of them.
 	if len(c.Links) == 0 && len(c.Suspects) > 0 && !slices.ContainsFunc(c.Suspects, func(chip *pb.Chip) bool { return chip.Host != c.Suspects[0].Host }) {
 		shown.LoneSuspect = c.Suspects[0].Host
 	}

@@ -67,7 +67,8 @@ func (s *server) statusOfRuns(ctx context.Context, request *api.StatusRequest) (
 	return s.statusHere(ctx, request)
 }
 
-// statusHere answers even on a node that is not ready, since that is when people ask.
+// statusHere answers from this node's own state. It does so even if the node is not ready, since that is when
+// operators ask.
 func (s *server) statusHere(ctx context.Context, request *api.StatusRequest) (*api.StatusResponse, error) {
 	var runs []*run
 	var stale bool
@@ -160,6 +161,7 @@ func (r *run) status(fleet *machines) *api.RunStatus {
 	return status
 }
 
+// addBestResume adds to status the newest usable checkpoint of the best grade that has one.
 func (r *run) addBestResume(ctx context.Context, status *api.RunStatus) {
 	for _, grade := range []pb.Grade{pb.Grade_clean, pb.Grade_screened, pb.Grade_sampled} {
 		c := r.newest(ctx, grade, nil, false)

@@ -20,15 +20,16 @@ const (
 	filesPrefix   = "files/"
 )
 
-// All runs share a stream of repairs, one of revoked credentials, and one for each hook of the verdicts that it was told.
+// All runs share a stream of repairs, one of revoked credentials, and one for each hook that lists the
+// verdicts delivered to it.
 const (
 	repairsStream     = "repairs"
 	revocationsStream = "revocations"
 	sentPrefix        = "sent/"
 )
 
-// stream applies each entry of one ledger stream to some state in memory, in order and once,
-// whether this node appended the entry or read it.
+// stream keeps some in-memory state in step with one ledger stream. It calls apply for each entry, in order
+// and exactly once, whether this node appended the entry or read it.
 type stream[M proto.Message] struct {
 	ledger *ledger.Ledger
 	name   string
@@ -39,6 +40,7 @@ type stream[M proto.Message] struct {
 	head ledger.Head
 }
 
+// end returns the head of the entries applied so far.
 func (s *stream[M]) end() ledger.Head {
 	s.RLock()
 	defer s.RUnlock()
@@ -49,15 +51,16 @@ func (s *stream[M]) decode(entry ledger.Entry) (M, error) {
 	var m M
 	m = m.ProtoReflect().New().Interface().(M)
 	if err := proto.Unmarshal(entry.Data, m); err != nil {
-		return m, astray(s.name, entry.Seq, err)
+		return m, diverged(s.name, entry.Seq, err)
 	}
-	// To pass over an entry, such as a new kind of dispute, could leave a spoilt checkpoint on offer.
+	// Skipping an unknown entry, such as a new kind of dispute, could leave a bad checkpoint on offer.
 	if e, ok := any(m).(*pb.Entry); ok && e.Body == nil {
-		return m, fmt.Errorf("%w: entry %d of %s is of a kind that release %s does not know: %w", errAstray, entry.Seq, s.name, version.Release, version.ErrNewer)
+		return m, fmt.Errorf("%w: entry %d of %s is of a kind that release %s does not know: %w", errDiverged, entry.Seq, s.name, version.Release, version.ErrNewer)
 	}
 	return m, nil
 }
 
+// take applies the entries that have not been applied yet, and checks that they continue the hash chain.
 func (s *stream[M]) take(entries []ledger.Entry) error {
 	s.Lock()
 	defer s.Unlock()
@@ -66,7 +69,7 @@ func (s *stream[M]) take(entries []ledger.Entry) error {
 			continue
 		}
 		if entry.Head != s.head.Next(s.name, entry.Data) {
-			return astray(s.name, entry.Seq, "it does not follow from the entry before")
+			return diverged(s.name, entry.Seq, "it does not follow from the entry before")
 		}
 		m, err := s.decode(entry)
 		if err != nil {
@@ -78,7 +81,8 @@ func (s *stream[M]) take(entries []ledger.Entry) error {
 	return nil
 }
 
-// readUpTo takes a head that this node's ledger has returned, so its own copy will do.
+// readUpTo applies entries up to target. That must be a head that this node's ledger has returned, so that
+// its local copy is sure to have them.
 func (s *stream[M]) readUpTo(ctx context.Context, target ledger.Head) error {
 	head := s.end()
 	for ; head.Seq < target.Seq; head = s.end() {
@@ -87,14 +91,14 @@ func (s *stream[M]) readUpTo(ctx context.Context, target ledger.Head) error {
 			return err
 		}
 		if len(page) == 0 {
-			return astray(s.name, head.Seq+1, "it is missing")
+			return diverged(s.name, head.Seq+1, "it is missing")
 		}
 		if err := s.take(page); err != nil {
 			return err
 		}
 	}
-	// This node may have appended since target was read. Otherwise only an operator's override can
-	// leave memory ahead of the ledger.
+	// Memory is ahead of target. Usually this node has appended since target was read, so read the head
+	// again. If it is still ahead, an operator's override has lost entries.
 	if head.Seq > target.Seq {
 		ctx, cancel := context.WithTimeout(ctx, ledgerTimeout)
 		defer cancel()
@@ -104,7 +108,7 @@ func (s *stream[M]) readUpTo(ctx context.Context, target ledger.Head) error {
 		}
 	}
 	if head.Seq >= target.Seq && head != target {
-		return astray(s.name, head.Seq, "the ledger no longer holds it")
+		return diverged(s.name, head.Seq, "the ledger no longer holds it")
 	}
 	return nil
 }
@@ -115,8 +119,8 @@ func (s *stream[M]) read(ctx context.Context, from uint64, limit int) ([]ledger.
 	return s.ledger.Read(ctx, s.name, from, limit)
 }
 
-// append writes messages that were derived from the state at after, and applies them once a
-// majority has them. If another writer came first, it catches up and returns ledger.ErrConflict.
+// append writes messages that were derived from the state at head after, and applies them once a majority has
+// them. If another writer came first, it catches up and returns ledger.ErrConflict.
 func (s *stream[M]) append(ctx context.Context, after ledger.Head, messages []M) error {
 	entries, data, head := make([]ledger.Entry, len(messages)), make([][]byte, len(messages)), after
 	for i, m := range messages {

@@ -17,17 +17,20 @@ import (
 )
 
 const (
-	// What may wait for one run's judge. A request counts for its bytes and a fixed part.
+	// maxQueuedBytes bounds the requests waiting for one run's judge. Each counts as its size plus
+	// requestCostBytes.
 	maxQueuedBytes   = 32 << 20
 	requestCostBytes = 4 << 10
-	// One request makes at most this many appends. What is left is held, and comes again.
+	// maxAppends bounds the appends that one request makes. Records that are still not settled are held, and
+	// their agents send them again.
 	maxAppends = 16
 
 	maxAgentNameBytes = 256
 	maxAgentsSetAside = 1024
 )
 
-// submitHere judges evidence on this node. It never forwards, so requests cannot go in circles.
+// submitHere judges evidence on this node, which must be the leader. It never forwards, so requests cannot
+// loop.
 func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
 	if err := identity.CheckRun(request.Run); err != nil {
 		return nil, invalid(err)
@@ -48,7 +51,7 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 		costBytes := int64(proto.Size(request) + requestCostBytes)
 		defer r.queuedBytes.Add(-costBytes)
 		if r.queuedBytes.Add(costBytes) > maxQueuedBytes {
-			return nil, errTooMuchWaits(r.name)
+			return nil, errQueueFull(r.name)
 		}
 	}
 
@@ -57,7 +60,8 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 	for i, record := range request.Records {
 		response.Receipts[i] = &api.Receipt{}
 		if e, err := s.decoder.decode(request.Run, record); errors.Is(err, version.ErrNewer) {
-			// Nothing of the call is taken: this record may be an alarm that the others must not overtake.
+			// Refuse the whole request. This record may be an alarm, and the others must not be judged
+			// without it.
 			return nil, invalid(err)
 		} else if err != nil {
 			reject(response.Receipts[i], err)
@@ -80,15 +84,16 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 	}
 	if len(evidence) > 0 {
 		s.passOnRepairs(r)
-		r.hear(response.Receipts, evidence)
-		// Settled records need not wait for an append that is under way for others.
+		r.submit(response.Receipts, evidence)
+		// If an append is in flight for other requests and all of these records are settled already, answer
+		// without waiting for it.
 		if len(r.committing) == 0 || !r.settle(evidence) {
 			if err := s.commit(ctx, l, r); err != nil {
 				return nil, err
 			}
 			r.settle(evidence)
 		}
-		r.hearHeartbeats(evidence)
+		r.recordHeartbeats(evidence)
 	}
 	if r != nil {
 		r.noteSetAside(request.Agent, request.SetAside)
@@ -115,8 +120,8 @@ func hasClaim(evidence map[*api.Receipt]*pb.Evidence) bool {
 	return false
 }
 
-// errTooMuchWaits sends an agent away for a while. Its records stay in its spool.
-func errTooMuchWaits(run string) error {
+// errQueueFull makes an agent back off. Its records stay in its spool.
+func errQueueFull(run string) error {
 	return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("too much of run %.140q's evidence is waiting", run))
 }
 
@@ -124,8 +129,8 @@ func reject(receipt *api.Receipt, why error) {
 	receipt.Outcome, receipt.Reason = api.Receipt_rejected, why.Error()
 }
 
-// hear gives the judge the evidence in the order of its receipts.
-func (r *run) hear(receipts []*api.Receipt, evidence map[*api.Receipt]*pb.Evidence) {
+// submit gives the judge the evidence in the order of its receipts.
+func (r *run) submit(receipts []*api.Receipt, evidence map[*api.Receipt]*pb.Evidence) {
 	r.entries.Lock()
 	defer r.entries.Unlock()
 	for _, receipt := range receipts {
@@ -138,7 +143,7 @@ func (r *run) hear(receipts []*api.Receipt, evidence map[*api.Receipt]*pb.Eviden
 	}
 }
 
-// settle lets go of the records whose consequences are all in the ledger, and reports whether that is all of them.
+// settle marks each receipt as settled or held, and reports whether all are settled.
 func (r *run) settle(evidence map[*api.Receipt]*pb.Evidence) (all bool) {
 	r.entries.RLock()
 	defer r.entries.RUnlock()
@@ -151,8 +156,8 @@ func (r *run) settle(evidence map[*api.Receipt]*pb.Evidence) (all bool) {
 	return all
 }
 
-// commit writes what follows from the evidence heard so far. Requests that arrive during an append
-// are all served by the next one.
+// commit appends what follows from the evidence submitted so far. Requests that arrive during an append are
+// all served by the next one.
 func (s *server) commit(ctx context.Context, l *leader, r *run) error {
 	select {
 	case r.committing <- struct{}{}:
@@ -171,8 +176,8 @@ func (s *server) commit(ctx context.Context, l *leader, r *run) error {
 		for _, entry := range entries {
 			entry.Time = now
 		}
-		// Under the reign, not ctx: the append is for everyone who waits, not only for this caller.
-		if err := r.entries.append(l.reign, after, entries); err == nil {
+		// Use the leader's context and not the request's: this append serves every waiting request.
+		if err := r.entries.append(l.ctx, after, entries); err == nil {
 			s.logEntries(r, entries)
 		} else if errors.Is(err, ledger.ErrFull) {
 			return connect.NewError(connect.CodeResourceExhausted, err)
@@ -200,6 +205,7 @@ func (s *server) logEntries(r *run, entries []*pb.Entry) {
 	}
 }
 
+// noteSetAside records how many corrupt or rejected records an agent has set aside.
 func (r *run) noteSetAside(agent string, count uint32) {
 	r.entries.Lock()
 	defer r.entries.Unlock()

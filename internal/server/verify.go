@@ -16,14 +16,15 @@ import (
 type Verified struct {
 	Entries  int `json:"entries"`
 	Verdicts int `json:"verdicts"`
-	// Heads holds each stream's length and last hash. The chains show accidents, but someone who
-	// rewrites a ledger can hash it again; heads kept elsewhere show that too.
+	// Heads holds each stream's length and last hash. The chains reveal accidental damage, but someone who
+	// rewrites a ledger can hash it again. Comparing with heads kept elsewhere reveals that too.
 	Heads map[string]string `json:"heads"`
 	// Problems lists entries that are intact but wrong.
 	Problems []string `json:"problems"`
 }
 
-// Verify checks every chain of a ledger's backup, and derives every naming again from its claims.
+// Verify checks every hash chain in a backup of the ledger, and derives every verdict again from its claims.
+// A broken chain is an error; a wrong verdict is listed in Problems.
 func Verify(backup io.Reader) (Verified, error) {
 	v := Verified{Heads: map[string]string{}, Problems: []string{}}
 	err := ledger.ReadBackup(backup, func(stream string, e ledger.Entry) error {

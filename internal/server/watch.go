@@ -15,7 +15,7 @@ import (
 const (
 	maxWatchers       = 4096
 	watchPageEntries  = 16
-	watchBeat         = 2 * time.Second
+	watchHeartbeat    = 2 * time.Second
 	watchWriteTimeout = 10 * time.Second
 )
 
@@ -45,7 +45,7 @@ func (s *server) Watch(ctx context.Context, request *api.WatchRequest, out *conn
 			cursor = 0 // The name has gone to another run.
 		}
 		if watched = r; r != nil && r.entries.end().Seq > uint64(cursor) {
-			// If the ledger cannot be read now, the next beat says that this node is stale.
+			// If the ledger cannot be read now, the next heartbeat tells the watcher that this node is stale.
 			page, _ := r.entries.read(ctx, uint64(cursor)+1, watchPageEntries)
 			for _, stored := range page {
 				entry, err := r.entries.decode(stored)
@@ -68,13 +68,14 @@ func (s *server) Watch(ctx context.Context, request *api.WatchRequest, out *conn
 			if err := out.Send(&api.WatchResponse{Cursor: cursor, Stale: stale}); err != nil {
 				return err
 			}
-			beat.Reset(watchBeat)
+			beat.Reset(watchHeartbeat)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
 }
 
+// sendEvents sends the events for entry number seq of a run's stream.
 func sendEvents(out *connect.ServerStream[api.WatchResponse], entry *pb.Entry, seq uint32) error {
 	if v := entry.GetVerdict(); v != nil {
 		return out.Send(&api.WatchResponse{Cursor: seq, Event: &api.WatchResponse_Verdict{Verdict: showVerdict(v, entry.Time)}})
@@ -88,8 +89,8 @@ func sendEvents(out *connect.ServerStream[api.WatchResponse], entry *pb.Entry, s
 	if a := entry.GetActivity(); a != nil {
 		return out.Send(&api.WatchResponse{Cursor: seq, Event: &api.WatchResponse_Activity{Activity: a}})
 	}
-	// An entry may hold several cases, so their cursor stays before it: a watcher that comes back
-	// may see a case twice, but misses none.
+	// An entry may hold several cases, so their cursor points before it. A watcher that reconnects may then
+	// see a case twice, but misses none.
 	for _, c := range append(entry.GetSummary().GetCases(), entry.GetCase()) {
 		if c.GetOutcome() == pb.Case_unresolved {
 			if err := out.Send(&api.WatchResponse{Cursor: seq - 1, Event: &api.WatchResponse_Unresolved{Unresolved: showCase(c)}}); err != nil {
@@ -100,7 +101,8 @@ func sendEvents(out *connect.ServerStream[api.WatchResponse], entry *pb.Entry, s
 	return nil
 }
 
-// dropSlowReaders replaces the server's limit on a whole call with one on each write.
+// dropSlowReaders replaces the server's timeout for a whole response, which a stream would exceed, with one
+// for each write.
 func dropSlowReaders(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		next.ServeHTTP(&deadlineWriter{w, http.NewResponseController(w)}, r)
@@ -119,5 +121,5 @@ func (w *deadlineWriter) Write(data []byte) (int, error) {
 	return w.ResponseWriter.Write(data)
 }
 
-// Flush has no way to fail. The next Write does.
+// Flush cannot return an error. If the connection has failed, the next Write reports it.
 func (w *deadlineWriter) Flush() { _ = w.control.Flush() }

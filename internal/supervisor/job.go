@@ -37,7 +37,8 @@ func (j *job) await(most time.Duration) {
 	}
 }
 
-// stop returns how the command ended. A signal fails only if the group is gone already.
+// stop ends the job with SIGTERM, and after grace with SIGKILL, and returns how the command ended. A signal
+// fails only if the process group is gone already.
 func (j *job) stop(grace time.Duration) error {
 	_ = syscall.Kill(-j.cmd.Process.Pid, syscall.SIGTERM)
 	j.await(grace)

@@ -26,8 +26,8 @@ const (
 	triesPerLog = 30
 )
 
-// ask waits for an answer that is up to date, since a stale one could put a named host back to
-// work. A run that the ledger does not know yet gets an empty answer.
+// ask calls the service until it gets an answer that is up to date, since a stale one could put a named host
+// back to work. A run that the ledger does not know yet gets an empty answer.
 func ask[Request, Response any](ctx context.Context, c Config,
 	method func(apiconnect.AuditClient, context.Context, *Request) (*Response, error), request *Request,
 ) (*Response, error) {
@@ -51,7 +51,8 @@ func ask[Request, Response any](ctx context.Context, c Config,
 	}
 }
 
-// findRun returns what to ask the service for. It is empty if the service cannot know the run yet.
+// findRun returns the name by which to ask the service about the run, or "" if the service cannot know it
+// yet.
 func (c Config) findRun(ctx context.Context) (string, error) {
 	status := func(request *api.StatusRequest) (*api.StatusResponse, error) {
 		return ask(ctx, c, apiconnect.AuditClient.Status, request)
@@ -74,7 +75,7 @@ func (c Config) findRun(ctx context.Context) (string, error) {
 	}
 	run, seen := named.Runs[0].FullName, identity.Look(named.Runs[0].Folder)
 	if identity.Name(seen.Run) == c.Run && run != identity.Exact(c.Run) {
-		return seen.Run, nil // The folder may have been begun again.
+		return seen.Run, nil // The folder may hold a new run by now.
 	}
 	return run, nil
 }
@@ -101,8 +102,8 @@ func (c Config) namedAmong(ctx context.Context, hosts []string) (string, error) 
 	return "", err
 }
 
-// reasonToStop says why a running job must not go on, or gives "". before is the run's status from
-// just before the job was started, when the newest report was still that of the job before it.
+// reasonToStop says why a running job must not go on, or returns "". before is the run's status from just
+// before the job was started; it keeps the previous job's taint from being held against this one.
 func (c Config) reasonToStop(ctx context.Context, hosts []string, before *api.RunStatus) string {
 	if host, _ := c.namedAmong(ctx, hosts); host != "" {
 		return "a chip of " + host + " is named"
@@ -114,7 +115,7 @@ func (c Config) reasonToStop(ctx context.Context, hosts []string, before *api.Ru
 	return ""
 }
 
-// status is nil for a run that the ledger does not know yet.
+// status returns the run's status, or nil if the ledger does not know the run yet.
 func (c Config) status(ctx context.Context) (*api.RunStatus, error) {
 	run, err := c.findRun(ctx)
 	if run == "" {
@@ -127,6 +128,7 @@ func (c Config) status(ctx context.Context) (*api.RunStatus, error) {
 	return status.Runs[0], nil
 }
 
+// plan chooses the hosts and the checkpoint for the next start.
 func (c Config) plan(ctx context.Context) (s start, err error) {
 	if s.hosts, err = c.goodHosts(ctx); err == nil {
 		s.resume, err = c.resumePoint(ctx)
@@ -145,10 +147,10 @@ func (c Config) loneSuspects(ctx context.Context) (map[string]*api.Case, error) 
 	return suspects, err
 }
 
-// goodHosts passes over hosts that are named in any run. One that was named in this run stays out
-// even after a repair, because its chip is no witness in this run any more.
+// goodHosts picks the hosts for the job, skipping those that are named in any run. One that was named in this
+// run stays out even after a repair, because its chip can no longer be a witness in this run.
 //
-// A lone suspect is not named and may be healthy, so it is passed over only while a spare is left.
+// A lone suspect is not named and may be healthy, so it is skipped only while a spare is left.
 func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
 	verdicts, err := c.verdicts(ctx)
 	if err != nil {
@@ -190,8 +192,9 @@ func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
 	return good, nil
 }
 
-// resumePoint goes back to step 0 only if nothing was ever certified, or the run's folder was deleted.
-// Throwing away a run's work is for a person to decide.
+// resumePoint returns the path of the checkpoint to resume from, or "" for step 0. It goes back to step 0
+// only if nothing was ever certified or the run's folder was deleted, because discarding a run's work is for
+// a person to decide.
 func (c Config) resumePoint(ctx context.Context) (string, error) {
 	run, err := c.findRun(ctx)
 	if run == "" {

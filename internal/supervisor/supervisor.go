@@ -1,7 +1,8 @@
-// Package supervisor closes the loop: it runs a job, stops it when a chip is named or its training turns
-// out to be tainted, leaves a named host out, and starts the job again from the recommended checkpoint.
+// Package supervisor restarts a job without its faulty hosts. It runs the job, stops it when a chip is named
+// or its training turns out to be tainted, and starts it again on healthy hosts from the recommended
+// checkpoint. It keeps no state on disk: who is named and where to resume come from the ledger.
 //
-// It keeps nothing that it needs on disk. Who is named and where to resume come from the ledger.
+// supervisor.go is the loop, plan.go asks the service what to do, and job.go controls the job's processes.
 package supervisor
 
 import (
@@ -17,12 +18,13 @@ import (
 
 const (
 	pollPeriod = 250 * time.Millisecond
-	// Starts in a row that resume from the same place on the same hosts.
+	// maxFruitless is how many times in a row the job may start from the same checkpoint on the same hosts.
 	maxFruitless = 3
 )
 
 // Config describes a supervised run.
 type Config struct {
+	// Run is the run's name.
 	Run string
 	// Folder is the run's folder. If it is given, another job with the same name cannot be taken for this one.
 	Folder  string
@@ -45,13 +47,15 @@ type Config struct {
 	Log *slog.Logger
 }
 
-// start is how the job is started once.
+// start is the hosts and the checkpoint for one start of the job.
 type start struct {
 	hosts  []string
 	resume string // Empty for step 0.
 }
 
-// Run returns nil once the job has ended well with none of its hosts named.
+// Run supervises the job until it succeeds, untainted and with none of its hosts named, and then returns nil.
+// It returns an error when a person is needed: too few hosts are left, too many were removed, there is
+// nowhere to resume from, or the job keeps failing.
 func Run(ctx context.Context, c Config) error {
 	var last start
 	var removedAt []time.Time
@@ -119,7 +123,7 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 	c.Log.Info("the job has ended", "error", failure)
 	sleep(ctx, c.Settle)
 
-	// A job that trains on tainted ends well too, so success takes the ledger's word as well.
+	// A job that went on after a taint also exits with 0, so check the ledger before calling it a success.
 	host, err := c.namedAmong(ctx, s.hosts)
 	if err != nil || host != "" || failure != nil {
 		return false, err

@@ -1,7 +1,7 @@
 // Package version says which release this is, and which formats it reads and writes.
 //
-// A format's number goes up only when an older program would misread it. Adding a field that is safe
-// to ignore does not count. Whatever has no number is of format 1. See docs/upgrades.md.
+// A format's number goes up only when an older program would misread it. Adding a field that is safe to
+// ignore does not count. Data that carries no number has format 1. See docs/upgrades.md.
 package version
 
 import (
@@ -25,7 +25,8 @@ const (
 // ErrNewer means that something was written by a later release. It is not damaged, and must be left alone.
 var ErrNewer = errors.New("upgrade replayaudit")
 
-// Check refuses a format that is newer than the known one.
+// Check returns an ErrNewer if the format found is newer than the newest known one. what names the data, for
+// the message.
 func Check(what string, found, known uint32) error {
 	if found <= known {
 		return nil

@@ -72,9 +72,10 @@ const (
 
 // AuditClient is a client for the replayaudit.api.Audit service.
 type AuditClient interface {
-	// For agents: hands over some of a run's evidence, or none, and fetches the run's feedback.
+	// For agents: submits some of a run's evidence, or none, and fetches the run's feedback.
 	Submit(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error)
-	// Where to resume. A run that the ledger does not know is `not_found`, here and below.
+	// Returns the checkpoint to resume from. Here and below, a run that the ledger does not know is
+	// `not_found`.
 	NewestClean(context.Context, *api.NewestCleanRequest) (*api.NewestCleanResponse, error)
 	// The chips named in a run, oldest first.
 	Verdicts(context.Context, *api.VerdictsRequest) (*api.VerdictsResponse, error)
@@ -86,16 +87,18 @@ type AuditClient interface {
 	Machines(context.Context, *api.MachinesRequest) (*api.MachinesResponse, error)
 	// One verdict, with the claims that decided it.
 	Verdict(context.Context, *api.VerdictRequest) (*api.VerdictResponse, error)
-	// Who and what this node is. It involves no other node, so a whole job can ask at once.
+	// Returns this node's name, release and readiness. It involves no other node, so all of a job's
+	// hosts can ask at once.
 	Hello(context.Context, *api.HelloRequest) (*api.HelloResponse, error)
-	// For operators: records that a machine was repaired, so that its verdicts so far no longer bar it.
+	// For operators: records that a machine was repaired, so that its verdicts so far no longer keep
+	// it out of new runs.
 	Repair(context.Context, *api.RepairRequest) (*api.MachineResponse, error)
 	// For operators: records why a halted run may be certified again, and lifts the halt.
 	LiftHalt(context.Context, *api.LiftHaltRequest) (*api.LiftedHalt, error)
 	// For operators: records that a silent run is over, which ends the alarm. A run that is not
 	// silent is left as it is.
 	End(context.Context, *api.EndRequest) (*api.EndResponse, error)
-	// For operators: shuts out the holder of a credential. It returns once the nodes have been told.
+	// For operators: revokes all credentials of one holder. It returns once the nodes have been told.
 	Revoke(context.Context, *api.RevokeRequest) (*api.RevokeResponse, error)
 	// Every revocation, oldest first.
 	Revocations(context.Context, *api.RevocationsRequest) (*api.RevocationsResponse, error)
@@ -389,9 +392,10 @@ func (c *auditClient) Watch(ctx context.Context, req *api.WatchRequest) (*connec
 
 // AuditHandler is an implementation of the replayaudit.api.Audit service.
 type AuditHandler interface {
-	// For agents: hands over some of a run's evidence, or none, and fetches the run's feedback.
+	// For agents: submits some of a run's evidence, or none, and fetches the run's feedback.
 	Submit(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error)
-	// Where to resume. A run that the ledger does not know is `not_found`, here and below.
+	// Returns the checkpoint to resume from. Here and below, a run that the ledger does not know is
+	// `not_found`.
 	NewestClean(context.Context, *api.NewestCleanRequest) (*api.NewestCleanResponse, error)
 	// The chips named in a run, oldest first.
 	Verdicts(context.Context, *api.VerdictsRequest) (*api.VerdictsResponse, error)
@@ -403,16 +407,18 @@ type AuditHandler interface {
 	Machines(context.Context, *api.MachinesRequest) (*api.MachinesResponse, error)
 	// One verdict, with the claims that decided it.
 	Verdict(context.Context, *api.VerdictRequest) (*api.VerdictResponse, error)
-	// Who and what this node is. It involves no other node, so a whole job can ask at once.
+	// Returns this node's name, release and readiness. It involves no other node, so all of a job's
+	// hosts can ask at once.
 	Hello(context.Context, *api.HelloRequest) (*api.HelloResponse, error)
-	// For operators: records that a machine was repaired, so that its verdicts so far no longer bar it.
+	// For operators: records that a machine was repaired, so that its verdicts so far no longer keep
+	// it out of new runs.
 	Repair(context.Context, *api.RepairRequest) (*api.MachineResponse, error)
 	// For operators: records why a halted run may be certified again, and lifts the halt.
 	LiftHalt(context.Context, *api.LiftHaltRequest) (*api.LiftedHalt, error)
 	// For operators: records that a silent run is over, which ends the alarm. A run that is not
 	// silent is left as it is.
 	End(context.Context, *api.EndRequest) (*api.EndResponse, error)
-	// For operators: shuts out the holder of a credential. It returns once the nodes have been told.
+	// For operators: revokes all credentials of one holder. It returns once the nodes have been told.
 	Revoke(context.Context, *api.RevokeRequest) (*api.RevokeResponse, error)
 	// Every revocation, oldest first.
 	Revocations(context.Context, *api.RevocationsRequest) (*api.RevocationsResponse, error)

@@ -1,4 +1,5 @@
-// Everything is built as nodes and text, never as markup: hosts choose their own names.
+// DOM helpers. Everything is built from nodes and text and never from markup, because hosts choose their own
+// names and could inject HTML.
 
 function fill(node, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) node.setAttribute(name, value);
@@ -6,7 +7,7 @@ function fill(node, attributes, children) {
   return node;
 }
 
-/** h("p.bad", "text", child, [more]). Children that are false or empty are left out. */
+/** Makes an element, as in h("p.bad", "text", child, [more]). Children that are false or empty are left out. */
 export function h(tag, ...children) {
   const [name, ...classes] = tag.split(".");
   return fill(document.createElement(name), classes.length ? { class: classes.join(" ") } : {}, children);
@@ -20,7 +21,7 @@ export const byId = (id) => document.getElementById(id);
 
 const drawn = new Map();
 
-/** Leaves a section alone if nothing changed, and otherwise keeps how far it was scrolled. */
+/** Replaces the contents of the element `id`, keeping its scroll position. Does nothing if they are unchanged. */
 export function show(id, ...children) {
   const fresh = h("div", children), section = byId(id);
   if (drawn.get(id) === fresh.innerHTML) return;
@@ -31,6 +32,7 @@ export function show(id, ...children) {
   scroller().scrollTop = top;
 }
 
+/** A shell command with a button that copies it. */
 export function command(text) {
   const code = h("code", text), button = h("button", "Copy");
   button.onclick = async () => {
@@ -43,12 +45,15 @@ export function command(text) {
   return h("div.command.spread", code, button);
 }
 
+/** Quotes a word for the shell, if it needs that. */
 export const quote = (word) => (/^[\w.:/][\w.:/-]*$/.test(word) ? word : `'${word.replaceAll("'", "'\\''")}'`);
 export const number = (n) => n.toLocaleString("en-US");
 export const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
 export const at = (point) => `step ${number(point.step)} of attempt ${point.attempt}`;
+/** Lists the first `most` names, and says how many more there are. */
 export const some = (names, most) => names.slice(0, most).join(", ") + (names.length > most ? ` and ${number(names.length - most)} more` : "");
 
+/** How long ago `time` was, as "90 s", "5 min" or "3 h". */
 export function age(time) {
   const seconds = Math.max(0, Math.round((Date.now() - new Date(time)) / 1000));
   if (seconds < 120) return `${seconds} s`;

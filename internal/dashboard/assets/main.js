@@ -1,4 +1,4 @@
-// Asks the node that served the page, and draws what it says.
+// The page's main loop: polls the node that served the page, and draws the view that the URL's hash asks for.
 
 import { age, byId, count, h, runLink, show } from "./dom.js";
 import { fleet, machine, oneVerdict } from "./fleet.js";
@@ -14,6 +14,7 @@ const DETAILS_FRESH_MS = 5000;
 const MAX_VERDICT_PAGES = 20;
 const UNCONFIRMED = "the node could not confirm its answers";
 
+/** Calls a method of the API. A refusal is thrown as an Error with the API's `code`. */
 async function call(method, request) {
   const token = localStorage.getItem("token");
   const response = await fetch(`replayaudit.api.Audit/${method}`, {
@@ -38,6 +39,7 @@ async function allVerdicts(run) {
 
 let details = {};
 
+/** Returns a run's verdicts and checkpoints, from the last fetch if the run's status is unchanged. */
 async function fetchDetails(run) {
   const key = JSON.stringify([run.run, run.attempt, run.named, run.unrepaired, run.resume, run.lost, run.first_bad, run.unresolved.length, run.disputes, run.activity]);
   if (key === details.key && !details.stale && Date.now() - details.time < DETAILS_FRESH_MS) return details;
@@ -47,9 +49,9 @@ async function fetchDetails(run) {
   return (details = { key, time: Date.now(), verdicts: named.verdicts, checkpoints: graded.checkpoints, stale: named.stale || graded.stale });
 }
 
-const asked = (name) => new URLSearchParams(location.hash.slice(1)).get(name);
-const chosen = () => asked("run");
-const spansRuns = () => ["view", "host", "verdict"].some(asked);
+const hashParam = (name) => new URLSearchParams(location.hash.slice(1)).get(name);
+const chosenRun = () => hashParam("run");
+const spansRuns = () => ["view", "host", "verdict"].some(hashParam);
 
 /** Shows one of the page's main parts, and hides the others. */
 function reveal(part) {
@@ -57,9 +59,9 @@ function reveal(part) {
   byId("ledger").hidden = part === "sign-in";
 }
 
-/** Returns whether the answer was stale. */
+/** Draws the view of all machines, one machine or one verdict. Returns whether the answer was stale. */
 async function drawFleet() {
-  const [hash, host, id] = [location.hash, asked("host"), asked("verdict")];
+  const [hash, host, id] = [location.hash, hashParam("host"), hashParam("verdict")];
   let answer = {}, content;
   try {
     answer = await (id ? call("Verdict", { id }) : call("Machines", { host: host ?? "" }));
@@ -77,30 +79,30 @@ async function drawFleet() {
 }
 
 function drawRuns(runs) {
-  if (!chosen() && !spansRuns() && runs.length) history.replaceState(null, "", `#run=${(runs.find(troubled) ?? runs[0]).run}`);
+  if (!chosenRun() && !spansRuns() && runs.length) history.replaceState(null, "", `#run=${(runs.find(troubled) ?? runs[0]).run}`);
   show("run", runs.map((run) => new Option((troubled(run) ? "⚠ " : "") + run.run, run.run)));
-  if (byId("run").value !== chosen()) byId("run").value = chosen();
-  const others = runs.filter((run) => run.run !== chosen() && troubled(run));
+  if (byId("run").value !== chosenRun()) byId("run").value = chosenRun();
+  const others = runs.filter((run) => run.run !== chosenRun() && troubled(run));
   show("others", others.length > 0 && h("span.warn", `⚠ ${count(others.length, "other run")} in trouble: `,
     others.slice(0, 4).map((run) => runLink(run.run))));
 }
 
 async function drawHosts() {
-  const request = { run: chosen(), search: byId("search").value.trim() };
+  const request = { run: chosenRun(), search: byId("search").value.trim() };
   const answer = await call("Hosts", request);
-  if (request.run === chosen() && request.search === byId("search").value.trim()) show("hosts", hosts(answer, request.search));
+  if (request.run === chosenRun() && request.search === byId("search").value.trim()) show("hosts", hosts(answer, request.search));
 }
 
 let nodes = { members: [] };
 
-/** A node that does not answer takes a second to ask, so the page does not wait for it. */
+/** Refreshes the nodes' health in the background, because asking a node that is down takes a second. */
 function askNodes() {
   if (Date.now() - nodes.time < DETAILS_FRESH_MS) return;
   nodes.time = Date.now();
   call("Status", { ask_nodes: true }).then(({ members }) => (nodes.members = members), () => (nodes.members = []));
 }
 
-/** Returns why the page may be out of date, if it may. */
+/** Draws the whole page. Returns why it may be out of date, if it may. */
 async function draw() {
   const status = await call("Status", {});
   askNodes();
@@ -108,10 +110,10 @@ async function draw() {
   if (status.stale && !status.runs.length) return status.problem;
   drawRuns(status.runs);
   if (spansRuns()) return (await drawFleet()) ? status.problem || UNCONFIRMED : status.problem;
-  const run = status.runs.find((each) => each.run === chosen());
+  const run = status.runs.find((each) => each.run === chosenRun());
   if (run) {
     const { verdicts, checkpoints, stale } = await fetchDetails(run);
-    if (run.run !== chosen()) return status.problem;
+    if (run.run !== chosenRun()) return status.problem;
     show("verdict", verdict(run, verdicts));
     show("resume", resume(run));
     show("figures", figures(run));
@@ -120,7 +122,7 @@ async function draw() {
     document.title = `${troubled(run) ? "⚠ " : ""}${run.run} · replayaudit`;
     if (stale) status.problem ||= UNCONFIRMED;
   }
-  show("empty", status.runs.length ? `No run is called ${chosen()}. Choose one above.` : "No run has sent evidence yet.");
+  show("empty", status.runs.length ? `No run is called ${chosenRun()}. Choose one above.` : "No run has sent evidence yet.");
   reveal(run ? "details" : "empty");
   return status.problem;
 }

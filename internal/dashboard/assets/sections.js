@@ -1,5 +1,5 @@
-// Each function turns answers of the API into one part of the page. A colour always comes with a
-// sign and a word.
+// The sections of a run's page. Each function turns answers of the API into one section. A colour always
+// comes with a sign and a word, so that the page can be read without colour.
 
 import { age, at, command, count, h, hostLink, number, quote, some, verdictLink } from "./dom.js";
 
@@ -40,6 +40,7 @@ const warnings = (run) => [
 
 export const troubled = (run) => run.unrepaired > 0 || run.lost.length > 0 || warnings(run).length > 0;
 
+/** The headline: who is named, or what else is wrong with the run. */
 export function verdict(run, verdicts) {
   const standing = verdicts.filter((v) => !v.repaired), first = standing[0], problems = warnings(run);
   const names = [...new Set(standing.map((v) => v.host))];
@@ -65,6 +66,7 @@ export function verdict(run, verdicts) {
   return [h("h2", "Verdict"), body, problems.map((text) => h("p.warn", `⚠ ${text}`))];
 }
 
+/** The checkpoint to resume from, and newer ones that cannot be used. */
 export function resume(run) {
   const c = run.resume;
   const lost = run.lost.slice(0, 2).map((l) => h("p.warn", `⚠ The ${l.grade} checkpoint at ${at(l)} cannot be used: ${l.problem}`))
@@ -98,6 +100,7 @@ export function figures(run) {
   ];
 }
 
+/** One verdict: the chip's claim beside two replays that contradict it. */
 export function evidence(v) {
   const claim = (tone, title, who, fingerprint) => h("div", h(`b.${tone}`, title), h("div", `${who.chip} on `, hostLink(who.host)), h("code", fingerprint));
   return h("article",
@@ -107,6 +110,7 @@ export function evidence(v) {
       `Serial ${v.serial}; verdict `, verdictLink(v.id), "."));
 }
 
+/** The run's verdicts, and its unresolved and open cases. */
 export function cases(run, verdicts) {
   const undecided = (title) => (c) => h("article",
     h("h3.warn", `${title}: ${WORK[c.work.kind] ?? "work"} at ${at(c.work)}`), h("p", c.reason),
@@ -117,6 +121,7 @@ export function cases(run, verdicts) {
   return [articles, total > articles.length && h("p.quiet", `${count(total - articles.length, "more verdict")}: replayaudit verdicts ${run.run}`)];
 }
 
+/** The table of hosts, from an answer to Hosts for the text `search`. */
 export function hosts(answer, search) {
   const state = (host) => {
     if (host.named.length) return h("b.bad", `✖ Named: ${some(host.named, 4)}`);
@@ -133,13 +138,14 @@ export function hosts(answer, search) {
   ];
 }
 
+/** The health of the service's nodes. */
 export function ledger(status, members) {
-  const ailing = members.filter((member) => member.problem);
+  const unhealthy = members.filter((member) => member.problem);
   const role = ({ name }) => name + (name === status.leader ? " (leads)" : "");
   return [
     h("h2", "Ledger"),
     status.stale ? h("b.bad", `✖ Not healthy as ${status.node} sees it: ${status.problem}. `) : h("b.good", "✔ A majority answers. "),
     h("span.quiet", `${count(status.members.length, "node")}: ${status.members.map(role).join(", ")}. ${status.ledger_mib.toFixed(2)} MiB. This page is served by ${status.node}.`),
-    ailing.map((member) => h("p.warn", `⚠ ${member.name}: ${member.problem}.`)),
+    unhealthy.map((member) => h("p.warn", `⚠ ${member.name}: ${member.problem}.`)),
   ];
 }

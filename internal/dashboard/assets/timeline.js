@@ -1,12 +1,14 @@
-// Steps run left to right, with a lane for each attempt, since a restart uses step numbers again.
+// A run's timeline. Steps run left to right, with one row for each attempt, because a restart uses the same
+// step numbers again.
 
 import { at, date, h, number, svg } from "./dom.js";
 
-const WIDTH = 1200, LEFT = 96, RIGHT = 40, TOP = 34, LANE = 72, MAX_LANES = 6, MAX_FLAGS = 200;
+const WIDTH = 1200, LEFT = 96, RIGHT = 40, TOP = 34, ROW_HEIGHT = 72, MAX_ROWS = 6, MAX_FLAGS = 200;
 const LABEL_WIDTH = 130, DAY_MS = 86_400_000;
 
 const MARKS = { clean: ["●", "good"], screened: ["◆", "link"], sampled: ["▲", "link"], pending: ["○", "quiet"], tainted: ["✖", "bad"], disputed: ["⊘", "bad"] };
 
+/** About ten round step numbers between `from` and `to`, for the axis. */
 function ticks(from, to) {
   const rough = Math.max(1, (to - from) / 10), power = 10 ** Math.floor(Math.log10(rough));
   const gap = power * [1, 2, 5, 10].find((factor) => factor * power >= rough), first = Math.ceil(from / gap);
@@ -15,16 +17,16 @@ function ticks(from, to) {
 
 export function timeline(run, checkpoints, verdicts) {
   const all = [run, ...checkpoints, ...verdicts.slice(0, MAX_FLAGS), run.resume, run.first_bad].filter(Boolean);
-  const attempts = [...new Set(all.map((p) => p.attempt))].sort((a, b) => a - b).slice(-MAX_LANES);
+  const attempts = [...new Set(all.map((p) => p.attempt))].sort((a, b) => a - b).slice(-MAX_ROWS);
   const shown = (point) => point && attempts.includes(point.attempt);
   const steps = all.filter(shown).map((p) => p.step), last = Math.max(...steps, 1);
   const first = Math.min(...steps) <= last / 2 ? 0 : Math.min(...steps) - 1;
   const x = (step) => LEFT + ((WIDTH - LEFT - RIGHT) * (Math.max(step, first) - first)) / (last - first);
-  const y = (attempt) => TOP + LANE * attempts.indexOf(attempt);
+  const y = (attempt) => TOP + ROW_HEIGHT * attempts.indexOf(attempt);
   const bottom = y(attempts.at(-1)) + 46;
   const text = (left, top, kind, content, title) => svg("text", { x: left, y: top, class: kind, "text-anchor": "middle" }, content, title && svg("title", {}, title));
 
-  const lanes = attempts.map((attempt) => {
+  const rows = attempts.map((attempt) => {
     const from = checkpoints.find((c) => c.attempt === attempt)?.resumed_from;
     const own = all.filter((p) => p.attempt === attempt).map((p) => p.step);
     const start = x(from?.step ?? (attempt === 1 ? 0 : Math.min(...own)));
@@ -57,7 +59,7 @@ export function timeline(run, checkpoints, verdicts) {
   return [
     svg("svg", { viewBox: `0 0 ${WIDTH} ${bottom + 18}`, role: "img", "aria-label": `Checkpoints and restarts up to ${at(run)}` },
       ticks(first, last).map((step) => [svg("path", { class: "grid", d: `M${x(step)} 4V${bottom}` }), text(x(step), bottom + 14, "quiet", number(step))]),
-      lanes, marks, times, flags,
+      rows, marks, times, flags,
       shown(bad) && svg("text", { x: x(bad.step) - 1, y: y(bad.attempt) + 39, class: "bad" }, "▏first bad step"),
       shown(resume) && [
         svg("circle", { class: "ring", cx: x(resume.step), cy: y(resume.attempt), r: 10 }),

@@ -1,4 +1,6 @@
-// Package disk damages folders as failing disks do.
+// Package disk damages folders in the ways that failing disks do: wiped, rolled back, corrupted, torn, full,
+// or missing unsynced writes. Its functions take their randomness from the caller, so that a drill's seed
+// reproduces the damage.
 package disk
 
 import (
@@ -74,10 +76,10 @@ func eachBlock(path string, visit func(at int64, block []byte) error) error {
 	return err
 }
 
-// Rot flips a bit in each of a few bytes that hold data, in at most `files` of dir's files. As on
-// a real disk, sizes and times of change stay as they were.
-func Rot(dir string, files, flipsPerFile int, draws *rand.Rand) error {
-	return damage(dir, files, draws, func(path string, info fs.FileInfo) error {
+// Rot flips one bit in each of flipsPerFile nonzero bytes, in at most `files` of the files under dir. As on a
+// real disk, sizes and modification times stay as they were.
+func Rot(dir string, files, flipsPerFile int, rng *rand.Rand) error {
+	return damage(dir, files, rng, func(path string, info fs.FileInfo) error {
 		type place struct {
 			at    int64
 			value byte
@@ -88,7 +90,7 @@ func Rot(dir string, files, flipsPerFile int, draws *rand.Rand) error {
 				if value != 0 {
 					if seen++; seen <= len(places) {
 						places[seen-1] = place{at + int64(i), value}
-					} else if n := draws.IntN(seen); n < len(places) {
+					} else if n := rng.IntN(seen); n < len(places) {
 						places[n] = place{at + int64(i), value}
 					}
 				}
@@ -103,20 +105,21 @@ func Rot(dir string, files, flipsPerFile int, draws *rand.Rand) error {
 			return err
 		}
 		for _, p := range places[:min(seen, len(places))] {
-			_, failed := file.WriteAt([]byte{p.value ^ 1<<draws.IntN(8)}, p.at)
+			_, failed := file.WriteAt([]byte{p.value ^ 1<<rng.IntN(8)}, p.at)
 			err = errors.Join(err, failed)
 		}
 		return errors.Join(err, file.Close(), os.Chtimes(path, time.Time{}, info.ModTime()))
 	})
 }
 
-// Tear cuts one of dir's files off halfway.
-func Tear(dir string, draws *rand.Rand) error {
-	return damage(dir, 1, draws, func(path string, info fs.FileInfo) error { return os.Truncate(path, info.Size()/2) })
+// Tear truncates one of the files under dir to half its size.
+func Tear(dir string, rng *rand.Rand) error {
+	return damage(dir, 1, rng, func(path string, info fs.FileInfo) error { return os.Truncate(path, info.Size()/2) })
 }
 
-// damage draws files with chances that go by their sizes, as a bad sector does.
-func damage(dir string, files int, draws *rand.Rand, harm func(string, fs.FileInfo) error) error {
+// damage calls harm on up to `files` random files. Larger files are more likely to be chosen, as with a bad
+// sector.
+func damage(dir string, files int, rng *rand.Rand, harm func(string, fs.FileInfo) error) error {
 	var paths []string
 	var infos []fs.FileInfo
 	var total int64
@@ -128,7 +131,7 @@ func damage(dir string, files int, draws *rand.Rand, harm func(string, fs.FileIn
 		return ErrNoFiles
 	}
 	for harmed := map[int]bool{}; err == nil && total > 0 && len(harmed) < files; {
-		at := draws.Int64N(total)
+		at := rng.Int64N(total)
 		for i, info := range infos {
 			if harmed[i] {
 				continue
@@ -142,19 +145,20 @@ func damage(dir string, files int, draws *rand.Rand, harm func(string, fs.FileIn
 	return err
 }
 
-// LoseUnsynced empties or tears every file that the kernel has not yet written to the disk. It
-// suits only files that are written once: nothing tells what an overwritten page used to hold.
-func LoseUnsynced(dir string, draws *rand.Rand) error {
+// LoseUnsynced simulates a power cut: it empties or truncates every file under dir that the kernel has not
+// yet written to the disk. It suits only files that are written once, since what an overwritten page used to
+// hold is unknown.
+func LoseUnsynced(dir string, rng *rand.Rand) error {
 	return walk(dir, func(path string, info fs.FileInfo) error {
 		if !unsynced(path) {
 			return nil
 		}
-		return os.Truncate(path, info.Size()/2*draws.Int64N(2))
+		return os.Truncate(path, info.Size()/2*rng.Int64N(2))
 	})
 }
 
-// Jam makes every write under dir fail, even for root, by putting a plain file in its place.
-func Jam(dir string) (undo func(), err error) {
+// BlockWrites makes every write under dir fail, even for root, by putting a plain file in its place.
+func BlockWrites(dir string) (undo func(), err error) {
 	aside := dir + ".full"
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
@@ -172,7 +176,7 @@ func Jam(dir string) (undo func(), err error) {
 	}, nil
 }
 
-// LastWrite is the time of the newest change to a file under dir.
+// LastWrite returns the time of the newest change to a file under dir.
 func LastWrite(dir string) (last time.Time) {
 	_ = walk(dir, func(_ string, info fs.FileInfo) error { // A folder that cannot be read has no news.
 		if info.ModTime().After(last) {

@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// unsynced asks the page cache, which answers from Linux 6.5 on.
+// unsynced reports whether a file has dirty pages. It needs Linux 6.5 or later, and is false before that.
 func unsynced(path string) bool {
 	file, err := os.Open(path)
 	if err != nil {

@@ -14,7 +14,7 @@ type Job struct {
 	// Exact: every step is verified bit for bit. Only then is the resume point sure to come before
 	// the first corruption, and a rare fault sure to be named.
 	Exact bool
-	// Blind: its retention may delete the newest clean checkpoint.
+	// Blind says that its retention ignores pins, and so may delete the newest clean checkpoint.
 	Blind bool
 	// Nodes are the names of the ledger's nodes.
 	Nodes []string
@@ -32,13 +32,13 @@ const (
 	rareSteps        = 5_000
 	namedWithinSteps = 20_000
 
-	// How long damage to a checkpoint's files may go unnoticed.
+	// damageNoticedS is how many seconds damage to a checkpoint's files may go unnoticed.
 	damageNoticedS = 3
 
 	maxViolations = 20 // For each promise and run. One bug shows in every answer after it.
 )
 
-// Check holds a history against the four promises.
+// Check checks the history of each of the jobs against the four promises, and returns the violations.
 func (h *History) Check(jobs []Job) []Violation {
 	violations := []Violation{}
 	for _, job := range jobs {
@@ -62,17 +62,18 @@ func (h *History) Check(jobs []Job) []Violation {
 	return violations
 }
 
+// checker checks one run.
 type checker struct {
 	*Run
 	job    Job
-	damage []Record
-	ruins  []float64
+	damage []Record  // Events that damaged its checkpoints.
+	ruins  []float64 // The times of events that ruined the ledger.
 	broken []string
 }
 
-// RuinsLedger tells whether an event left these nodes no way to know what they have forgotten: it
-// destroyed all their disks, or took a majority back. Promise 4 is about a minority. After any
-// lesser loss the nodes can tell, and must wait rather than give an answer that lacks something.
+// RuinsLedger reports whether an event left the given nodes no way to know what they have forgotten: it
+// destroyed all their disks, or rolled back a majority. Promise 4 covers only a minority. After any lesser
+// loss the nodes can tell, and must wait rather than give an incomplete answer.
 func (r Record) RuinsLedger(nodes []string) bool {
 	spared := slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return slices.Contains(r.Struck, node) })
 	switch {
@@ -84,17 +85,17 @@ func (r Record) RuinsLedger(nodes []string) bool {
 	return len(spared) == 0 && (r.Event == "disk_loss" || r.Event == "disk_rot")
 }
 
-// lives splits the answers at each such event.
-func (c *checker) lives() []*Run {
-	lives := make([]*Run, len(c.ruins)+1)
-	for i := range lives {
-		lives[i] = &Run{}
+// epochs splits the answers at each event that ruined the ledger. Answers are compared only within an epoch.
+func (c *checker) epochs() []*Run {
+	epochs := make([]*Run, len(c.ruins)+1)
+	for i := range epochs {
+		epochs[i] = &Run{}
 	}
 	for _, a := range c.Answers {
 		i, _ := slices.BinarySearch(c.ruins, a.Sent)
-		lives[i].Answers = append(lives[i].Answers, a)
+		epochs[i].Answers = append(epochs[i].Answers, a)
 	}
-	return lives
+	return epochs
 }
 
 func (c *checker) fail(format string, args ...any) {
@@ -108,8 +109,8 @@ func hostOf(chip string) string {
 	return host
 }
 
-// guilty allows for a replay being made in a later attempt than its work, and for damage to a
-// chip's own state showing only in a later step.
+// guilty reports whether the injector corrupted the named chip's work. It allows for a replay being made in a
+// later attempt than its work, and for damage to a chip's own state showing only in a later step.
 func (c *checker) guilty(n Naming) bool {
 	led := c.ancestryOf(n.Point)
 	return slices.ContainsFunc(c.Injected, func(in Record) bool {
@@ -117,6 +118,7 @@ func (c *checker) guilty(n Naming) bool {
 	})
 }
 
+// namedOnlyByTwoWitnesses checks promise 1.
 func (c *checker) namedOnlyByTwoWitnesses() {
 	for _, n := range c.Namings() {
 		if !c.guilty(n) {
@@ -143,9 +145,10 @@ func (c *checker) namedOnlyByTwoWitnesses() {
 	}
 }
 
+// cleanIsClean checks promise 2.
 func (c *checker) cleanIsClean() {
-	for _, life := range c.lives() {
-		c.checkOffers(life.Answers)
+	for _, epoch := range c.epochs() {
+		c.checkOffers(epoch.Answers)
 	}
 	// Withdrawing a wrong certificate does not make it right.
 	for _, r := range c.Disputed {
@@ -153,6 +156,7 @@ func (c *checker) cleanIsClean() {
 	}
 }
 
+// checkOffers checks each resume point, and that up-to-date answers never go back from a clean checkpoint.
 func (c *checker) checkOffers(answers []Answer) {
 	type offer struct {
 		Point
@@ -183,6 +187,7 @@ func (c *checker) checkOffers(answers []Answer) {
 	}
 }
 
+// lastBefore returns the last of the answers that arrived before t, or nil.
 func lastBefore(answers []Answer, t float64) *Answer {
 	i, _ := slices.BinarySearchFunc(answers, t, func(a Answer, t float64) int {
 		if a.T < t {
@@ -212,6 +217,7 @@ func (c *checker) checkOffer(a Answer) {
 	}
 }
 
+// checkFiles fails if a checkpoint is offered as usable well after an event damaged it.
 func (c *checker) checkFiles(a Answer) {
 	for _, e := range c.damage {
 		if e.Point() == a.Point && e.Path == a.Path && (a.Final || a.Sent > e.T+damageNoticedS) {
@@ -220,6 +226,7 @@ func (c *checker) checkFiles(a Answer) {
 	}
 }
 
+// rareFaultsAreNamed checks promise 3.
 func (c *checker) rareFaultsAreNamed() {
 	if !c.job.Exact {
 		return
@@ -256,7 +263,7 @@ func (c *checker) rareFaultsAreNamed() {
 	}
 }
 
-// faultyAsWitnesses tells whether faults reached replays, or work that several hosts did at once.
+// faultyAsWitnesses reports whether faults reached replays, or work that several hosts did at once.
 func (c *checker) faultyAsWitnesses() bool {
 	hostAt := map[Point]string{}
 	for _, in := range c.Injected {
@@ -268,14 +275,15 @@ func (c *checker) faultyAsWitnesses() bool {
 	return false
 }
 
+// verdictsSurvive checks promise 4.
 func (c *checker) verdictsSurvive() {
-	for _, life := range c.lives() {
-		c.checkVerdicts(life)
+	for _, epoch := range c.epochs() {
+		c.checkVerdicts(epoch)
 	}
 }
 
-func (c *checker) checkVerdicts(life *Run) {
-	namings := life.Namings()
+func (c *checker) checkVerdicts(epoch *Run) {
+	namings := epoch.Namings()
 	byID, byChip := map[string]Verdict{}, map[string]bool{}
 	for _, n := range namings {
 		if byChip[n.Chip] {
@@ -284,7 +292,7 @@ func (c *checker) checkVerdicts(life *Run) {
 		byID[n.ID], byChip[n.Chip] = n.Verdict, true
 	}
 	listed := map[*Body]map[string]bool{}
-	for _, a := range life.Answers {
+	for _, a := range epoch.Answers {
 		if a.Query != "verdicts" {
 			continue
 		}

@@ -1,5 +1,8 @@
-// Package history records what happened in a drill, and checks the record against the promises.
-// It imports nothing of the product: it knows only what the trainer, the injector and clients saw.
+// Package history records what happened in a drill, and checks the record against the promises. It imports
+// nothing of the product: it knows only what the trainer, the injector and clients saw.
+//
+// history.go writes and reads the file, run.go indexes it by run, check.go checks the promises, and
+// measure.go computes the waiting times.
 package history
 
 import (
@@ -96,13 +99,14 @@ type Writer struct {
 	err   error
 }
 
-// Create starts a history. Its clock starts now.
+// Create starts a history in a new file at path. Its clock starts now.
 func Create(path string) (*Writer, error) {
 	file, err := os.Create(path)
 	return &Writer{began: time.Now(), file: file}, err
 }
 
-// Now is the seconds since the history began. It is never 0, so `sent` is never left out.
+// Now returns the seconds since the history began. It is never 0, so that `sent` is never omitted from the
+// JSON.
 func (w *Writer) Now() float64 { return math.Floor(time.Since(w.began).Seconds()*1e6+1) / 1e6 }
 
 // Add stamps r with the time and writes it. Close reports any error.

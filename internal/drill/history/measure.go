@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// Spread sums up some times, in seconds.
+// Spread summarizes some durations, in seconds.
 type Spread struct {
 	Count int     `json:"count"`
 	P50   float64 `json:"p50_s"`
@@ -13,7 +13,7 @@ type Spread struct {
 	Max   float64 `json:"max_s"`
 }
 
-// SpreadOf sums up times.
+// SpreadOf returns the count, median, 99th percentile and maximum of times.
 func SpreadOf(times []float64) Spread {
 	if len(times) == 0 {
 		return Spread{}
@@ -66,9 +66,9 @@ func (r *Run) Unnamed() []string {
 	return chips
 }
 
-// CleanMoves lists, for each heal, how long it took until a node offered a newer clean checkpoint
-// than any before. A heal after which there was nothing left to certify is passed over, and one
-// after which nothing was certified counts until the last answer.
+// CleanMoves lists, for each heal, how long it took until a node offered a newer clean checkpoint of run id
+// than any before. A heal is skipped if there was nothing left to certify. If there was and nothing was
+// certified, it counts until the last answer.
 func (h *History) CleanMoves(id string) []float64 {
 	r := h.Run(id)
 	var moves []Answer

@@ -73,7 +73,7 @@ func (p Point) Compare(q Point) int { return cmp.Or(p.Attempt-q.Attempt, p.Step-
 // Point is where in training the record belongs.
 func (r Record) Point() Point { return Point{r.Attempt, r.Step} }
 
-// Taints tells whether an injection corrupted training itself.
+// Taints reports whether an injection corrupted training itself, and not only a replay or evidence.
 func (r Record) Taints() bool {
 	return r.During != "replay" && !slices.Contains([]string{"evidence", "tally", "checkpoint", "checker"}, r.Output)
 }
@@ -151,7 +151,7 @@ func (a ancestry) includes(p Point) bool {
 	return ok && p.Step <= last
 }
 
-// Corruption returns an injection that tainted the checkpoint of p or spoilt its files, or nil.
+// Corruption returns an injection that tainted the state at p or damaged its checkpoint's files, or nil.
 func (r *Run) Corruption(p Point) *Record {
 	led := r.ancestryOf(p)
 	for i, in := range r.Injected {

@@ -17,14 +17,14 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// Uplink is the proxies between one host's agent and the nodes.
+// Uplink is the set of proxies between one host's agent and the nodes.
 type Uplink struct {
 	// Addresses are where the agent reaches each node.
 	Addresses []string
 
 	network *Network
 	host    string
-	late    chan struct{} // Bounds the requests that are being overtaken.
+	late    chan struct{} // Bounds the requests that are being delayed or duplicated.
 
 	mu   sync.Mutex
 	seen map[string]bool
@@ -38,12 +38,13 @@ const (
 
 var errLost = connect.NewError(connect.CodeUnavailable, errors.New("connection reset"))
 
-// Link is for a host that calls Submit itself. It needs no proxy, and remembers no records.
+// Link returns an Uplink for a host that calls its Submit method directly. It starts no proxy, and remembers
+// no records.
 func (n *Network) Link(host string) *Uplink {
 	return &Uplink{network: n, host: host, late: make(chan struct{}, maxLateRequests)}
 }
 
-// ProxyAgent starts a proxy from a host to each node.
+// ProxyAgent starts a proxy from host to each of the nodes, whose names are given in the same order.
 func (n *Network) ProxyAgent(host string, names []string, nodes []apiconnect.AuditClient) (*Uplink, error) {
 	u := n.Link(host)
 	u.seen = map[string]bool{}
@@ -63,7 +64,7 @@ func (n *Network) ProxyAgent(host string, names []string, nodes []apiconnect.Aud
 	return u, nil
 }
 
-// Submit passes a call to the node of that name, as the faults allow.
+// Submit passes a request on to node, whose name on the network is name, subject to the faults on that link.
 func (u *Uplink) Submit(ctx context.Context, name string, node apiconnect.AuditClient, request *api.SubmitRequest) (*api.SubmitResponse, error) {
 	there, ok := u.network.awaitOpen(ctx, u.host, name)
 	if !ok || !process.Sleep(ctx, there.latency) {
@@ -83,14 +84,15 @@ func (u *Uplink) Submit(ctx context.Context, name string, node apiconnect.AuditC
 		u.deliverLate(node, request, there.overtaken)
 	}
 	if there.lost || there.overtaken > 0 {
-		return nil, errLost // The agent tries again, and so overtakes itself.
+		return nil, errLost // The agent retries, and its retry overtakes the delayed request.
 	}
 	response, err := node.Submit(ctx, request)
 	back, ok := u.network.awaitOpen(ctx, name, u.host)
 	if err != nil || !ok || back.lost || !process.Sleep(ctx, back.latency) {
 		return nil, errors.Join(err, errLost)
 	}
-	// A network can lose a record, but it cannot forge the service's word that it was settled.
+	// A dropped record gets the receipt `held`. A network can lose a record, but cannot make the service say
+	// that it was settled.
 	for i := range all {
 		if dropped[i] && i <= len(response.Receipts) {
 			response.Receipts = slices.Insert(response.Receipts, i, &api.Receipt{Outcome: api.Receipt_held})
@@ -105,6 +107,7 @@ func matches(record []byte, tests []func(*pb.Evidence) bool) bool {
 		slices.ContainsFunc(tests, func(test func(*pb.Evidence) bool) bool { return test(evidence) })
 }
 
+// deliverLate sends a copy of a request in the background after delay, and discards the answer.
 func (u *Uplink) deliverLate(node apiconnect.AuditClient, request *api.SubmitRequest, delay time.Duration) {
 	select {
 	case u.late <- struct{}{}:

@@ -1,5 +1,8 @@
-// Package network puts proxies between a drill's machines, so that it can cut and disturb their
-// links without root. A machine is known by its name: "n0" for a node, "RUN/h3" for a host.
+// Package network puts proxies between a drill's machines, so that it can cut and disturb their links without
+// root. A machine is known by its name: "n0" for a node, "RUN/h3" for a host.
+//
+// network.go holds the faults in force, and rule.go describes one as plain data. peers.go proxies bytes
+// between nodes, agents.go proxies calls from agents, and ports.go reserves ports.
 package network
 
 import (
@@ -13,7 +16,8 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// Fault is what happens to the messages on some links.
+// Fault describes what happens to the messages on the links for which On is true. Loss, Duplicate and Reorder
+// are probabilities, and Drop picks records to remove from agents' calls.
 type Fault struct {
 	On                       func(from, to string) bool
 	Cut                      bool
@@ -22,22 +26,22 @@ type Fault struct {
 	Drop                     func(*pb.Evidence) bool
 }
 
-// Network is safe for concurrent use.
+// Network is a set of proxies and the faults in force between them. It is safe for concurrent use.
 type Network struct {
 	ctx   context.Context
 	close context.CancelFunc
 
 	mu      sync.Mutex
-	draws   *rand.Rand
+	rng     *rand.Rand
 	faults  map[*Fault]bool
 	healed  chan struct{} // Closed and replaced whenever a fault ends.
 	closers []io.Closer
 }
 
-// New returns a network without faults.
-func New(draws *rand.Rand) *Network {
+// New returns a network without faults. rng decides which messages later faults affect.
+func New(rng *rand.Rand) *Network {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Network{ctx: ctx, close: cancel, draws: draws, faults: map[*Fault]bool{}, healed: make(chan struct{})}
+	return &Network{ctx: ctx, close: cancel, rng: rng, faults: map[*Fault]bool{}, healed: make(chan struct{})}
 }
 
 // Close ends every proxy and frees every port.
@@ -64,7 +68,7 @@ func (n *Network) listen() (net.Listener, error) {
 	return listener, err
 }
 
-// Add begins a fault.
+// Add starts a fault, and returns the function that ends it.
 func (n *Network) Add(f Fault) (heal func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -78,31 +82,32 @@ func (n *Network) Add(f Fault) (heal func()) {
 	}
 }
 
-// fate is what the faults do to one message.
-type fate struct {
+// effect is what the faults do to one message.
+type effect struct {
 	cut, lost, duplicated bool
 	latency, overtaken    time.Duration
 	drops                 []func(*pb.Evidence) bool
 	healed                <-chan struct{}
 }
 
-// The time that TCP takes to send a lost segment again, and the most that a message is overtaken by.
+// retransmission is the time that TCP takes to resend a lost segment. It is also the longest delay of a
+// reordered message.
 const retransmission = 200 * time.Millisecond
 
-func (n *Network) fate(from, to string) fate {
+func (n *Network) effect(from, to string) effect {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	result := fate{healed: n.healed}
+	result := effect{healed: n.healed}
 	for f := range n.faults {
 		if !f.On(from, to) {
 			continue
 		}
 		result.cut = result.cut || f.Cut
-		result.lost = result.lost || n.draws.Float64() < f.Loss
-		result.duplicated = result.duplicated || n.draws.Float64() < f.Duplicate
+		result.lost = result.lost || n.rng.Float64() < f.Loss
+		result.duplicated = result.duplicated || n.rng.Float64() < f.Duplicate
 		result.latency += f.Latency
-		if n.draws.Float64() < f.Reorder {
-			result.overtaken = 1 + time.Duration(n.draws.Int64N(int64(retransmission)))
+		if n.rng.Float64() < f.Reorder {
+			result.overtaken = 1 + time.Duration(n.rng.Int64N(int64(retransmission)))
 		}
 		if f.Drop != nil {
 			result.drops = append(result.drops, f.Drop)
@@ -111,7 +116,7 @@ func (n *Network) fate(from, to string) fate {
 	return result
 }
 
-// Joins tells whether the link between two machines is open both ways.
+// Joins reports whether the link between two machines is open both ways.
 func (n *Network) Joins(a, b string) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -124,9 +129,9 @@ func (n *Network) Joins(a, b string) bool {
 }
 
 // awaitOpen waits, as TCP would, until the link is not cut. It reports false if ctx ends first.
-func (n *Network) awaitOpen(ctx context.Context, from, to string) (fate, bool) {
+func (n *Network) awaitOpen(ctx context.Context, from, to string) (effect, bool) {
 	for {
-		f := n.fate(from, to)
+		f := n.effect(from, to)
 		if !f.cut {
 			return f, true
 		}

@@ -24,7 +24,8 @@ type Peers struct {
 	tap     func([]byte)
 }
 
-// ProxyPeers starts a proxy for each node's peer port. Bytes wait while tap looks at them.
+// ProxyPeers starts a proxy in front of each node's peer port. names and ports list the nodes in the same
+// order. tap sees all bytes before they are passed on, and delays them for as long as it runs.
 func (n *Network) ProxyPeers(names, ports []string, tap func([]byte)) (*Peers, error) {
 	p := &Peers{network: n, names: names, tap: tap}
 	var listeners []net.Listener
@@ -63,12 +64,12 @@ func (p *Peers) source(request []byte) string {
 	return string(m[1])
 }
 
-// likelySource stands in for the sender of etcd's probes, which do not say who they are from.
-// They get through if any node's would.
+// likelySource guesses the sender of one of etcd's probes, which do not say who they are from. It picks a
+// node whose link is open if there is one, so a probe gets through if any node's would.
 func (p *Peers) likelySource(to string) (name string) {
 	for _, from := range p.names {
 		if from != to {
-			if name = from; !p.network.fate(from, to).cut {
+			if name = from; !p.network.effect(from, to).cut {
 				break
 			}
 		}
@@ -103,12 +104,14 @@ func read(ctx context.Context, conn net.Conn, ended func()) <-chan segment {
 	return segments
 }
 
+// serve proxies one connection to the node named to, whose real address is port.
 func (p *Peers) serve(client net.Conn, to, port string) {
 	ctx, cancel := context.WithCancel(p.network.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { client.Close() })
 
-	// Across a cut the connection would never have been made, so a client that gives up leaves nothing.
+	// Across a cut the connection would never have been made. So if the client gives up while waiting,
+	// nothing that it sent is delivered.
 	connecting, gaveUp := context.WithCancel(ctx)
 	defer gaveUp()
 	requests := read(ctx, client, gaveUp)

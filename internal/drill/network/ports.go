@@ -8,9 +8,9 @@ import (
 	"os"
 )
 
-// Reserve returns a loopback address for a program that will listen on it, stop, and listen again.
-// The port lies below the range that the kernel hands out, and until Close a UDP socket of the
-// same number tells other drills that it is taken.
+// Reserve returns a loopback address for a program that will listen on it, stop, and listen again. The port
+// is below the kernel's range of ephemeral ports, so no other socket gets it meanwhile. Until Close, a UDP
+// socket with the same number tells other drills that it is taken.
 func (n *Network) Reserve() (string, error) {
 	const lowest = 10_000
 	count := max(firstEphemeralPort()-lowest, 2000)
@@ -31,7 +31,7 @@ func (n *Network) Reserve() (string, error) {
 	return "", errors.New("there is no free port on 127.0.0.1")
 }
 
-// firstEphemeralPort is Linux's usual one, unless the kernel says otherwise.
+// firstEphemeralPort reads the start of the kernel's ephemeral range, or assumes Linux's default.
 func firstEphemeralPort() int {
 	first := 32768
 	if text, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {

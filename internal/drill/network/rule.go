@@ -27,13 +27,13 @@ type Selection struct {
 	Chips            map[string]bool // "" stands for all.
 }
 
-// Has tells whether r is picked.
+// Has reports whether the selection includes record r.
 func (s *Selection) Has(r *pb.Evidence) bool {
 	step := int(max(r.GetClaim().GetWork().GetStep(), r.GetCaseFile().GetWork().GetStep(), r.GetReport().GetLineage().GetStep()))
 	return s.Runs[identity.Name(r.Run)] && step >= s.FromStep && (s.ToStep == 0 || step <= s.ToStep) && (s.Chips[""] || s.Chips[r.GetSender().GetName()])
 }
 
-// Fault returns what the rule describes.
+// Fault converts the rule to a Fault.
 func (r Rule) Fault() Fault {
 	if r.Sides != nil {
 		return Fault{Cut: true, On: func(from, to string) bool {

@@ -53,6 +53,7 @@ func setClock(pid int, offset time.Duration) error {
 	return err
 }
 
+// skewedClock returns x86-64 machine code for a clock_gettime that adds offset to the wall clock.
 func skewedClock(offset time.Duration) []byte {
 	seconds, nanos := offset/time.Second, offset%time.Second
 	if nanos < 0 {

@@ -15,8 +15,8 @@ type Memory struct {
 	PeakMiB float64 `json:"peak_mib"`
 }
 
-// Memory is zero if the program is not running, or this is not Linux. The peak that wait4 gives
-// will not do: it is at least that of the parent.
+// Memory returns the memory of the running process. It is zero if there is none, or if this is not Linux. It
+// reads /proc because the peak that wait4 reports is never less than the parent's.
 func (p *Program) Memory() (m Memory) {
 	p.mu.Lock()
 	running := p.current

@@ -6,11 +6,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A group of its own keeps Ctrl-C from the child, and the signal ends it if the drill is killed.
+// attributes gives a child its own process group, so that Ctrl-C does not reach it, and has the kernel kill
+// it if the drill is killed.
 func attributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
+// limitFiles makes a process's writes to files fail, or succeed again, by setting its limit on file size.
 func limitFiles(pid int, full bool) error {
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_FSIZE, &limit); err != nil {

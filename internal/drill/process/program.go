@@ -1,4 +1,7 @@
-// Package process starts a drill's programs, and does to them what failing machines do.
+// Package process starts a drill's programs, and does to them what failing machines do: kills them, pauses
+// them, fills their disks and skews their clocks.
+//
+// program.go has all of that. The other files hold the parts that depend on the operating system.
 package process
 
 import (
@@ -13,8 +16,8 @@ import (
 	"time"
 )
 
-// Program is a place for one process at a time. A fault that is put on it lasts across restarts
-// until it is undone, and faults may overlap. The zero value is ready for use.
+// Program runs one process at a time. A fault that is applied to it lasts across restarts until it is undone,
+// and faults may overlap. The zero value is ready for use.
 type Program struct {
 	mu      sync.Mutex
 	current *Process
@@ -48,8 +51,8 @@ type Process struct {
 	ended chan struct{}
 }
 
-// The kernel sends the parent-death signal when the starting thread ends, so one thread that
-// never does starts them all.
+// starter runs functions on one thread that never exits. The kernel sends the parent-death signal when the
+// thread that started a child ends, and Go may end any other thread.
 var starter = sync.OnceValue(func() chan<- func() {
 	starts := make(chan func())
 	go func() {
@@ -61,7 +64,7 @@ var starter = sync.OnceValue(func() chan<- func() {
 	return starts
 })
 
-// Start returns nil if the program is down or still running.
+// Start starts c. It returns nil and no error if the program is down or still running.
 func (p *Program) Start(c Command) (*Process, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -122,7 +125,8 @@ func (p *Program) Start(c Command) (*Process, error) {
 	return process, nil
 }
 
-// inherit puts the lasting faults on a new process. Each has worked on an earlier one.
+// inherit applies the faults in force to a new process. Errors are ignored, since each fault has worked on an
+// earlier one.
 func (p *Program) inherit() {
 	if p.fulls > 0 {
 		_ = limitFiles(p.current.os.Pid, true)
@@ -141,8 +145,8 @@ func (p *Program) signal(s syscall.Signal) {
 	}
 }
 
-// Keep runs c until ctx ends, restarting it as an init system would. It calls died when the
-// process ends, or cannot start, through no act of the drill.
+// Keep runs c until ctx ends, restarting it as an init system would. It calls died when the process cannot
+// start, or ends without the drill having killed it.
 func (p *Program) Keep(ctx context.Context, c Command, died func(code int, err error)) {
 	defer p.Kill()
 	for ctx.Err() == nil {
@@ -166,7 +170,7 @@ func (p *Program) Keep(ctx context.Context, c Command, died func(code int, err e
 	}
 }
 
-// Sleep reports whether the time passed before ctx ended.
+// Sleep waits for d, and reports whether ctx is still live.
 func Sleep(ctx context.Context, d time.Duration) bool {
 	select {
 	case <-ctx.Done():
@@ -207,14 +211,14 @@ func (p *Program) CPU() time.Duration {
 	return p.cpu
 }
 
-// IsDown tells whether Start would refuse because of a fault.
+// IsDown reports whether Start would refuse because of a fault.
 func (p *Program) IsDown() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.downs > 0
 }
 
-// change makes a change under the lock, and returns the function that reverses it.
+// change calls apply(1) under the lock, and returns a function that calls apply(-1).
 func (p *Program) change(apply func(sign int) error) (undo func(), err error) {
 	locked := func(sign int) error {
 		p.mu.Lock()
@@ -228,14 +232,14 @@ func (p *Program) change(apply func(sign int) error) (undo func(), err error) {
 	return undo, err
 }
 
-// Down kills the program and keeps it from starting.
+// Down kills the program and keeps it from starting until undo is called.
 func (p *Program) Down() (undo func()) {
 	undo, _ = p.change(func(sign int) error { p.downs += sign; return nil })
 	p.Kill()
 	return undo
 }
 
-// Freeze stops the program with SIGSTOP.
+// Freeze pauses the program with SIGSTOP until undo is called.
 func (p *Program) Freeze() (undo func()) {
 	undo, _ = p.change(func(sign int) error {
 		if p.freezes += sign; p.freezes > 0 {
@@ -248,7 +252,7 @@ func (p *Program) Freeze() (undo func()) {
 	return undo
 }
 
-// FillDisk makes every write to a file fail.
+// FillDisk makes the program's every write to a file fail until undo is called.
 func (p *Program) FillDisk() (undo func(), err error) {
 	return p.change(func(sign int) error {
 		if p.fulls += sign; p.current == nil {
@@ -258,7 +262,7 @@ func (p *Program) FillDisk() (undo func(), err error) {
 	})
 }
 
-// Skew moves the program's wall clock.
+// Skew moves the program's wall clock by offset until undo is called.
 func (p *Program) Skew(offset time.Duration) (undo func(), err error) {
 	return p.change(func(sign int) error {
 		if p.skew += time.Duration(sign) * offset; p.current == nil {
@@ -276,7 +280,7 @@ func (p *Program) applySkew() error {
 	return setClock(p.current.os.Pid, p.skew)
 }
 
-// Ended tells whether Done is closed.
+// Ended reports whether Done is closed.
 func (p *Process) Ended() bool {
 	select {
 	case <-p.Done:

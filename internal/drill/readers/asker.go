@@ -17,8 +17,8 @@ import (
 // Timeout is how long a client waits for an answer.
 const Timeout = 3 * time.Second
 
-// Asker is one client that asks one node about one run, and writes the answers to the history.
-// It is for one goroutine and, unless Repeat is 0, one query.
+// Asker is one client that asks one node about one run, and writes the answers to the history. It must be
+// used from one goroutine and, unless Repeat is 0, for only one kind of query.
 type Asker struct {
 	Client, Node string
 	Conn         apiconnect.AuditClient
@@ -33,7 +33,7 @@ type Asker struct {
 	recorded time.Time
 }
 
-// A body that is longer than this is left out when it has not changed.
+// shortBodyBytes is the size above which an unchanged answer's body is left out of the history.
 const shortBodyBytes = 1024
 
 // NewestClean asks for the resume point at the grade that the run accepts.
@@ -43,7 +43,7 @@ func (a *Asker) NewestClean(ctx context.Context) (*api.NewestCleanResponse, erro
 	})
 }
 
-// Verdicts asks for all pages of the namings.
+// Verdicts asks for all pages of the run's verdicts.
 func (a *Asker) Verdicts(ctx context.Context) (*api.VerdictsResponse, error) {
 	return ask(ctx, a, "verdicts", func(ctx context.Context) (*api.VerdictsResponse, error) {
 		return client.AllVerdicts(ctx, a.Run.ID, a.Conn.Verdicts)

@@ -19,29 +19,33 @@ import (
 )
 
 const (
-	// A reader sends each read when it is due, whether or not the last has come back, up to this many.
-	// Otherwise a slow service would be offered less load, and the times would be of the reader's own queue.
+	// A reader sends each read when it is due, whether or not the last has returned, up to maxInFlight at
+	// once. Otherwise a slow service would be offered less load, and the times would measure the reader's own
+	// queue.
 	maxInFlight = 16
-	// A reader that has left its own node tries it again this often, so that readers stay spread out.
+	// homePeriod is how often a reader that has failed over tries its home node again, so that readers stay
+	// spread over the nodes.
 	homePeriod = time.Second
 )
 
 var errCutOff = errors.New("that node is on the other side of a partition")
 
-// question is one read. Reads that overlap are in different lanes; the one after the last is for going home.
+// question is one read. Reads that overlap use different slots; slot maxInFlight is for probing the home
+// node.
 type question struct {
 	key
-	lane int
+	slot int
 }
 
-// read keeps to its schedule whatever the nodes do. A read that is sent late is timed from when it
-// was due. It goes through the product's client, and so fails over as that does.
-func (l *load) read(ctx context.Context, name string, home int, draws *rand.Rand) {
+// read runs one reader, whose first choice is node number home. It keeps to its schedule whatever the nodes
+// do, and a read that is sent late is timed from when it was due. It uses the product's client, and so fails
+// over as that does.
+func (l *load) read(ctx context.Context, name string, home int, rng *rand.Rand) {
 	service, own := l.connect(name, home)
 	var all sync.WaitGroup
 	defer all.Wait()
 	var away atomic.Bool
-	probe := question{l.draw(draws), maxInFlight}
+	probe := question{l.draw(rng), maxInFlight}
 	all.Go(func() {
 		for process.Sleep(ctx, homePeriod) {
 			if !away.Load() {
@@ -55,23 +59,23 @@ func (l *load) read(ctx context.Context, name string, home int, draws *rand.Rand
 
 	inFlight, busy := make(chan struct{}, maxInFlight), [maxInFlight]atomic.Bool{}
 	gap := time.Duration(float64(l.Clients) / l.PerSecond * float64(time.Second))
-	for next := time.Now().Add(time.Duration(draws.Float64() * float64(gap))); process.Sleep(ctx, time.Until(next)); next = next.Add(gap) {
+	for next := time.Now().Add(time.Duration(rng.Float64() * float64(gap))); process.Sleep(ctx, time.Until(next)); next = next.Add(gap) {
 		inFlight <- struct{}{}
-		q, due := question{key: l.draw(draws)}, next
-		for busy[q.lane].Swap(true) {
-			q.lane++
+		q, due := question{key: l.draw(rng)}, next
+		for busy[q.slot].Swap(true) {
+			q.slot++
 		}
 		all.Go(func() {
 			if from := l.timeOne(service, q, due); from != nil {
 				away.Store(from != own)
 			}
-			busy[q.lane].Store(false)
+			busy[q.slot].Store(false)
 			<-inFlight
 		})
 	}
 }
 
-// timeOne returns the way by which an up-to-date answer came, if one did.
+// timeOne makes and times one read. It returns the route by which an up-to-date answer came, or nil.
 func (l *load) timeOne(service *client.Client, q question, due time.Time) *route {
 	ctx, cancel := context.WithDeadline(context.Background(), due.Add(Timeout))
 	defer cancel()
@@ -110,23 +114,24 @@ func (l *load) connect(name string, home int) (service *client.Client, own *rout
 	return service, own
 }
 
-// route is one reader's way to one node. Each node's answers go into the history under its own name.
+// route is one reader's connection to one node. Each node's answers go into the history under that node's
+// name.
 type route struct {
 	apiconnect.AuditClient
 	load         *load
 	reader, node string
 	open         func() bool
-	lanes        [maxInFlight + 1]lane
+	slots        [maxInFlight + 1]slot
 }
 
-// A lane is a client of its own in the history, so that there no client's questions overlap.
-type lane struct {
-	sync.Mutex // An abandoned read may still be winding up.
-	byRun      map[int]*topic
+// A slot appears in the history as a client of its own, so that no client there has overlapping requests.
+type slot struct {
+	sync.Mutex // An abandoned read may still be finishing.
+	byRun      map[int]*runState
 }
 
-// topic is what a lane remembers of one run.
-type topic struct {
+// runState is what a slot remembers about one run.
+type runState struct {
 	Asker
 	pageTokens []string
 }
@@ -142,19 +147,19 @@ func (r *route) ask(ctx context.Context, q question) (*reply, error) {
 	if !r.open() {
 		return nil, errCutOff
 	}
-	lane := &r.lanes[q.lane]
-	lane.Lock()
-	defer lane.Unlock()
-	if lane.byRun == nil {
-		lane.byRun = map[int]*topic{}
+	slot := &r.slots[q.slot]
+	slot.Lock()
+	defer slot.Unlock()
+	if slot.byRun == nil {
+		slot.byRun = map[int]*runState{}
 	}
-	t := lane.byRun[q.run]
+	t := slot.byRun[q.run]
 	if t == nil {
-		t = &topic{pageTokens: []string{""}, Asker: Asker{
-			Client: fmt.Sprint(r.reader, ".", q.lane), Node: r.node, Conn: r.AuditClient,
+		t = &runState{pageTokens: []string{""}, Asker: Asker{
+			Client: fmt.Sprint(r.reader, ".", q.slot), Node: r.node, Conn: r.AuditClient,
 			Run: r.load.runs[q.run], History: r.load.record, Repeat: 5 * time.Second,
 		}}
-		lane.byRun[q.run] = t
+		slot.byRun[q.run] = t
 	}
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
@@ -178,7 +183,7 @@ func (r *route) ask(ctx context.Context, q question) (*reply, error) {
 }
 
 // readPage reads a page of checkpoints, or the last that it has a token for, and keeps the next token.
-func (t *topic) readPage(ctx context.Context, page int) (*api.CheckpointsResponse, error) {
+func (t *runState) readPage(ctx context.Context, page int) (*api.CheckpointsResponse, error) {
 	page = min(page, len(t.pageTokens)-1)
 	answer, err := t.Conn.Checkpoints(ctx, &api.CheckpointsRequest{Run: t.Run.ID, PageSize: pageSize, PageToken: t.pageTokens[page]})
 	if next := answer.GetNextPageToken(); next != "" && page+1 == len(t.pageTokens) {

@@ -1,4 +1,7 @@
-// Package readers puts an open-loop load of queries on the nodes.
+// Package readers puts an open-loop load of queries on the nodes, and times the answers.
+//
+// readers.go runs one [[reads]] table. reader.go is an ordinary reader, and slow.go one that never reads its
+// answers. asker.go records answers in the history, and timings.go computes the percentiles.
 package readers
 
 import (
@@ -19,19 +22,21 @@ import (
 	"github.com/replayaudit/replayaudit/internal/drill/scenario"
 )
 
-// Node is a node to ask. Its readers stand beside it, so every side of a partition has some.
+// Node is a node to query. Each reader is on the same side of any partition as its home node, so every side
+// has some.
 type Node struct {
 	Name, Address string
 	Credential    *credential.Credential
-	// Reaches tells whether its readers can get through to another node.
+	// Reaches reports whether its readers can get through to another node.
 	Reaches func(other string) bool
 }
 
-// load is one [[reads]] table at work.
+// load is the running state of one [[reads]] table.
 type load struct {
 	scenario.Reads
 	runs []scenario.Run
-	// keys are what readers ask about, the most popular first; weights adds up their chances.
+	// keys are what readers ask about, the most popular first. weights are their cumulative probabilities,
+	// not normalized.
 	keys    []key
 	weights []float64
 
@@ -51,21 +56,22 @@ const (
 	pageSize        = 10
 )
 
-// Run reads until ctx ends, and then records how it went.
+// Run runs the [[reads]] table number index of s against nodes until ctx ends. It adds a summary to the
+// history record, and returns that summary.
 func Run(ctx context.Context, s *scenario.Scenario, index int, nodes []Node, record *history.Writer) history.Record {
 	l := &load{Reads: s.Reads[index], runs: s.RunsOf(s.Reads[index].Run), nodes: nodes, record: record}
 	l.listKeys()
 	var clients sync.WaitGroup
 	for i := range l.Clients + l.SlowClients {
 		name, node := fmt.Sprintf("reads-%d-%d", index, i), nodes[i%len(nodes)]
-		draws := s.Draws(name)
+		rng := s.Rand(name)
 		switch {
 		case i >= l.Clients:
-			clients.Go(func() { l.neverDrain(ctx, node, draws) })
+			clients.Go(func() { l.neverDrain(ctx, node, rng) })
 		case l.Query == "watch":
-			clients.Go(func() { l.watch(ctx, client.NodeAs(node.Credential, node.Address), draws) })
+			clients.Go(func() { l.watch(ctx, client.NodeAs(node.Credential, node.Address), rng) })
 		default:
-			clients.Go(func() { l.read(ctx, name, i%len(nodes), draws) })
+			clients.Go(func() { l.read(ctx, name, i%len(nodes), rng) })
 		}
 	}
 	clients.Wait()
@@ -96,14 +102,14 @@ func (l *load) listKeys() {
 	}
 }
 
-func (l *load) draw(draws *rand.Rand) key {
-	i, _ := slices.BinarySearch(l.weights, draws.Float64()*l.weights[len(l.weights)-1])
+func (l *load) draw(rng *rand.Rand) key {
+	i, _ := slices.BinarySearch(l.weights, rng.Float64()*l.weights[len(l.weights)-1])
 	return l.keys[i]
 }
 
 // watch follows a run. Every response counts; the first of a stream is timed from its request.
-func (l *load) watch(ctx context.Context, conn apiconnect.AuditClient, draws *rand.Rand) {
-	request := &api.WatchRequest{Run: l.runs[l.draw(draws).run].ID}
+func (l *load) watch(ctx context.Context, conn apiconnect.AuditClient, rng *rand.Rand) {
+	request := &api.WatchRequest{Run: l.runs[l.draw(rng).run].ID}
 	for ok := true; ok; ok = process.Sleep(ctx, 200*time.Millisecond) {
 		due := time.Now()
 		stream, err := conn.Watch(ctx, request)

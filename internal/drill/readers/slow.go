@@ -12,9 +12,9 @@ import (
 	"github.com/replayaudit/replayaudit/internal/drill/process"
 )
 
-// neverDrain keeps asking on one connection and reads none of the answers.
-func (l *load) neverDrain(ctx context.Context, node Node, draws *rand.Rand) {
-	request := l.rawRequest(l.draw(draws))
+// neverDrain is a slow client: it keeps sending requests on one connection and reads none of the answers.
+func (l *load) neverDrain(ctx context.Context, node Node, rng *rand.Rand) {
+	request := l.rawRequest(l.draw(rng))
 	for ok := true; ok; ok = process.Sleep(ctx, time.Second) {
 		conn, err := net.DialTimeout("tcp", node.Address, Timeout)
 		if err != nil {

@@ -9,13 +9,14 @@ import (
 	"github.com/replayaudit/replayaudit/internal/drill/history"
 )
 
-// Reads that take longer than this are also counted by the second, to show what they coincide with.
+// slowAfter is the time above which a read is also counted under the second in which it was due, to show what
+// slow reads coincide with.
 const slowAfter = 50 * time.Millisecond
 
 // timings is how a load's reads went.
 type timings struct {
 	errors, stale atomic.Int64
-	untimed       atomic.Int64       // What a stream brings later has no due time.
+	untimed       atomic.Int64       // Later messages of a stream, which have no due time.
 	buckets       [2000]atomic.Int64 // Bucket i counts the reads that took up to 1.01^i microseconds.
 
 	mu   sync.Mutex
@@ -36,7 +37,7 @@ func (t *timings) answered(dueAt float64, took time.Duration) {
 	}
 }
 
-// missed counts a read that got no up-to-date answer as the slowest that there can be. Otherwise a
+// missed counts a read that got no up-to-date answer as if it had taken the whole timeout. Otherwise a
 // service could improve its percentiles by giving up early.
 func (t *timings) missed(dueAt float64, why *atomic.Int64) {
 	why.Add(1)

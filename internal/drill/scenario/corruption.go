@@ -8,7 +8,8 @@ import (
 	"slices"
 )
 
-// Corruption is faulty hardware. Its JSON form is an entry of the injector's plan.
+// Corruption is a [[corruption]] table, which describes faulty hardware. Its JSON form is an entry of the
+// injector's plan.
 type Corruption struct {
 	ID          string       `toml:"id" json:"id"`
 	Run         string       `toml:"run" json:"-"`
@@ -35,19 +36,20 @@ type Corruption struct {
 	Of string `toml:"-" json:"-"`
 }
 
-// Draws returns the random numbers for one purpose. Each purpose has its own stream, so that
-// neither timing nor an added event changes what the others draw.
-func (s *Scenario) Draws(purpose string) *rand.Rand {
+// Rand returns a random number generator for one purpose, derived from the scenario's seed. Each purpose has
+// its own stream, so that neither timing nor an added event changes what the others get.
+func (s *Scenario) Rand(purpose string) *rand.Rand {
 	h := fnv.New64a()
 	h.Write([]byte(purpose))
 	return rand.New(rand.NewPCG(uint64(s.Seed), h.Sum64()))
 }
 
-// Plan lists a run's corruptions as the injector takes them: with chips drawn and counts spread.
+// Plan lists run r's corruptions as the injector takes them, with random chips chosen and each `count` turned
+// into a list of steps.
 func (s *Scenario) Plan(r Run) []Corruption {
 	plan := []Corruption{}
-	draws := s.Draws("plan " + r.ID)
-	unused := shuffledChips(r, draws)
+	rng := s.Rand("plan " + r.ID)
+	unused := shuffledChips(r, rng)
 	for _, c := range s.Corruptions {
 		if !r.Is(c.Run) {
 			continue
@@ -55,11 +57,11 @@ func (s *Scenario) Plan(r Run) []Corruption {
 		c.Of = c.ID
 		distinct := slices.Contains(c.Worker, "distinct")
 		if c.Count > 0 || distinct {
-			c.Steps = c.oneOffs(r, draws)
+			c.Steps = c.oneOffs(r, rng)
 			c.Onset, c.Every, c.Rate, c.Until = 0, 0, nil, 0
 		}
 		if !distinct {
-			c.Chips, c.Steps = c.chips(r, draws), slices.Compact(c.Steps)
+			c.Chips, c.Steps = c.chips(r, rng), slices.Compact(c.Steps)
 			plan = append(plan, c)
 			continue
 		}
@@ -72,10 +74,10 @@ func (s *Scenario) Plan(r Run) []Corruption {
 	return plan
 }
 
-// shuffledChips visits every host before it comes back to one, because a host that was replaced
-// cannot show a second fault.
-func shuffledChips(r Run, draws *rand.Rand) []string {
-	hosts, first := draws.Perm(r.Hosts), draws.IntN(r.WorkersPerHost)
+// shuffledChips lists a run's chips in a random order that visits every host before it returns to one,
+// because a host that was replaced cannot show a second fault.
+func shuffledChips(r Run, rng *rand.Rand) []string {
+	hosts, first := rng.Perm(r.Hosts), rng.IntN(r.WorkersPerHost)
 	var chips []string
 	for round := range r.WorkersPerHost {
 		for _, host := range hosts {
@@ -86,7 +88,7 @@ func shuffledChips(r Run, draws *rand.Rand) []string {
 }
 
 // oneOffs lists the steps at which c fires.
-func (c Corruption) oneOffs(r Run, draws *rand.Rand) []int64 {
+func (c Corruption) oneOffs(r Run, rng *rand.Rand) []int64 {
 	if len(c.Steps) > 0 {
 		return c.Steps
 	}
@@ -99,7 +101,7 @@ func (c Corruption) oneOffs(r Run, draws *rand.Rand) []int64 {
 		return steps
 	}
 	for step := first + 1; step <= last && int64(len(steps)) < cmp.Or(c.Count, maxOneOffs); step++ {
-		if c.Every > 0 && (step-first)%c.Every == 0 || c.Rate != nil && draws.Float64() < *c.Rate {
+		if c.Every > 0 && (step-first)%c.Every == 0 || c.Rate != nil && rng.Float64() < *c.Rate {
 			steps = append(steps, step)
 		}
 	}
@@ -108,7 +110,7 @@ func (c Corruption) oneOffs(r Run, draws *rand.Rand) []int64 {
 
 const maxOneOffs = 1_000_000
 
-func (c Corruption) chips(r Run, draws *rand.Rand) []string {
+func (c Corruption) chips(r Run, rng *rand.Rand) []string {
 	var chips []string
 	for _, text := range c.Worker {
 		var t Target
@@ -117,7 +119,7 @@ func (c Corruption) chips(r Run, draws *rand.Rand) []string {
 		case "all":
 			t.Class, t.Last = Host, r.Hosts+r.SpareHosts-1
 		case "any":
-			t.First, t.Chip = draws.IntN(r.Hosts), draws.IntN(r.WorkersPerHost)
+			t.First, t.Chip = rng.IntN(r.Hosts), rng.IntN(r.WorkersPerHost)
 			t.Last = t.First
 		}
 		if t.Class == Chip {

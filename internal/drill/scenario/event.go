@@ -63,12 +63,12 @@ var (
 // Targets lists the target and the members of every side.
 func (e Event) Targets() []Target { return append(slices.Concat(e.Sides...), e.Target) }
 
-// Drawn tells whether chance, and not the scenario's author, decides when or whom the event strikes.
-func (e Event) Drawn() bool {
+// IsRandom reports whether chance, and not the scenario's author, decides the event's time or target.
+func (e Event) IsRandom() bool {
 	return e.Every > 0 || slices.ContainsFunc(e.Targets(), func(t Target) bool { return t.Pick == "any" })
 }
 
-// NeedsProxies tells whether any event acts on the links, or listens to them.
+// NeedsProxies reports whether any event acts on the links, or listens to them.
 func (s *Scenario) NeedsProxies() bool {
 	return slices.ContainsFunc(s.Events, func(e Event) bool {
 		return slices.Contains(networkKinds, e.Kind) || e.Kind == "power_loss" || e.On == "verdict_proposed"

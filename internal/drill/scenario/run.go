@@ -49,7 +49,7 @@ type Run struct {
 	table string // The id as the file has it, which all copies share.
 }
 
-// Exact tells whether every step is verified bit for bit, so that all four promises hold in full.
+// Exact reports whether every step is verified bit for bit, so that all four promises hold in full.
 func (r Run) Exact() bool {
 	replaysAll := r.ReplayShare != nil && *r.ReplayShare == 1
 	if r.Workload == "llama" {
@@ -58,7 +58,7 @@ func (r Run) Exact() bool {
 	return r.Audit == "full" || r.Audit == "replay" && replaysAll
 }
 
-// UsesTorch tells whether the workers meet in torch.distributed, where a lost one cannot rejoin.
+// UsesTorch reports whether the workers meet in torch.distributed, where a lost one cannot rejoin.
 func (r Run) UsesTorch() bool { return r.Workload == "llama" || r.Exchange == "torch" }
 
 // Pace is the most steps that the run takes in a second.
@@ -103,7 +103,7 @@ func (s *Scenario) RunsOf(id string) []Run {
 	return runs
 }
 
-// Is tells whether a `run` key with this value includes r.
+// Is reports whether a `run` key with this value includes r.
 func (r Run) Is(id string) bool { return id == "" || id == r.ID || id == r.table }
 
 var runID = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,119}$`)

@@ -1,4 +1,7 @@
-// Package scenario reads a drill's scenario file. docs/drills.md describes every key.
+// Package scenario reads and validates a drill's scenario file. docs/drills.md describes every key.
+//
+// scenario.go has the top level, and run.go, corruption.go and event.go each have one kind of table.
+// target.go parses the names of machines.
 package scenario
 
 import (
@@ -13,7 +16,8 @@ import (
 	"github.com/BurntSushi/toml"
 )
 
-// Scenario is a scenario file, checked, with its defaults filled in and its runs counted out.
+// Scenario is a validated scenario file, with its defaults filled in and each run's `count` expanded into
+// copies.
 type Scenario struct {
 	Name        string       `toml:"name"`
 	Purpose     string       `toml:"purpose"`
@@ -133,7 +137,7 @@ func (s *Scenario) checkReads(p *problems, r *Reads) {
 
 const unbounded = 1e9
 
-// problems collects all that is wrong with a file, so that one reading fixes it.
+// problems collects everything that is wrong with a file, so that all of it can be reported at once.
 type problems struct {
 	table string
 	list  []error

@@ -88,7 +88,7 @@ func (s *Side) UnmarshalTOML(value any) error {
 	return nil
 }
 
-// ExistsIn tells whether the run has the hosts or the chip that t names.
+// ExistsIn reports whether run r has the hosts or the chip that t names.
 func (t Target) ExistsIn(r Run) bool {
 	return t.First <= t.Last && t.Last < r.Hosts+r.SpareHosts && t.Chip < r.WorkersPerHost
 }

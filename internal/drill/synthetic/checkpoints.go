@@ -51,17 +51,18 @@ func (j *Job) checkpoint(rescue bool) error {
 	}
 	c.Rescue = rescue
 	for _, s := range j.faults.forCheckpoint {
-		j.tellInjected(s, j.step())
+		j.emitInjected(s, j.step())
 		c.Files[len(c.Files)-1].Matches = false
 	}
 	j.faults.forCheckpoint = nil
-	j.tell(history.Record{Kind: "checkpoint", Step: j.step(), Path: c.Path, Rescue: rescue})
+	j.emit(history.Record{Kind: "checkpoint", Step: j.step(), Path: c.Path, Rescue: rescue})
 	j.spoolReport(c)
 	j.prune()
 	return nil
 }
 
-// save describes a checkpoint with as many files as the library's, and may write them. They are tiny.
+// save describes a checkpoint with as many files as the library's would have. If write is set it also writes
+// them; they are tiny.
 func (j *Job) save(write bool) (*pb.Checkpoint, error) {
 	l := j.lineage
 	c := &pb.Checkpoint{Path: filepath.Join(j.folder, fmt.Sprintf("attempt-%d-step-%d", l.Attempt, l.Step))}
@@ -85,7 +86,7 @@ func (j *Job) save(write bool) (*pb.Checkpoint, error) {
 	return c, err
 }
 
-// label says whose the folder is, as the library does.
+// label writes the file that says which run the folder belongs to, as the library does.
 func (j *Job) label() error {
 	data, err := json.Marshal(identity.Label{Run: j.fullName, Folder: j.folder})
 	return cmp.Or(err, os.MkdirAll(j.folder, 0o755), os.WriteFile(filepath.Join(j.folder, identity.LabelFile), data, 0o644))
@@ -99,7 +100,7 @@ func load(path string) (*pb.Lineage, error) {
 
 func (j *Job) checkpointsKept() int { return orDefault(j.CheckpointKeep, 3) }
 
-// prune follows the library's folder.py.
+// prune deletes old checkpoints by the same rules as the library's retention.
 func (j *Job) prune() {
 	keep := j.checkpointsKept()
 	if keep == 0 || len(j.onDisk) <= keep {
@@ -114,11 +115,12 @@ func (j *Job) prune() {
 	}), newest...)
 }
 
-// Preload puts the run's history up to start_step into the ledger, by the ordinary API, and
-// returns its lines. The next Step goes on from there. Only the newest checkpoints have files.
+// Preload puts the run's history up to start_step into the ledger, through the ordinary API of service, and
+// returns the lines that a trainer would have printed. slots are the numbers of the job's hosts. The next
+// Step goes on from there. Only the newest checkpoints get files.
 func (j *Job) Preload(ctx context.Context, slots []int, service *client.Client) (lines []history.Record, err error) {
 	const perCall, reporters = 48, 3
-	j.seat(slots)
+	j.assignSlots(slots)
 	j.lineage, j.attempts, j.rescuedStep = j.startLineage(), 1, -windowSteps
 	j.lineage.Attempt, lines = 1, []history.Record{{Kind: "attempt", Attempt: 1}}
 	every, keep := j.checkpointEvery(), cmp.Or(j.checkpointsKept(), 4)
@@ -146,6 +148,7 @@ func (j *Job) Preload(ctx context.Context, slots []int, service *client.Client) 
 	return lines, nil
 }
 
+// settle submits a request repeatedly until all its records are settled.
 func settle(ctx context.Context, service *client.Client, request *api.SubmitRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()

@@ -14,8 +14,8 @@ type faults struct {
 	oneOffs   map[int][]*scenario.Corruption // By step.
 	recurring []*scenario.Corruption
 	fired     map[firing]bool
-	// forCheckpoint waits for the next checkpoint to be written.
-	forCheckpoint []strike
+	// forCheckpoint are injections that wait for the next checkpoint to be written.
+	forCheckpoint []injection
 }
 
 type firing struct {
@@ -23,8 +23,8 @@ type firing struct {
 	step int
 }
 
-// strike is one corruption of one chip's work.
-type strike struct {
+// injection is one corruption of one chip's work.
+type injection struct {
 	chip
 	id, output string
 	inReplay   bool
@@ -44,6 +44,7 @@ func newFaults(plan []scenario.Corruption, seed uint64) *faults {
 	return f
 }
 
+// at returns the corruptions that fire in a step.
 func (f *faults) at(step int) []*scenario.Corruption {
 	due := slices.Clone(f.oneOffs[step])
 	for i, c := range f.recurring {
@@ -63,14 +64,14 @@ func (f *faults) at(step int) []*scenario.Corruption {
 	})
 }
 
-// inject tells of a step's faults, and returns those that lead to an inquest.
-func (j *Job) inject(step int) (strikes []strike) {
+// inject reports a step's injections, and returns those that lead to an inquest.
+func (j *Job) inject(step int) (injections []injection) {
 	struck := map[chip]bool{}
 	for _, c := range j.faults.at(step) {
 		for _, name := range c.Chips {
 			var t scenario.Target
 			_ = t.UnmarshalText([]byte(name)) // The plan made the name up.
-			s := strike{chip{t.First, t.Chip}, c.ID, c.Output, !slices.Contains(c.During, "train"), c.Peers}
+			s := injection{chip{t.First, t.Chip}, c.ID, c.Output, !slices.Contains(c.During, "train"), c.Peers}
 			if s.output == "any" {
 				s.output = "weight_grad"
 			}
@@ -81,19 +82,19 @@ func (j *Job) inject(step int) (strikes []strike) {
 				j.faults.forCheckpoint = append(j.faults.forCheckpoint, s)
 				continue
 			}
-			j.tellInjected(s, step)
+			j.emitInjected(s, step)
 			if s.output != "tally" { // A damaged tally is counted again, and leaves no evidence.
-				struck[s.chip], strikes = true, append(strikes, s)
+				struck[s.chip], injections = true, append(injections, s)
 			}
 		}
 	}
-	return strikes
+	return injections
 }
 
-func (j *Job) tellInjected(s strike, step int) {
+func (j *Job) emitInjected(s injection, step int) {
 	during := "train"
 	if s.inReplay {
 		during = "replay"
 	}
-	j.tell(history.Record{Kind: "injected", Step: step, ID: s.id, Chip: s.name(), Output: s.output, During: during})
+	j.emit(history.Record{Kind: "injected", Step: step, ID: s.id, Chip: s.name(), Output: s.output, During: during})
 }

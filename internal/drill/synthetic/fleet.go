@@ -19,15 +19,17 @@ import (
 )
 
 const (
-	// A host may have a connection to every node, and a process may open only so many files.
+	// hostsPerProcess is limited because a host may have a connection to every node, and a process may open
+	// only so many files.
 	hostsPerProcess = 2048
-	// A generator that is later than this has not put the scenario's load on the service.
+	// maxLate is how far behind schedule the fleet may fall before the run is void, since it has then not put
+	// the scenario's load on the service.
 	maxLate = 3 * time.Second
-	// How many of the newest records can be delivered again.
+	// maxRemembered is how many of the newest records can be delivered again.
 	maxRemembered = 20_000
 )
 
-// Fleet is the processes that stand for the hosts of all runs. The zero value is ready for NewJob.
+// Fleet is the set of processes that simulate the hosts of all runs. The zero value is ready for NewJob.
 type Fleet struct {
 	// Credentials, for TLS, is a folder that has host-h0, host-h1 and so on.
 	Credentials string
@@ -57,8 +59,8 @@ type shard struct {
 	process.Program
 	status atomic.Pointer[status]
 
-	mu     sync.Mutex
-	orders *gob.Encoder
+	mu       sync.Mutex
+	commands *gob.Encoder
 }
 
 // Load is what the fleet has done.
@@ -80,21 +82,22 @@ func (f *Fleet) add(j *Job) {
 	f.hosts += j.Hosts + j.SpareHosts
 }
 
-// Start runs command, which must call Serve, as often as it takes, and waits until all hosts exist.
-func (f *Fleet) Start(ctx context.Context, command process.Command, nodes []Node, seed int64) error {
+// Start runs as many copies of program as the hosts need, and waits until all hosts exist. program must call
+// Serve. The hosts send to nodes, and seed seeds their network faults.
+func (f *Fleet) Start(ctx context.Context, program process.Command, nodes []Node, seed int64) error {
 	for range (f.hosts + hostsPerProcess - 1) / hostsPerProcess {
 		s := &shard{}
-		command.OnLine = func(_ *process.Process, line []byte) { f.hear(s, line) }
-		started, err := s.Start(command)
+		program.OnLine = func(_ *process.Process, line []byte) { f.handleStatus(s, line) }
+		started, err := s.Start(program)
 		if err != nil {
 			return err
 		}
 		go func() {
 			if <-started.Done; !started.Killed {
-				f.fail(fmt.Errorf("a process of synthetic hosts ended; see %s", command.Log))
+				f.fail(fmt.Errorf("a process of synthetic hosts ended; see %s", program.Log))
 			}
 		}()
-		s.orders, f.shards = gob.NewEncoder(started.Stdin), append(f.shards, s)
+		s.commands, f.shards = gob.NewEncoder(started.Stdin), append(f.shards, s)
 	}
 	for _, j := range f.jobs {
 		all := make([]int, j.Hosts+j.SpareHosts)
@@ -104,10 +107,10 @@ func (f *Fleet) Start(ctx context.Context, command process.Command, nodes []Node
 		if err := j.label(); err != nil {
 			return err
 		}
-		f.send(j.ID, all, order{Do: create, Nodes: nodes, Seed: seed, Credentials: f.Credentials, Folder: j.folder, Token: j.membership.Token})
+		f.send(j.ID, all, command{Do: create, Nodes: nodes, Seed: seed, Credentials: f.Credentials, Folder: j.folder, Token: j.membership.Token})
 	}
 	for _, s := range f.shards {
-		s.send(order{Do: begin})
+		s.send(command{Do: begin})
 	}
 	for slices.ContainsFunc(f.shards, func(s *shard) bool { return s.status.Load() == nil }) {
 		if !process.Sleep(ctx, 10*time.Millisecond) || f.Err() != nil {
@@ -124,7 +127,7 @@ func (f *Fleet) Stop() {
 	}
 }
 
-func (f *Fleet) hear(s *shard, line []byte) {
+func (f *Fleet) handleStatus(s *shard, line []byte) {
 	var now status
 	if json.Unmarshal(line, &now) != nil {
 		return // It was killed in the middle of a line.
@@ -160,7 +163,7 @@ func (f *Fleet) Err() error {
 	return nil
 }
 
-// Load is complete after Stop.
+// Load returns the fleet's totals. They are complete after Stop.
 func (f *Fleet) Load() *Load {
 	l := &Load{Hosts: f.hosts, LateS: time.Duration(f.lateNs.Load()).Seconds()}
 	for _, s := range f.shards {
@@ -171,14 +174,14 @@ func (f *Fleet) Load() *Load {
 	return l
 }
 
-func (s *shard) send(o order) {
+func (s *shard) send(o command) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_ = s.orders.Encode(o) // If the process has ended, the run is void.
+	_ = s.commands.Encode(o) // If the process has ended, the run is void.
 }
 
-// send gives each process the order for those of the hosts that it has.
-func (f *Fleet) send(run string, hosts []int, o order) {
+// send sends a command to each process that has some of the given hosts.
+func (f *Fleet) send(run string, hosts []int, o command) {
 	byShard, first := map[int][]int{}, f.first[run]
 	for _, host := range hosts {
 		i := (first + host) / hostsPerProcess
@@ -196,42 +199,44 @@ func (f *Fleet) spool(j *Job, hosts []int, chip int, e *pb.Evidence) {
 	f.sent = append(f.sent[max(0, len(f.sent)+1-maxRemembered):], sent{e, j, hosts, chip})
 	f.mu.Unlock()
 	progress := e.GetReport() != nil && e.GetReport().Checkpoint == nil && !e.GetReport().Ended
-	f.send(j.ID, hosts, order{Do: spool, Chip: chip, Record: encode(e), ReportOfHosts: e.GetReport().GetHosts(), Progress: progress})
+	f.send(j.ID, hosts, command{Do: spool, Chip: chip, Record: encode(e), ReportOfHosts: e.GetReport().GetHosts(), Progress: progress})
 }
 
-// Redeliver has hosts spool earlier records again, in a drawn order.
-func (f *Fleet) Redeliver(which *network.Selection, from func(run string, host int) bool, draws *rand.Rand) error {
+// Redeliver has hosts spool earlier records again, in random order: those that which selects, from the hosts
+// for which from is true.
+func (f *Fleet) Redeliver(which *network.Selection, from func(run string, host int) bool, rng *rand.Rand) error {
 	f.mu.Lock()
 	all := slices.Clone(f.sent)
 	f.mu.Unlock()
 	err := errors.New("no such evidence had been sent")
-	for _, i := range draws.Perm(len(all)) {
+	for _, i := range rng.Perm(len(all)) {
 		s := all[i]
 		hosts := slices.DeleteFunc(slices.Clone(s.hosts), func(host int) bool {
 			return !from(s.job.ID, host) || !which.Has(&pb.Evidence{Run: s.Run, Sender: chip{host, s.chip}.of(s.job.ID), Body: s.Body})
 		})
 		if len(hosts) > 0 {
-			f.send(s.job.ID, hosts, order{Do: spool, Chip: s.chip, Record: encode(s.Evidence)})
+			f.send(s.job.ID, hosts, command{Do: spool, Chip: s.chip, Record: encode(s.Evidence)})
 			err = nil
 		}
 	}
 	return err
 }
 
-// Disturb puts a fault on the hosts' links.
+// Disturb applies a fault to the hosts' links, until heal is called.
 func (f *Fleet) Disturb(rule network.Rule) (heal func()) {
 	id := f.rules.Add(1)
-	tellAll := func(o order) {
+	sendToAll := func(o command) {
 		for _, s := range f.shards {
 			s.send(o)
 		}
 	}
-	tellAll(order{Do: disturb, RuleID: id, Rule: rule})
-	return func() { tellAll(order{Do: mend, RuleID: id}) }
+	sendToAll(command{Do: startFault, RuleID: id, Rule: rule})
+	return func() { sendToAll(command{Do: endFault, RuleID: id}) }
 }
 
-// Down stops some hosts' agents, closes their connections, and may wipe their spools.
+// Down stops the agents of some hosts of a run and closes their connections, until undo is called. If wipe is
+// set, their spools are lost.
 func (f *Fleet) Down(run string, hosts []int, wipe bool) (undo func()) {
-	f.send(run, hosts, order{Do: down, Wipe: wipe})
-	return func() { f.send(run, hosts, order{Do: up}) }
+	f.send(run, hosts, command{Do: down, Wipe: wipe})
+	return func() { f.send(run, hosts, command{Do: up}) }
 }

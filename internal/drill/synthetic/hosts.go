@@ -37,12 +37,12 @@ const (
 	spool
 	down
 	up
-	disturb
-	mend
+	startFault
+	endFault
 )
 
-// order is what a Fleet tells one of its processes.
-type order struct {
+// command is what a Fleet sends to one of its processes.
+type command struct {
 	Do    verb
 	At    time.Time
 	Run   string
@@ -97,11 +97,12 @@ type host struct {
 	stop     func()
 }
 
-// Serve carries out a Fleet's orders until they end.
-func Serve(ctx context.Context, orders io.Reader, statuses io.Writer) error {
+// Serve is the main loop of one process of a Fleet. It carries out the commands that it reads from commands
+// until they end, and writes its status to statuses.
+func Serve(ctx context.Context, commands io.Reader, statuses io.Writer) error {
 	p := &hosts{all: map[hostKey]*host{}, heals: map[int64]func(){}}
-	for decoder := gob.NewDecoder(orders); ; {
-		var o order
+	for decoder := gob.NewDecoder(commands); ; {
+		var o command
 		if err := decoder.Decode(&o); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
@@ -110,15 +111,15 @@ func Serve(ctx context.Context, orders io.Reader, statuses io.Writer) error {
 		switch o.Do {
 		case begin:
 			go p.report(ctx, statuses)
-		case disturb:
+		case startFault:
 			p.heals[o.RuleID] = p.network.Add(o.Rule.Fault())
-		case mend:
+		case endFault:
 			p.heals[o.RuleID]()
 			delete(p.heals, o.RuleID)
 		}
 		for _, number := range o.Hosts {
 			if key := (hostKey{o.Run, number}); o.Do != create {
-				p.obey(ctx, &o, key)
+				p.apply(ctx, &o, key)
 			} else if err := p.create(&o, key); err != nil {
 				return err
 			}
@@ -129,7 +130,7 @@ func Serve(ctx context.Context, orders io.Reader, statuses io.Writer) error {
 	}
 }
 
-func (p *hosts) obey(ctx context.Context, o *order, key hostKey) {
+func (p *hosts) apply(ctx context.Context, o *command, key hostKey) {
 	h := p.all[key]
 	switch o.Do {
 	case spool:
@@ -156,16 +157,16 @@ func (p *hosts) obey(ctx context.Context, o *order, key hostKey) {
 	}
 }
 
-func (p *hosts) create(o *order, key hostKey) (err error) {
+func (p *hosts) create(o *command, key hostKey) (err error) {
 	if p.network == nil {
 		p.network = network.New(rand.New(rand.NewPCG(uint64(o.Seed), uint64(key.number))))
 	}
-	party := key.run + "/" + scenario.HostName(key.number)
+	netName := key.run + "/" + scenario.HostName(key.number)
 	var addresses []string
 	for _, n := range o.Nodes {
 		addresses = append(addresses, n.Address)
 	}
-	uplink := p.network.Link(party)
+	uplink := p.network.Link(netName)
 	var own *credential.Credential
 	if o.Credentials != "" {
 		if own, err = credential.Load(filepath.Join(o.Credentials, "host-"+scenario.HostName(key.number))); err != nil {
@@ -180,7 +181,7 @@ func (p *hosts) create(o *order, key hostKey) (err error) {
 		return link{node, p, uplink, o.Nodes[i].Name}
 	})
 	membership := &pb.Membership{Folder: o.Folder, Token: o.Token}
-	p.all[key] = &host{hangUp: hangUp, Memory: agent.NewMemory(identity.Run(key.run, membership), membership, party, service, func(feedback *pb.Feedback) {
+	p.all[key] = &host{hangUp: hangUp, Memory: agent.NewMemory(identity.Run(key.run, membership), membership, netName, service, func(feedback *pb.Feedback) {
 		if key.number == 0 {
 			p.update(func(s *status) { s.Feedback[key.run] = feedback })
 		}
@@ -188,7 +189,7 @@ func (p *hosts) create(o *order, key hostKey) (err error) {
 	return nil
 }
 
-// link is one host's way to one node. It applies the network's faults, and counts.
+// link is one host's connection to one node. It applies the network's faults, and counts calls and bytes.
 type link struct {
 	apiconnect.AuditClient
 	hosts  *hosts
@@ -214,7 +215,8 @@ func (p *hosts) update(change func(*status)) {
 	change(&p.status)
 }
 
-// report also counts its own oversleeping, since agents that get no processor send nothing.
+// report writes the process's status periodically. It counts its own oversleeping as lateness, since agents
+// that get no processor time send nothing.
 func (p *hosts) report(ctx context.Context, out io.Writer) {
 	encoder := json.NewEncoder(out)
 	for due := time.Now(); process.Sleep(ctx, time.Until(due)); due = time.Now().Add(statusPeriod) {

@@ -9,7 +9,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// As in the library's court.py and inquest.py.
+// These match the library's constants in python/replayaudit/replay.
 const (
 	witnesses     = 4
 	panel         = 16
@@ -19,19 +19,20 @@ const (
 	oldNewsSteps  = 200
 )
 
-// caseFile is the file on one piece of disputed work.
+// caseFile is a case file under construction, and the chips involved in it.
 type caseFile struct {
 	*pb.CaseFile
 	worker    chip // Whose work it is, unless every replica does it.
-	accused   []strike
+	accused   []injection
 	witnesses []chip
 }
 
-func (h *caseFile) replicated() bool {
-	return h.Work.Kind == pb.Work_copy || h.Work.Kind == pb.Work_update
+// replicated reports whether the work is of a kind that every replica does.
+func (file *caseFile) replicated() bool {
+	return file.Work.Kind == pb.Work_copy || file.Work.Kind == pb.Work_update
 }
 
-func (s strike) kind() pb.Work_Kind {
+func (s injection) kind() pb.Work_Kind {
 	switch {
 	case s.inReplay:
 	case s.output == "grad_after_evidence":
@@ -46,43 +47,44 @@ func (s strike) kind() pb.Work_Kind {
 	return pb.Work_micro_batch
 }
 
-func (s strike) spoils() bool { return !s.inReplay && s.output != "evidence" }
+func (s injection) spoils() bool { return !s.inReplay && s.output != "evidence" }
 
-// inquest raises the alarms, has witnesses replay, spools the case files, and does as on_named says.
-func (j *Job) inquest(ctx context.Context, step int, strikes []strike) (spoiled, stopped bool, err error) {
-	spoiled = slices.ContainsFunc(strikes, strike.spoils)
+// inquest simulates the workers' response to a step's injections: it raises the alarms, has witnesses replay,
+// spools the case files, and does what on_named says.
+func (j *Job) inquest(ctx context.Context, step int, injections []injection) (spoiled, stopped bool, err error) {
+	spoiled = slices.ContainsFunc(injections, injection.spoils)
 	if j.lineage.Grade == pb.Grade_tainted && step < j.convictionStep+oldNewsSteps {
-		strikes = slices.DeleteFunc(strikes, func(s strike) bool { return j.isConvicted(s.chip) })
+		injections = slices.DeleteFunc(injections, func(s injection) bool { return j.isConvicted(s.chip) })
 	}
-	if len(strikes) == 0 || j.Audit == "off" {
+	if len(injections) == 0 || j.Audit == "off" {
 		return spoiled, false, nil
 	}
-	caseFiles := j.raiseAlarms(step, strikes)
-	j.tell(history.Record{Kind: "alarm", Step: step, Reason: "a self-check failed"})
+	caseFiles := j.raiseAlarms(step, injections)
+	j.emit(history.Record{Kind: "alarm", Step: step, Reason: "a self-check failed"})
 
 	accused := map[chip]bool{}
-	for _, s := range strikes {
+	for _, s := range injections {
 		accused[s.chip] = true
 	}
-	for _, h := range caseFiles {
-		h.witnesses = j.summon(h, accused)
-		j.tellReplays("replay_started", h)
+	for _, file := range caseFiles {
+		file.witnesses = j.chooseWitnesses(file, accused)
+		j.emitReplays("replay_started", file)
 	}
-	if slices.ContainsFunc(caseFiles, func(h *caseFile) bool { return !h.replicated() }) {
+	if slices.ContainsFunc(caseFiles, func(file *caseFile) bool { return !file.replicated() }) {
 		if err := j.work(ctx, time.Duration(j.ReplayCostSteps*float64(j.stepTime()))); err != nil {
 			return false, false, err
 		}
 	}
 	var convicted []string
 	unresolved := false
-	for _, h := range caseFiles {
-		j.hear(h)
-		unresolved = unresolved || h.Note != ""
-		for _, s := range h.accused {
-			if h.Note == "" && !j.isConvicted(s.chip) {
+	for _, file := range caseFiles {
+		j.closeCase(file)
+		unresolved = unresolved || file.Note != ""
+		for _, s := range file.accused {
+			if file.Note == "" && !j.isConvicted(s.chip) {
 				j.lineage.Convicted = append(j.lineage.Convicted, s.of(j.ID).Serial)
 			}
-			if h.Note == "" {
+			if file.Note == "" {
 				convicted, j.convictionStep = append(convicted, s.name()), step
 			}
 		}
@@ -91,70 +93,71 @@ func (j *Job) inquest(ctx context.Context, step int, strikes []strike) (spoiled,
 	return j.respond(step, spoiled || unresolved, unresolved, convicted)
 }
 
-func (j *Job) raiseAlarms(step int, strikes []strike) (caseFiles []*caseFile) {
+// raiseAlarms opens a case file for each piece of corrupted work, and spools the claims whose checks fail.
+func (j *Job) raiseAlarms(step int, injections []injection) (caseFiles []*caseFile) {
 	byWork := map[string]*caseFile{}
-	for _, s := range strikes {
+	for _, s := range injections {
 		if s.onLink() {
 			caseFiles = append(caseFiles, j.accuseLinks(step, s)...)
 			continue
 		}
-		h := &caseFile{worker: s.chip, CaseFile: &pb.CaseFile{Work: &pb.Work{Attempt: j.lineage.Attempt, Step: uint32(step), Kind: s.kind()}}}
+		file := &caseFile{worker: s.chip, CaseFile: &pb.CaseFile{Work: &pb.Work{Attempt: j.lineage.Attempt, Step: uint32(step), Kind: s.kind()}}}
 		if s.inReplay { // It was auditing its neighbour.
-			h.worker.host = j.slots[(j.slotOf[s.host]+1)%j.Hosts]
+			file.worker.host = j.slots[(j.slotOf[s.host]+1)%j.Hosts]
 		}
-		if !h.replicated() {
-			h.Work.Rank = uint32(j.slotOf[h.worker.host]*j.WorkersPerHost + s.index)
+		if !file.replicated() {
+			file.Work.Rank = uint32(j.slotOf[file.worker.host]*j.WorkersPerHost + s.index)
 		}
-		if h.Work.Kind == pb.Work_micro_batch {
-			h.Work.Part = uint32(j.draws.IntN(j.MicroBatches))
+		if file.Work.Kind == pb.Work_micro_batch {
+			file.Work.Part = uint32(j.rng.IntN(j.MicroBatches))
 		}
-		h.Work.Inputs = digest(j.lineage.State, h.Work.Kind, h.Work.Rank, s.inReplay)
-		if known := byWork[h.Work.Inputs]; known != nil {
-			h = known
+		file.Work.Inputs = digest(j.lineage.State, file.Work.Kind, file.Work.Rank, s.inReplay)
+		if known := byWork[file.Work.Inputs]; known != nil {
+			file = known
 		} else {
-			byWork[h.Work.Inputs], caseFiles = h, append(caseFiles, h)
+			byWork[file.Work.Inputs], caseFiles = file, append(caseFiles, file)
 		}
 
-		claim := j.claim(h, s.chip, s.inReplay)
+		claim := j.claim(file, s.chip, s.inReplay)
 		claim.Fingerprint = digest(claim.Fingerprint, s.chip)
 		if s.inReplay {
-			h.Claims = append(h.Claims, j.claim(h, h.worker, false))
-			j.tell(history.Record{Kind: "replayed", Step: step, Chip: s.name(), Of: new(h.worker.name())})
+			file.Claims = append(file.Claims, j.claim(file, file.worker, false))
+			j.emit(history.Record{Kind: "replayed", Step: step, Chip: s.name(), Of: new(file.worker.name())})
 		}
 		if s.inReplay || s.output != "evidence" {
 			claim.Checks, claim.Result = pb.Claim_failed, claim.Fingerprint[:16]
 			j.spoolClaim(s.chip, claim)
 		}
-		if len(h.accused) < maxDissenters {
-			h.Claims, h.accused = append(h.Claims, claim), append(h.accused, s)
+		if len(file.accused) < maxDissenters {
+			file.Claims, file.accused = append(file.Claims, claim), append(file.accused, s)
 		}
 	}
 	return caseFiles
 }
 
-// claim is what a sound chip would say.
-func (j *Job) claim(h *caseFile, c chip, replay bool) *pb.Claim {
-	right := digest(h.Work.Inputs, h.Work.Part)
-	return &pb.Claim{Work: h.Work, Chip: c.of(j.ID), Replay: replay, Fingerprint: right, Result: right[:16], Checks: pb.Claim_passed}
+// claim returns what a healthy chip would claim.
+func (j *Job) claim(file *caseFile, c chip, replay bool) *pb.Claim {
+	right := digest(file.Work.Inputs, file.Work.Part)
+	return &pb.Claim{Work: file.Work, Chip: c.of(j.ID), Replay: replay, Fingerprint: right, Result: right[:16], Checks: pb.Claim_passed}
 }
 
 func (j *Job) spoolClaim(c chip, claim *pb.Claim) {
 	j.spool([]int{c.host}, c.index, &pb.Evidence{Body: &pb.Evidence_Claim{Claim: claim}})
 }
 
-// summon picks sound chips, each on a host of its own.
-func (j *Job) summon(h *caseFile, accused map[chip]bool) (chosen []chip) {
-	if len(h.accused) == 0 { // The first accusation of a link needs no replay.
+// chooseWitnesses picks healthy chips, each on a different host.
+func (j *Job) chooseWitnesses(file *caseFile, accused map[chip]bool) (chosen []chip) {
+	if len(file.accused) == 0 { // The first accusation of a link needs no replay.
 		return nil
 	}
 	wanted := witnesses
-	if h.replicated() {
+	if file.replicated() {
 		wanted = panel
 	}
-	first, stride := j.draws.IntN(j.Hosts), max(1, j.Hosts/candidates)
+	first, stride := j.rng.IntN(j.Hosts), max(1, j.Hosts/candidates)
 	for i := 0; i < min(candidates, j.Hosts) && len(chosen) < wanted; i++ {
 		host := j.slots[(first+i*stride)%j.Hosts]
-		if host == h.worker.host || host == h.accused[0].host {
+		if host == file.worker.host || host == file.accused[0].host {
 			continue
 		}
 		for index := range j.WorkersPerHost {
@@ -167,32 +170,34 @@ func (j *Job) summon(h *caseFile, accused map[chip]bool) (chosen []chip) {
 	return chosen
 }
 
-func (j *Job) tellReplays(kind string, h *caseFile) {
+func (j *Job) emitReplays(kind string, file *caseFile) {
 	var of *string
-	if !h.replicated() {
-		of = new(h.worker.name())
+	if !file.replicated() {
+		of = new(file.worker.name())
 	}
-	for _, w := range h.witnesses {
-		j.tell(history.Record{Kind: kind, Step: int(h.Work.Step), Chip: w.name(), Of: of})
+	for _, w := range file.witnesses {
+		j.emit(history.Record{Kind: kind, Step: int(file.Work.Step), Chip: w.name(), Of: of})
 	}
 }
 
-func (j *Job) hear(h *caseFile) {
-	j.tellReplays("replayed", h)
-	for _, w := range h.witnesses {
-		claim := j.claim(h, w, !h.replicated())
-		if h.Claims = append(h.Claims, claim); len(h.Links) > 0 {
-			claim.Fingerprint = h.Links[0].Sent
+// closeCase adds the witnesses' claims, and has several hosts spool the case file.
+func (j *Job) closeCase(file *caseFile) {
+	j.emitReplays("replayed", file)
+	for _, w := range file.witnesses {
+		claim := j.claim(file, w, !file.replicated())
+		if file.Claims = append(file.Claims, claim); len(file.Links) > 0 {
+			claim.Fingerprint = file.Links[0].Sent
 		} else {
 			j.spoolClaim(w, claim)
 		}
 	}
-	if len(h.witnesses) < 2 && len(h.accused) > 0 {
-		h.Note, h.Suspects = "too few hosts to be witnesses", []*pb.Chip{h.accused[0].of(j.ID)}
+	if len(file.witnesses) < 2 && len(file.accused) > 0 {
+		file.Note, file.Suspects = "too few hosts to be witnesses", []*pb.Chip{file.accused[0].of(j.ID)}
 	}
-	j.spool(j.slots[:min(relays, j.Hosts)], 0, &pb.Evidence{Body: &pb.Evidence_CaseFile{CaseFile: h.CaseFile}})
+	j.spool(j.slots[:min(relays, j.Hosts)], 0, &pb.Evidence{Body: &pb.Evidence_CaseFile{CaseFile: file.CaseFile}})
 }
 
+// respond writes a rescue checkpoint if one is due, and then stops, repairs or continues.
 func (j *Job) respond(step int, spoiled, unresolved bool, convicted []string) (stillSpoiled, stopped bool, err error) {
 	stopped = j.OnNamed == "replace_and_resume" || j.OnNamed == "repair" && unresolved
 	mayRescue := orDefault(j.Rescue, true) && j.lineage.Grade != pb.Grade_tainted && j.savedStep != j.step()
@@ -202,7 +207,7 @@ func (j *Job) respond(step int, spoiled, unresolved bool, convicted []string) (s
 	switch {
 	case stopped:
 		j.spoolEnd()
-		j.tell(history.Record{Kind: "stopped", Step: step}, convicted...)
+		j.emit(history.Record{Kind: "stopped", Step: step}, convicted...)
 	case spoiled && j.OnNamed == "repair":
 		j.beginAttempt()
 		spoiled = false

@@ -1,9 +1,12 @@
-// Package synthetic generates hosts that speak the real protocol but do no arithmetic. A Job decides
-// what the workers of python/replayaudit would spool, and when. A Fleet of processes ships it with
-// the real agent's code, each host on connections of its own.
+// Package synthetic simulates hosts that speak the real protocol but do no arithmetic. A Job decides what the
+// workers of python/replayaudit would spool, and when. A Fleet of processes ships that with the real agent's
+// code, each host on connections of its own.
 //
-// Every fault is noticed by construction. So a synthetic drill shows what the service can carry,
-// and says nothing about detection.
+// Every fault is noticed by construction. So a synthetic drill shows what load the service can carry, and
+// says nothing about detection.
+//
+// job.go takes the steps, with checkpoints.go for what it saves, faults.go for the injections, and inquest.go
+// and links.go for the evidence that follows. fleet.go controls the processes, and hosts.go is one of them.
 package synthetic
 
 import (
@@ -36,18 +39,18 @@ const (
 	heartbeatPeriod = 2 * time.Second
 )
 
-// Job is one run. It never waits for the service. Its methods are for one goroutine.
+// Job is one simulated run. It never waits for the service. Its methods must be called from one goroutine.
 type Job struct {
 	scenario.Run
-	// Tell gets the lines that a trainer would print. The job's clock stands still meanwhile.
-	Tell func(line history.Record, convicted []string)
+	// OnLine gets the lines that a trainer would print. The job's clock stands still while it runs.
+	OnLine func(line history.Record, convicted []string)
 
 	fullName   string
 	membership *pb.Membership
 	folder     string
 	fleet      *Fleet
 	faults     *faults
-	draws      *rand.Rand
+	rng        *rand.Rand
 	feedback   atomic.Pointer[pb.Feedback]
 
 	slots  []int       // Host numbers.
@@ -66,12 +69,13 @@ type Job struct {
 	linksOf      map[linkEnd]int        // How many it has had in all.
 }
 
-// NewJob adds a run's hosts to the fleet.
+// NewJob returns the job for a run of scenario s, with its checkpoints in folder, and adds its hosts to the
+// fleet.
 func NewJob(s *scenario.Scenario, run scenario.Run, folder string, fleet *Fleet) *Job {
 	j := &Job{
-		Run: run, folder: folder, fleet: fleet, draws: s.Draws("witnesses " + run.ID),
+		Run: run, folder: folder, fleet: fleet, rng: s.Rand("witnesses " + run.ID),
 		accusedLinks: map[linkEnd][]*pb.Link{}, linksOf: map[linkEnd]int{},
-		faults: newFaults(s.Plan(run), s.Draws("injector "+run.ID).Uint64()),
+		faults: newFaults(s.Plan(run), s.Rand("injector "+run.ID).Uint64()),
 	}
 	j.membership = &pb.Membership{Folder: folder, Token: []byte(cryptorand.Text())}
 	j.fullName = identity.Run(run.ID, j.membership)
@@ -123,9 +127,9 @@ func (j *Job) Load(path string) (err error) {
 	return nil
 }
 
-// Join begins an attempt with these hosts in the slots.
+// Join begins an attempt. slots has the number of the host in each position of the job.
 func (j *Job) Join(slots []int) error {
-	j.seat(slots)
+	j.assignSlots(slots)
 	j.Wake()
 	j.rescuedStep = -windowSteps
 	j.beginAttempt()
@@ -133,14 +137,14 @@ func (j *Job) Join(slots []int) error {
 	return err
 }
 
-func (j *Job) seat(slots []int) {
+func (j *Job) assignSlots(slots []int) {
 	j.slots, j.slotOf = slots, make(map[int]int, len(slots))
 	for slot, host := range slots {
 		j.slotOf[host] = slot
 	}
 }
 
-// Wake sets the job's clock, after a pause that a fault has forced on it.
+// Wake restarts the job's schedule from now, after a pause that a fault has forced on it.
 func (j *Job) Wake() {
 	j.due = time.Now()
 	j.began, j.beatAt = cmp.Or(j.began, j.due), j.due.Add(heartbeatPeriod)
@@ -154,19 +158,20 @@ func (j *Job) beginAttempt() {
 	}
 	j.attempts++
 	l.Attempt = j.attempts
-	j.tell(line)
+	j.emit(line)
 }
 
-func (j *Job) tell(line history.Record, convicted ...string) {
+func (j *Job) emit(line history.Record, convicted ...string) {
 	start := time.Now()
 	line.Attempt = int(j.lineage.Attempt)
-	j.Tell(line, convicted)
+	j.OnLine(line, convicted)
 	if held := time.Since(start); held > 10*time.Millisecond { // An event was staged.
 		j.due = j.due.Add(held)
 	}
 }
 
-// work lets time pass on a fixed schedule, so a late step makes no later one late.
+// work lets d pass, and sends heartbeats meanwhile. It follows a fixed schedule, so a late step does not make
+// later ones late.
 func (j *Job) work(ctx context.Context, d time.Duration) error {
 	j.due = j.due.Add(d)
 	for j.beatAt.Before(j.due) && process.Sleep(ctx, time.Until(j.beatAt)) {
@@ -180,19 +185,20 @@ func (j *Job) work(ctx context.Context, d time.Duration) error {
 	return cmp.Or(ctx.Err(), j.fleet.Err())
 }
 
-// Done tells whether the last step has been taken.
+// Done reports whether the last step has been taken.
 func (j *Job) Done() bool { return j.step() >= j.Steps }
 
-// Step trains one step. Faults strike as it begins and are noticed as it ends, which is the worst case.
+// Step takes one step, and reports whether an inquest stopped the job. Faults strike as the step begins and
+// are noticed as it ends, which is the worst case.
 func (j *Job) Step(ctx context.Context) (stopped bool, err error) {
 	step := j.step() + 1
-	strikes := j.inject(step)
+	injections := j.inject(step)
 	if err := j.work(ctx, j.stepTime()); err != nil {
 		return false, err
 	}
 	spoiled := false
-	if len(strikes) > 0 {
-		if spoiled, stopped, err = j.inquest(ctx, step, strikes); stopped || err != nil {
+	if len(injections) > 0 {
+		if spoiled, stopped, err = j.inquest(ctx, step, injections); stopped || err != nil {
 			return stopped, err
 		}
 	}
@@ -202,7 +208,7 @@ func (j *Job) Step(ctx context.Context) (stopped bool, err error) {
 	} else if !saved && step%windowSteps == 0 {
 		j.spoolReport(nil)
 	}
-	j.tell(history.Record{Kind: "step", Step: step})
+	j.emit(history.Record{Kind: "step", Step: step})
 	return false, nil
 }
 
@@ -220,7 +226,7 @@ func (j *Job) advance(step int, spoiled bool) {
 func (j *Job) Finish() {
 	j.spoolEnd()
 	sum := sha256.Sum256([]byte(j.lineage.State))
-	j.tell(history.Record{Kind: "finished", Step: j.step(), SHA256: hex.EncodeToString(sum[:]), WallS: time.Since(j.began).Seconds()})
+	j.emit(history.Record{Kind: "finished", Step: j.step(), SHA256: hex.EncodeToString(sum[:]), WallS: time.Since(j.began).Seconds()})
 }
 
 func (j *Job) report(c *pb.Checkpoint) *pb.Evidence {

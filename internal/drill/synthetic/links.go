@@ -12,11 +12,11 @@ type linkEnd struct {
 	output string
 }
 
-func (s strike) onLink() bool { return s.output == "sent" || s.output == "received" }
+func (s injection) onLink() bool { return s.output == "sent" || s.output == "received" }
 
 // accuseLinks returns the case files of the messages that a chip damaged. The first time, its peers
 // are on the hosts that follow its own. After that it has a relay, and witnesses are called.
-func (j *Job) accuseLinks(step int, s strike) (caseFiles []*caseFile) {
+func (j *Job) accuseLinks(step int, s injection) (caseFiles []*caseFile) {
 	end, at := linkEnd{s.chip, s.output}, &pb.Point{Attempt: j.lineage.Attempt, Step: uint32(step)}
 	earlier, peers := j.accusedLinks[end], max(s.peers, 1)
 	if len(earlier) > 0 {
@@ -36,15 +36,15 @@ func (j *Job) accuseLinks(step int, s strike) (caseFiles []*caseFile) {
 		links = append(links, link)
 	}
 	for i, link := range links {
-		h := &caseFile{worker: s.chip, CaseFile: &pb.CaseFile{
+		file := &caseFile{worker: s.chip, CaseFile: &pb.CaseFile{
 			Work:     &pb.Work{Attempt: at.Attempt, Step: at.Step, Kind: pb.Work_message, Inputs: link.Sent},
 			Links:    slices.Concat(links[i:], links[:i], earlier),
 			Suspects: []*pb.Chip{link.Sender, link.Receiver},
 		}}
 		if len(earlier) > 0 {
-			h.accused = []strike{s}
+			file.accused = []injection{s}
 		}
-		caseFiles = append(caseFiles, h)
+		caseFiles = append(caseFiles, file)
 	}
 	j.accusedLinks[end], j.linksOf[end] = links, j.linksOf[end]+len(links)
 	return caseFiles

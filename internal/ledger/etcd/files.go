@@ -26,11 +26,11 @@ import (
 	"go.uber.org/zap"
 )
 
-// ErrDamaged means that stored bytes are not as they were written. Whatever reads files here may also
-// panic, or fault, on a damaged one.
+// ErrDamaged means that stored bytes are not as they were written. The functions in this file may also panic
+// or fault on a damaged file, so callers must recover.
 var ErrDamaged = errors.New("ledger: damaged")
 
-// etcd reserves two log segments at every start, and its default is 64 MB each.
+// etcd preallocates two log segments at every start. Its default of 64 MB each makes that slow.
 func init() { wal.SegmentSizeBytes = 16 << 20 }
 
 // Lock is held until it is closed.
@@ -50,7 +50,7 @@ type Position struct{ Term, Index uint64 }
 // DatabasePath is where a node's directory has its database.
 func DatabasePath(dir string) string { return datadir.ToBackendFileName(dir) }
 
-// ReceivedDatabasePath is where a leader's snapshot at index lies, until it takes the database's place.
+// ReceivedDatabasePath is where the leader's snapshot at index is stored until it replaces the database.
 func ReceivedDatabasePath(dir string, index uint64) string {
 	return filepath.Join(datadir.ToSnapDir(dir), fmt.Sprintf("%016x.snap.db", index))
 }
@@ -85,7 +85,7 @@ func visitRow(row, value []byte, visit func(Record) error) error {
 // LogEntry is an entry of raft's log, with a Term and an Index.
 type LogEntry = raftpb.Entry
 
-// WriteIn returns the Write that a log entry holds, if any.
+// WriteIn decodes the Write that a log entry holds. ok is false for any other kind of entry.
 func WriteIn(e LogEntry) (w Write, ok bool) {
 	var request pb.InternalRaftRequest
 	if e.Type != raftpb.EntryNormal || request.Unmarshal(e.Data) != nil || request.Txn == nil {
@@ -117,8 +117,8 @@ func ReadLog(logger *zap.Logger, dir string) (Position, []LogEntry, error) {
 	return Position{Term: last.Term, Index: last.Index}, entries, err
 }
 
-// Seed writes a new database. fill calls commit once for each revision, and returns where the log
-// behind those records ends.
+// Seed writes a new database at path, with the given raft members. fill supplies the records: it calls commit
+// once for each revision, and returns the position of the log that those records reflect.
 func Seed(logger *zap.Logger, path string, members []Member, fill func(commit func([]Record)) (Position, error)) error {
 	db := backend.NewDefaultBackend(logger, path)
 	defer db.Close()

@@ -1,9 +1,10 @@
-// Package etcd is all that the ledger knows of etcd, raft and bbolt. No other package imports them.
+// Package etcd wraps everything that the ledger uses of etcd, raft and bbolt. No other package imports them.
 //
 // It uses parts of etcd that promise no compatibility, because the ledger must read and write a stopped
 // node's files. etcd_test.go states what it relies on, and fails if an upgrade of etcd changes that.
 //
-// node.go is a running etcd, files.go a stopped one's files, and pages.go reads a database that may be damaged.
+// node.go controls a running etcd, files.go reads and writes a stopped one's files, pages.go reads a database
+// that may be damaged, and log.go adapts etcd's logger.
 package etcd
 
 import (
@@ -33,7 +34,7 @@ import (
 // TLS names the files of a credential. The zero value means none.
 type TLS = transport.TLSInfo
 
-// NewTransport dials as etcd does.
+// NewTransport returns an HTTP transport that dials as etcd does, with the given dial timeout.
 func NewTransport(tls TLS, timeout time.Duration) (*http.Transport, error) {
 	return transport.NewTransport(tls, timeout)
 }
@@ -56,8 +57,8 @@ type Record struct {
 	Revision   int64
 }
 
-// Write is the only kind of change that the ledger makes: all Puts, if the fence's key has the
-// fence's value. A nil value means that the key must not exist.
+// Write is a compare-and-swap, and the only kind of change that the ledger makes. All Puts are applied if the
+// Fence's key has the Fence's value. A nil value means that the key must not exist.
 type Write struct {
 	Fence Record
 	Puts  []Record
@@ -79,7 +80,7 @@ type Node struct {
 	Handler http.Handler
 }
 
-// Start starts a node.
+// Start starts a node on the existing files in c.Dir. It does not wait for a leader.
 func Start(c Config) (*Node, error) {
 	urls, err := types.NewURLs([]string{c.URL})
 	if err != nil {
@@ -88,13 +89,15 @@ func Start(c Config) (*Node, error) {
 	server, err := etcdserver.NewServer(config.ServerConfig{
 		Name: c.Name, DataDir: c.Dir, PeerURLs: urls, PeerTLSInfo: c.TLS,
 		TickMs: uint(c.HeartbeatMs), ElectionTicks: c.ElectionTicks, PreVote: true,
-		// How far the database may trail the log, which is what makes an append durable. Its timer wakes an idle node.
+		// Appends are made durable by the raft log, so the database may commit late. A long interval keeps an
+		// idle node from waking often.
 		BackendBatchInterval: time.Second,
 		// The entries for catching up stay in memory. A node that is further behind gets a whole copy.
 		SnapshotCount: 10_000, SnapshotCatchUpEntries: 1_000, MaxSnapFiles: 2, MaxWALFiles: 2,
 		AutoCompactionMode: "periodic", AutoCompactionRetention: 5 * time.Minute, // drops only old heads
-		// etcd's alarms refuse writes that are already in the log, which a cold start could not
-		// replay, and one node's alarm stops all. The ledger's Append and scrub do those jobs instead.
+		// Turn etcd's quota off. Its alarms refuse writes that are already in the log, which a cold start
+		// could not replay, and one node's alarm stops all nodes. The ledger's Append and scrub do those jobs
+		// instead.
 		QuotaBackendBytes: -1,
 		MaxRequestBytes:   uint(c.MaxWriteBytes) + 1<<20, WarningApplyDuration: time.Second,
 		Logger: c.Log, ServerFeatureGate: features.NewDefaultServerFeatureGate(c.Name, c.Log),
@@ -107,24 +110,42 @@ func Start(c Config) (*Node, error) {
 	return n, nil
 }
 
-// Server is for tests.
+// Server exposes the underlying server, for tests.
 func (n *Node) Server() *etcdserver.EtcdServer { return n.server }
 
-// Stop hands the lead over first, and HardStop does not.
-func (n *Node) Stop()                     { n.server.Stop() }
-func (n *Node) HardStop()                 { n.server.HardStop() }
-func (n *Node) Stopping() <-chan struct{} { return n.server.StoppingNotify() }
-func (n *Node) Stopped() <-chan struct{}  { return n.server.StopNotify() }
+// Stop stops the node, after transferring leadership if it is the leader.
+func (n *Node) Stop() { n.server.Stop() }
 
-// Attach runs f in the background while the storage is sure to stay open, or not at all.
+// HardStop stops the node without transferring leadership.
+func (n *Node) HardStop() { n.server.HardStop() }
+
+// Stopping returns a channel that is closed when the node begins to stop.
+func (n *Node) Stopping() <-chan struct{} { return n.server.StoppingNotify() }
+
+// Stopped returns a channel that is closed when the node has stopped.
+func (n *Node) Stopped() <-chan struct{} { return n.server.StopNotify() }
+
+// Attach runs f in the background, and keeps the storage open until it returns. If the node is already
+// stopping, f does not run.
 func (n *Node) Attach(f func()) { n.server.GoAttach(f) }
 
-func (n *Node) ID() uint64                     { return uint64(n.server.MemberID()) }
-func (n *Node) ClusterID() uint64              { return uint64(n.server.Cluster().ID()) }
-func (n *Node) Leader() uint64                 { return uint64(n.server.Leader()) }
+// ID returns this node's raft ID.
+func (n *Node) ID() uint64 { return uint64(n.server.MemberID()) }
+
+// ClusterID returns the ID that keeps this cluster's raft traffic apart from any other's.
+func (n *Node) ClusterID() uint64 { return uint64(n.server.Cluster().ID()) }
+
+// Leader returns the raft ID of the leader, or 0 if this node knows of none.
+func (n *Node) Leader() uint64 { return uint64(n.server.Leader()) }
+
+// LeaderChanged returns a channel that is closed at the next change of leader.
 func (n *Node) LeaderChanged() <-chan struct{} { return n.server.LeaderChangedNotify() }
-func (n *Node) IsMember(id uint64) bool        { return n.server.IsMemberExist(types.ID(id)) }
-func (n *Node) WasRemoved(id uint64) bool      { return n.server.IsIDRemoved(id) }
+
+// IsMember reports whether id is a member now.
+func (n *Node) IsMember(id uint64) bool { return n.server.IsMemberExist(types.ID(id)) }
+
+// WasRemoved reports whether id has been removed. Such an ID can never be added again.
+func (n *Node) WasRemoved(id uint64) bool { return n.server.IsIDRemoved(id) }
 
 // Members lists raft's members in the order of their IDs.
 func (n *Node) Members() (members []Member) {
@@ -134,23 +155,26 @@ func (n *Node) Members() (members []Member) {
 	return members
 }
 
-// Add adds a given ID at most once, and Remove removes it at most once.
+// Add adds a voter. A given ID is added at most once.
 func (n *Node) Add(ctx context.Context, m Member) error {
 	_, err := n.server.AddMember(ctx, *m.raft())
 	return err
 }
 
+// Remove removes a voter. A given ID is removed at most once.
 func (n *Node) Remove(ctx context.Context, id uint64) error {
 	_, err := n.server.RemoveMember(ctx, id)
 	return err
 }
 
+// Update changes a member's URL.
 func (n *Node) Update(ctx context.Context, m Member) error {
 	_, err := n.server.UpdateMember(ctx, *m.raft())
 	return err
 }
 
-func (n *Node) PassLeadTo(ctx context.Context, id uint64) error {
+// TransferLeadership asks the member id to take over from this node, which must be the leader.
+func (n *Node) TransferLeadership(ctx context.Context, id uint64) error {
 	return n.server.MoveLeader(ctx, n.ID(), id)
 }
 
@@ -162,7 +186,8 @@ const (
 	Campaign     Signal = raftpb.MsgHup
 )
 
-// Tell poses as one of raft's own threads, since raft takes a signal from no other. It fails only on stopping.
+// Tell gives raft a signal. The message claims to come from one of raft's local threads, since raft accepts
+// these types from no other sender. It can fail only when the node is stopping, so there is no error.
 func (n *Node) Tell(ctx context.Context, what Signal) {
 	_ = n.server.Process(ctx, raftpb.Message{Type: what, From: raft.LocalApplyThread, To: n.ID()})
 }
@@ -170,14 +195,20 @@ func (n *Node) Tell(ctx context.Context, what Signal) {
 // Barrier returns once this node has applied all that was acknowledged before the call.
 func (n *Node) Barrier(ctx context.Context) error { return n.server.LinearizableReadNotify(ctx) }
 
-func (n *Node) Revision() int64   { return n.server.KV().Rev() }
-func (n *Node) FileBytes() int64  { return n.server.Backend().Size() }
+// Revision returns the latest revision that this node has applied.
+func (n *Node) Revision() int64 { return n.server.KV().Rev() }
+
+// FileBytes returns the size of the database file.
+func (n *Node) FileBytes() int64 { return n.server.Backend().Size() }
+
+// BytesInUse returns the size of the database without its free pages.
 func (n *Node) BytesInUse() int64 { return n.server.Backend().SizeInUse() }
 
 // Snapshot is a copy of the database. Use it within Attach, and close it.
 func (n *Node) Snapshot() backend.Snapshot { return n.server.Backend().Snapshot() }
 
-// Write reports whether the fence held. WriteIn mirrors it.
+// Write proposes w, and reports whether its fence held and so it was applied. WriteIn decodes the same
+// request from the log, so change the two together.
 func (n *Node) Write(ctx context.Context, w Write) (bool, error) {
 	fence := &pb.Compare{Key: w.Fence.Key, Target: pb.Compare_VALUE, TargetUnion: &pb.Compare_Value{Value: w.Fence.Value}}
 	if w.Fence.Value == nil {
@@ -189,8 +220,9 @@ func (n *Node) Write(ctx context.Context, w Write) (bool, error) {
 	}
 	response, err := n.server.Txn(ctx, txn)
 	if errors.Is(err, etcderrors.ErrTooManyRequests) {
-		// After a snapshot from the leader, etcd thinks itself far behind until it applies one
-		// more entry, and proposes none. Removing a member that never existed is exempt.
+		// Work around an etcd bug. After receiving a snapshot, etcd believes that it is far behind until it
+		// applies one more entry, and refuses to propose any. Membership changes are exempt, so removing a
+		// member that never existed gets it going again.
 		_ = n.Remove(ctx, 1)
 	}
 	return err == nil && response.Succeeded, err
@@ -209,7 +241,8 @@ func (n *Node) Range(ctx context.Context, key, end []byte) ([]Record, error) {
 	return records, nil
 }
 
-// Watch wakes its reader when a key in a range changes, unless etcd drops the watch. Use it within Attach.
+// Watch returns a channel that receives when a key from key up to end changes. etcd may drop the watch, so
+// poll as well. Use it within Attach.
 func (n *Node) Watch(key, end []byte) (changes <-chan mvcc.WatchResponse, stop func()) {
 	stream := n.server.KV().NewWatchStream()
 	_, _ = stream.Watch(0, key, end, 0)

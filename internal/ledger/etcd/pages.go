@@ -11,10 +11,11 @@ import (
 	"go.etcd.io/bbolt"
 )
 
-// A database is a bbolt file that may be damaged. bbolt trusts its pages: it follows their offsets with
-// unchecked pointers, and a page that points back at itself overflows the stack, which no recover
-// survives. So it only finds the root, which has a checksum, and the tree is read here, as slices.
-// An offset that leaves its page panics.
+// database reads a bbolt file that may be damaged.
+//
+// bbolt itself trusts its pages: it follows their offsets with unchecked pointers, and a page that points
+// back at itself overflows the stack, which Go cannot recover from. So bbolt is used only to find the root,
+// which has a checksum, and the tree is read here through slices. A bad offset then causes an ordinary panic.
 type database struct {
 	file      []byte
 	pageBytes uint64
@@ -54,7 +55,7 @@ func withDatabase(path string, read func(database) error) error {
 	})
 }
 
-// rows visits a bucket in the order of its keys. What it hands over lasts only as long as withDatabase.
+// rows visits a bucket in the order of its keys. The slices are valid only until withDatabase returns.
 func (d database) rows(bucket []byte, visit func(key, value []byte) error) error {
 	var header []byte
 	err := d.descend(d.root, 0, func(name, value []byte) error {
@@ -105,5 +106,5 @@ func leafRows(page []byte, visit func(key, value []byte) error) error {
 	return nil
 }
 
-// cut leaves no capacity beyond the part, so that no later slicing can reach past it.
+// cut returns part of b with no spare capacity, so that later slicing cannot reach past it.
 func cut(b []byte, at, size uint64) []byte { return b[at : at+size : at+size] }

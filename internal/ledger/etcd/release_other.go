@@ -2,5 +2,5 @@
 
 package etcd
 
-// ReleasePages leaves the matter to the kernel.
+// ReleasePages does nothing on this system.
 func (*Node) ReleasePages() {}

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAFullLaneHoldsUpOnlyItsOwnRun(t *testing.T) {
-	var ls lanes
+	var ls forwardLimiter
 	var leaves []func()
 	enter := func(ctx context.Context, run string, bytes int) error {
 		leave, err := ls.enter(ctx, run, bytes)
@@ -20,7 +20,7 @@ func TestAFullLaneHoldsUpOnlyItsOwnRun(t *testing.T) {
 		}
 		return err
 	}
-	for range laneWidth {
+	for range maxForwardsPerRun {
 		if err := enter(t.Context(), "storm", 1); err != nil {
 			t.Fatal(err)
 		}
@@ -30,7 +30,7 @@ func TestAFullLaneHoldsUpOnlyItsOwnRun(t *testing.T) {
 	if enter(ended, "storm", 1) == nil {
 		t.Error("a full lane took one more")
 	}
-	if err := enter(t.Context(), "storm", maxLaneBytes); connect.CodeOf(err) != connect.CodeResourceExhausted {
+	if err := enter(t.Context(), "storm", maxForwardBytes); connect.CodeOf(err) != connect.CodeResourceExhausted {
 		t.Errorf("past the bound: %v", err)
 	}
 	if err := enter(t.Context(), "storm", 1); connect.CodeOf(err) != connect.CodeResourceExhausted {

@@ -10,29 +10,32 @@ import (
 	"time"
 )
 
-// Nodes never send each other orders. Each publishes a report, reads the others', and draws its own
-// conclusion, so there is no late or repeated message to guard against.
+// Outside raft, nodes never send each other commands. Each publishes a report, polls the others' reports, and
+// decides for itself, so there are no late or repeated messages to guard against.
 
+// phase is what a node is doing with its disk.
 type phase string
 
 const (
 	waiting phase = "waiting" // etcd is stopped and the disk does not change
-	busy    phase = "busy"    // founding a generation, or copying from one
+	busy    phase = "busy"    // bootstrapping a generation, or copying the ledger
 	running phase = "running"
 )
 
+// report is what a node tells the other nodes about itself.
 type report struct {
-	seat
-	Phase     phase    `json:"phase"`
-	Status    Status   `json:"status"`
-	Override  bool     `json:"override,omitempty"`   // an operator has allowed a start without proof
-	Holding   *holding `json:"holding,omitempty"`    // while waiting, once the disk has been read
-	ClusterID uint64   `json:"cluster_id,omitempty"` // while running
-	Voters    []seat   `json:"voters,omitempty"`     // while running
+	voter
+	Phase     phase      `json:"phase"`
+	Status    Status     `json:"status"`
+	Override  bool       `json:"override,omitempty"`   // an operator has allowed a start that may lose entries
+	DiskState *diskState `json:"holding,omitempty"`    // while waiting, once the disk has been read
+	ClusterID uint64     `json:"cluster_id,omitempty"` // while running
+	Voters    []voter    `json:"voters,omitempty"`     // while running
 }
 
-func (r report) counts(t ticket) bool {
-	return slices.ContainsFunc(r.Voters, func(s seat) bool { return s.Ticket == t })
+// hasVoter reports whether the node's running member counts id as a voter.
+func (r report) hasVoter(id raftID) bool {
+	return slices.ContainsFunc(r.Voters, func(s voter) bool { return s.RaftID == id })
 }
 
 // reports holds the nodes that answered, by name.
@@ -59,11 +62,11 @@ func (rs reports) silent(peers []Peer) (names []string) {
 	return names
 }
 
-const surveyTimeout = 2 * time.Second
+const pollTimeout = 2 * time.Second
 
-// survey asks the given peers and those of the command line, all at once. If two addresses answer
-// to one name, the first counts.
-func (l *Ledger) survey(ctx context.Context, peers []Peer) reports {
+// pollPeers fetches the reports of the given peers and of those on the command line, concurrently. The result
+// includes this node's own. If two addresses answer to one name, the first counts.
+func (l *Ledger) pollPeers(ctx context.Context, peers []Peer) reports {
 	var asked []Peer
 	for _, p := range slices.Concat(peers, l.cfg.Cluster) {
 		if p.Name != l.cfg.Name && !slices.Contains(asked, p) {
@@ -87,7 +90,7 @@ func (l *Ledger) survey(ctx context.Context, peers []Peer) reports {
 
 // ask returns the peer's report, or the zero report if it gives none.
 func (l *Ledger) ask(ctx context.Context, p Peer) (r report) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	body, err := call(ctx, l.client, http.MethodGet, l.PeerURL(p)+"/ledger/report")
 	if err != nil {
@@ -104,7 +107,7 @@ func (l *Ledger) report() report {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	r := report{
-		seat: seat{l.cfg.self(), l.ticket}, Phase: l.phase, Status: l.status, Holding: l.holding,
+		voter: voter{l.cfg.self(), l.raftID}, Phase: l.phase, Status: l.status, DiskState: l.diskState,
 		Override: time.Now().Before(l.overrideUntil),
 	}
 	if l.member != nil {

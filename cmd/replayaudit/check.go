@@ -38,39 +38,6 @@ Exit codes:
 		}
 		return q.print(record, func() { printRecord(q.out, machine, record) }, findingIf(record.Named))
 	})
-
-	repair := &cobra.Command{
-		Use:   "repair MACHINE --note TEXT",
-		Short: "Record that a named machine was repaired",
-		Long: `Record that a host or a chip was repaired, so that it may train and witness in new runs. This adds
-an entry to the ledger and erases nothing. With TLS it takes an operator's credential.
-
-Exit codes:
-  0  the repair is recorded
-  1  no verdict stands against the machine, so nothing was recorded`,
-		Example: `  replayaudit repair h2 --note "replaced GPU 1, ticket 4411"`,
-		Args:    cobra.ExactArgs(1),
-	}
-	note := repair.Flags().String("note", "", "what was done")
-	cobra.CheckErr(repair.MarkFlagRequired("note"))
-	addQuery(repair, func(ctx context.Context, q *query, args []string) error {
-		record, err := ask(ctx, q, apiconnect.AuditClient.Machine, &api.MachineRequest{Machine: args[0]})
-		if err != nil {
-			return err
-		}
-		request := &api.RepairRequest{Machine: args[0], Note: *note}
-		for _, v := range record.Verdicts {
-			if !v.Repaired {
-				request.Verdicts = append(request.Verdicts, v.Id)
-			}
-		}
-		if len(request.Verdicts) > 0 {
-			if record, err = ask(ctx, q, apiconnect.AuditClient.Repair, request); err != nil {
-				return err
-			}
-		}
-		return q.print(record, func() { printRecord(q.out, args[0], record) }, findingIf(len(request.Verdicts) == 0))
-	})
 }
 
 func printRecord(out io.Writer, machine string, record *api.MachineResponse) {

@@ -13,7 +13,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// moment is something in a job that an event may be waiting for.
+// moment is something that has happened in a job, and that an event may be waiting for.
 type moment struct {
 	on                           string // "step", or a value of an event's `on`.
 	job                          *job
@@ -21,36 +21,40 @@ type moment struct {
 	corruption, culprit, auditor string
 }
 
-// cues hands moments to the events that wait for them. Whoever announces a moment is held until
-// those events are staged, so a crash "on injected" does come before the alarm.
-type cues struct {
+// triggers passes moments to the events that wait for them. Whoever announces a moment is blocked until those
+// events are staged, so a crash with on = "injected" really does come before the alarm.
+type triggers struct {
 	mu      sync.Mutex
-	waiting []*cue
+	waiting []*trigger
 }
 
-type cue struct {
+// trigger is one event's wait for a moment.
+type trigger struct {
 	match   func(moment) bool
 	arrived chan moment
 	staged  chan struct{}
 	release func()
 }
 
-// maxHold bounds the hold, for an event that has to wait for a leader or for another event.
+// maxHold bounds how long an announcement blocks, in case the event has to wait for a leader or for another
+// event.
 const maxHold = time.Second
 
-func (c *cues) expect(match func(moment) bool) *cue {
-	one := &cue{match: match, arrived: make(chan moment, 1), staged: make(chan struct{})}
+// expect registers a trigger for the first moment that match accepts.
+func (t *triggers) expect(match func(moment) bool) *trigger {
+	one := &trigger{match: match, arrived: make(chan moment, 1), staged: make(chan struct{})}
 	one.release = sync.OnceFunc(func() { close(one.staged) })
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.waiting = append(c.waiting, one)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.waiting = append(t.waiting, one)
 	return one
 }
 
-// announce also holds a second moment that matches a cue in progress, such as the other witness.
-func (c *cues) announce(m moment) {
-	c.mu.Lock()
-	c.waiting = slices.DeleteFunc(c.waiting, func(one *cue) bool {
+// announce passes m to the triggers that match it, and blocks until their events are staged. It also blocks
+// if a matching trigger has fired already and is still being staged, as for a second witness.
+func (t *triggers) announce(m moment) {
+	t.mu.Lock()
+	t.waiting = slices.DeleteFunc(t.waiting, func(one *trigger) bool {
 		select {
 		case <-one.staged:
 			return true
@@ -58,8 +62,8 @@ func (c *cues) announce(m moment) {
 			return false
 		}
 	})
-	matched := slices.DeleteFunc(slices.Clone(c.waiting), func(one *cue) bool { return !one.match(m) })
-	c.mu.Unlock()
+	matched := slices.DeleteFunc(slices.Clone(t.waiting), func(one *trigger) bool { return !one.match(m) })
+	t.mu.Unlock()
 	for _, one := range matched {
 		select {
 		case one.arrived <- m:
@@ -75,20 +79,20 @@ func (c *cues) announce(m moment) {
 	}
 }
 
-func (c *cue) wait(ctx context.Context) (moment, bool) {
+func (t *trigger) wait(ctx context.Context) (moment, bool) {
 	select {
-	case m := <-c.arrived:
+	case m := <-t.arrived:
 		return m, true
 	case <-ctx.Done():
 		return moment{}, false
 	}
 }
 
-// pausesFor lists the trainer's lines after which it has to wait for e.
+// pausesFor lists the kinds of output line after which the trainer must pause, so that e can be staged.
 func pausesFor(e scenario.Event) []string {
 	var kinds []string
 	if e.On != "" {
-		kinds = append(kinds, "injected") // So that no replay is heard of before its fault.
+		kinds = append(kinds, "injected") // So that the history has a fault before any replay of it.
 	}
 	if e.On == "replay_started" || wantsAuditor(e) {
 		kinds = append(kinds, "replay_started")
@@ -103,9 +107,9 @@ func wantsAuditor(e scenario.Event) bool {
 	return slices.ContainsFunc(e.Targets(), func(t scenario.Target) bool { return t.Class == scenario.Auditor })
 }
 
-// isCueFor tells whether m is the moment that e's `on` and `of` describe. A single node sends its
-// proposals to nobody, so there the acknowledgement has to stand in for the proposal.
-func (m moment) isCueFor(e scenario.Event) bool {
+// isTriggerFor reports whether m is the moment that e's `on` and `of` describe. A single node sends no
+// proposals that the drill could see, so there the acknowledgement stands in for the proposal.
+func (m moment) isTriggerFor(e scenario.Event) bool {
 	if m.on != e.On && (m.on != "verdict_acked" || e.On != "verdict_proposed") || !m.job.Is(e.Run) {
 		return false
 	}
@@ -115,8 +119,8 @@ func (m moment) isCueFor(e scenario.Event) bool {
 	return e.Of == "" || m.job.culprit(e.Of, m.culprit) != ""
 }
 
-// culprit returns the chip that a corruption, or any if id is empty, most recently began to strike.
-// A chip that is given is returned only if the corruption struck it.
+// culprit returns the chip that corruption id most recently began to strike; an empty id means any
+// corruption. If chip is not empty, only that chip is considered. It returns "" if there is none.
 func (j *job) culprit(id, chip string) string {
 	j.mu.Lock()
 	defer j.mu.Unlock()
@@ -128,8 +132,8 @@ func (j *job) culprit(id, chip string) string {
 	return ""
 }
 
-// spotProposals looks for a verdict in the bytes between nodes. The first time that one shows, the
-// leader has proposed it and no other node has it yet.
+// spotProposals looks for a verdict in the bytes that pass between nodes. The first time that one appears,
+// the leader has proposed it and no other node has it yet.
 func (d *drill) spotProposals(data []byte) {
 	if !slices.ContainsFunc(d.scenario.Events, func(e scenario.Event) bool { return e.On == "verdict_proposed" }) {
 		return
@@ -138,7 +142,7 @@ func (d *drill) spotProposals(data []byte) {
 		for _, f := range j.unnamedFaults() {
 			fields, _ := proto.Marshal(&pb.Verdict{Host: scenario.HostOf(f.chip), Chip: f.chip})
 			if bytes.Contains(data, fields) && bytes.Contains(data, []byte(j.ID)) {
-				d.cues.announce(moment{on: "verdict_proposed", job: j, culprit: f.chip})
+				d.triggers.announce(moment{on: "verdict_proposed", job: j, culprit: f.chip})
 			}
 		}
 	}

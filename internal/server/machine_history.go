@@ -14,7 +14,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// A machine's history lists this many verdicts and as many suspicions, the newest.
+// maxHistory is how many of its newest verdicts, and of its newest suspicions, a machine's history lists.
 const maxHistory = 100
 
 // Machines implements the API.
@@ -65,7 +65,8 @@ func (s *server) Machines(ctx context.Context, request *api.MachinesRequest) (*a
 	return &api.MachinesResponse{Stale: stale, Machines: all[:min(len(all), maxPageSize)], Matched: uint32(len(all))}, nil
 }
 
-// completeHistory adds a machine's repairs, puts everything in the order of time, and sums it up.
+// completeHistory adds a machine's repairs, sorts everything by time, and derives the machine's present
+// state.
 func (s *server) completeHistory(m *api.MachineHistory) {
 	for _, v := range m.Verdicts {
 		if r := s.machines.repairOf(v); r != nil && !slices.Contains(m.Repairs, r) {
@@ -109,8 +110,8 @@ func (s *server) Verdict(ctx context.Context, request *api.VerdictRequest) (*api
 	return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("no verdict has the id %.140q", request.Id))
 }
 
-// knowsHost reports whether any run has had that host. Without TLS hosts are not enrolled in the
-// ledger, so only the judging node knows of them, and only since it began to judge.
+// knowsHost reports whether any run has had that host. Without TLS, hosts are not enrolled in the ledger, so
+// only the leader knows of them, and only since it became the leader.
 func (s *server) knowsHost(ctx context.Context, host string) bool {
 	if s.machines.isEnrolled(host) {
 		return true
@@ -125,7 +126,8 @@ func (s *server) knowsHost(ctx context.Context, host string) bool {
 	return s.hasHeardFrom(host)
 }
 
-// machineHere answers only what another node cannot: whether this one has heard from a host.
+// machineHere serves Machine on the peer port. It answers only what another node cannot know: whether this
+// one has heard from a host.
 func (s *server) machineHere(_ context.Context, request *api.MachineRequest) (*api.MachineResponse, error) {
 	return &api.MachineResponse{Known: s.hasHeardFrom(request.Machine)}, nil
 }

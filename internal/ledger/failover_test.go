@@ -54,7 +54,7 @@ func TestADeadLeaderIsReplacedWithoutRaftsTimer(t *testing.T) {
 		roles := c.roles()
 		roles[0].write("before")
 		c.kill(roles[0])
-		for end := time.Now().Add(patience / tries); time.Now().Before(end); time.Sleep(leaderPoll) {
+		for end := time.Now().Add(timeout / tries); time.Now().Before(end); time.Sleep(leaderPoll) {
 			// A conflict, too, has been through a majority's logs.
 			if resp := roles[1].do(request{Op: "append", Stream: "after"}); resp.Err == "" || resp.Conflict {
 				return
@@ -68,15 +68,15 @@ func TestADeadLeaderIsReplacedWithoutRaftsTimer(t *testing.T) {
 
 // unheardHeir is one of five whose leader, 1, is dead, and whom nobody answers.
 type unheardHeir struct {
-	ticket ticket
+	raftID raftID
 	forgot time.Time
 	stood  []time.Time
 }
 
-func (h *unheardHeir) self() ticket   { return h.ticket }
-func (h *unheardHeir) leader() ticket { return 0 }
-func (h *unheardHeir) voters() []seat {
-	return []seat{{Ticket: 1}, {Ticket: 2}, {Ticket: 3}, {Ticket: 4}, {Ticket: 5}}
+func (h *unheardHeir) self() raftID   { return h.raftID }
+func (h *unheardHeir) leader() raftID { return 0 }
+func (h *unheardHeir) voters() []voter {
+	return []voter{{RaftID: 1}, {RaftID: 2}, {RaftID: 3}, {RaftID: 4}, {RaftID: 5}}
 }
 
 func (h *unheardHeir) tellRaft(what raftpb.MessageType) {
@@ -104,30 +104,30 @@ func (d *dyingLeader) RoundTrip(*http.Request) (*http.Response, error) {
 }
 
 // The clock is virtual, so this measures every wait that the code chooses, and nothing of the machine.
-func TestEveryHeirStandsBeforeRaftsTimer(t *testing.T) {
+func TestEveryCandidateCampaignsBeforeRaftsTimer(t *testing.T) {
 	for _, lifetime := range []time.Duration{0, time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
 			died := time.Now().Add(lifetime)
-			reign, end := context.WithDeadline(t.Context(), died.Add(time.Minute))
+			leaderCtx, end := context.WithDeadline(t.Context(), died.Add(time.Minute))
 			defer end()
-			heirs := []*unheardHeir{{ticket: 2}, {ticket: 3}, {ticket: 4}, {ticket: 5}}
+			candidates := []*unheardHeir{{raftID: 2}, {raftID: 3}, {raftID: 4}, {raftID: 5}}
 			var wg sync.WaitGroup
-			for _, h := range heirs {
+			for _, h := range candidates {
 				l := &Ledger{
 					cfg:    Config{Log: slog.New(slog.DiscardHandler)},
 					client: &http.Client{Transport: &dyingLeader{dies: died}},
 				}
-				wg.Go(func() { l.follow(t.Context(), reign, h, 1) })
+				wg.Go(func() { l.watchLeader(t.Context(), leaderCtx, h, 1) })
 			}
 			wg.Wait()
 			// The last must leave half of the time for the election itself.
-			last := heirs[len(heirs)-1].forgot
-			for _, h := range heirs {
+			last := candidates[len(candidates)-1].forgot
+			for _, h := range candidates {
 				if len(h.stood) == 0 || h.stood[0].Sub(died) > beforeTimer()/2 {
-					t.Fatalf("the leader died at %v, and heir %d waited for the timer: it stood at %v", died, h.ticket, h.stood)
+					t.Fatalf("the leader died at %v, and heir %d waited for the timer: it stood at %v", died, h.raftID, h.stood)
 				}
 				if !h.stood[0].After(last) || h.forgot.Before(died) {
-					t.Errorf("heir %d stood out of turn", h.ticket)
+					t.Errorf("heir %d stood out of turn", h.raftID)
 				}
 				last = h.stood[0]
 			}

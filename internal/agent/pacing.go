@@ -1,0 +1,42 @@
+package agent
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// All hosts of a job write the same report at the same instant, but the service needs only three. So each
+// agent delays a report by a random time, and the larger the job, the wider the spread. The first three still
+// arrive within tens of milliseconds, and a job of any size makes about as many calls a second as one of a
+// thousand hosts. Claims and case files are delayed only if the service has turned them away.
+const (
+	spreadPerHost = time.Millisecond
+	// Many jobs of a few hundred hosts may report in the same second, so above smallJobHosts the spread grows
+	// faster.
+	smallJobHosts        = 32
+	spreadPerFurtherHost = 10 * time.Millisecond
+	maxSpread            = 16 * time.Second
+	pollIntervalPerHost  = 4 * time.Millisecond
+	maxPollInterval      = 50 * time.Second // less than the timeout of an idle connection
+	firstBackOff         = 500 * time.Millisecond
+	maxBackOff           = 8 * time.Second
+)
+
+// senders is how many hosts send the same record: all of the job's for a report, and 0 for any other.
+type senders uint32
+
+// delay picks the random time for which this host lets the others go first.
+func (n senders) delay() time.Duration {
+	spread := max(time.Duration(n)*spreadPerHost, (time.Duration(n)-smallJobHosts)*spreadPerFurtherHost)
+	return rand.N(min(spread, maxSpread) + 1)
+}
+
+// pollInterval is the least time between two calls that only fetch feedback.
+func (n senders) pollInterval() time.Duration {
+	return min(time.Duration(n)*pollIntervalPerHost, maxPollInterval)
+}
+
+// backOff picks the extra time to wait after the service was overloaded so many times in a row.
+func (n senders) backOff(failures int) time.Duration {
+	return rand.N(min(time.Duration(n)*spreadPerHost, firstBackOff<<min(failures-1, 8), maxBackOff) + 1)
+}

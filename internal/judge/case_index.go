@@ -1,0 +1,165 @@
+package judge
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+const (
+	// maxCases is how many cases are kept in memory with their claims.
+	maxCases = 1024
+	// maxFinishedCases is how many more are remembered by their outcome alone.
+	maxFinishedCases   = 1 << 15
+	maxSpoiledAttempts = 1 << 16
+	// maxBudget is how many cases are recorded with their claims while no new chip is named. It keeps one
+	// chip that errs at every step from filling the ledger.
+	maxBudget = 256
+)
+
+// caseIndex is the in-memory index of the cases in the ledger. Its size is bounded, and whatever it forgets
+// can only make a checkpoint `tainted`, never `clean`.
+type caseIndex struct {
+	// byWork has the cases that are kept with their claims, and order lists them oldest first. A Case is
+	// replaced and never modified, so views can share it.
+	byWork map[workKey]*pb.Case
+	order  []workKey
+	// finished has the cases that accept no further case file. The value is the fingerprint that training
+	// used if the case was harmless, and otherwise "".
+	finished *boundedMap[workKey, string]
+	// spoiled has each attempt's first step that is convicted, unresolved, or reported as tainted.
+	spoiled *boundedMap[uint32, uint32]
+	// alarmed are the open cases that hold an alarm or are contested, and openAlarms has each attempt's first such step.
+	alarmed    map[workKey]bool
+	openAlarms map[uint32]uint32
+	// justSpoiled has the steps that the entry being applied has spoiled.
+	justSpoiled []point
+	// forgottenAttempt is the newest attempt that was evicted from spoiled.
+	forgottenAttempt uint32
+	// budget is how many more cases may be recorded with their claims, up to budgetLimit. Further cases go
+	// into summaries. Certificates and verdicts add to it.
+	budget, budgetLimit int
+	// floodedAttempt is the newest attempt that had a case while the budget was used up.
+	floodedAttempt uint32
+}
+
+func newCaseIndex() caseIndex {
+	return caseIndex{
+		byWork:  map[workKey]*pb.Case{},
+		alarmed: map[workKey]bool{}, openAlarms: map[uint32]uint32{},
+		finished: newBoundedMap[workKey, string](maxFinishedCases),
+		spoiled:  newBoundedMap[uint32, uint32](maxSpoiledAttempts),
+		budget:   maxBudget, budgetLimit: maxBudget,
+	}
+}
+
+func (ix *caseIndex) addBudget(budget int) { ix.budget = min(ix.budget+budget, ix.budgetLimit) }
+
+// record applies a Case entry. If the index is then too large, it evicts the oldest decided case. If all are
+// open it evicts the oldest and spoils its step, since nothing could clear that step any more.
+func (ix *caseIndex) record(update *pb.Case, at *timestamppb.Timestamp) {
+	key := keyOfWork(update.Work)
+	old, known := ix.byWork[key]
+	c := merge(old, update)
+	c.Outcome, c.Agreed, c.Reason, c.Time = update.Outcome, update.Agreed, update.Reason, at
+	ix.byWork[key] = c
+	if update.Contested || slices.ContainsFunc(update.Unheard, isAlarm) {
+		ix.alarmed[key] = true
+	}
+	defer ix.updateOpenAlarms()
+	if !known {
+		ix.budget = max(ix.budget-1, 0)
+	}
+	if ix.conclude(c); known {
+		return
+	}
+	ix.order = append(ix.order, key)
+	if len(ix.order) > maxCases {
+		i := max(0, slices.IndexFunc(ix.order, func(k workKey) bool { return ix.byWork[k].Outcome != pb.Case_open }))
+		oldest := ix.byWork[ix.order[i]]
+		delete(ix.byWork, ix.order[i])
+		if ix.conclude(oldest); oldest.Outcome == pb.Case_open {
+			ix.spoil(ix.order[i].point)
+		}
+		ix.order = slices.Delete(ix.order, i, i+1)
+	}
+}
+
+// conclude records a case's outcome in finished and spoiled.
+func (ix *caseIndex) conclude(c *pb.Case) {
+	key := keyOfWork(c.Work)
+	if ix.budget == 0 {
+		ix.floodedAttempt = max(ix.floodedAttempt, key.attempt)
+	}
+	// An unresolved case may be replayed again and then name a chip, provided that its claims were kept.
+	mayBeReplayedAgain := c.Outcome == pb.Case_unresolved && ix.byWork[key] != nil
+	if _, wasFinished := ix.finished.get(key); wasFinished || len(c.ClosedBy) > 0 && !mayBeReplayedAgain {
+		ix.finished.put(key, c.Agreed)
+	}
+	if c.Outcome == pb.Case_convicted || c.Outcome == pb.Case_unresolved {
+		ix.spoil(key.point)
+	}
+}
+
+func (ix *caseIndex) isFinished(key workKey) bool {
+	_, finished := ix.finished.get(key)
+	return finished
+}
+
+// spoil records that training got wrong numbers at p, or may have.
+func (ix *caseIndex) spoil(p point) {
+	if first, ok := ix.spoiled.get(p.attempt); ok && first <= p.step {
+		return
+	}
+	ix.justSpoiled = append(ix.justSpoiled, p)
+	if attempt, full := ix.spoiled.put(p.attempt, p.step); full {
+		ix.forgottenAttempt = max(ix.forgottenAttempt, attempt)
+	}
+}
+
+// spoiledBy returns a convicted or unresolved step of p's attempt that is no later than p.
+func (ix *caseIndex) spoiledBy(p point) (point, bool) {
+	first, ok := ix.spoiled.get(p.attempt)
+	return point{p.attempt, first}, ok && first <= p.step
+}
+
+// skippable reports whether a new case can go unrecorded unless it names a chip: its attempt has had a flood
+// of cases, and everything that descends from its step is tainted already.
+//
+// This stays true when the budget grows again. Otherwise one copy of a case file might be deleted as
+// skippable, and the second copy would wait for it forever.
+func (ix *caseIndex) skippable(key workKey) bool {
+	return ix.floodedAndSpoiled(key.point) && ix.byWork[key] == nil
+}
+
+// floodedAndSpoiled reports whether p is at or after a spoiled step, in an attempt that used up the budget.
+func (ix *caseIndex) floodedAndSpoiled(p point) bool {
+	_, spoiled := ix.spoiledBy(p)
+	return p.attempt <= ix.floodedAttempt && spoiled
+}
+
+// merge returns a new case with the claims of both, and the outcome of old, which may be nil.
+func merge(old, update *pb.Case) *pb.Case {
+	c := &pb.Case{
+		Work: update.Work, Outcome: old.GetOutcome(), Reason: old.GetReason(),
+		ClosedBy: old.GetClosedBy(), Suspects: old.GetSuspects(), Links: old.GetLinks(),
+	}
+	if len(update.ClosedBy) > 0 {
+		c.ClosedBy, c.Suspects = update.ClosedBy, update.Suspects
+	}
+	if len(update.Links) > 0 {
+		c.Links = update.Links
+	}
+	seen := map[claimKey]bool{}
+	repeated := func(claim *pb.Claim) bool {
+		key := keyOfClaim(claim)
+		was := seen[key]
+		seen[key] = true
+		return was
+	}
+	c.Heard = slices.DeleteFunc(slices.Concat(old.GetHeard(), update.Heard), repeated)
+	c.Unheard = slices.DeleteFunc(slices.Concat(old.GetUnheard(), update.Unheard), repeated)
+	return c
+}

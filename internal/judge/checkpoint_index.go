@@ -1,0 +1,120 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/replayaudit/replayaudit/internal/checkpoint"
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+const (
+	maxCheckpoints = 4096
+	// keptOfEachGrade is how many of each grade's newest checkpoints are never evicted, however many
+	// checkpoints of other grades follow them.
+	keptOfEachGrade = 64
+	// foldersOfEachGrade is how many of each grade's newest checkpoints keep their file lists in memory.
+	foldersOfEachGrade = 16
+)
+
+// checkpointIndex is the in-memory index of the certificates in the ledger. Its size is bounded.
+type checkpointIndex struct {
+	byKey map[checkpointKey]*Checkpoint
+	// all is ordered by point, oldest first.
+	all     []*Checkpoint
+	pending []*Checkpoint
+	ofGrade [pb.Grade_clean + 1]int
+	// forgotten is the newest point that has been evicted. Reports up to it are ignored, so that no
+	// checkpoint is certified twice.
+	forgotten point
+	// disputes counts the certificates that were ever disputed. disputesDue are those whose Dispute entry is
+	// not yet in the ledger.
+	disputes    int
+	disputesDue []*Checkpoint
+}
+
+// put applies the Certificate entry at position seq of the stream. It keeps cert, and may modify it.
+func (ix *checkpointIndex) put(cert *pb.Certificate, seq uint64) {
+	key, folder := keyOfCertificate(cert), &pb.Checkpoint{Path: cert.Path, Files: cert.Files}
+	c := &Checkpoint{Certificate: cert, Seq: seq, FolderID: checkpoint.ID(folder), Folder: folder}
+	ix.ofGrade[cert.Grade]++
+	defer ix.dropOldFileLists(cert.Grade)
+	if cert.Grade != pb.Grade_pending {
+		cert.Files = nil
+	}
+	if old := ix.byKey[key]; old != nil {
+		ix.unlist(old)
+		c.Overwritten = old.Overwritten
+		*old = *c
+		return
+	}
+	samePoint := func(a, b *pb.Point) bool { return pointOf(a) == pointOf(b) }
+	if n := len(ix.all); n > 0 && slices.EqualFunc(ix.all[n-1].Ancestors, cert.Ancestors, samePoint) {
+		cert.Ancestors = ix.all[n-1].Ancestors // Share the list, which takes more memory than all the rest.
+	}
+	i := len(ix.all)
+	for ; i > 0 && pointOf(ix.all[i-1]).compare(key.point) > 0; i-- {
+		later := ix.all[i-1]
+		c.Overwritten = c.Overwritten || later.Path == c.Path && later.State != c.State
+	}
+	for _, earlier := range ix.all[:i] {
+		earlier.Overwritten = earlier.Overwritten || earlier.Path == c.Path && earlier.State != c.State
+	}
+	ix.byKey[key], ix.all = c, slices.Insert(ix.all, i, c)
+	if cert.Grade == pb.Grade_pending {
+		ix.pending = append(ix.pending, c)
+	}
+	if len(ix.all) > maxCheckpoints {
+		ix.forgetOldest()
+	}
+}
+
+// dropOldFileLists frees the file lists of a grade's older checkpoints. They can be read from the ledger.
+func (ix *checkpointIndex) dropOldFileLists(grade pb.Grade) {
+	newer := 0
+	for _, c := range slices.Backward(ix.all) {
+		if c.Grade == grade {
+			if newer++; newer > foldersOfEachGrade {
+				c.Folder = nil
+			}
+		}
+	}
+}
+
+// unlist undoes the bookkeeping for a checkpoint's present grade.
+func (ix *checkpointIndex) unlist(c *Checkpoint) {
+	ix.ofGrade[c.Grade]--
+	ix.pending = slices.DeleteFunc(ix.pending, func(other *Checkpoint) bool { return other == c })
+}
+
+func (ix *checkpointIndex) forgetOldest() {
+	i := slices.IndexFunc(ix.all, func(c *Checkpoint) bool { return ix.ofGrade[c.Grade] > keptOfEachGrade })
+	c := ix.all[i]
+	ix.unlist(c)
+	delete(ix.byKey, keyOfCertificate(c.Certificate))
+	ix.all = slices.Delete(ix.all, i, i+1)
+	if p := pointOf(c); p.compare(ix.forgotten) > 0 {
+		ix.forgotten = p
+	}
+}
+
+// knows reports whether a checkpoint has a certificate, or is so old that it may have had one.
+func (ix *checkpointIndex) knows(key checkpointKey) bool {
+	return ix.byKey[key] != nil || key.compare(ix.forgotten) <= 0
+}
+
+// overwrittenBy returns the checkpoints that o overwrites and that are not yet marked as overwritten.
+func (ix *checkpointIndex) overwrittenBy(o *pb.Overwrite) (victims []*Checkpoint) {
+	for _, c := range ix.all {
+		if c.Path == o.Path && c.State != o.State && !c.Overwritten && pointOf(c).compare(pointOf(o.By)) < 0 {
+			victims = append(victims, c)
+		}
+	}
+	return victims
+}
+
+// overwrite applies an Overwrite entry.
+func (ix *checkpointIndex) overwrite(o *pb.Overwrite) {
+	for _, c := range ix.overwrittenBy(o) {
+		c.Overwritten = true
+	}
+}
