@@ -40,12 +40,12 @@ func startDemo(t *testing.T) (addresses []string, awaitLine func(text string) st
 	fixture.Must(t, os.WriteFile(scenario, []byte(strings.NewReplacer("1500", "200", "730", "73").Replace(string(demo))), 0o666))
 	cmd := command("drill", scenario, "--stay", "--out", t.TempDir())
 	cmd.Env, cmd.Stderr = append(cmd.Env, withPython(t)), os.Stderr
-	story, err := cmd.StdoutPipe()
+	output, err := cmd.StdoutPipe()
 	fixture.Must(t, err)
 	fixture.Must(t, cmd.Start())
-	stop = func() { _ = cmd.Process.Signal(syscall.SIGINT); _, _ = io.Copy(io.Discard, story); _ = cmd.Wait() }
+	stop = func() { _ = cmd.Process.Signal(syscall.SIGINT); _, _ = io.Copy(io.Discard, output); _ = cmd.Wait() }
 	t.Cleanup(stop)
-	lines := bufio.NewScanner(story)
+	lines := bufio.NewScanner(output)
 	awaitLine = func(text string) string {
 		for lines.Scan() {
 			t.Log(lines.Text())
@@ -102,7 +102,7 @@ func (p page) shows(id string, texts ...string) {
 	})
 }
 
-func (p page) photograph(name string) {
+func (p page) screenshot(name string) {
 	if *screenshots != "" {
 		picture, err := chromedp.Run(p.ctx, chromedp.FullScreenshot(100))
 		fixture.Must(p.t, err)
@@ -125,7 +125,7 @@ func TestTheDashboardFollowsADrill(t *testing.T) {
 	p.shows("ledger", "A majority answers", "3 nodes")
 	p.shows("hosts", "Last report\nh2\t✖ Named: h2w1", "h4")
 	p.shows("live", "Live")
-	p.photograph("dashboard")
+	p.screenshot("dashboard")
 	if claims := strings.Split(p.eval(`[...document.querySelectorAll(".claims code")].map(e => e.innerText)`), ","); len(claims) != 3 ||
 		claims[0] == claims[1] || claims[1] != claims[2] {
 		t.Errorf("want a claim beside two replays that agree against it, got %q", claims)
@@ -166,7 +166,7 @@ func TestTheDashboardShowsTrouble(t *testing.T) {
 	kill(c.nodes[2])
 	p.shows("stale", "Stale")
 	p.shows("ledger", "Not healthy as n0 sees it")
-	p.photograph("trouble")
+	p.screenshot("trouble")
 }
 
 func TestTheDashboardShowsSilenceAndDisputes(t *testing.T) {
@@ -182,5 +182,5 @@ func TestTheDashboardShowsSilenceAndDisputes(t *testing.T) {
 	p.shows("verdict", "1 certificate disputed")
 	p.shows("resume", "Step 10 is clean", "step 20 of attempt 1 is disputed")
 	p.shows("cases", "Host h1 is not named")
-	p.photograph("silence")
+	p.screenshot("silence")
 }

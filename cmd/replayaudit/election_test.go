@@ -9,8 +9,8 @@ import (
 	"github.com/replayaudit/replayaudit/internal/client"
 )
 
-// A busy machine can make an election outlast a read's patience, so there are several tries.
-func TestAReadSitsOutAnElection(t *testing.T) {
+// A busy machine can make an election outlast a read's timeout, so there are several tries.
+func TestAReadWaitsForAnElection(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	for range 10 {

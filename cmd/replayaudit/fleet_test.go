@@ -131,8 +131,8 @@ it.overflow_to(second)
 (own / "outbox").rmdir(); (own / "outbox").touch()
 it.claim(Claim())`
 	second := t.TempDir()
-	write := func(ownCredential string, env ...string) {
-		cmd := exec.Command(inRepository(t, ".venv/bin/python"), "-c", worker, ownCredential, second)
+	write := func(own string, env ...string) {
+		cmd := exec.Command(inRepository(t, ".venv/bin/python"), "-c", worker, own, second)
 		cmd.Env = append(os.Environ(), env...)
 		if output, err := cmd.CombinedOutput(); err != nil {
 			t.Fatalf("%v: %s", err, output)
@@ -141,14 +141,14 @@ it.claim(Claim())`
 	// One worker has h0's credential, one shares a spool with h0's agent, and one is of h3.
 	write(t.TempDir(), "REPLAYAUDIT_CREDENTIAL="+filepath.Join(c.secrets, "host-h0"))
 	write(t.TempDir(), "REPLAYAUDIT_CREDENTIAL="+filepath.Join(c.secrets, "host-h3"))
-	ownCredential := t.TempDir()
-	fixture.Must(t, os.WriteFile(filepath.Join(ownCredential, "agent.key"), []byte(rand.Text()), 0o600))
-	write(ownCredential)
-	fixture.Must(t, os.Remove(filepath.Join(ownCredential, "outbox")))
-	background(t, strings.Fields("agent --spool "+ownCredential+c.as("host-h0"))...)
+	own := t.TempDir()
+	fixture.Must(t, os.WriteFile(filepath.Join(own, "agent.key"), []byte(rand.Text()), 0o600))
+	write(own)
+	fixture.Must(t, os.Remove(filepath.Join(own, "outbox")))
+	background(t, strings.Fields("agent --spool "+own+c.as("host-h0"))...)
 	count := func(pattern string) int { found, _ := filepath.Glob(filepath.Join(second, pattern)); return len(found) }
 	// The service refuses the others, which have no membership, so they stay.
-	fixture.Eventually(t, "the agent has tried to ship", func() bool { return agent.Trouble(ownCredential) != "" && count("outbox/*.set-aside") > 0 })
+	fixture.Eventually(t, "the agent has tried to ship", func() bool { return agent.Trouble(own) != "" && count("outbox/*.set-aside") > 0 })
 	if count("outbox/*.ev") != 2 {
 		t.Errorf("%d of 3 records count as h0's", count("outbox/*.ev"))
 	}
@@ -248,18 +248,18 @@ func TestTheFleetInABrowserWithATokenAndOnTheCommandLine(t *testing.T) {
 	p.shows("sign-in", "token")
 	p.do(chromedp.SendKeys(chromedp.CSS("#token"), "wrong\r"))
 	p.shows("sign-in", "Refused")
-	p.photograph("sign-in")
+	p.screenshot("sign-in")
 	token := expect(t, "token --credential="+filepath.Join(c.secrets, "reader-bo"), 0)
 	p.eval("document.getElementById('token').value = '" + strings.TrimSpace(token) + "'")
 	p.do(chromedp.Click(chromedp.CSS("#sign-in button")))
 	p.shows("fleet", "1 named, 1 suspect, 1 repaired", "Repaired by ana: swapped", "Only suspect in second")
-	p.photograph("machines")
+	p.screenshot("machines")
 	p.do(chromedp.Click(chromedp.CSS(`#fleet a[href="#host=h3"]`)))
 	p.shows("fleet", "h3 ✖ Named", "replayaudit repair h3")
-	p.photograph("machine")
+	p.screenshot("machine")
 	p.do(chromedp.Click(chromedp.CSS(`#fleet a[href="#verdict=` + verdict + `"]`)))
 	p.shows("fleet", "Host h3 computed wrong numbers", "replayaudit export "+verdict)
-	p.photograph("verdict")
+	p.screenshot("verdict")
 	p.do(chromedp.Click(chromedp.CSS(`#fleet a[href="#run=second"]`)))
 	p.shows("verdict", "Host h3")
 	if times := p.eval(`/\d\d:\d\d:\d\d/.test([...document.querySelectorAll("#timeline text.quiet")].map(e => e.textContent))`); times != "true" {

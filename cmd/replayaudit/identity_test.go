@@ -44,11 +44,11 @@ func (c *cluster) certifyIn(job fixture.Job, step uint32) (path string) {
 // sabotage is a report from a job of one host, an empty case file, and a report that no attempt will
 // ever be deterministic.
 func sabotage() []*pb.Evidence {
-	alone, erratic := fixture.Reports("", 1000, pb.Grade_clean, nil)[0], fixture.Reports("", 1, pb.Grade_tainted, nil)[0]
+	alone, notDeterministic := fixture.Reports("", 1000, pb.Grade_clean, nil)[0], fixture.Reports("", 1, pb.Grade_tainted, nil)[0]
 	alone.GetReport().Hosts = 1
-	erratic.GetReport().Lineage.Attempt, erratic.GetReport().Lineage.NotDeterministic = math.MaxUint32, true
+	notDeterministic.GetReport().Lineage.Attempt, notDeterministic.GetReport().Lineage.NotDeterministic = math.MaxUint32, true
 	empty := &pb.CaseFile{Work: &pb.Work{Attempt: 1, Step: 1, Kind: pb.Work_gradient}}
-	return []*pb.Evidence{alone, {Body: &pb.Evidence_CaseFile{CaseFile: empty}}, erratic}
+	return []*pb.Evidence{alone, {Body: &pb.Evidence_CaseFile{CaseFile: empty}}, notDeterministic}
 }
 
 // framing is a case file in which the chip's result differs from those of x0 and x1.
@@ -91,16 +91,16 @@ func TestOutsidersCanDoNothingToARun(t *testing.T) {
 	expect(t, "status run"+reader, 0, "run: step 10 of attempt 1")
 
 	// In a run of their own, outsiders can accuse anyone, and call their chips what they like.
-	ownCredential := fixture.NewJob(t, "own", t.TempDir())
+	own := fixture.NewJob(t, "own", t.TempDir())
 	c.enrol("run")
 	for _, accused := range []*pb.Chip{fixture.Chip("run", 0), {Host: "x2", Name: "h1", Serial: fixture.Chip("run", 1).Serial}} {
 		for _, host := range []string{"x0", "x1"} {
-			accepted(c.submitAs(host, ownCredential, framing(accused)))
+			accepted(c.submitAs(host, own, framing(accused)))
 		}
 	}
 	expect(t, "verdicts own"+reader, exitFinding, "h0w0 on host h0", "h1 on host x2")
 	expect(t, "check x2"+reader, 0, "No verdict")
-	accepted(c.submitAs("x2", ownCredential))
+	accepted(c.submitAs("x2", own))
 	fixture.Eventually(t, "x2, a member at last, is named", func() bool { return command(strings.Fields("check x2"+reader)...).Run() != nil })
 	c.restartAll()
 	expect(t, "check x2"+reader, exitFinding, "x2 is named")

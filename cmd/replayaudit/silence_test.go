@@ -103,7 +103,7 @@ func TestSilenceIsTroubleUntilTheRunEnds(t *testing.T) {
 	await(t, "status run"+c.service, "SILENT")
 }
 
-// Each step takes longer than the service's patience, and the job closes no window.
+// Each step takes longer than --silent-after, and the job closes no window.
 func TestASlowJobIsNotSilentButAKilledOneIs(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, "--silent-after=5s")

@@ -38,10 +38,10 @@ func TestChaos(t *testing.T) {
 	for _, nodes := range []int{3, 5} {
 		t.Run(fmt.Sprint(nodes, "-nodes"), func(t *testing.T) {
 			t.Parallel()
-			occurrence := map[string]int{}
+			staged := map[string]int{}
 			var moves, rejoins, waits []float64
 			t.Cleanup(func() {
-				t.Logf("staged: %v", occurrence)
+				t.Logf("staged: %v", staged)
 				t.Logf("heal to a newer clean checkpoint: %+v", history.SpreadOf(moves))
 				t.Logf("heal to a node serving:           %+v", history.SpreadOf(rejoins))
 				t.Logf("corrupted step to verdict:        %+v", history.SpreadOf(waits))
@@ -71,7 +71,7 @@ func TestChaos(t *testing.T) {
 					mu.Lock()
 					defer mu.Unlock()
 					for kind, count := range summary.Staged {
-						occurrence[kind], total = occurrence[kind]+count, total+count
+						staged[kind], total = staged[kind]+count, total+count
 					}
 					rejoins = append(rejoins, h.Rejoins()...)
 					for _, run := range s.Runs {

@@ -201,13 +201,13 @@ var binary = sync.OnceValues(func() (string, error) {
 
 var keep = flag.Bool("keep", false, "keep the folders of drills that pass, too")
 
-// A drill keeps more than a core busy.
-var turns = make(chan struct{}, min(6, runtime.NumCPU()))
+// drillSlots limits the drills that run at once, because each keeps more than one core busy.
+var drillSlots = make(chan struct{}, min(6, runtime.NumCPU()))
 
 // play runs a drill that must keep the promises. If the test fails, its folder is kept.
 func play(t *testing.T, s *scenario.Scenario) (*drill.Summary, *history.History) {
-	turns <- struct{}{}
-	defer func() { <-turns }()
+	drillSlots <- struct{}{}
+	defer func() { <-drillSlots }()
 	path, err := binary()
 	if err != nil {
 		t.Fatalf("%v; run make first", err)

@@ -44,7 +44,7 @@ func TestFloods(t *testing.T) {
 	}{
 		{"a wrong chip is left in", wrongChip, false, pb.Grade_tainted, 1},
 		{"every step is repaired", wrongChip, true, pb.Grade_clean, 1},
-		{"a checker cries wolf", wrongChecker, false, pb.Grade_clean, 0},
+		{"a checker raises false alarms", wrongChecker, false, pb.Grade_clean, 0},
 		{"the job is not deterministic", noTwoAgreeing, false, pb.Grade_tainted, 0},
 	} {
 		t.Run(flood.name, func(t *testing.T) {

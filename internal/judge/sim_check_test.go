@@ -8,7 +8,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// truth is what really happened. The checks use it, and none of the judge's rules.
+// truth is what really happened in a schedule. The checks use it, and none of the judge's own rules.
 type truth struct {
 	disputes    []*dispute
 	checkpoints map[point]*savedState
@@ -23,7 +23,7 @@ type truth struct {
 	verdictIDs map[string]bool
 	// newestCase is the newest step that the ledger has a case or a verdict about.
 	newestCase point
-	// framed says that faulty chips agreed against a healthy one that had nobody to speak for it.
+	// framed says that faulty chips outvoted a healthy one, because no other host's replay was right.
 	framed bool
 }
 
@@ -39,7 +39,8 @@ type dispute struct {
 	claims    []*pb.Claim // every claim that a chip really made
 	caseFiles map[digest][]*pb.Evidence
 	link      *pb.Link // if the work is a message
-	// known says that the service has answered for it, so it may never act as if it had not heard.
+	// known says that the service has settled a record of it, so it may never again act as if it did not
+	// know.
 	known bool
 }
 
@@ -71,7 +72,8 @@ func hostsWith(claims []*pb.Claim, except string, test func(*pb.Claim) bool) int
 	return len(hosts)
 }
 
-// confusing reports whether chips on different hosts were wrong alike, unnoticed by some check.
+// confusing reports whether chips on different hosts got the same wrong result, and at least one passed its
+// checks.
 func (d *dispute) confusing() bool {
 	return hostsWith(d.claims, "", func(c *pb.Claim) bool { return c.Fingerprint == alike }) > 1 &&
 		slices.ContainsFunc(d.claims, func(c *pb.Claim) bool { return c.Fingerprint == alike && c.Checks != pb.Claim_failed })
@@ -143,7 +145,7 @@ func (w *world) checkVerdict(v *pb.Verdict) {
 		w.require(made(witness.Chip, witness.Fingerprint, true), "promise 1: %s made no such sound replay", witness.Chip)
 		w.require(witness.Fingerprint == v.Witnesses[0].Fingerprint && witness.Fingerprint != v.Claimed,
 			"promise 1: the witnesses do not agree against %s", v.Chip)
-		w.require(w.namings[witness.Chip] == nil && w.chipOf(witness.Chip).Serial != w.barredSerial,
+		w.require(w.namings[witness.Chip] == nil && w.chipOf(witness.Chip).Serial != w.disqualifiedSerial,
 			"promise 1: the witness %s had been named", witness.Chip)
 		hosts[witness.Host] = true
 	}
@@ -212,7 +214,8 @@ func (w *world) checkCertificate(cert *pb.Certificate, told []*dispute) {
 	}
 }
 
-// decidable reports whether healthy chips on two other hosts were heard against a claim.
+// decidable reports whether a case file has claims by healthy chips on two other hosts than that of the wrong
+// claim.
 func (w *world) decidable(d *dispute, wrong *pb.Claim) bool {
 	healthyReplay := func(c *pb.Claim) bool {
 		return !w.chipOf(c.Chip.Name).faulty() && (c.Replay || d.work.Kind == pb.Work_update)
@@ -226,7 +229,8 @@ func (w *world) plainlyHarmless(d *dispute) bool {
 		!slices.ContainsFunc(d.claims, func(c *pb.Claim) bool { return c.Fingerprint != right && !w.decidable(d, c) })
 }
 
-// checkEnd checks that all that was due has happened, now that every agent has been heard.
+// checkEnd checks that every verdict and certificate that was due has been issued, now that all agents have
+// sent their records.
 func (w *world) checkEnd(last *savedState) {
 	for _, d := range w.disputes {
 		for _, c := range w.onlyCaseFile(d) {

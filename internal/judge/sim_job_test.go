@@ -12,8 +12,8 @@ import (
 // right is the fingerprint of correct work, and alike the one that several faulty chips may share.
 const right, alike = "right", "alike"
 
-// job models the workers. They pick witnesses far more carelessly than the library does: any
-// number, on any host, named or not. The judge must be right all the same.
+// job models the workers. They pick witnesses far more carelessly than the library does: any number, on any
+// host, named or not. The judge must be right all the same.
 type job struct {
 	hosts []*host
 	chips []*chip // by rank
@@ -23,7 +23,7 @@ type job struct {
 	// hideChance is how often a damaged tally lets a wrong step through as if it were sound.
 	hideChance  float64
 	crashChance float64
-	mended      bool
+	healthyNow      bool
 
 	attempts uint32
 	state    state
@@ -102,9 +102,9 @@ func (w *world) beginAttempt() {
 func (w *world) trainStep() {
 	l := w.state.lineage
 	for _, d := range w.unheard {
-		if !w.mended && w.chance(0.5) {
+		if !w.healthyNow && w.chance(0.5) {
 			w.tally["job: case reopened"]++
-			w.hear(d, []*pb.Claim{d.claims[0]})
+			w.runInquest(d, []*pb.Claim{d.claims[0]})
 		}
 	}
 	w.unheard = nil
@@ -115,7 +115,7 @@ func (w *world) trainStep() {
 		if d == nil {
 			continue
 		}
-		if !w.hear(d, slices.Clone(d.claims)) {
+		if !w.runInquest(d, slices.Clone(d.claims)) {
 			w.tally["job: died in an inquest"]++
 			w.unheard = append(w.unheard, d)
 			w.beginAttempt()
@@ -148,7 +148,7 @@ func (w *world) trainStep() {
 
 // work has a chip do its part of the step, and returns the dispute if there is one.
 func (w *world) work(rank int, c *chip) *dispute {
-	if w.mended || !c.faulty() {
+	if w.healthyNow || !c.faulty() {
 		return nil
 	}
 	l := w.state.lineage
@@ -203,11 +203,12 @@ func (w *world) claim(d *dispute, c *chip, replay bool, errChance float64) *pb.C
 	return claim
 }
 
-// hear holds an inquest, and reports whether the job lived through it.
-func (w *world) hear(d *dispute, claims []*pb.Claim) bool {
+// runInquest has random witnesses replay a dispute's work and hosts spool its case file. It reports whether
+// the job lived through that.
+func (w *world) runInquest(d *dispute, claims []*pb.Claim) bool {
 	replay := d.work.Kind != pb.Work_update
 	for _, c := range some(w, pick(w, 1, 2, 3, 4, 4, 6, 6), w.chips) {
-		if w.stir(); w.chance(w.crashChance) {
+		if w.stepService(); w.chance(w.crashChance) {
 			return false
 		}
 		if !replay && c.Chip == claims[0].Chip {
@@ -222,7 +223,7 @@ func (w *world) hear(d *dispute, claims []*pb.Claim) bool {
 		}
 	}
 	for _, h := range some(w, 5, w.hosts) {
-		if w.stir(); w.chance(w.crashChance) {
+		if w.stepService(); w.chance(w.crashChance) {
 			return false
 		}
 		caseFile := &pb.CaseFile{Work: d.work, Claims: some(w, len(claims), claims)}
@@ -258,7 +259,7 @@ func (w *world) save() *savedState {
 	if old := w.checkpoints[pointOf(l)]; old != nil {
 		return old
 	}
-	c := &savedState{state: state{proto.CloneOf(l), slices.Clone(w.state.applied)}, filesMatch: w.mended || w.chance(0.95)}
+	c := &savedState{state: state{proto.CloneOf(l), slices.Clone(w.state.applied)}, filesMatch: w.healthyNow || w.chance(0.95)}
 	// The path leaves out the attempt, so a rollback overwrites checkpoints.
 	c.path = fmt.Sprintf("/run/step-%d", l.Step)
 	file := &pb.File{Name: "shard", Digest: l.State, WriterHost: "h0", ReaderHost: "h1", Matches: c.filesMatch}
@@ -271,7 +272,7 @@ func (w *world) report(saved *pb.Checkpoint) (sent []*pb.Evidence) {
 	chips := uint32(len(w.chips))
 	r := &pb.Report{Lineage: proto.CloneOf(w.state.lineage), Hosts: uint32(len(w.hosts)), Chips: chips, ChipsCounted: chips, Checkpoint: saved}
 	for _, h := range w.hosts {
-		if w.mended || !w.chance(w.crashChance) {
+		if w.healthyNow || !w.chance(w.crashChance) {
 			sent = append(sent, w.spool(h.chips[0], &pb.Evidence{Body: &pb.Evidence_Report{Report: r}}))
 		}
 	}

@@ -26,7 +26,7 @@ func (w *world) playFaultyLinks() {
 		w.state.lineage.Step++
 		w.report(nil)
 		w.disturbJob()
-		w.stir()
+		w.stepService()
 	}
 	w.drain()
 	faulty := slices.DeleteFunc(slices.Clone(w.chips), func(c *chip) bool { return !c.faulty() })
@@ -59,12 +59,12 @@ func (w *world) damageMessages(accused []*pb.Link) []*pb.Link {
 	}
 	for i, link := range accused[before:] {
 		others := slices.DeleteFunc(some(w, len(accused), accused), func(other *pb.Link) bool { return other == link })
-		w.hearLink(append([]*pb.Link{link}, others...), i)
+		w.reportLink(append([]*pb.Link{link}, others...), i)
 	}
 	return accused
 }
 
-func (w *world) hearLink(links []*pb.Link, number int) {
+func (w *world) reportLink(links []*pb.Link, number int) {
 	link := links[0]
 	work := &pb.Work{Attempt: link.At.Attempt, Step: link.At.Step, Kind: pb.Work_message, Part: uint32(number), Inputs: link.Sent}
 	d := &dispute{work: work, link: link, caseFiles: map[digest][]*pb.Evidence{}}
@@ -86,7 +86,7 @@ func (w *world) hearLink(links []*pb.Link, number int) {
 		ev := w.spool(host.chips[0], &pb.Evidence{Body: &pb.Evidence_CaseFile{CaseFile: relayed}})
 		key := digestOfCaseFile(relayed)
 		d.caseFiles[key], w.about[ev] = append(d.caseFiles[key], ev), d
-		w.stir()
+		w.stepService()
 	}
 }
 

@@ -15,10 +15,11 @@ type service struct {
 	// pace is how many events may come between two of the job's.
 	pace        int
 	budgetLimit int
-	// barredSerial was named in another run.
-	barredSerial string
+	// disqualifiedSerial was named in another run.
+	disqualifiedSerial string
 	everSpooled  []*pb.Evidence
-	// repairs are the verdicts that an operator has answered, and repairChance how keen that operator is.
+	// repairs are the verdicts that an operator has recorded a repair for, and repairChance is how likely the
+	// next one is.
 	repairs      []string
 	repairChance float64
 }
@@ -47,7 +48,7 @@ func (w *world) buildService() {
 	w.budgetLimit = pick(w, 0, 1, maxBudget)
 	w.repairChance = pick(w, 0, 0.3)
 	if c := pick(w, w.chips...); c.faulty() {
-		w.barredSerial = c.Serial
+		w.disqualifiedSerial = c.Serial
 	}
 	for range 1 + w.IntN(3) {
 		w.nodes = append(w.nodes, w.newNode())
@@ -55,13 +56,13 @@ func (w *world) buildService() {
 }
 
 func (w *world) newNode() *node {
-	j := New("run", func(serial string) bool { return serial == w.barredSerial })
+	j := New("run", func(serial string) bool { return serial == w.disqualifiedSerial })
 	j.cases.budget, j.cases.budgetLimit = w.budgetLimit, w.budgetLimit
 	return &node{Judge: j}
 }
 
-// stir lets a few things happen in the service.
-func (w *world) stir() {
+// stepService runs a few random events of the service.
+func (w *world) stepService() {
 	w.repair()
 	for range w.IntN(w.pace + 1) {
 		i := w.IntN(len(w.nodes))
@@ -91,7 +92,7 @@ func (w *world) stir() {
 	}
 }
 
-// repair has the operator answer a verdict. The chip is as faulty as before.
+// repair has the operator record a repair. The chip stays as faulty as before.
 func (w *world) repair() {
 	if c := pick(w, w.chips...); w.chance(w.repairChance) {
 		if n := w.namings[c.Name]; n != nil && !slices.Contains(w.repairs, n.Id) {

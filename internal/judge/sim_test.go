@@ -73,12 +73,12 @@ func (w *world) playFaultyChips() {
 	for range 5 + w.IntN(25) {
 		w.trainStep()
 		w.disturbJob()
-		w.stir()
+		w.stepService()
 	}
 	w.drain()
 
 	// Whatever happened, a job on mended hardware must get to a clean checkpoint again.
-	w.mended = true
+	w.healthyNow = true
 	w.restart(w.recommended(w.nodes[0]))
 	w.trainStep()
 	last := w.save()

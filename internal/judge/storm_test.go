@@ -32,7 +32,7 @@ func TestEveryChipOfAStormIsNamed(t *testing.T) {
 		// Without claims, and with one host's copies after the other's, no pair is ever held by luck.
 		claims bool
 	}{
-		{"more cases than the docket keeps", 4 * maxCases, true},
+		{"more cases than the case index keeps", 4 * maxCases, true},
 		{"more case files than the inbox holds", maxHeldWeight * 3 / 8, false},
 	} {
 		t.Run(c.name, func(t *testing.T) {

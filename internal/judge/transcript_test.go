@@ -23,7 +23,7 @@ import (
 //	link from= [replays=(CHIP[:FINGERPRINT],…)]   the case file of a message that left as SENT. Each line is a link:
 //	                                 SENDER RECEIVER ATTEMPT/STEP [sender|receiver ATTEMPT/STEP at which it was chosen as relay]
 //	suspects        the cases that status lists as unresolved
-//	report at= from= [grade=] [after=(ATTEMPT/STEP,…)] [path=] [hosts=] [counted=] [reader=] [torn] [erratic]
+//	report at= from= [grade=] [after=(ATTEMPT/STEP,…)] [path=] [hosts=] [counted=] [reader=] [torn] [not-deterministic]
 //	       [bad=ATTEMPT/STEP] the first bad step   [unsaved] without a checkpoint
 //	failover        a new node takes over from the ledger
 //	resend          the agents send what they still have
@@ -122,7 +122,7 @@ func (s *session) play(t *testing.T, d *datadriven.TestData) string {
 		return fmt.Sprint(names)
 	case "report":
 		r := reportAt(at)
-		r.Lineage.Grade, r.Lineage.NotDeterministic = pb.Grade(pb.Grade_value[arg("grade", "clean")]), d.HasArg("erratic")
+		r.Lineage.Grade, r.Lineage.NotDeterministic = pb.Grade(pb.Grade_value[arg("grade", "clean")]), d.HasArg("not-deterministic")
 		for _, p := range args["after"] {
 			r.Lineage.Ancestors = append(r.Lineage.Ancestors, parsePoint(p))
 		}

@@ -12,7 +12,8 @@ import (
 	"go.uber.org/zap"
 )
 
-// badDisks each take a running node, and return what spoils its disk once it has stopped.
+// badDisks are the ways in which a disk can go bad. Each takes a running node, and returns the function that
+// ruins its disk once it has stopped.
 var badDisks = map[string]func(*cluster, *node) func(){
 	"empty":   func(_ *cluster, n *node) func() { return n.wipe },
 	"old":     (*cluster).snapshotDisk,
@@ -138,7 +139,7 @@ func TestTwoOfFiveReturnAtOnce(t *testing.T) {
 	c.start(roles[2])
 	c.expect("first", roles[2])
 
-	// However many seats have changed hands, two of five are no majority.
+	// However many voters have been replaced, two of five are not a majority.
 	c.kill(roles[4], roles[0])
 	c.refuse(afterFirst, roles[1], roles[2])
 }
@@ -211,7 +212,7 @@ func TestCutOffLeaderAcknowledgesNothing(t *testing.T) {
 }
 
 // The raft log of a node that stays up shows every set of voters that ever existed.
-func TestQuorumNeverShrinksBelowAMajorityOfTheSeats(t *testing.T) {
+func TestQuorumNeverShrinksBelowAMajorityOfTheNodes(t *testing.T) {
 	t.Parallel()
 	for _, size := range []int{4, 5} {
 		t.Run(fmt.Sprint(size, " nodes"), func(t *testing.T) {

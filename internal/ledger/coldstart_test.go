@@ -34,43 +34,43 @@ func stopped(disks string) (reports, []Peer) {
 	return rs, all.peers()
 }
 
-func TestPlanFounding(t *testing.T) {
+func TestPlanBootstrap(t *testing.T) {
 	for disks, want := range map[string]string{
-		"empty empty empty":             "n0 founds",
+		"empty empty empty":             "n0 bootstraps",
 		"empty empty -":                 "no answer from n2",
-		"h:5:9 h:5:10 h:5:10":           "n1 founds",
-		"h:5:99 h:5:99 h:6:10":          "n2 founds", // a later term beats a longer log
-		"empty h:5:9 h:5:8":             "n1 founds",
+		"h:5:9 h:5:10 h:5:10":           "n1 bootstraps",
+		"h:5:99 h:5:99 h:6:10":          "n2 bootstraps", // a later term beats a longer log
+		"empty h:5:9 h:5:8":             "n1 bootstraps",
 		"h:5:9 h:5:9 -":                 "no answer from n2",
 		"h:5:9 h:5:9 h:5:9 h:5:9 -":     "no answer from n4",
 		"h:5:9 h:5:9 running":           "waiting for n2",
 		"h:5:9 empty damaged":           "a majority of the disks is lost",
 		"damaged":                       "a majority of the disks is lost",
 		"damaged empty empty":           "a majority of the disks is lost",
-		"empty h:1:1 empty":             "n1 founds", // restored, or never used
-		"h:5:9 empty! damaged":          "n0 founds a new history",
-		"h:5:8! h:5:9 -":                "n1 founds a new history",
+		"empty h:1:1 empty":             "n1 bootstraps", // restored, or never used
+		"h:5:9 empty! damaged":          "n0 bootstraps a new history",
+		"h:5:8! h:5:9 -":                "n1 bootstraps a new history",
 		"h:5:9! - -":                    "even an override needs 2",
-		"h:5:9! h:5:9 h:5:9":            "n0 founds",
-		"h:9:99 h/x:6:9 h/x:6:10":       "n2 founds", // n0 was left out by an override
+		"h:5:9! h:5:9 h:5:9":            "n0 bootstraps",
+		"h:9:99 h/x:6:9 h/x:6:10":       "n2 bootstraps", // n0 was left out by an override
 		"h:5:9 h:5:9 other:7:1":         "different ledgers",
-		"h:5:9 h:5:9 restored:1:1!":     "n2 founds a new history",
+		"h:5:9 h:5:9 restored:1:1!":     "n2 bootstraps a new history",
 		"h/x:5:9 h/y:5:9 h/x:5:9 h:1:1": "different ledgers",
 	} {
 		rs, peers := stopped(disks)
 		plan, err := planBootstrap(rs, peers)
 		if err != nil {
-			if !strings.Contains(err.Error(), want) || strings.Contains(want, "founds") {
+			if !strings.Contains(err.Error(), want) || strings.Contains(want, "bootstraps") {
 				t.Errorf("%s: got %q, want %q", disks, err, want)
 			}
 			continue
 		}
-		got := plan.source + " founds"
+		got := plan.source + " bootstraps"
 		if old := rs[plan.source].DiskState.Roster.History; old != "" && old != plan.roster.History {
 			got += " a new history"
 		}
 		if got != want || len(plan.roster.Voters) != len(peers) {
-			t.Errorf("%s: got %q with %d seats, want %q", disks, got, len(plan.roster.Voters), want)
+			t.Errorf("%s: got %q with %d voters, want %q", disks, got, len(plan.roster.Voters), want)
 		}
 	}
 }

@@ -14,7 +14,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// Here raft's timer is out of reach. So every election is one that somebody called, however slow the machine.
+// startWithoutTimer starts five nodes whose raft election timer never fires. So every election is one that
+// some node called, however slow the machine.
 func startWithoutTimer(t *testing.T) *cluster {
 	c := newCluster(t, 5)
 	for _, n := range c.nodes {
@@ -27,12 +28,12 @@ func startWithoutTimer(t *testing.T) *cluster {
 
 func (n *node) leads() bool { return n.status().Leader == n.Peer }
 
-// elect does the timer's job, until all nodes serve.
+// elect has the nodes campaign in turn, as the timer would, until all serve.
 func (c *cluster) elect() {
 	turn := 0
 	eventually(c.t, "all nodes to serve", func() bool {
 		if !slices.ContainsFunc(c.nodes, (*node).leads) {
-			c.nodes[turn%len(c.nodes)].do(request{Op: "stand"})
+			c.nodes[turn%len(c.nodes)].do(request{Op: "campaign"})
 			turn++
 		}
 		return !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.do(request{Op: "head", Stream: "s"}).Err != "" })
@@ -44,8 +45,9 @@ func beforeTimer() time.Duration {
 	return time.Duration(electionTicks-2) * heartbeatMs * time.Millisecond
 }
 
-// One success is proof. The other tries are for a busy machine, where heirs may split the vote or unseat the winner.
-// How soon they stand is in the next test, and how soon the cluster serves in BenchmarkFailover.
+// One success is enough. The other tries are for a busy machine, where candidates may split the vote or
+// depose the winner. The next test checks how soon they campaign, and BenchmarkFailover how soon the cluster
+// serves.
 func TestADeadLeaderIsReplacedWithoutRaftsTimer(t *testing.T) {
 	t.Parallel()
 	const tries = 10
@@ -66,28 +68,28 @@ func TestADeadLeaderIsReplacedWithoutRaftsTimer(t *testing.T) {
 	t.Error("every election waited for the timer")
 }
 
-// unheardHeir is one of five whose leader, 1, is dead, and whom nobody answers.
-type unheardHeir struct {
+// isolatedFollower is one of five voters whose leader, 1, is dead, and whose campaigns nobody answers.
+type isolatedFollower struct {
 	raftID raftID
 	forgot time.Time
-	stood  []time.Time
+	campaigned  []time.Time
 }
 
-func (h *unheardHeir) self() raftID   { return h.raftID }
-func (h *unheardHeir) leader() raftID { return 0 }
-func (h *unheardHeir) voters() []voter {
+func (h *isolatedFollower) self() raftID   { return h.raftID }
+func (h *isolatedFollower) leader() raftID { return 0 }
+func (h *isolatedFollower) voters() []voter {
 	return []voter{{RaftID: 1}, {RaftID: 2}, {RaftID: 3}, {RaftID: 4}, {RaftID: 5}}
 }
 
-func (h *unheardHeir) tellRaft(what raftpb.MessageType) {
+func (h *isolatedFollower) tellRaft(what raftpb.MessageType) {
 	if what == raftpb.MsgForgetLeader {
 		h.forgot = time.Now()
 	} else {
-		h.stood = append(h.stood, time.Now())
+		h.campaigned = append(h.campaigned, time.Now())
 	}
 }
 
-// dyingLeader grants one lifeline, which breaks when it dies.
+// dyingLeader accepts one connection, which breaks when it dies.
 type dyingLeader struct {
 	dies    time.Time
 	dialled bool
@@ -110,7 +112,7 @@ func TestEveryCandidateCampaignsBeforeRaftsTimer(t *testing.T) {
 			died := time.Now().Add(lifetime)
 			leaderCtx, end := context.WithDeadline(t.Context(), died.Add(time.Minute))
 			defer end()
-			candidates := []*unheardHeir{{raftID: 2}, {raftID: 3}, {raftID: 4}, {raftID: 5}}
+			candidates := []*isolatedFollower{{raftID: 2}, {raftID: 3}, {raftID: 4}, {raftID: 5}}
 			var wg sync.WaitGroup
 			for _, h := range candidates {
 				l := &Ledger{
@@ -123,13 +125,13 @@ func TestEveryCandidateCampaignsBeforeRaftsTimer(t *testing.T) {
 			// The last must leave half of the time for the election itself.
 			last := candidates[len(candidates)-1].forgot
 			for _, h := range candidates {
-				if len(h.stood) == 0 || h.stood[0].Sub(died) > beforeTimer()/2 {
-					t.Fatalf("the leader died at %v, and heir %d waited for the timer: it stood at %v", died, h.raftID, h.stood)
+				if len(h.campaigned) == 0 || h.campaigned[0].Sub(died) > beforeTimer()/2 {
+					t.Fatalf("the leader died at %v, and candidate %d waited for the timer: it campaigned at %v", died, h.raftID, h.campaigned)
 				}
-				if !h.stood[0].After(last) || h.forgot.Before(died) {
-					t.Errorf("heir %d stood out of turn", h.raftID)
+				if !h.campaigned[0].After(last) || h.forgot.Before(died) {
+					t.Errorf("candidate %d campaigned out of turn", h.raftID)
 				}
-				last = h.stood[0]
+				last = h.campaigned[0]
 			}
 		})
 	}
@@ -146,7 +148,7 @@ func TestAFollowerThatWronglyThinksTheLeaderDeadDeposesNobody(t *testing.T) {
 	before := term()
 	for _, follower := range roles[1:] {
 		c.awaitReady(c.nodes...)
-		if err := follower.do(request{Op: "stand"}).Err; err != "" {
+		if err := follower.do(request{Op: "campaign"}).Err; err != "" {
 			t.Fatal(err)
 		}
 		if after := term(); after != before {

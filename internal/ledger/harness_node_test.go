@@ -72,7 +72,7 @@ func runNode(encoded string) {
 			resp.Head, err = l.Append(r.Context(), req.Stream, req.After, req.Data)
 		case "fill the disk":
 			l.disk.reserve.Store(1 << 60)
-		case "stand":
+		case "campaign":
 			m := l.runningMember()
 			if m == nil {
 				err = ErrUnavailable

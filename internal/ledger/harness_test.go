@@ -71,7 +71,7 @@ func startCluster(t testing.TB, n int) *cluster {
 	return c
 }
 
-// grow configures one more node, behind a proxy that can cut it off. Only it knows of all the others.
+// grow configures one more node, behind a proxy that can cut it off. Only its own command line lists all nodes.
 func (c *cluster) grow() *node {
 	name := fmt.Sprint("n", len(c.nodes))
 	proxy, err := net.Listen("tcp", freeAddr())
@@ -87,7 +87,7 @@ func (c *cluster) grow() *node {
 	c.known.Store("http://"+n.Addr, n)
 	go func() {
 		for conn, err := proxy.Accept(); err == nil; conn, err = proxy.Accept() {
-			go c.relay(conn, n)
+			go c.proxy(conn, n)
 		}
 	}()
 	return n
@@ -121,8 +121,9 @@ func freeAddr() string {
 	panic("no free port")
 }
 
-// relay holds bytes back while a partition lasts and delivers them late, as TCP does.
-func (c *cluster) relay(client net.Conn, to *node) {
+// proxy passes a connection on to a node. During a partition it holds bytes back and delivers them late, as
+// TCP does.
+func (c *cluster) proxy(client net.Conn, to *node) {
 	defer client.Close()
 	var first bytes.Buffer
 	req, err := http.ReadRequest(bufio.NewReader(io.TeeReader(client, &first)))

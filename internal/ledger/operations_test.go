@@ -146,7 +146,7 @@ func TestGrowReplaceAndShrink(t *testing.T) {
 	c.nodes[0].awaitReason("not a member")
 }
 
-func TestALoneNodeGrowsAndASeatMoves(t *testing.T) {
+func TestALoneNodeGrowsAndANodeMoves(t *testing.T) {
 	t.Parallel()
 	c, ctx := newCluster(t, 3), t.Context()
 	first := c.nodes[0]
@@ -176,7 +176,7 @@ func TestALoneNodeGrowsAndASeatMoves(t *testing.T) {
 	c.expect("first", first, c.nodes[1], moved)
 }
 
-func TestAChangeOfNodesSitsOutAnElection(t *testing.T) {
+func TestAChangeOfNodesWaitsForAnElection(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
 	roles := c.roles()

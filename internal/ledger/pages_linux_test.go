@@ -29,7 +29,7 @@ func TestReleasedPagesLeaveMemoryAndCanBeReadAgain(t *testing.T) {
 	}
 	// etcd serves its last writes from memory, even after their commit, until there is another.
 	l.runningMember().etcd.Server().Backend().ForceCommit()
-	appendSurely(t, l, "other", Head{}, nil)
+	mustAppend(t, l, "other", Head{}, nil)
 	l.runningMember().releasePages() // what is mapped from here on, a read has mapped
 	eventually(t, "a release takes out what a read has mapped", func() bool {
 		l.Read(t.Context(), "stream", 1, 1)

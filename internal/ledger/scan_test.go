@@ -23,13 +23,13 @@ func fill(t testing.TB, l *Ledger, appends, size int) map[string]Head {
 	heads := map[string]Head{}
 	for i := range appends {
 		stream := fmt.Sprint("s", i%3)
-		heads[stream] = appendSurely(t, l, stream, heads[stream], fmt.Appendf(nil, "entry %*d", size, i))
+		heads[stream] = mustAppend(t, l, stream, heads[stream], fmt.Appendf(nil, "entry %*d", size, i))
 	}
 	return heads
 }
 
-// A cold start trusts the disk whose log ends last. So whatever happens to its files, a disk must
-// own up to damage, or claim an earlier end, or really hold everything.
+// A cold start trusts the disk whose log ends last. So whatever happens to its files, a disk must either
+// report damage, or report an earlier end, or really hold everything.
 func TestDamageNeverPassesForAWholeDisk(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()

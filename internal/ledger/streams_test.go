@@ -31,8 +31,8 @@ func openReady(t testing.TB, cfg Config) *Ledger {
 	return l
 }
 
-// appendSurely does what callers must: it repeats an append that got no answer in time.
-func appendSurely(t testing.TB, l *Ledger, stream string, after Head, entries ...[]byte) Head {
+// mustAppend repeats an append that got no answer in time, as callers must, until it has taken effect.
+func mustAppend(t testing.TB, l *Ledger, stream string, after Head, entries ...[]byte) Head {
 	t.Helper()
 	want := after
 	for _, data := range entries {
@@ -100,7 +100,7 @@ func TestLimits(t *testing.T) {
 			t.Errorf("%.20q: got %v", stream, err)
 		}
 	}
-	head := appendSurely(t, l, name, Head{}, largest...)
+	head := mustAppend(t, l, name, Head{}, largest...)
 	l.runningMember().etcd.Server().Backend().ForceCommit()
 	if _, err := l.Append(ctx, name, head, largest...); !errors.Is(err, ErrFull) {
 		t.Errorf("beyond the quota: got %v", err)

@@ -11,7 +11,7 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// FuzzDecode holds the shortcut for reports to plain decoding.
+// FuzzDecode checks that the decoder's sharing of reports gives the same result as plain decoding.
 func FuzzDecode(f *testing.F) {
 	encode := func(e *pb.Evidence) []byte {
 		e.Dropped = 7

@@ -23,7 +23,8 @@ func (n *node) recommends(c *pb.Checkpoint) {
 	})
 }
 
-// loseCheckpoints spoils a run's checkpoints one after another.
+// loseCheckpoints damages a run's checkpoints one after another, and checks that the resume point and the pin
+// follow.
 func loseCheckpoints(t *testing.T, n *node, afterCertifying func()) {
 	folder := t.TempDir()
 	var clean []*pb.Checkpoint

@@ -10,11 +10,11 @@ import (
 	"connectrpc.com/connect"
 )
 
-func TestAFullLaneHoldsUpOnlyItsOwnRun(t *testing.T) {
-	var ls forwardLimiter
+func TestAFullForwardQueueHoldsUpOnlyItsOwnRun(t *testing.T) {
+	var limiter forwardLimiter
 	var leaves []func()
 	enter := func(ctx context.Context, run string, bytes int) error {
-		leave, err := ls.enter(ctx, run, bytes)
+		leave, err := limiter.enter(ctx, run, bytes)
 		if err == nil {
 			leaves = append(leaves, leave)
 		}
@@ -28,7 +28,7 @@ func TestAFullLaneHoldsUpOnlyItsOwnRun(t *testing.T) {
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
 	if enter(ended, "storm", 1) == nil {
-		t.Error("a full lane took one more")
+		t.Error("a full queue took one more")
 	}
 	if err := enter(t.Context(), "storm", maxForwardBytes); connect.CodeOf(err) != connect.CodeResourceExhausted {
 		t.Errorf("past the bound: %v", err)
@@ -42,8 +42,8 @@ func TestAFullLaneHoldsUpOnlyItsOwnRun(t *testing.T) {
 	for _, leave := range leaves {
 		leave()
 	}
-	if len(ls.byRun) > 0 {
-		t.Errorf("%d lanes are left over", len(ls.byRun))
+	if len(limiter.byRun) > 0 {
+		t.Errorf("%d queues are left over", len(limiter.byRun))
 	}
 }
 
