@@ -1,4 +1,4 @@
-"""`python -m standin`, which also says where its time went. For bench/overhead.py.
+"""`python -m replayaudit.standin`, which also says where its time went. For bench/overhead.py.
 
 The first argument is a cost to plant in every step, in seconds of processor time.
 """

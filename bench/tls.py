@@ -76,7 +76,7 @@ def measure(folder: Path, steps: int, tls: bool, stack: ExitStack) -> dict[str, 
     await_answer("ledger members", "leader")
     for slot, host in enumerate(HOSTS):
         flags = f"--host {host} --slot {slot} --pack --spool {host} --coordinator {coordinator}"
-        workers.append(start(sys.executable, f"-m standin job.json {flags}"))
+        workers.append(start(sys.executable, f"-m replayaudit.standin job.json {flags}"))
 
     used = {"workers": sum(map(cpu_s, workers))}
     await_answer("resume tls --json", f'"step": {steps}')

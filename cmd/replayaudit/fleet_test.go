@@ -124,7 +124,7 @@ func TestCopiedFoldersAndSecondJobsAreNotMistakenForTheRun(t *testing.T) {
 func TestOneHostCannotSpeakThroughAnothersSecondSpool(t *testing.T) {
 	t.Parallel()
 	c := startSecureCluster(t, 1)
-	const worker = `import sys; from pathlib import Path; from replayaudit import Chip, Claim, spool
+	const worker = `import sys; from pathlib import Path; from replayaudit.evidence_pb2 import Chip, Claim; from replayaudit.record import spool
 own, second = map(Path, sys.argv[1:3])
 it = spool.Spool(own, "run", Chip(host="h0", name="h0w0"), "")
 it.overflow_to(second)

@@ -4,7 +4,7 @@
 set -u
 slot=0 pids=()
 for host in ${REPLAYAUDIT_HOSTS//,/ }; do
-    python -m standin job.json --host "$host" --slot $slot --pack --spool "$PWD/$host" \
+    python -m replayaudit.standin job.json --host "$host" --slot $slot --pack --spool "$PWD/$host" \
         --coordinator "${COORDINATOR:-127.0.0.1:7400}" --service "${SERVICE-${REPLAYAUDIT_SERVICE:-127.0.0.1:7300}}" \
         ${REPLAYAUDIT_RESUME:+--resume "$REPLAYAUDIT_RESUME"} "$@" &
     pids+=($!) slot=$((slot + 1))

@@ -23,7 +23,7 @@ type job struct {
 	// hideChance is how often a damaged tally lets a wrong step through as if it were sound.
 	hideChance  float64
 	crashChance float64
-	healthyNow      bool
+	healthyNow  bool
 
 	attempts uint32
 	state    state

@@ -17,7 +17,7 @@ type service struct {
 	budgetLimit int
 	// disqualifiedSerial was named in another run.
 	disqualifiedSerial string
-	everSpooled  []*pb.Evidence
+	everSpooled        []*pb.Evidence
 	// repairs are the verdicts that an operator has recorded a repair for, and repairChance is how likely the
 	// next one is.
 	repairs      []string

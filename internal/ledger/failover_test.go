@@ -70,9 +70,9 @@ func TestADeadLeaderIsReplacedWithoutRaftsTimer(t *testing.T) {
 
 // isolatedFollower is one of five voters whose leader, 1, is dead, and whose campaigns nobody answers.
 type isolatedFollower struct {
-	raftID raftID
-	forgot time.Time
-	campaigned  []time.Time
+	raftID     raftID
+	forgot     time.Time
+	campaigned []time.Time
 }
 
 func (h *isolatedFollower) self() raftID   { return h.raftID }
