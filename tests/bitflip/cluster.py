@@ -68,7 +68,7 @@ class Service:
 
 
 class Job:
-    """One launch of `python -m replayaudit.standin` for each chip, as forked children of this process."""
+    """One launch of the stand-in for each chip, as forked children of this process."""
 
     def __init__(
         self,
