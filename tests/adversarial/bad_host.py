@@ -22,7 +22,7 @@ import numpy as np
 from replayaudit.standin.chip import Chip
 from replayaudit.standin.links import Links
 from replayaudit.standin.model import Model
-from replayaudit.standin.worker import Seat
+from replayaudit.standin.worker import BaseWorker
 
 broken = json.loads(os.environ["BROKEN"])
 random_, this = random.Random(broken.get("seed", 0)), threading.local()  # a chip is a thread
@@ -47,7 +47,7 @@ def flipped(data):
     return copy
 
 
-@wrap(Seat, "keep_pace")
+@wrap(BaseWorker, "keep_pace")
 def _(plain, seat):
     this.seat = seat
     plain(seat)

@@ -20,6 +20,7 @@ import replayaudit.torch
 #: Each lists its public names in `__all__`.
 PUBLIC_MODULES = [
     "replayaudit",
+    "replayaudit.exact",
     "replayaudit.torch",
     "replayaudit.torch.adapters",
     "replayaudit.torch.int8",

@@ -1,4 +1,16 @@
-"""The audit for exact jobs, and the building blocks of their self-check. See docs/self-check.md."""
+"""Audits trainers that compute in exact integer arithmetic. See docs/integration.md.
+
+With no rounding error, a cheap check can verify every bit of every step, so such a job earns the
+grade `clean` as it runs. The trainer implements `replayaudit.Job`, checks its own buffers with the
+classes here, and lets `Audit` run its steps. To read the code:
+
+1. check.py: the building blocks of a trainer's self-check. docs/self-check.md has the method.
+   kernels.py is their arithmetic, and key_guard.py protects their keys.
+2. audit.py: the calls that a trainer makes. world.py gives new ranks the state.
+3. stepping.py: one step, healthy or not. saving.py: a checkpoint.
+4. disputes.py and replaying.py: the inquest, and its witnesses.
+5. reopening.py: cases that a crash left open.
+"""
 
 from replayaudit.exact.audit import Audit
 from replayaudit.exact.check import (

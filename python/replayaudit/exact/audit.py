@@ -1,4 +1,7 @@
-"""The audit as a trainer sees it: `join` a group, then `step` until done, then `finish`."""
+"""`Audit`: the entry point for an exact trainer.
+
+It joins a group, steps until done, and finishes.
+"""
 
 import contextlib
 from pathlib import Path
@@ -23,10 +26,30 @@ _NEW, _LOADED, _TRAINED = range(3)
 
 
 class Audit:
-    """Runs a job's steps under audit. Every worker makes the same calls in the same order.
+    """Runs an exact job's steps under audit, and writes its checkpoints.
 
-    Any call may raise `PeerLostError`. The job's committed state is then intact: form the group
-    again and `join` it, and workers that were replaced get the state from their peers.
+    Every rank makes the same calls, in the same order:
+
+        audit = Audit(job, chip, settings)
+        audit.join(group)
+        while audit.lineage.step < steps:
+            audit.step()
+        audit.finish()
+
+    Any of them may raise `PeerLostError`. The job's committed state is then intact. Call `leave`,
+    form the group again, and `join` it. Workers that were replaced get the state from the others.
+
+    Args:
+        job: The trainer.
+        chip: This worker's identity. Its `serial` must be unique, and follow the hardware.
+        settings: How to audit.
+        resume: A checkpoint to load into `job`. With None the job starts from its present state.
+        observer: Is called with the kind and the fields of each event, such as an alarm, a replay
+            or a checkpoint. docs/standin.md lists them.
+
+    Raises:
+        ValueError: If `resume` is damaged, unaudited or of another model, or if this host could not
+            send evidence to the service.
     """
 
     def __init__(
@@ -55,17 +78,28 @@ class Audit:
         else:
             self._start = Lineage(state=job.adopt().hex(), grade=Grade.clean)
         if not self._start.state:
-            raise ValueError(f"{resume} was written without the audit, so nothing vouches for it")
+            raise ValueError(f"{resume} was written without the audit, so it cannot be trusted")
         self._side_channel: SideChannel | None = None
         self._stepper: Stepper | None = None
 
     @property
     def lineage(self) -> Lineage:
-        """The committed state: its attempt and step, and the best grade that it can get."""
+        """The committed state's attempt and step, and the best grade that it can get."""
         return self._stepper.world.lineage if self._stepper else self._start
 
     def join(self, group: Group) -> None:
-        """Agrees with the group on the state to go on from, and begins a new attempt."""
+        """Agrees with the other ranks on the state to go on from, and begins a new attempt.
+
+        Call it before the first step, and again after each `PeerLostError`.
+
+        Args:
+            group: A newly formed group of all ranks.
+
+        Raises:
+            PeerLostError: If a rank fails.
+            ValueError: If the ranks differ in their settings or their initial state, or none has an
+                intact state.
+        """
         world, on_disk = self._form(group)
         new_data = on_disk and data_has_changed(world)
         open_claims = reopening.reopen_cases(
@@ -74,14 +108,25 @@ class Audit:
         self._stepper = Stepper(world, self._settings, self._sampling, open_claims, on_disk)
         rendezvous.begin_attempt(world)
         reporting.start_heartbeat(world)
-        if new_data:  # or the next restart would go back to the branch that was given up
+        # The data has changed since this checkpoint. Save it again under the new attempt, or the
+        # next restart would go back to the abandoned branch.
+        if new_data:
             self._stepper.manager.save()
-        self._checkpoint_if_due()  # the start, or one that the loss of a peer cut short
+        self._checkpoint_if_due()  # That of step 0, or one that the loss of a rank interrupted.
 
     def settle(self, group: Group) -> list[Claim]:
-        """Hears the run's open cases, and trains nothing. Returns the claims that are still open.
+        """Decides the cases that a crash left open, without training any further.
 
         Call it in place of `join`, on any machines, with as many workers as the job had.
+
+        Args:
+            group: A newly formed group of all ranks.
+
+        Returns:
+            The claims that are still undecided.
+
+        Raises:
+            PeerLostError: If a rank fails.
         """
         world, _ = self._form(group)
         open_claims = reopening.reopen_cases(
@@ -92,9 +137,12 @@ class Audit:
         return open_claims
 
     def step(self) -> None:
-        """Trains one step, and checkpoints if that is due.
+        """Trains one step, and writes a checkpoint if one is due. Call it after `join`.
 
-        Raises `StoppedError` on every worker if the step is wrong and is not to be applied.
+        Raises:
+            StoppedError: On every rank, if the step is wrong and was not applied. The audit has
+                then finished.
+            PeerLostError: If a rank fails.
         """
         stepper = self._joined()
         try:
@@ -107,20 +155,30 @@ class Audit:
         stepper.manager.end_window()
 
     def finish(self) -> None:
-        """Reports the last step, and waits until no peer needs this worker any more."""
+        """Tells the service that the job has ended, and disconnects. Call it after the last step.
+
+        Raises:
+            PeerLostError: If a rank fails.
+        """
         world = self._joined().world
         reporting.report_end(world)
         world.leave()
         self.leave()
 
     def leave(self) -> None:
-        """Hangs up, so that peers who wait for this worker learn that the group is broken."""
+        """Disconnects at once, so that other ranks stop waiting for this one.
+
+        Call it after an error.
+        """
         if self._side_channel:
             self._side_channel.close()
             self._side_channel = None
 
     def _form(self, group: Group) -> tuple[ExactWorld, bool]:
-        """Also says whether the state has just come from a checkpoint."""
+        """Holds the rendezvous and shares the state.
+
+        Also says whether that came from a checkpoint.
+        """
         self.leave()
         self._spool.ensure_agent()
         job, chip, settings, held = self._job, self._chip, self._settings, self.lineage

@@ -1,4 +1,9 @@
-"""Building blocks for checking exact arithmetic. docs/self-check.md has the method and the proof.
+"""Building blocks with which an exact trainer checks its own arithmetic. See docs/self-check.md.
+
+The *sketch* of a matrix is `rows @ matrix @ columns` modulo a prime, for two random vectors (the
+*keys*). It is one number that almost any error changes. Its two halves, `rows @ matrix` and `matrix
+@ columns`, are the *projections*. The sketch of a product must equal the inner product of its
+factors' projections (Freivalds' check), which costs far less than the product.
 
 A trainer describes a `Check` once for each kind of work: its buffers, and what must hold between
 them. It then runs that check every time that it has done the work, in a few calls into C:
@@ -14,7 +19,7 @@ them. It then runs that check every time that it has done the work, in a few cal
     reader.read(ALL)
     outcome = check.finish().outcome(check.value(c))
 
-A reading vouches for a buffer only up to that moment, so read each after the trainer's last use of
+Reading a buffer verifies it only up to that moment, so read each after the trainer's last use of
 it. Do not count on a later product to show a change: rounding can hide it.
 """
 
@@ -53,21 +58,52 @@ TILE_ELEMENTS = 1 << 16
 
 
 def draw_key(run_key: bytes, name: str, length: int) -> Key:
-    """Keys of different names are independent. A matrix needs independent keys on its two sides."""
+    """Derives a key for one side of a matrix. Every rank gets the same one.
+
+    Args:
+        run_key: `RunFolder.key()`.
+        name: Keys of different names are independent. A matrix needs independent keys on its two
+            sides.
+        length: The number of rows or columns that it must cover.
+
+    Returns:
+        The key.
+    """
     stream = hashlib.shake_128(run_key + name.encode()).digest(8 * length)
     return Key(np.frombuffer(stream, "<i8") >> (64 - KEY_BITS))
 
 
 @cache
 def tiles(rows: int, columns: int) -> tuple[slice, ...]:
-    """Cuts a matrix into runs of rows that stay in cache between being written and being read."""
+    """Cuts a matrix into runs of rows that stay in cache between being written and being read.
+
+    Args:
+        rows: The height of a matrix of 32-bit values.
+        columns: Its width.
+
+    Returns:
+        Slices that cover its rows, in order.
+    """
     height = TILE_ELEMENTS // columns
     height = height // 8 * 8 or max(height, 1)  # The kernels take eight rows at a time.
     return tuple(slice(top, min(top + height, rows)) for top in range(0, rows, height))
 
 
 def checksum(kernels: Kernels, values: Array, rows: Key, columns: Key) -> int:
-    """The sketch of a flat array, laid out in rows as long as `columns` and padded with zeros."""
+    """Takes the sketch of a flat array, as `Job.checksum` needs.
+
+    Args:
+        kernels: The arithmetic to use.
+        values: int32 values. They are laid out in rows as long as `columns`, and padded with zeros.
+        rows: The key for those rows.
+        columns: The key for the columns.
+
+    Returns:
+        The sketch, which is linear in `values`.
+
+    Raises:
+        ValueError: If `values` is not int32, or is longer than the keys cover.
+    """
     values, width = np.ascontiguousarray(values).reshape(-1), len(columns)
     whole, rest = divmod(len(values), width)
     if values.dtype != np.int32 or whole + (rest > 0) > len(rows):
@@ -79,12 +115,27 @@ def checksum(kernels: Kernels, values: Array, rows: Key, columns: Key) -> int:
 
 
 class Reader(Protocol):
+    """Anything that is shown a buffer one tile at a time, while that tile is in cache."""
+
     def read(self, tile: slice) -> None:
-        """Takes in these rows. Each row must be read exactly once."""
+        """Reads some rows. Each row must be read exactly once.
+
+        Args:
+            tile: One of `tiles`, or `ALL`.
+        """
 
 
 class RunningSketch:
-    """The sketch of one buffer, outside any `Check`."""
+    """A `Reader` that takes the sketch of one buffer, outside any `Check`.
+
+    Args:
+        kernels: The arithmetic to use.
+        of: The buffer and its keys.
+
+    Attributes:
+        value: The sketch of the rows that have been read.
+        malformed: Whether they held anything but integers in range.
+    """
 
     __slots__ = ("_kernels", "_of", "malformed", "value")
 
@@ -92,16 +143,28 @@ class RunningSketch:
         self._kernels, self._of, self.value, self.malformed = kernels, of, 0, False
 
     def read(self, tile: slice) -> None:
+        """Adds some rows to `value`.
+
+        Args:
+            tile: Rows that have not been read yet.
+        """
         found = self._kernels.sketch(self._of, tile)
         self.malformed |= found >= MALFORMED
         self.value = (self.value + found % MALFORMED) % PRIME
 
 
 class CheckBeforeOverwrite:
-    """Holds a buffer to an earlier reading, tile by tile, just before each is overwritten.
+    """A `Reader` that checks each tile of a buffer just before the trainer overwrites it.
 
-    That costs less than a pass of its own, as the write would have to fetch the tile anyway.
-    `by_tile` has each tile's sketch, by its first row. A tile is only compared the first time.
+    That costs less than a pass of its own, since the write would have to fetch the tile anyway.
+
+    Args:
+        kernels: The arithmetic to use.
+        of: The buffer and its keys.
+        by_tile: The sketch that each tile had earlier, by its first row.
+
+    Attributes:
+        changed: Whether any tile differed.
     """
 
     def __init__(self, kernels: Kernels, of: Keyed, by_tile: dict[int, int]) -> None:
@@ -109,16 +172,26 @@ class CheckBeforeOverwrite:
         self.changed = False
 
     def read(self, tile: slice) -> None:
+        """Compares a tile with its earlier sketch, unless it has been compared already.
+
+        Args:
+            tile: One of the tiles in `by_tile`.
+        """
         expected, sketch = self._unread.pop(tile.start, None), self._kernels.sketch
         if expected is not None and sketch(self._of, tile) != expected:
-            # This is the only chance to tell a changed tile from a slip in its sketch.
+            # Sketch it again, in case the sketch was wrong and not the tile. Later it is gone.
             self.changed |= sketch(self._of, tile) != expected
 
 
 class Findings:
-    """What one piece of work's checks have found: whether any failed, and what to fingerprint.
+    """Collects the results of one piece of work's checks, and turns them into an `Outcome`.
 
-    Without `relations` it gives the same fingerprint, and `require` checks nothing.
+    Args:
+        kernels: The arithmetic to use.
+        relations: With False the fingerprint is the same, but `require` and `equal` check nothing.
+
+    Attributes:
+        failed: Whether any check has failed.
     """
 
     __slots__ = ("_recorded", "failed", "kernels", "relations")
@@ -128,27 +201,61 @@ class Findings:
         self._recorded: list[int] = []
 
     def equal(self, a: int, b: int) -> None:
+        """Fails the check unless two sketches are equal, modulo the prime.
+
+        Args:
+            a: One sketch.
+            b: The other.
+        """
         self.require((a - b) % PRIME == 0)
 
     def require(self, holds: bool) -> None:
+        """Fails the check unless a condition holds.
+
+        Args:
+            holds: The condition.
+        """
         if self.relations and not holds:
             self.failed = True
 
     def reject(self, buffer: Array) -> None:
-        """For values that a sketch cannot tell apart: two faulty chips must not seem to agree."""
+        """Fails the check for a buffer with values that are not integers in range.
+
+        A sketch cannot tell such values apart. So their bytes go into the fingerprint, lest two
+        faulty chips seem to agree.
+
+        Args:
+            buffer: The buffer, which must be contiguous.
+        """
         self.record(xxhash.xxh3_64_intdigest(buffer.data))
         self.require(False)
 
     def record(self, *words: int) -> None:
-        """Adds unsigned 64-bit numbers to the fingerprint."""
+        """Adds numbers to the fingerprint. A replay must record the same ones, in the same order.
+
+        Args:
+            *words: Unsigned 64-bit numbers.
+        """
         self._recorded += words
 
     def include(self, other: Outcome) -> None:
-        """Makes this outcome cover work that was checked apart."""
+        """Makes the outcome cover other work too, which was checked separately.
+
+        Args:
+            other: That work's outcome.
+        """
         self._recorded += struct.unpack("<2Q", other.fingerprint)
         self.failed |= other.checks == Claim.failed
 
     def outcome(self, checksum: int) -> Outcome:
+        """Sums up the findings. Call it last.
+
+        Args:
+            checksum: The linear checksum of the work's output.
+
+        Returns:
+            The outcome to give to the audit.
+        """
         words = self._recorded
         fingerprint = self.kernels.digest(struct.pack(f"<{len(words)}Q", *words))
         passed = Claim.passed if self.relations else Claim.unchecked
@@ -156,7 +263,14 @@ class Findings:
 
 
 class Sketch(Keyed):
-    """A buffer in a `Check`, whose sketch is `rows @ matrix @ columns` modulo the prime."""
+    """A buffer of a `Check`. `Check.sketch` makes one, and `Check.value` gives its sketch.
+
+    Args:
+        matrix: As for `Keyed`.
+        rows: The key for its rows.
+        columns: The key for its columns.
+        at: Where its results begin in `Check.found`. Add `SKETCH`, `WRONG` or `ENERGY` to it.
+    """
 
     __slots__ = ("at",)
 
@@ -166,7 +280,18 @@ class Sketch(Keyed):
 
 
 class Operand(Sketch):
-    """A float32 matrix of 8-bit integers that enters products: its sketch and both projections."""
+    """A buffer that is a factor of a product. `Check.operand` makes one.
+
+    Args:
+        matrix: A float32 matrix of 8-bit integers.
+        rows: The key for its rows.
+        columns: The key for its columns.
+        at: As for `Sketch`.
+
+    Attributes:
+        left: `rows @ matrix`, once it has been read.
+        right: `matrix @ columns`, likewise.
+    """
 
     __slots__ = ("left", "projections", "right")
 
@@ -177,7 +302,15 @@ class Operand(Sketch):
 
 
 class Relation(NamedTuple):
-    """An elementwise operation to check. Its source and result have the same key for rows."""
+    """An elementwise operation to check. Pass it to `Check.reader`.
+
+    It reads both buffers, which must have the same key for their rows.
+
+    Attributes:
+        op: The operation.
+        source: The buffer that is `op.source`.
+        result: The buffer that is `op.result`.
+    """
 
     op: Requantise
     source: Sketch
@@ -195,7 +328,15 @@ class _PassReader(NamedTuple):
 class Check:
     """The self-check and the fingerprint of one kind of work. Describe it once, and run it often.
 
-    Without `relations` it gives the same fingerprint, and checks nothing.
+    Describe it with `sketch`, `operand`, `product`, `dot` and `reader`. Run it with `begin`, the
+    readers, and `finish`.
+
+    Args:
+        kernels: The arithmetic to use.
+        relations: With False it gives the same fingerprint, and checks nothing.
+
+    Attributes:
+        found: All results of the last run, after `finish`.
     """
 
     def __init__(self, kernels: Kernels, relations: bool = True) -> None:
@@ -208,10 +349,31 @@ class Check:
         self._dots: Dots | None = None
 
     def sketch(self, matrix: Array, rows: Key, columns: Key) -> Sketch:
+        """Adds a buffer, whose sketch goes into the fingerprint.
+
+        Args:
+            matrix: A contiguous float32 or int32 matrix of integers. Each run reads this same
+                array.
+            rows: The key for its rows.
+            columns: The key for its columns.
+
+        Returns:
+            A handle to pass to `reader`.
+        """
         self._sketches.append(sketch := Sketch(matrix, rows, columns, self._reserve(ENERGY + 1)))
         return sketch
 
     def operand(self, matrix: Array, rows: Key, columns: Key) -> Operand:
+        """Like `sketch`, for a factor of a product. It also takes the two projections.
+
+        Args:
+            matrix: A float32 matrix of 8-bit integers, with sides of at most `MAX_OPERAND_SIDE`.
+            rows: The key for its rows.
+            columns: The key for its columns.
+
+        Returns:
+            A handle to pass to `reader`, whose `left` and `right` go to `product`.
+        """
         self._sketches.append(operand := Operand(matrix, rows, columns, self._reserve(ENERGY + 1)))
         # A projection that went wrong must not pass for a right one in a later product.
         self.product(operand, operand.rows, operand.right)
@@ -219,16 +381,39 @@ class Check:
         return operand
 
     def dot(self, a: Array, b: Array) -> int:
-        """Asks for an inner product. Returns its place in `found`, where `finish` puts it."""
+        """Has each run take an inner product modulo the prime, for a check of the trainer's own.
+
+        Args:
+            a: An int64 vector, such as a projection.
+            b: Another, of the same length.
+
+        Returns:
+            The index in `found` at which `finish` leaves it.
+        """
         self._terms.append((a, b, at := self._reserve(1)))
         return at
 
     def product(self, result: Sketch, a: Array, b: Array) -> None:
-        """Freivalds' check, from a projection of each factor."""
+        """Has each run check a matrix product `x @ w`.
+
+        Args:
+            result: The product's buffer. It needs the key for rows of `x`, and that for columns of
+                `w`.
+            a: `x.left`, or `right` if `x` is stored transposed.
+            b: `w.right`, or `left` if `w` is stored transposed.
+        """
         self._equalities.append((result.at + SKETCH, self.dot(a, b)))
 
     def reader(self, *items: Sketch | Relation) -> Reader:
-        """Reads these buffers, and checks these relations, in one pass."""
+        """Groups buffers and relations that are to be read together, in one pass.
+
+        Args:
+            *items: Each buffer of the check must be in exactly one reader, alone or in a
+                `Relation`.
+
+        Returns:
+            The reader, which each run must show all rows.
+        """
         self._passes.append(Pass([each for item in items for each in self._readings(item)]))
         return _PassReader(self, self._passes[-1])
 
@@ -237,6 +422,11 @@ class Check:
         self.results: Array = np.zeros(self._size, np.uint64)
 
     def finish(self) -> Findings:
+        """Ends a run, and evaluates all its products and relations.
+
+        Returns:
+            The findings, to which the trainer may add before it takes their `outcome`.
+        """
         findings = Findings(self.kernels, self.relations)
         if self.relations and self._terms:
             self._dots = self._dots or Dots(self._terms)
@@ -253,7 +443,14 @@ class Check:
         return findings
 
     def value(self, sketch: Sketch) -> int:
-        """Its sketch, after `finish`."""
+        """Gives a buffer's sketch. Call it after `finish`.
+
+        Args:
+            sketch: A buffer of this check.
+
+        Returns:
+            Its sketch in the last run.
+        """
         return self.found[sketch.at + SKETCH]
 
     def _reserve(self, count: int) -> int:

@@ -1,4 +1,8 @@
-"""The inquest of an exact job: which gradients, hops, copies, links and updates are in dispute?"""
+"""The inquest of an exact job, which finds the gradient, sum, message or update that was wrong.
+
+It examines five kinds of work: a rank's gradient; a *hop*, which is one rank's sum in the exchange;
+a message between two ranks; a rank's *copy* of the total; and the update.
+"""
 
 from collections.abc import Callable, Sequence
 
@@ -23,15 +27,20 @@ from replayaudit.replay.witnesses import announce_replay
 
 
 def own_alarm(world: ExactWorld, gradient: Gradient) -> Claim:
-    """The claim for a gradient whose checks failed. One bad micro-batch is quicker to replay."""
+    """The claim for a gradient that failed its checks.
+
+    If only one micro-batch failed, it claims just that, which is quicker to replay.
+    """
     failed = [i for i, part in enumerate(gradient.parts) if part.checks == Claim.failed]
     adds_up = sum(part.checksum for part in gradient.parts) % PRIME == gradient.whole.checksum
-    if len(failed) == 1 and adds_up:  # or clearing that part would clear a wrong sum of parts too
+    if len(failed) == 1 and adds_up:  # If the parts do not add up, their sum needs a replay too.
         return world.claim(world.gradient_work(world.rank, failed[0]), gradient.parts[failed[0]])
     return world.claim(world.gradient_work(world.rank), gradient.whole)
 
 
 class ExactInquest(Inquest):
+    """All ranks must call each method together."""
+
     _world: ExactWorld
     _witness_pool: ExactWitnessPool
 
@@ -53,7 +62,9 @@ class ExactInquest(Inquest):
         claimed_checksum: int,
         sum_is_right: bool,
     ) -> None:
-        """Examines every gradient, sampled replay, hop, copy and link. Several may be wrong."""
+        """Examines all gradients, sampled replays, hops, copies and links, since several may be
+        wrong.
+        """
         world, group = self._world, self._world.group
         transfers = group.transfers() if isinstance(group, TracedGroup) else []
         messages = Messages(
@@ -75,22 +86,24 @@ class ExactInquest(Inquest):
                 self.record_link(case, world.links)
 
     def preserve(self, gradient: Gradient) -> None:
-        """For an exchange that broke off: raises the alarms that its tally would have led to."""
+        """If a rank is lost in the exchange, saves the alarms that the tally would have led to."""
         self._own_gradient(gradient)
         self._own_hops()
 
     def examine_update(self, mine: Claim, reopened: Sequence[Claim]) -> None:
+        """Holds the replicas' vote on the next state, and sets `reference`."""
         self._vote_again(mine, self._world.roster.interleaved, reopened)
         self._vote(mine, self._panel(mine)[0])
 
     def blame_exchange(self) -> None:
+        """Records that the total is wrong, though no single chip can be blamed for it."""
         note = "the exchanged sum is wrong, and no hop, copy or link can be singled out"
         self._record_untraced(note, [])
 
     def right_gradient(self, own: Gradient) -> tuple[Array, int] | None:
-        """This rank's gradient and checksum: its witnesses' if its own was wrong.
+        """For a repair: this rank's gradient and its checksum, from a witness if its own was wrong.
 
-        None, on every worker, if the witnesses of some wrong gradient do not agree.
+        It is None on every rank if the witnesses of any wrong gradient do not agree.
         """
         world, rulings = self._world, self._whole_rulings
         missing = sorted(self._wrong_gradients - rulings.keys())
@@ -118,6 +131,7 @@ class ExactInquest(Inquest):
                     self._whole_rulings[work.rank] = ruling
 
     def _own_gradient(self, gradient: Gradient) -> list[Claim]:
+        """This rank's claims, if its gradient failed its checks or has changed since."""
         world, whole = self._world, gradient.whole
         claims = [own_alarm(world, gradient)] if whole.checks == Claim.failed else []
         as_sent = world.job.checksum(gradient.values)
@@ -131,6 +145,9 @@ class ExactInquest(Inquest):
     def _sample(
         self, gradient: Gradient, sampled: Sequence[Claim], sum_is_right: bool
     ) -> list[Claim]:
+        """Compares this rank's sampled replays with the originals, and returns the pairs that
+        differ.
+        """
         world, disputed = self._world, []
         for replay in sampled:
             part = replay.work.part
@@ -153,7 +170,10 @@ class ExactInquest(Inquest):
         return disputed
 
     def _own_hops(self) -> list[Claim]:
-        """A hop answers only for what it received, so a chip that was fed a bad value is safe."""
+        """This rank's wrong sums.
+
+        Each is checked against what it received, whether right or not.
+        """
         world, claims = self._world, []
         for part, hop in enumerate(self._hops()):
             outcome = hop_outcome(world, hop.received, hop.sent)
@@ -180,7 +200,7 @@ class ExactInquest(Inquest):
         return group.hops() if isinstance(group, TracedGroup) else []
 
     def _can_reopen(self, claim: Claim) -> bool:
-        """The rank whose work it was brings it up, if it has just had the same inputs again."""
+        """Whether this rank has just had the same inputs as in a claim that a crash left open."""
         world, work = self._world, claim.work
         if work.rank != world.rank or work.kind != Work.hop:
             return work.rank == world.rank and work.inputs == world.gradient_work(work.rank).inputs
@@ -192,18 +212,24 @@ class ExactInquest(Inquest):
     def _copies(
         self, total: Array, claimed_checksum: int, reopened: Sequence[Claim], changed: bool
     ) -> None:
-        """A chip answers for its copy of the total only if part of it `changed` after arriving."""
+        """Compares the ranks' copies of the total.
+
+        A chip is accused only if part of its copy `changed` after arriving. Otherwise it may just
+        have been sent a wrong one.
+        """
         world = self._world
         work = world.work(Work.copy, digest(world.lineage.state, claimed_checksum))
         checksum = world.job.checksum(total)
         mine = world.claim(work, Outcome(digest(total), checksum, Claim.unchecked))
         self._vote_again(mine, world.roster.interleaved, reopened)
         panel, majority = self._panel(mine)
-        # A chip that passes its copy on can mislead most of the panel, but not the checksum.
+        # A chip that passes a wrong copy on can mislead most of the panel. So prefer copies that
+        # match the claimed checksum.
         if right := [c for c in panel if int(c.result, 16) == claimed_checksum % PRIME]:
             majority = majority_of(right)
         dissents = mine.fingerprint != majority.fingerprint
-        # A failed copy can be convicted in a later job, so one host's word must not make it one.
+        # A claim that is marked as failed can get the chip convicted after a restart, so that takes
+        # more than one host's word.
         outvoted = dissents and len(set(hosts_behind(majority, panel))) > 1
         if outvoted and checksum != claimed_checksum % PRIME and changed:
             mine.checks = Claim.failed

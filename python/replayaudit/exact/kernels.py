@@ -1,6 +1,7 @@
-"""The self-check's arithmetic, as calls into kernels.c. Every instruction set gives the same bits.
+"""The arithmetic of the exact self-check, as calls into kernels.c.
 
-A `Pass` finds its buffers' addresses once, and one call then reads them all.
+Every instruction set gives the same bits. Buffers' addresses are looked up once, when a `Pass` is
+made, so that each later call into C is cheap. Trainers mostly use these through check.py.
 """
 
 import os
@@ -69,14 +70,21 @@ _WORDS = (np.dtype(np.float32), np.dtype(np.int32))
 
 
 def instruction_set() -> str:
-    """The fastest that this processor has, unless REPLAYAUDIT_ISA names another."""
+    """Chooses the instruction set for the kernels.
+
+    Returns:
+        The fastest of `INSTRUCTION_SETS`, unless REPLAYAUDIT_ISA names another.
+
+    Raises:
+        ValueError: If REPLAYAUDIT_ISA names one that this processor lacks.
+    """
     name = os.environ.get("REPLAYAUDIT_ISA", INSTRUCTION_SETS[-1])
     if name not in INSTRUCTION_SETS:
         raise ValueError(f"REPLAYAUDIT_ISA is {name!r}; use one of {', '.join(INSTRUCTION_SETS)}")
     return name
 
 
-def _on_a_line(values: Array, dtype: type) -> Array:
+def _aligned_copy(values: Array, dtype: type) -> Array:
     """A flat copy that starts on a cache line, so that no vector has to be loaded from two."""
     memory: Array = np.empty(values.size + 32, dtype)
     copy = memory[-memory.ctypes.data % 64 // memory.itemsize :][: values.size]
@@ -85,16 +93,24 @@ def _on_a_line(values: Array, dtype: type) -> Array:
 
 
 class Key:
-    """A vector of signed 44-bit numbers, also split into limbs that vector multipliers take."""
+    """A random vector by which one side of a matrix is multiplied. `draw_key` makes one.
+
+    It can be sliced. It also holds its numbers split into narrower limbs, for vector instructions.
+
+    Args:
+        values: Signed 44-bit numbers.
+
+    Attributes:
+        arrays: Every array that a kernel reads for this key. Give them to a `KeyGuard`.
+    """
 
     def __init__(self, values: Array) -> None:
         self.values = values = np.ascontiguousarray(values, np.int64)
         wide = [values & 0x3FFFFF, values >> 22]
         doubled = values[: len(values) // 4 * 4].reshape(-1, 4).repeat(2, axis=0)
         narrow = [doubled & 0x7FFF, doubled >> 15 & 0x7FFF, doubled >> 30]
-        wide = [_on_a_line(limb, np.int32) for limb in wide]
-        narrow = [_on_a_line(limb, np.int16) for limb in narrow]
-        #: Every array that a kernel reads as this key, for a `KeyGuard`.
+        wide = [_aligned_copy(limb, np.int32) for limb in wide]
+        narrow = [_aligned_copy(limb, np.int16) for limb in narrow]
         self.arrays = [values, *wide, *narrow]
         self._limbs = [_at(limb) for limb in wide], [_at(limb) for limb in narrow]
         self.address = _at(values)
@@ -108,7 +124,16 @@ class Key:
 
 
 class Keyed:
-    """A matrix of float32 or int32, with a key for its rows and another for its columns."""
+    """A matrix with the two keys that its sketch is taken with.
+
+    Args:
+        matrix: A contiguous float32 or int32 matrix of integers.
+        rows: A key that is at least as long as the matrix is high.
+        columns: A key that is at least as long as it is wide.
+
+    Raises:
+        ValueError: If the matrix has another type, or a key is too short.
+    """
 
     __slots__ = ("arguments", "columns", "matrix", "rows")
 
@@ -122,7 +147,18 @@ class Keyed:
 
 
 class Projections:
-    """`matrix @ columns` and `rows @ matrix`, exactly."""
+    """Buffers for the two exact projections of a matrix.
+
+    Args:
+        matrix: A float32 matrix, with sides of at most `MAX_OPERAND_SIDE`.
+
+    Attributes:
+        left: `rows @ matrix`.
+        right: `matrix @ columns`.
+
+    Raises:
+        ValueError: If the matrix has another type, or is too large.
+    """
 
     __slots__ = ("arguments", "left", "right")
 
@@ -143,20 +179,31 @@ def _addresses(shape: tuple[int, ...], *buffers: Array | None) -> list[Any]:
 
 @dataclass(slots=True)
 class Requantise:
-    """The elementwise step of quantised training, on matrices of integers:
+    """Describes the elementwise step of quantised training, on matrices of integers.
 
         result = clamp(round((source + bias - target * 2**target_shift) / 2**shift), low, high)
 
-    with halves rounded up, and zero wherever `gate` is not positive. `source` may be int32; the
-    others are float32. It stands for a ReLU, its derivative, dropout, a residual or a plain cast.
+    Halves are rounded up. With suitable arguments it is a ReLU, its derivative, dropout, a residual
+    or a plain cast. `source` may be int32, and all other buffers are float32.
+
+    Attributes:
+        source: The input, such as a product.
+        result: The output, of the same shape.
+        shift: The bits to drop, at least 1.
+        low: The smallest result.
+        high: The largest result.
+        bias: One row to add to every row, if any.
+        target: A matrix to subtract, if any.
+        target_shift: How far to shift `target` to the left.
+        gate: If given, the result is 0 wherever this matrix is not positive.
     """
 
     source: Array
     result: Array
-    shift: int  #: at least 1
+    shift: int
     low: int
     high: int
-    bias: Array | None = None  #: one row
+    bias: Array | None = None
     target: Array | None = None
     target_shift: int = 0
     gate: Array | None = None
@@ -175,21 +222,33 @@ class Requantise:
 
 
 class Reading(NamedTuple):
-    """What a `Pass` takes from one matrix: its sketch, and its projections if `into` is given.
+    """What a `Pass` takes from one matrix. `Check.reader` makes these.
 
-    With an `op` whose result is this matrix, it also checks that relation and sketches `source`.
-    The two must have the same key for rows.
+    Attributes:
+        of: The matrix to sketch.
+        at: Where its results begin.
+        into: If given, it gets the matrix's projections.
+        op: If given, an operation whose result this matrix is, and which is to be checked.
+        source: That operation's source, which is sketched too. It must have the same key for rows.
+        source_at: Where the results for `source` begin.
     """
 
     of: Keyed
-    at: int  #: where its results begin
+    at: int
     into: Projections | None = None
     op: Requantise | None = None
     source: Keyed | None = None
     source_at: int = 0
 
     def native(self) -> list[Any]:
-        """The fields of the C struct."""
+        """Converts it for kernels.c.
+
+        Returns:
+            The fields of the C struct.
+
+        Raises:
+            ValueError: If `source` and `of` are not the buffers of `op`.
+        """
         height, width, matrix, is_float, row_key, key = self.of.arguments
         op, source_key = [_ffi.NULL, matrix], _ffi.NULL
         if self.op and self.source:
@@ -204,7 +263,7 @@ class Reading(NamedTuple):
 
 
 class _Native:
-    """An array of C structs. It may be kept for many steps, so it can tell if it has changed."""
+    """An array of C structs. It is kept for many steps, so `intact` checks it for bit flips."""
 
     def __init__(self, struct: str, fields: list[list[Any]]) -> None:
         self.native, self.count = _ffi.new(f"{struct}[]", fields), len(fields)
@@ -216,7 +275,11 @@ class _Native:
 
 
 class Pass(_Native):
-    """Readings that one call makes together, a few rows of each matrix at a time."""
+    """Readings that one call into C makes together, a few rows of each matrix at a time.
+
+    Args:
+        readings: What to take from each matrix.
+    """
 
     def __init__(self, readings: Sequence[Reading]) -> None:
         super().__init__("Reading", [reading.native() for reading in readings])
@@ -224,18 +287,29 @@ class Pass(_Native):
 
 
 class Dots(_Native):
-    """Inner products that one call makes: two int64 vectors each, and where the result goes."""
+    """Inner products that one call into C takes together.
+
+    Args:
+        terms: For each, two int64 vectors and the index of its result.
+
+    Raises:
+        ValueError: If the two vectors of a term differ in length.
+    """
 
     def __init__(self, terms: Sequence[tuple[Array, Array, int]]) -> None:
         for a, b, _ in terms:
             if len(a) != len(b):
-                raise ValueError(f"projections of {len(a)} and {len(b)} numbers make no product")
+                raise ValueError(f"cannot multiply projections of lengths {len(a)} and {len(b)}")
         super().__init__("Dot", [[_at(a), _at(b), len(a), at] for a, b, at in terms])
         self.terms = terms
 
 
 class Kernels:
-    """Everything that a check computes. A fault injector can subclass it."""
+    """All the arithmetic of a check. A fault injector can subclass it, to make that faulty too.
+
+    Args:
+        isa: One of `INSTRUCTION_SETS`. By default, `instruction_set()` chooses.
+    """
 
     def __init__(self, isa: str | None = None) -> None:
         isa = isa or instruction_set()
@@ -243,24 +317,49 @@ class Kernels:
         self._read = getattr(_library, f"read_{isa}")
 
     def sketch(self, keyed: Keyed, tile: slice) -> int:
-        """These rows' share of `rows @ matrix @ columns` modulo the prime; perhaps MALFORMED."""
+        """Sketches some rows of a matrix.
+
+        Args:
+            keyed: The matrix and its keys.
+            tile: The rows.
+
+        Returns:
+            Their share of the sketch. Bit 63 is set if they hold anything but integers in range.
+        """
         began_s = perf_counter()
         value: int = self._sketch(tile.start, tile.stop, *keyed.arguments)
         audit_time.spent_s += perf_counter() - began_s
         return value
 
     def read(self, what: Pass, tile: slice, results: Array) -> None:
-        """Adds these rows' share of every reading to the uint64 `results`, and to the projections.
+        """Makes all readings of a pass over some rows.
 
-        Tiles must come in order, as the one that starts at row 0 clears the projections.
+        Args:
+            what: The pass.
+            tile: The rows. Tiles must come in order, since the one that starts at row 0 clears the
+                projections.
+            results: A uint64 vector, to which these rows' share of each reading is added.
         """
         began_s = perf_counter()
         self._read(what.native, what.count, tile.start, tile.stop, _at(results))
         audit_time.spent_s += perf_counter() - began_s
 
     def dots(self, what: Dots, results: Array) -> None:
-        """Stores each inner product, modulo the prime, in the uint64 `results`."""
+        """Takes inner products modulo the prime.
+
+        Args:
+            what: The products to take.
+            results: A uint64 vector, in which each is stored.
+        """
         _library.dots(what.native, what.count, _at(results))
 
     def digest(self, record: bytes) -> bytes:
+        """Hashes the numbers that a check has recorded.
+
+        Args:
+            record: Their bytes.
+
+        Returns:
+            A 16-byte fingerprint.
+        """
         return xxhash.xxh3_128_digest(record)

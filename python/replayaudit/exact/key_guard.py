@@ -1,7 +1,7 @@
-"""Guards a check's own keys and tables, which lie in the memory of the chip that is being checked.
+"""Protects a check's own keys and tables, which lie in the memory of the chip being checked.
 
-A check with a damaged key can miss an error, and its checksums differ from every other chip's. So
-a job calls `KeyGuard.restore` *after* each use of its keys, and trusts the result only if they were
+A check with a damaged key can miss an error, and its checksums differ from every other chip's. So a
+job calls `KeyGuard.restore` *after* each use of its keys, and trusts the result only if they were
 intact. See docs/self-check.md.
 """
 
@@ -19,24 +19,38 @@ T = TypeVar("T")
 
 
 class KeyGuard:
-    """Holds a digest and a spare copy of arrays that must never change."""
+    """Keeps a digest and a spare copy of arrays that must never change.
+
+    Args:
+        arrays: The keys and tables, by name.
+
+    Attributes:
+        digests: The digest of each array, by name. Include them in `Job.assignment`, so that a
+            worker whose keys were damaged even before this point cannot join the others.
+        damage: A digest of all damage that was found since `forget_damage`, or empty.
+        intact: False while an array cannot be restored, because a bit is stuck or its spare is
+            damaged too.
+
+    Raises:
+        ValueError: If an array is not contiguous, or not writable.
+    """
 
     def __init__(self, arrays: Mapping[str, Array]) -> None:
         if not all(array.flags.c_contiguous and array.flags.writeable for array in arrays.values()):
-            raise ValueError("a seal takes contiguous arrays that it can write to")
-        #: By name. Put them into `Job.assignment`, so that workers that were damaged before this
-        #: seal was made cannot join the others.
+            raise ValueError("KeyGuard needs contiguous, writable arrays")
         self.digests = {name: xxh3_64_intdigest(raw_bytes(array)) for name, array in arrays.items()}
-        #: A digest of the damage that was found since `forget_damage`, or empty.
         self.damage = b""
-        #: False while an array cannot be restored: it is stuck, or its spare is damaged too.
         self.intact = True
         # Each array is followed by its spare.
         self._views = [raw_bytes(x) for array in arrays.values() for x in (array, array.copy())]
         self._expected = [each for each in self.digests.values() for _ in range(2)]
 
     def restore(self) -> bool:
-        """Undoes any damage, and returns whether there was some."""
+        """Checks all arrays, and restores any that have changed. Call it after each use of them.
+
+        Returns:
+            Whether any had changed.
+        """
         found = self._read()
         if found == self._expected:
             return False
@@ -48,7 +62,14 @@ class KeyGuard:
         return True
 
     def with_intact_keys(self, compute: Callable[[], T]) -> T:
-        """For a checksum or a fingerprint: computes it again if the keys turn out to be damaged."""
+        """Computes a checksum or a fingerprint, and does so again if the keys were damaged.
+
+        Args:
+            compute: A function that uses the keys, and can safely be called twice.
+
+        Returns:
+            Its last result.
+        """
         result = compute()
         if self.restore():
             result = compute()
@@ -56,9 +77,14 @@ class KeyGuard:
         return result
 
     def fail_if_damaged(self, outcome: Outcome) -> Outcome:
-        """For work whose check cannot be repeated. Call `restore` first.
+        """Fails a check that cannot be repeated, if the keys were damaged. Call `restore` first.
 
-        The damage goes into the fingerprint, so that replays on other hosts name this chip.
+        Args:
+            outcome: The outcome of work that was checked with these keys.
+
+        Returns:
+            The same outcome if there was no damage. Otherwise a failed one, with the damage in its
+            fingerprint, so that replays on other hosts differ from it and this chip is named.
         """
         if not self.damage:
             return outcome
@@ -66,7 +92,10 @@ class KeyGuard:
         return replace(outcome, fingerprint=fingerprint, checks=Claim.failed)
 
     def forget_damage(self) -> None:
-        """Call it once the damage has gone into a claim for training."""
+        """Clears `damage`.
+
+        Call it once that has gone into the outcome of this rank's own gradient.
+        """
         self.damage = b""
 
     def _read(self) -> list[int]:

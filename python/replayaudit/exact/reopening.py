@@ -1,7 +1,7 @@
-"""Hearing cases that a crash left open, in a job that will not come to their step by itself.
+"""Decides cases that a crash left open, when the restarted job will not run their step again.
 
-A checkpoint of the step before holds the state, and the run's folder remembers each attempt's data.
-With those the crew runs the step again, as an attempt of its own that nothing descends from.
+A checkpoint of the step before has the state, and the run's folder has each attempt's data order.
+With those, the ranks run that one step again, as a separate attempt, and then discard its result.
 """
 
 import contextlib
@@ -19,14 +19,17 @@ from replayaudit.record import checkpoint
 from replayaudit.replay.sampling import Sampling
 from replayaudit.settings import Settings
 
-#: Training waits for these, each time that a group forms.
+#: The most steps that are run again whenever a group forms, since training waits for them.
 MAX_STEPS = 4
 
 
 def reopen_cases(
     world: ExactWorld, settings: Settings, sampling: Sampling, trains_next: bool
 ) -> list[Claim]:
-    """Returns the claims that are still open. The job is left as it was, even if a peer is lost."""
+    """Returns the claims that are still open. The job is left as it was, even if a rank is lost.
+
+    With `trains_next`, it skips the step that the job is about to run anyway.
+    """
     claims = rendezvous.open_claims(world)
     if not claims:
         return claims
@@ -73,6 +76,7 @@ def _redo_step(
 
 @contextlib.contextmanager
 def _borrowed(job: Job, data_order: str) -> Iterator[None]:
+    """Lets the job be used for another step, and afterwards puts its state back."""
     state = {name: array.copy() for name, array in job.state().items()}
     own_order, job.data_order = job.data_order, data_order
     try:

@@ -1,4 +1,7 @@
-"""How a witness of an exact job redoes disputed work. It holds the same state as the accused."""
+"""How a witness in an exact job replays disputed work.
+
+All ranks are replicas, so a witness has the same weights as the accused, and can load its data.
+"""
 
 from collections.abc import Sequence
 
@@ -12,6 +15,8 @@ from replayaudit.replay.witnesses import WitnessPool
 
 
 class ExactWitnessPool(WitnessPool):
+    """Witnesses that replay gradients and hops."""
+
     _world: ExactWorld
 
     def offer_hop(self, part: int, received: Sequence[Array]) -> bytes:
@@ -37,13 +42,14 @@ class ExactWitnessPool(WitnessPool):
         name = f"hop/{work.step}/{work.part}"
         dtype, count = self._world.side_channel.fetch(work.rank, f"{name}/shape").decode().split()
         pieces = np.frombuffer(self._world.side_channel.fetch(work.rank, name), dtype)
-        if digest(pieces).hex() != work.inputs:  # these would put the witness in the wrong
+        # With other inputs, this healthy witness would look wrong.
+        if digest(pieces).hex() != work.inputs:
             raise PeerLostError(f"rank {work.rank} gave other inputs than it claimed")
         return pieces.reshape(int(count), -1)
 
 
 def hop_outcome(world: ExactWorld, received: Sequence[Array], sent: Array) -> Outcome:
-    """Checks a sum in wider arithmetic. A hop that was fed a wild value may rightly wrap around."""
+    """Checks a sum in 64 bits. It may wrap around, as a healthy chip's does on a corrupt input."""
     adds_up = np.array_equal(sent, np.sum(received, 0, np.int64).astype(sent.dtype))
     return Outcome(
         digest(sent), world.job.checksum(sent), Claim.passed if adds_up else Claim.failed

@@ -1,4 +1,4 @@
-"""Writing a checkpoint that can be certified: what one host writes, another reads back."""
+"""Writes an exact job's checkpoint, and has another host read back each file."""
 
 import logging
 from collections.abc import Sequence
@@ -12,7 +12,10 @@ log = logging.getLogger("replayaudit")
 
 
 def save(world: ExactWorld, trusted: Sequence[int], rescue: bool) -> Path | None:
-    """Has the `trusted` ranks, whose state is the voted one, write and verify a checkpoint."""
+    """Has the `trusted` ranks, whose state is known to be right, write and verify a checkpoint.
+
+    All ranks call it. Returns its path, or None if those ranks are all on one host.
+    """
     chips, lineage = world.roster.chips, world.lineage
     writers = trusted[: checkpoint.MAX_SHARDS]
     if len({chips[rank].host for rank in writers}) < min(2, world.roster.host_count):
@@ -30,7 +33,8 @@ def save(world: ExactWorld, trusted: Sequence[int], rescue: bool) -> Path | None
     for shard, writer in enumerate(writers):
         after = [*writers[shard:], *writers[:shard]]
         elsewhere = (rank for rank in after if chips[rank].host != chips[writer].host)
-        if world.rank == next(elsewhere, writer):  # the judge certifies no job of one host
+        # With one host, the writer reads its own file. The judge never certifies that.
+        if world.rank == next(elsewhere, writer):
             expected = checkpoint.contents(
                 world.job.state(), lineage, shard, len(writers), world.key
             )

@@ -11,7 +11,7 @@ class Stopwatch:
 
     @contextlib.contextmanager
     def running(self) -> Iterator[None]:
-        """Whatever is added to `spent_s` meanwhile counts only once."""
+        """Times a block. Whatever is added to `spent_s` within it is not counted twice."""
         before_s, began_s = self.spent_s, perf_counter()
         yield
         self.spent_s = before_s + perf_counter() - began_s

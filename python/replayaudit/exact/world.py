@@ -1,4 +1,4 @@
-"""The crew of an exact job. Its workers are replicas, so any can give another the whole state."""
+"""The `World` of an exact job, whose ranks are replicas and can give each other the whole state."""
 
 from collections.abc import Mapping
 from dataclasses import dataclass, fields
@@ -15,6 +15,8 @@ from replayaudit.replay.links import AccusedLinks
 
 @dataclass(slots=True, kw_only=True)
 class ExactWorld(World):
+    """A `World` that also has the trainer, and the links that have damaged a message."""
+
     group: Group
     job: Job
     links: AccusedLinks
@@ -34,6 +36,7 @@ class ExactWorld(World):
         )
 
     def offer(self, name: str, arrays: Mapping[str, Array]) -> None:
+        """Posts arrays on the side channel, for other ranks to `take`."""
         for index, array in enumerate(arrays.values()):
             self.side_channel.post(f"{name}/{index}", array)
 
@@ -45,9 +48,9 @@ class ExactWorld(World):
 
 
 def share_state(world: ExactWorld, offers: Mapping[HeldState, list[int]]) -> None:
-    """Gives every worker the newest state that one of them holds.
+    """Gives every rank the newest state that any of them holds.
 
-    A state is committed only after all replicas have voted for it, so one intact copy is enough.
+    A state is committed only after all replicas have agreed on it, so one intact copy is enough.
     """
     if not offers:
         raise ValueError("no worker holds an intact state; resume from a checkpoint")
@@ -62,7 +65,7 @@ def share_state(world: ExactWorld, offers: Mapping[HeldState, list[int]]) -> Non
     if world.rank not in holders:
         world.take(holders[world.rank % len(holders)], "state", world.job.state())
         if world.job.adopt().hex() != lineage.state:
-            raise PeerLostError("the state that a peer gave is not the one that was voted")
+            raise PeerLostError("the state that another rank sent has the wrong fingerprint")
     world.lineage = lineage
     world.side_channel.barrier()  # nobody changes a state that another is still reading
 

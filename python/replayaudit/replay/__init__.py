@@ -7,5 +7,6 @@ step.
 1. ruling.py: the rule that says which claims of a case are right and which are wrong.
 2. witnesses.py: chooses witnesses and collects their replays.
 3. inquest.py: the parts of an inquest that both kinds of job share.
-4. sampling.py: chooses the work that is replayed as a spot check, without any alarm.
+4. links.py and messages.py: for a message that was damaged on its way, find out which end did it.
+5. sampling.py: chooses the work that is replayed as a spot check, without any alarm.
 """

@@ -1,9 +1,9 @@
-"""Links that damaged a message of the exchange, and how their ends are told apart.
+"""Remembers the links that damaged a message, and works out which end of each is faulty.
 
-When a message leaves as one thing and arrives as another, either the sender or the receiver is
-faulty, and that one message cannot say which. So each end gets a relay on another host: all that
-the sender sends, and all that the receiver receives, then passes through its relay. The next fault
-of the faulty end falls on the link to its relay, and names it. See docs/protocol.md.
+A *link* is a sender and a receiver. When a message leaves as one thing and arrives as another,
+either of them may be at fault, and that one message cannot say which. So each end is given a
+*relay* on another host, through which all its traffic then passes. The faulty end's next error
+falls on the link to its relay, and that names it. See docs/protocol.md.
 """
 
 from collections import Counter, defaultdict
@@ -14,8 +14,8 @@ from replayaudit.evidence_pb2 import CaseFile, Chip, Link, Point
 from replayaudit.group.world import World
 from replayaudit.job import Relays, TracedGroup
 
-#: A relay slows every exchange. A fault that stays away for this long is rarer than we promise
-#: to name, so its link is forgotten.
+#: A link is forgotten after this many steps without a fault, since relays slow every exchange. So
+#: rare a fault is beyond what we promise to name.
 REMEMBERED_STEPS = 20_000
 MAX_LINKS = 4096
 #: The judge takes no more in one case file.
@@ -43,12 +43,16 @@ def _far_hosts(links: Iterable[Link]) -> dict[tuple[str, int], set[str]]:
 
 
 def singled_out(links: Sequence[Link], named: Collection[str], hosts: int = 2) -> Chip | None:
-    """The end of `links[0]` that is to blame, if the links show it. The judge has the same rule.
+    """Returns the end of `links[0]` that is to blame, or None. The judge applies the same rule.
 
-    The far end must be a relay that was chosen after an earlier link of the chip, to yet another
-    host, was accused. Both far ends must be accused on fewer hosts than the chip is, or they might
-    be the faulty ones. A link to a named chip is explained, and counts against nobody else.
-    `hosts` is on how many the chip must be accused. The judge asks for two.
+    A chip is to blame only if all of these hold:
+
+    - Its links to at least `hosts` hosts have damaged a message. The judge asks for two.
+    - This link's other end is a relay, chosen after an earlier such link to yet another host.
+    - The other ends of both links are accused from fewer hosts than the chip is. Otherwise they
+      might be the faulty ones.
+
+    A link to a chip that is already named is explained by that, and counts against nobody else.
     """
     link = links[0]
     for role, field in (SENDER, "receiver_chosen"), (RECEIVER, "sender_chosen"):
@@ -75,7 +79,10 @@ def singled_out(links: Sequence[Link], named: Collection[str], hosts: int = 2) -
 
 
 class AccusedLinks:
-    """The same on every worker, which all make the same calls. The run's folder keeps them."""
+    """The links that have damaged a message, and the relays that are in use for them.
+
+    Every rank has an equal copy, and makes the same calls. They are also saved in the run's folder.
+    """
 
     def __init__(self, links: Iterable[Link], links_to_name: int) -> None:
         self._links_to_name = links_to_name
@@ -119,7 +126,10 @@ class AccusedLinks:
         )
 
     def accuse(self, world: World, links: Sequence[Link]) -> None:
-        """Keeps each link's newest record, and of a named chip's older links only a few."""
+        """Adds newly damaged links.
+
+        It keeps each link's newest record, and few of a named chip's.
+        """
         newest: dict[tuple[str, str], Link] = {}
         counts: Counter[str] = Counter()
         for link in reversed(links):
@@ -133,7 +143,10 @@ class AccusedLinks:
         self._choose_at_step = 0
 
     def around(self, link: Link) -> list[Link]:
-        """`link`, and all others that bear on its ends. If those are too many, none."""
+        """`link`, and all other links that bear on its ends.
+
+        If those are too many, `link` alone.
+        """
         near = [link]
         for _ in range(2):
             ends = {(_end(x, role).serial, role) for x in near for role in (SENDER, RECEIVER)}
@@ -146,7 +159,10 @@ class AccusedLinks:
         return [link, *others] if len(others) < MAX_LINKS_IN_CASE else [link]
 
     def blamed(self, world: World, case: CaseFile) -> Chip | None:
-        """The end of a case's link that witnesses should be called against, if either."""
+        """The end of a case's link that the links point to, if either.
+
+        Witnesses must confirm it.
+        """
         return singled_out(case.links, world.named, self._links_to_name)
 
     def _keep(self, world: World, links: list[Link]) -> None:
@@ -155,7 +171,7 @@ class AccusedLinks:
         self._links = links
 
     def _suspects(self, named: Collection[str]) -> list[tuple[str, int]]:
-        """Serial and role of the end of each link that is the likelier to be faulty, or of both."""
+        """The serial and role of each link's more often accused end, or of both ends in a tie."""
         far = _far_hosts(
             x
             for x in self._links
@@ -171,7 +187,7 @@ class AccusedLinks:
         return list(dict.fromkeys(suspects))
 
     def _choose_relays(self, world: World) -> Relays:
-        """Prefers chips that nothing speaks against, as a faulty relay could frame its suspect."""
+        """Prefers chips that are not suspects, since a faulty relay could get its suspect named."""
         roster, chosen = world.roster, (dict[int, int](), dict[int, int]())
         if not self._links or roster.host_count < 3:  # it takes three hosts to name a chip
             return Relays(*chosen)

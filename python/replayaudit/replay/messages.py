@@ -1,6 +1,7 @@
-"""The messages of the last exchange, as this worker sent and received them.
+"""Finds the messages of an exchange that were damaged between their sender and their receiver.
 
-Only an inquest into a wrong sum looks at them. It compares each at the two ends of its link.
+It runs only in an inquest into a wrong sum. It compares each message's fingerprint at the two ends,
+and passes the links that differ to links.py.
 """
 
 from collections import defaultdict
@@ -28,15 +29,21 @@ _DIGEST_BYTES = 16
 
 @dataclass(frozen=True, slots=True)
 class Arrival:
+    """A message that this rank received."""
+
     sender: int
     number: int  #: among the messages from that sender, from 0
     values: Array
-    fingerprint: bytes  #: the earliest that this worker took
-    changed: bool  #: its values differ from that by now, which is no fault of the link
+    fingerprint: bytes  #: the first that this rank took of it
+    changed: bool  #: its values have changed since then, which is not the link's fault
 
 
 class Messages:
-    """Fingerprints them at once. Check their buffers afterwards, so that no change is missed."""
+    """This rank's messages in one exchange.
+
+    They are fingerprinted on construction. Run any other check of their buffers afterwards, so that
+    no change can fall between the two.
+    """
 
     def __init__(
         self, world: World, links: AccusedLinks, transfers: Sequence[Transfer], name: str
@@ -66,10 +73,10 @@ class Messages:
         )
 
     def accuse_links(self, own_fault: bool) -> list[CaseFile]:
-        """Returns a case for each link that damaged a message. Every worker gets the same.
+        """Returns a case for each link that damaged a message. All ranks call it, and get the same.
 
-        A worker that has found a fault in its own buffers says so with `own_fault`. Its word on
-        what it sent and received is then worth nothing, and is held against no peer.
+        A rank that has found a fault in its own buffers passes `own_fault`. Its account of what it
+        sent and received is then ignored, so that it cannot implicate a healthy peer.
         """
         world = self._world
         mine = CaseFile(links=self._damaged(own_fault)).SerializeToString()
@@ -81,7 +88,8 @@ class Messages:
         self._links.accuse(world, found.links)
         on_relays = [self._case(link) for link in found.links if _is_on_relay(link)]
         others = [link for link in found.links if not _is_on_relay(link)]
-        # If some went unheard, a relay's other links may be among them, so none may name a chip.
+        # If some links were dropped for lack of room, they may show that a relay is the faulty one.
+        # So none may name a chip.
         if telling := [c for c in on_relays if not found.note and self._links.blamed(world, c)]:
             self._replay(telling)
         return on_relays + [self._case(link) for link in others[:MAX_CASES]]
@@ -106,7 +114,7 @@ class Messages:
         return CaseFile(work=work, links=self._links.around(link), suspects=ends)
 
     def _replay(self, cases: Sequence[CaseFile]) -> None:
-        """Witnesses have the sender send the message again, and claim what reached them."""
+        """Has witnesses fetch each message from its sender again, and claim what reached them."""
         world, mine = self._world, []
         for case in cases:
             if world.rank in self._witnesses(case.links[0]):
@@ -127,7 +135,10 @@ class Messages:
             case.claims.extend(claim for claim in claims if claim.work == case.work)
 
     def _witnesses(self, link: Link) -> list[int]:
-        """One from each of a few hosts. The link's own hosts serve only if others are few."""
+        """One rank from each of a few hosts.
+
+        The link's own hosts are used only if others are few.
+        """
         roster, named = self._world.roster, self._world.named
         start, ends = draw(link.sent), (link.sender, link.receiver)
 

@@ -27,7 +27,7 @@ def parse() -> argparse.Namespace:
     add("--spool", type=Path, default=Path("spool"), help="a folder on this machine's own disk")
     add("--service", default="", metavar="A,B,C", help="the service's nodes")
     add("--resume", type=Path, help="a checkpoint to start from")
-    add("--settle", action="store_true", help="hear the run's open cases, and train nothing")
+    add("--settle", action="store_true", help="decide the run's open cases, and train nothing")
     add("--faults", type=Path, help="the injector's plan")
     add("--pause-on", default="", metavar="KINDS", help="wait for input after such lines")
     which = parser.add_mutually_exclusive_group()
@@ -37,7 +37,9 @@ def parse() -> argparse.Namespace:
 
 
 def fill_in_from_torchrun(args: argparse.Namespace, config: Config) -> None:
-    """It starts each chip, and says which it is."""
+    """Under torchrun, which starts one process for each chip, takes the arguments from its
+    variables.
+    """
     args.slot, args.chip = divmod(int(os.environ["RANK"]), config.workers_per_host)
     args.coordinator = "{MASTER_ADDR}:{MASTER_PORT}".format(**os.environ)
     args.host = (args.host or "h{slot}").format(slot=args.slot)

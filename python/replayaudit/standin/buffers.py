@@ -1,4 +1,4 @@
-"""Every buffer that a step writes, by name, for the injector to draw from."""
+"""Lists every buffer that a step of the exact workload writes, as targets for the injector."""
 
 from dataclasses import dataclass
 
@@ -10,9 +10,9 @@ class Buffer:
     name: str
     output: str  #: what a scenario calls it
     stage: str  #: cast, part, gradient, hop, exchange, message, update, undo or checkpoint
-    typical: bool = True  #: if not, it only resembles its output, and only `any` draws it
-    #: How often the trainer reads each value before it is overwritten. With 0, the buffer is read
-    #: outside the model, just after it is written, so it is never at rest.
+    typical: bool = True  #: if not, only a corruption with `output = "any"` can hit it
+    #: How often the trainer reads each value before it is overwritten. With 0 it is read only
+    #: outside the model, just after being written, so no fault can hit it at rest.
     reads: int = 0
 
 
@@ -32,7 +32,7 @@ def catalogue(config: Config) -> list[Buffer]:
         found += [Buffer("sent", "sent", "message"), Buffer("received", "received", "message")]
     if config.audit != "off":
         found += [Buffer("tally", "tally", "exchange"), Buffer("checksum", "evidence", "exchange")]
-        # Only an inquest or a rejoin reads it, and they hold it to the state's fingerprint.
+        # Only an inquest or a rejoin reads it, and they check it against the state's fingerprint.
         found.append(Buffer("old_state", "evidence", "undo", typical=False))
     for layer in range(config.layers):
         products = 2 if layer else 1  # The first layer has no backward product.

@@ -1,4 +1,7 @@
-"""The trainer's arithmetic. Every buffer of a step is read and written by methods of `Chip`."""
+"""The exact workload's arithmetic. Every buffer of a step is read and written through `Chip`.
+
+That gives the injector one place at which to see each write and each read.
+"""
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
@@ -34,9 +37,10 @@ _ffi.cdef(
 _library: Any = _ffi.dlopen(str(Path(__file__).with_name("libchip.so")))
 _at: Any = _ffi.from_buffer
 
-#: Told of each write, before anything reads it: the buffer's name, the buffer, and the rows.
+#: Is called after each write, before anything reads it, with the buffer's name, the buffer and the
+#: rows.
 Wrote = Callable[[str, Array, slice], None]
-#: Told, as each kernel begins, of all that it is about to read.
+#: Is called as each kernel begins, with all that it is about to read.
 Reading = Callable[[Sequence[Array]], None]
 
 
@@ -83,6 +87,8 @@ class Descent:
 
 
 class Chip:
+    """The kernels. `name` is always the written buffer's name in buffers.py."""
+
     def __init__(
         self, wrote: Wrote | None = None, reading: Reading | None = None, isa: str | None = None
     ) -> None:
@@ -161,7 +167,10 @@ class Chip:
 
 
 class IdleChip(Chip):
-    """Computes nothing. Running the trainer on it shows the checks the stored buffers again."""
+    """Computes nothing.
+
+    Running the trainer on it makes the checks read the stored buffers again.
+    """
 
     def requantise(self, name: str, op: Requantise, tile: slice, sums: Array | None) -> int:
         return 0

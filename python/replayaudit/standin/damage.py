@@ -1,4 +1,4 @@
-"""The ways in which a faulty chip gets a buffer wrong."""
+"""The ways in which an injected fault changes a buffer, such as flipping or zeroing bits."""
 
 import math
 from collections.abc import Sequence
@@ -17,6 +17,8 @@ _DRAWS = 64
 
 @dataclass(frozen=True, slots=True)
 class Damage:
+    """What to do (`op`), to which `bits` of how many `elements`, and how to `pick` those."""
+
     op: str
     bits: Sequence[int]  #: numbered as in float32
     elements: int
@@ -88,7 +90,9 @@ def _words(values: Array) -> Array:
 
 
 def _cancel(rng: Generator, values: Array, at: int, mask: Array) -> None:
-    """Adds and subtracts one amount at the corners of a rectangle: no row or column sum moves."""
+    """Adds and subtracts one amount at the corners of a rectangle, which no row or column sum
+    shows.
+    """
     flat = values.reshape(-1)
     if values.ndim == 2 and min(values.shape) > 1:
         rows, columns = values.shape

@@ -1,4 +1,4 @@
-"""The workloads' way into torch.distributed, and the stand-in's exchange over it."""
+"""Starts `torch.distributed` for both workloads, and runs the exact workload's exchange over it."""
 
 import os
 import socket

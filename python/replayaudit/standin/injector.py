@@ -1,6 +1,7 @@
-"""Makes a chip faulty. It changes values as they are stored, or later while they lie in memory.
+"""Injects faults into the exact workload, as values are written or later while they are in memory.
 
-It knows what the trainer writes and reads, and nothing of the checks.
+It is told what the trainer writes and reads, and knows nothing of the checks. To *strike* is to
+apply a fault. A value is *at rest* between its write and its last read.
 """
 
 import copy
@@ -31,13 +32,13 @@ _TALLY_WRITES = 2
 
 @dataclass(slots=True)
 class _Resting:
-    """Values that are written, and that a fault will strike just before one of their reads."""
+    """Written values, which a fault will change just before one of their reads."""
 
     name: str
     values: Array  #: flat
     place: object
     at: int  #: the index of the value whose reads are counted
-    reads: int  #: to let by
+    reads: int  #: how many of its reads to let pass first
 
 
 @dataclass(slots=True)
@@ -68,6 +69,11 @@ class _Stuck:
 
 
 class Injector:
+    """The faults of one chip.
+
+    `emit` gets the fields of an `injected` line for each that strikes.
+    """
+
     def __init__(
         self, plan_path: str | os.PathLike[str], chip: str, host: str, emit: Callable[..., object]
     ) -> None:
@@ -115,7 +121,7 @@ class Injector:
     def replay(
         self, step: int, rank: int | None, work: str, parts: Sequence[int]
     ) -> Iterator[None]:
-        """Writes within this are work done to check others."""
+        """Marks the writes within it as a replay, which has faults of its own."""
         training = self._faults, self._step, self.part
         self._step, self._during, self._replays = step, "replay", self._replays + 1
         self._work = "own" if rank == self._rank else f"{work} {rank} {list(parts)}"
@@ -128,17 +134,18 @@ class Injector:
             self._during, self._work = "train", "own"
 
     def hit(self, output: str, step: int, array: Array) -> None:
-        """Offers a buffer that was written outside the model. It may be changed in place."""
+        """Lets a fault strike a buffer that was written outside the model, in place."""
         if step == self._step and output in self._buffers:
             self.wrote(output, array, ALL)
 
     def messages(
         self, output: str, by_peer: dict[int, Array], swap: int, peer_counts: Sequence[int]
     ) -> dict[int, Array]:
-        """Offers the messages that are `sent` or `received` in one swap of the step's exchange.
+        """Lets a fault strike the messages that are "sent" or "received" in one swap of the
+        exchange.
 
-        `peer_counts` has their number for every swap. It returns them as they go on: those received
-        are changed in place, and those sent are copied first.
+        `peer_counts` has the number of messages in every swap. Received messages are changed in
+        place. Sent ones are copied first, so use the returned ones.
         """
         if not (self._faults or self._remembering):
             return by_peer
@@ -178,10 +185,13 @@ class Injector:
         return piece
 
     def inherited(self, name: str, buffer: Array) -> None:
-        """Offers a part of the state, which an earlier step wrote and this one will read."""
+        """Lets a fault strike a part of the state, which an earlier step wrote and this one will
+        read.
+        """
         self.wrote(name, buffer, ALL, earlier=True)
 
     def wrote(self, name: str, buffer: Array, tile: slice, earlier: bool = False) -> None:
+        """Lets a fault strike rows that have just been written, or wait there for a later read."""
         if not (self._faults or self._remembering):
             return
         known, values = self._buffers[name], buffer[tile]
@@ -227,7 +237,7 @@ class Injector:
         return bool(self._faults) or self._remembering
 
     def computed(self, name: str, values: Array) -> None:
-        """Offers a check value or a fingerprint. It may be changed in place."""
+        """Lets a fault strike a value that a check has computed, in place."""
         for fault in list(self._faults):
             if fault.reached and fault.evidence:
                 if fault.skip and name != "fingerprint":
@@ -253,6 +263,7 @@ class Injector:
         return json.dumps([corruption.id, self._step, self._work])
 
     def _arm(self, due: list[Corruption], stages: set[str], parts: Sequence[int]) -> list[_Fault]:
+        """Chooses a place among these stages and micro-batches for each corruption that is due."""
         faults = (self._draw(corruption, stages, parts) for corruption in due)
         return [fault for fault in faults if fault]
 
@@ -306,7 +317,10 @@ class Injector:
         written: Sequence[Buffer],
         parts: Sequence[int],
     ) -> _Fault | None:
-        """It strikes at the step's first write, or if at rest, then at a drawn one."""
+        """A fault in the audit's keys.
+
+        It strikes at the step's first write, or if at rest, a random one.
+        """
         names = [name for name in self._tables if corruption.buffer in (None, name)]
         if not (names and written):
             return None
@@ -363,7 +377,7 @@ def _part_read(resting: _Resting, views: Sequence[Array]) -> slice | None:
 
 
 class FaultyKernels(Kernels):
-    """The checks' arithmetic runs on the same chip, so the injector gets at all that it returns."""
+    """The checks run on the faulty chip too, so the injector may change all that they compute."""
 
     def __init__(self, injector: Injector) -> None:
         super().__init__()

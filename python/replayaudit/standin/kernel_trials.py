@@ -1,4 +1,4 @@
-"""Holds the GPU's kernels to the CPU's answers: in Triton's interpreter, or on a real GPU."""
+"""Tests the audit's GPU kernels against the CPU's answers, on a GPU or in Triton's interpreter."""
 
 import itertools
 

@@ -1,4 +1,4 @@
-"""Where things lie in the flat parameter and gradient buffers, which have `width` columns."""
+"""The layout of the exact workload's flat parameter and gradient buffers, of `width` columns."""
 
 from replayaudit.standin.config import Config
 
@@ -12,7 +12,8 @@ class Layout:
         self.weights = [slice(top, top + width) for top in tops]
         self.biases = [slice(top + width, top + width + 1) for top in tops]
         self.parameter_rows = layers * (width + 1)
-        #: The energy of each layer's input, that of each layer's error, and the number of rows.
+        #: How many statistics there are: the sum of squares ("energy") of each layer's input and of
+        #: each layer's error, and the number of rows.
         self.statistics = 2 * layers + 1
         self.rows = self.parameter_rows + -(-self.statistics // width)
         #: (layer, whether it is the bias, rows) for every tensor.

@@ -1,4 +1,4 @@
-"""An ordinary training step of a Llama, under each kind of parallelism. It knows of no audit."""
+"""An ordinary training step of a Llama, under each kind of parallelism. It has no audit code."""
 
 import contextlib
 from typing import Any

@@ -1,4 +1,4 @@
-"""The ways to split a Llama that take more than one call: by tensor, by stage and by expert."""
+"""Tensor, pipeline and expert parallelism for the Llama workload."""
 
 from typing import Any
 
@@ -14,7 +14,7 @@ from replayaudit.torch import int8
 
 
 def split_tensors(model: Any, mesh: DeviceMesh) -> None:
-    """Splits the linear layers. Experts are none, so every chip keeps them whole."""
+    """Splits the linear layers. Experts are not `nn.Linear`, so every chip keeps them whole."""
     by_head = model.config.num_key_value_heads % mesh.size() == 0
     whole = None if by_head else Replicate()  # then every chip attends with all heads
     plan: dict[str, Any] = {
@@ -78,7 +78,7 @@ class _SpreadExperts(nn.Module):
 
 
 class Stage(nn.Module):
-    """Some of a Llama's own layers."""
+    """One pipeline stage: some of a Llama's layers."""
 
     def __init__(self, whole: Any, stage: int, stages: int) -> None:
         super().__init__()

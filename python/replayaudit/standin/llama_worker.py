@@ -1,4 +1,4 @@
-"""One chip of `workload = "llama"`. It prints the same lines as the stand-in's worker."""
+"""Runs one chip of the Llama workload. It prints the same lines as the exact workload's worker."""
 
 import contextlib
 import hashlib
@@ -19,12 +19,12 @@ from replayaudit.standin.llama_job import LlamaJob
 from replayaudit.standin.torch_buffers import MESSAGES, FaultyMessages, audit_tables, faulty_audit
 from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.standin.torch_memory import bits, tensors_in
-from replayaudit.standin.worker import FINISHED, PEER_LOST, STOPPED, Host, Line, Seat
+from replayaudit.standin.worker import FINISHED, PEER_LOST, STOPPED, BaseWorker, Host, Line
 from replayaudit.torch import Audit, OrderedSums
 from replayaudit.torch.checkpoint.state import State
 
 
-class LlamaWorker(Seat):
+class LlamaWorker(BaseWorker):
     def __init__(
         self, config: Config, host: Host, index: int, output: Callable[[Line], None]
     ) -> None:
@@ -91,7 +91,7 @@ class LlamaWorker(Seat):
         self.finished(lambda: _sha256(state))
 
     def _struck(self, **fields: Any) -> None:
-        # Outside a step's work come the prints of the state, which are the step before's evidence.
+        # Between steps the audit fingerprints the state, which is evidence about the step before.
         if fields["output"] == "evidence" and not self._at_work:
             fields["step"] = max(1, fields["step"] - 1)
         self.injected(**fields)
@@ -121,15 +121,17 @@ def _sha256(state: State) -> str:
 
 
 class _Stopped(Exception):
-    """The worker has said why."""
+    """The audit stopped the job, and the worker has printed why."""
 
 
 class _Unaudited:
     """Training with `audit = "off"`. Each rank checkpoints its own tensors."""
 
-    def __init__(self, seat: Seat, state: State, inner_mode: Callable[[int, str], Any]) -> None:
-        self._seat, self._state, self._inner_mode = seat, state, inner_mode
-        self._folder, self._done = RunFolder(Path(seat.config.folder)), 0
+    def __init__(
+        self, worker: BaseWorker, state: State, inner_mode: Callable[[int, str], Any]
+    ) -> None:
+        self._worker, self._state, self._inner_mode = worker, state, inner_mode
+        self._folder, self._done = RunFolder(Path(worker.config.folder)), 0
 
     def gradient(self, function: Callable[..., float]) -> Callable[..., float]:
         def run(*args: Any) -> float:
@@ -139,38 +141,38 @@ class _Unaudited:
         return run
 
     def steps(self, count: int) -> Iterator[int]:
-        seat, state, before = self._seat, self._state, None
-        if seat.host.resume:
-            saved = torch.load(seat.host.resume / f"{seat.rank}.pt", weights_only=True)
+        worker, state, before = self._worker, self._state, None
+        if worker.host.resume:
+            saved = torch.load(worker.host.resume / f"{worker.rank}.pt", weights_only=True)
             before, self._done, rest, layout, tensors = saved
             state.set_layout(layout)
             state.set_small_state(rest)
             for tensor, value in zip(self._tensors(), tensors, strict=True):
                 tensor.copy_(value)
-        drawn = torch.tensor([self._folder.new_attempt() if seat.rank == 0 else 0])
+        drawn = torch.tensor([self._folder.new_attempt() if worker.rank == 0 else 0])
         dist.broadcast(drawn, 0)
         number = drawn.tolist()
         start = {"from_attempt": before, "from_step": self._done}
-        seat.tell("attempt", {"attempt": number[0], "step": self._done + 1, **start})
+        worker.tell("attempt", {"attempt": number[0], "step": self._done + 1, **start})
         if not before:
             self._checkpoint(number[0])
         while self._done < count:
             with self._inner_mode(self._done + 1, "update"):
                 yield self._done
             self._done += 1
-            if self._done % seat.config.checkpoint_every == 0:
+            if self._done % worker.config.checkpoint_every == 0:
                 self._checkpoint(number[0])
 
     def _tensors(self) -> list[torch.Tensor]:
         return [each.detach() for each in tensors_in(list(self._state.tensors().values()))]
 
     def _checkpoint(self, attempt: int) -> None:
-        seat, state = self._seat, self._state
+        worker, state = self._worker, self._state
         path = self._folder.checkpoint_path(attempt, self._done)
         path.mkdir(exist_ok=True)
         saved = attempt, self._done, state.small_state(), state.layout(), self._tensors()
-        torch.save(saved, path / f"{seat.rank}.pt")
+        torch.save(saved, path / f"{worker.rank}.pt")
         dist.barrier()
-        seat.tell("checkpoint", {"step": self._done, "path": str(path), "rescue": False})
-        if seat.rank == 0 and seat.config.checkpoint_keep:
-            self._folder.prune(seat.config.checkpoint_keep, None, Lineage(attempt=attempt))
+        worker.tell("checkpoint", {"step": self._done, "path": str(path), "rescue": False})
+        if worker.rank == 0 and worker.config.checkpoint_keep:
+            self._folder.prune(worker.config.checkpoint_keep, None, Lineage(attempt=attempt))

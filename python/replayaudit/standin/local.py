@@ -22,7 +22,7 @@ class Record:
 
 
 def free_address() -> Address:
-    """A loopback address of its own, and a port below those that the system hands out."""
+    """A fresh loopback address, with a port below the range that the system assigns."""
     return loopback_address(), 7400
 
 
@@ -35,7 +35,11 @@ def train(
     watch: Callable[[Line], None] = lambda _line: None,
     settle: bool = False,
 ) -> Record:
-    """`job` is a JOB.json, and `corruptions` the injector's plan. Host h spools in `spools`/h."""
+    """Runs a job to its end, and returns its exit codes and lines.
+
+    `job` is a JOB.json, and `corruptions` is the injector's plan. Host h has its spool in
+    `spools`/h.
+    """
     folder = Path(job["folder"])
     folder.mkdir(parents=True, exist_ok=True)
     (folder / "job.json").write_text(json.dumps({"max_steps_per_s": 1e6, **job}))

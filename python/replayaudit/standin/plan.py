@@ -1,4 +1,4 @@
-"""The injector's plan: which corruptions a chip suffers, and when."""
+"""Reads the injector's plan, which says which corruptions each chip suffers, and when."""
 
 import hashlib
 import json
@@ -28,6 +28,8 @@ def seeded(*names: object) -> int:
 
 @dataclass(frozen=True, slots=True)
 class Corruption:
+    """One entry of the plan. docs/standin.md describes its keys."""
+
     id: str
     output: str
     buffer: str | None  #: narrows `output` to one name in buffers.py

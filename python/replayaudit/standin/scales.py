@@ -1,7 +1,7 @@
-"""Powers of two that tie each tensor's integers to the real numbers that they stand for.
+"""The exact workload's scales: powers of two that relate each tensor's integers to real numbers.
 
 A tensor with exponent `e` holds `round(real * 2**e)`. The exponents of activations and of errors
-are training state. Each step moves them by what the last step measured, as FP8 training does.
+are training state. Each step adjusts them by what the last step measured, as FP8 training does.
 """
 
 from collections.abc import Sequence

@@ -1,4 +1,4 @@
-"""The training state, and what it is at step 0."""
+"""The exact workload's training state, and its value at step 0."""
 
 import math
 from dataclasses import dataclass

@@ -1,4 +1,4 @@
-"""Brings messages and the audit's own buffers within the injector's reach."""
+"""Lets the PyTorch injector corrupt collectives' messages and the audit's own buffers."""
 
 import contextlib
 import functools
@@ -45,7 +45,7 @@ def audit_tables() -> list[Tensor]:
 
 @contextlib.contextmanager
 def faulty_audit(injector: TorchInjector, outputs: Collection[object]) -> Iterator[None]:
-    """The audit runs on the faulty chip too. It has no hooks for that, so it is patched."""
+    """Makes the audit's own work faulty too, by patching it, since it runs on the same chip."""
     true_tally, true_save = GlooGroup.tally, torch.save
     true_kernels = pkgutil.resolve_name(HASHING_KERNELS)
 
@@ -96,10 +96,11 @@ _COLLECTIVES = {
 
 
 class FaultyMessages(LocalMode):
-    """Stages faults in the job's collectives. It adds messages, so every rank must enter it.
+    """Injects faults into the job's collectives. It adds messages, so every rank must enter it.
 
-    Gloo's own sums and packets are out of reach. So after an all-reduce each rank stands for the
-    summer of one share, and after that or an all-gather it sends its share to the others again.
+    Gloo's own sums and packets are out of reach. So after an all-reduce, each rank is treated as
+    having summed one share of the result. After that or an all-gather, it sends its share to the
+    others again, and those messages can be damaged.
     """
 
     def __init__(self, injector: TorchInjector) -> None:
@@ -136,7 +137,7 @@ class FaultyMessages(LocalMode):
         return result
 
     def _as_sent(self, kind: str, message: Any, args: Any, group: Any) -> Any:
-        """A copy leaves in its place, so that the sender's own stays right."""
+        """Sends a possibly damaged copy of the message, so that the sender's own stays right."""
         if kind == "send":
             self._strike("sent", *(copies := [each.clone() for each in message]))
             return copies

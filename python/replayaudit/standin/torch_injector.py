@@ -1,8 +1,9 @@
-"""Makes a chip faulty under PyTorch. It sits beneath the audit, and knows nothing of the checks.
+"""Injects faults into a PyTorch job, from a dispatch mode beneath the audit's.
 
-It never learns why an operator runs. A fault that is due draws one of the step's distinct pieces
-of work, and strikes its first execution. Whenever the same operator meets the same input bits
-again, in any step and for whatever purpose, `on_recompute` decides what happens.
+Like real hardware, it knows nothing of the checks or of why an operator runs. A fault that is due
+picks one of the step's distinct pieces of work at random, and *strikes* (corrupts) its first
+execution. If the same operator later gets the same input bits, whether for a check or a replay, the
+plan's `on_recompute` decides whether the fault repeats.
 """
 
 import json
@@ -25,15 +26,15 @@ from replayaudit.standin import torch_memory as memory
 from replayaudit.standin.plan import Corruption, Fired, load_plan, seeded
 from replayaudit.standin.torch_work import Work, is_listening, listening, reach_compiled_kernels
 
-#: What a step holds shows only once it has run, so draws rest on this many steps before it.
+#: A step's work is known only once it has run, so a target is picked from this many earlier steps.
 STEPS_OBSERVED = 2
-#: How many of these a step has depends on its checkpoints, so a fault takes the first.
+#: How many of these a step has depends on its checkpoints, so a fault always takes the first.
 _IRREGULAR = ("tally", "checkpoint")
 
 
 @dataclass(slots=True)
 class _Buffer:
-    """One result of a distinct piece of work. Times count the starts and ends of such work."""
+    """One result of a distinct piece of work. Time is counted in starts and ends of such work."""
 
     operator: str
     names: set[str]  #: the values of a corruption's `output` that cover it
@@ -87,13 +88,16 @@ class _Fault:
     moment: int = 0
 
     def rests_in(self, buffer: _Buffer) -> None:
-        """An earlier step says nothing about a buffer that is not where it was then."""
+        """Sets the buffer to strike. If it is not the one that was expected, `like` is no guide."""
         like, self.victim, self.moment = self.like, buffer, buffer.written_at + self.delay
         if like and (like.operator, like.written_at) != (buffer.operator, buffer.written_at):
             self.like = None
 
     def is_due(self, time: int) -> bool:
-        """It never lets the last read go by. With nothing to go by, it waits for the first."""
+        """Whether to strike now.
+
+        It strikes by the last read at the latest, or without `like` the first.
+        """
         if not self.victim:
             return self.moment <= time
         if not self.like:
@@ -114,7 +118,7 @@ class _Round:
     step: int
     during: str
     faults: list[_Fault] = field(default_factory=list)
-    observed: bool = False  #: a later draw will rest on it
+    observed: bool = False  #: a later fault's target will be picked from it
     time: int = 0
     seen: set[tuple[str, str]] = field(default_factory=set)  #: pairs of an output and a work's key
     results: list[list[_Buffer]] = field(default_factory=list)  #: of each distinct piece of work
@@ -182,7 +186,10 @@ class TorchInjector:
                 self._round = outer
 
     def strike(self, output: str, *tensors: Tensor) -> None:
-        """Offers a buffer that is no operator's result; for `sent`, one for each receiver."""
+        """Lets a fault strike a buffer that no operator made.
+
+        For "sent", pass one for each receiver.
+        """
         if self._corruptions and (held := memory.tensors_in(tensors)):
             work = Work(output, held, output=output)
             if self._concerns(work):
@@ -215,7 +222,10 @@ class TorchInjector:
         return new
 
     def _draw(self, corruption: Corruption, new: _Round) -> _Fault:
-        """Draws the piece of work, then its result. With nothing to go by it takes the first."""
+        """Picks a piece of work, and one of its results.
+
+        With no earlier step to go by, the first.
+        """
         rng, fault = self._rng(corruption, new.step, "work"), _Fault(corruption)
         if corruption.output in _IRREGULAR:
             return fault
@@ -247,7 +257,7 @@ class TorchInjector:
         return fault
 
     def _concerns(self, work: Work) -> bool:
-        """Keys take time, so they are worked out only where they can matter."""
+        """Whether to hash this work's inputs, which is slow, because a fault may depend on them."""
         return bool(self._round.faults or self._round.observed or work.operator in self._repeating)
 
     def _before(self, work: Work) -> Callable[[list[Tensor]], None]:

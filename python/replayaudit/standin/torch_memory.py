@@ -1,6 +1,6 @@
-"""A tensor's memory, reached as a hardware fault reaches it: by address, leaving no trace.
+"""Reads and changes a tensor's memory by address, unnoticed, as a hardware fault would.
 
-No operator runs on the tensor, its version stays, and nothing here keeps it alive.
+No operator runs on the tensor, its version counter stays the same, and nothing here keeps it alive.
 """
 
 import ctypes

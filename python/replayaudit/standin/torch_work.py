@@ -1,4 +1,4 @@
-"""Shows the injector each piece of work that a chip does: operators, and compiled kernels."""
+"""Intercepts every operator and compiled kernel that a chip runs, for the PyTorch injector."""
 
 import functools
 import re
@@ -61,7 +61,9 @@ _label: str | None = None
 
 @contextmanager
 def labelled(output: str) -> Iterator[None]:
-    """Gives all operators within it this name, for work that they alone do not show."""
+    """Gives all operators within it this `output` name, where their own names do not show their
+    role.
+    """
     global _label
     _label = output
     try:

@@ -9,7 +9,7 @@ from replayaudit.standin.config import Config
 
 
 class Unaudited:
-    """Has the methods of `replayaudit.Audit`, and borrows only the library's checkpoint format."""
+    """Has the methods of `replayaudit.exact.Audit`, but audits nothing."""
 
     _group: Group
 

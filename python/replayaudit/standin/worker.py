@@ -1,4 +1,4 @@
-"""One chip of the stand-in: it builds the model, joins the others, and trains to the last step."""
+"""Runs one chip of the exact workload: it builds the model, joins the others, and trains."""
 
 import hashlib
 import sys
@@ -48,7 +48,7 @@ class Host:
     settle: bool = False
 
 
-class Seat:
+class BaseWorker:
     """A chip's place in a job, and the lines that it prints. Both workloads build on it."""
 
     def __init__(
@@ -75,7 +75,7 @@ class Seat:
         self.tell("stopped", {"step": step, "convicted": stop.convicted, **said})
 
     def keep_pace(self) -> None:
-        """Call it before each step."""
+        """Sleeps as needed to keep to `max_steps_per_s`. Call it before each step."""
         self._began = self._began or (time.monotonic(), time.process_time())
         if (early_s := self._due - time.monotonic()) > 0:
             time.sleep(early_s)
@@ -107,7 +107,7 @@ class Seat:
         )
 
 
-class Worker(Seat):
+class Worker(BaseWorker):
     def __init__(
         self, config: Config, host: Host, index: int, output: Callable[[Line], None]
     ) -> None:
@@ -160,9 +160,9 @@ class Worker(Seat):
         return PEER_LOST
 
     def _settle(self, audit: Audit) -> int:
-        unheard = audit.settle(self._group)
+        still_open = audit.settle(self._group)
         if self.rank == 0:
-            chips = sorted({claim.chip.name for claim in unheard if not claim.replay})
+            chips = sorted({claim.chip.name for claim in still_open if not claim.replay})
             self.tell("settled", {"step": audit.lineage.step, "still_open": chips})
         return FINISHED
 
