@@ -21,8 +21,7 @@ PRIME = 2**61 - 1
 
 @dataclass(frozen=True, slots=True)
 class Outcome:
-    """The result of one piece of work, in brief. The same work gives the same outcome on any
-    healthy chip.
+    """A summary of one piece of work's result, which is the same on any healthy chip.
 
     Attributes:
         fingerprint: 16 bytes that depend on the output and on every intermediate result.
@@ -276,9 +275,7 @@ class Relays:
 
 
 class PeerLostError(ConnectionError):
-    """Another rank died, did not answer within the deadline, or is at another point in the
-    protocol.
-    """
+    """Another rank died, missed the deadline, or is at another point in the protocol."""
 
 
 class Ranks(Protocol):

@@ -90,9 +90,7 @@ class Manager:
         self._unresolved_streak = 0
 
     def respond(self, finding: Finding, repairable: bool) -> None:
-        """Acts on an inquest's finding: saves a rescue checkpoint, and raises StoppedError if the
-        job must stop.
-        """
+        """Acts on a finding: saves a rescue checkpoint, and raises StoppedError if need be."""
         self._remember(finding)
         present = not self._world.roster.rank_of.keys().isdisjoint(finding.convicted)
         if not (finding.spoiled or present):

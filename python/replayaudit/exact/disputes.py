@@ -62,9 +62,7 @@ class ExactInquest(Inquest):
         claimed_checksum: int,
         sum_is_right: bool,
     ) -> None:
-        """Examines all gradients, sampled replays, hops, copies and links, since several may be
-        wrong.
-        """
+        """Examines all gradients, samples, hops, copies and links, since several may be wrong."""
         world, group = self._world, self._world.group
         transfers = group.transfers() if isinstance(group, TracedGroup) else []
         messages = Messages(
@@ -145,9 +143,7 @@ class ExactInquest(Inquest):
     def _sample(
         self, gradient: Gradient, sampled: Sequence[Claim], sum_is_right: bool
     ) -> list[Claim]:
-        """Compares this rank's sampled replays with the originals, and returns the pairs that
-        differ.
-        """
+        """Compares this rank's sampled replays with the originals. Returns those that differ."""
         world, disputed = self._world, []
         for replay in sampled:
             part = replay.work.part

@@ -76,7 +76,7 @@ class Connection:
             raise ConnectionError("the message has another size than its buffer")
         while buffer:
             if not (arrived_bytes := self._peer.recv_into(buffer)):
-                raise ConnectionResetError("the peer hung up")
+                raise ConnectionResetError("the other rank closed the connection")
             buffer = buffer[arrived_bytes:]
 
     def _verify(self, data: bytes | memoryview, tag: bytes) -> None:
@@ -89,7 +89,7 @@ class Connection:
         while size_bytes > 0:
             chunks.append(self._peer.recv(min(size_bytes, 1 << 20)))
             if not chunks[-1]:
-                raise ConnectionResetError("the peer hung up")
+                raise ConnectionResetError("the other rank closed the connection")
             size_bytes -= len(chunks[-1])
         return b"".join(chunks)
 

@@ -87,7 +87,7 @@ def _gather_intact(group: Ranks, item: bytes) -> list[bytes]:
     """An all-gather with a CRC, since a damaged greeting could give a chip another's name."""
     items = group.gather(item + zlib.crc32(item).to_bytes(4, "little"))
     if any(zlib.crc32(each) != _CRC_OF_INTACT for each in items):
-        raise PeerLostError("a worker's greeting was damaged on its way")
+        raise PeerLostError("a rank's message was damaged on its way to the rendezvous")
     return [each[:-4] for each in items]
 
 

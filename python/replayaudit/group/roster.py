@@ -67,8 +67,7 @@ class Roster:
         return self._ranks_by(lambda each: each.rpartition(b"\0")[2])
 
     def audited_by(self, auditor: int, draw: int) -> int:
-        """Returns the rank whose work `auditor` replays, given a random number that all ranks
-        share.
+        """The rank whose work `auditor` replays, given a random number that all ranks share.
 
         Ranks stand in a ring, host after host, and each audits the one a fixed distance ahead. That
         distance is at least the size of the largest host, so every rank has one auditor, on another

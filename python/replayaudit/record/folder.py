@@ -259,9 +259,7 @@ class RunFolder:
         return [int(name) for name in os.listdir(self._attempts) if name.isdigit()]
 
     def _outdated(self, point: tuple[int, int], feedback: Feedback) -> bool:
-        """Whether a certified checkpoint is both newer and, since jobs roll back, at least as far
-        on.
-        """
+        """Whether a certified checkpoint is newer and, despite rollbacks, at least as far on."""
         newest = feedback.certified
         about_this_folder = any(Path(each).parent == self.path for each in feedback.pinned)
         overtaken = point < (newest.attempt, newest.step) and point[1] <= newest.step

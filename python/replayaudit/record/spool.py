@@ -188,8 +188,7 @@ class Spool:
             self._agentless.add(folder)
 
     def _repeat_case_files(self) -> None:
-        """Queues recent case files again, unless they are still waiting or a certificate covers
-        them.
+        """Queues recent case files again, unless they are unsent or a certificate covers them.
 
         If the judge got an alarm but its case file was lost, it would never certify again.
         """

@@ -84,9 +84,7 @@ class Inquest:
         self._witness_pool.close(case)
 
     def _cases(self, mine: Iterable[Claim]) -> list[CaseFile]:
-        """Gathers all ranks' disputed claims into cases, leaving out chips that are already
-        convicted.
-        """
+        """Gathers all ranks' disputed claims into cases, except those of convicted chips."""
         return self._worth_replaying(self._witness_pool.collect(mine))
 
     def _worth_replaying(self, everyones: Iterable[Claim]) -> list[CaseFile]:

@@ -39,9 +39,7 @@ class Ruling:
         return not self.complete and not self.spoils_training
 
     def _misreported(self, claim: Claim) -> bool:
-        """Whether only the fingerprint was wrong: exact checks passed, and witnesses got the same
-        output.
-        """
+        """Whether only the fingerprint is wrong: exact checks passed, and the output matches."""
         gradient = claim.work.kind in (Work.micro_batch, Work.gradient)
         confirmed = any(witness.result == claim.result for witness in self.right)
         return gradient and claim.checks == Claim.passed and confirmed

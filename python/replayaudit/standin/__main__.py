@@ -37,9 +37,7 @@ def parse() -> argparse.Namespace:
 
 
 def fill_in_from_torchrun(args: argparse.Namespace, config: Config) -> None:
-    """Under torchrun, which starts one process for each chip, takes the arguments from its
-    variables.
-    """
+    """Takes the arguments from torchrun's variables. It starts one process for each chip."""
     args.slot, args.chip = divmod(int(os.environ["RANK"]), config.workers_per_host)
     args.coordinator = "{MASTER_ADDR}:{MASTER_PORT}".format(**os.environ)
     args.host = (args.host or "h{slot}").format(slot=args.slot)

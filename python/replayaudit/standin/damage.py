@@ -90,9 +90,7 @@ def _words(values: Array) -> Array:
 
 
 def _cancel(rng: Generator, values: Array, at: int, mask: Array) -> None:
-    """Adds and subtracts one amount at the corners of a rectangle, which no row or column sum
-    shows.
-    """
+    """Adds and subtracts at the corners of a rectangle, so that no row or column sum changes."""
     flat = values.reshape(-1)
     if values.ndim == 2 and min(values.shape) > 1:
         rows, columns = values.shape

@@ -141,8 +141,7 @@ class Injector:
     def messages(
         self, output: str, by_peer: dict[int, Array], swap: int, peer_counts: Sequence[int]
     ) -> dict[int, Array]:
-        """Lets a fault strike the messages that are "sent" or "received" in one swap of the
-        exchange.
+        """Lets a fault strike the messages that are "sent" or "received" in one swap.
 
         `peer_counts` has the number of messages in every swap. Received messages are changed in
         place. Sent ones are copied first, so use the returned ones.
@@ -185,9 +184,7 @@ class Injector:
         return piece
 
     def inherited(self, name: str, buffer: Array) -> None:
-        """Lets a fault strike a part of the state, which an earlier step wrote and this one will
-        read.
-        """
+        """Lets a fault strike state that an earlier step wrote, and that this one will read."""
         self.wrote(name, buffer, ALL, earlier=True)
 
     def wrote(self, name: str, buffer: Array, tile: slice, earlier: bool = False) -> None:

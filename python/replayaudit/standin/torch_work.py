@@ -61,9 +61,7 @@ _label: str | None = None
 
 @contextmanager
 def labelled(output: str) -> Iterator[None]:
-    """Gives all operators within it this `output` name, where their own names do not show their
-    role.
-    """
+    """Gives all operators within it this `output` name, where their own would not show it."""
     global _label
     _label = output
     try:

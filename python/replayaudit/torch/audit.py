@@ -183,8 +183,7 @@ class Audit(StepAudit):
             self._certify(self._proof)
 
     def _certify(self, proof: Proof) -> None:
-        """Ends `replayaudit verify`: saves the state that both runs reached as a `clean`
-        checkpoint.
+        """Ends `replayaudit verify`, by saving the proved state as a `clean` checkpoint.
 
         It goes beside the original checkpoint, and has the original's lineage.
         """

@@ -45,8 +45,7 @@ class Framework(abc.ABC):
 
     @abc.abstractmethod
     def read(self, path: Path, rank: int) -> Mapping[str, Any]:
-        """Reads a rank's `contents` back from a checkpoint's files. It must not wait for other
-        ranks.
+        """Reads a rank's `contents` back from a checkpoint. It must not wait for other ranks.
 
         `replayaudit.torch.checkpoint.formats` reads the usual formats without trusting a pickle.
 

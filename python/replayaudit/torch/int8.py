@@ -239,9 +239,7 @@ def _probe() -> bool:
 def _experts_forward(
     experts: Any, hidden_states: Tensor, top_k_index: Tensor, top_k_weights: Tensor
 ) -> Tensor:
-    """Replaces `forward` in classes under
-    `transformers.integrations.moe.use_experts_implementation`.
-    """
+    """The `forward` for classes with `use_experts_implementation`, of `transformers`."""
     expert_of_row, order = top_k_index.flatten().sort(stable=True)
     counts = expert_of_row.bincount(minlength=len(experts.down_proj)).tolist()
 

@@ -120,8 +120,7 @@ def holds_back_gradients(state: State) -> bool:
 
 
 def conflicting_weights(world: World, state: State) -> str:
-    """Says so if ranks have different unsharded weights of one name, or gives "". All ranks call
-    it.
+    """Says so if ranks have different unsharded weights of one name. All ranks call it.
 
     A distributed checkpoint would keep only one of them.
     """
@@ -160,9 +159,7 @@ EXERCISES = "the results of their kernels"
 
 
 def environment(device: torch.device) -> dict[str, str]:
-    """Describes all that is known to affect the bits of a result, with the results of a few
-    kernels.
-    """
+    """Describes all that is known to affect a result's bits, and tries a few kernels."""
     facts: dict[str, object] = {
         "the version of torch": torch.__version__,
         "the type of device": device.type,

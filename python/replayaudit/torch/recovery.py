@@ -41,8 +41,7 @@ class RecoveringStepper(Stepper):
     """A `Stepper` that investigates failed tallies. Every rank makes the same calls, in order."""
 
     def _sound_gradient(self, gradient: Gradient, phase: Phase) -> tuple[Phase, bool]:
-        """Investigates a gradient that failed its tally, and under "repair" reruns it until it
-        passes.
+        """Investigates a gradient that failed its tally. "repair" reruns it until it passes.
 
         Returns the run to train on, and whether it is wrong. Raises StoppedError if the job must
         stop.
@@ -103,8 +102,7 @@ class RecoveringStepper(Stepper):
     def _confirm(
         self, gradient: Gradient, lasting: set[int], wanted: Iterable[int] = ()
     ) -> tuple[Log, bool]:
-        """Runs the gradient again, keeping the inputs of the `wanted` calls, and then undoes that
-        run.
+        """Reruns the gradient, keeping the inputs of the `wanted` calls, and undoes that run.
 
         Returns its log, and whether it passed its checks and gave the very same gradients. If so,
         whatever failed in the first run did no harm.
@@ -201,9 +199,7 @@ class RecoveringStepper(Stepper):
         return True
 
     def _resolve(self, inquest: CallInquest, phase: Phase, vote: Callable[[], None]) -> Finding:
-        """Has a phase's disputed samples and failed calls replayed, calls `vote`, and closes the
-        inquest.
-        """
+        """Has a phase's samples and failed calls replayed, calls `vote`, and ends the inquest."""
         alarms = phase.log.alarms
         inquest.examine_samples(phase.log.samples, phase.dispute)
         inquest.examine_alarms(alarms)

@@ -238,9 +238,7 @@ class Stepper(ABC):
             self._context = None
 
     def tally_state(self) -> None:
-        """Verifies and commits the last update without a gradient, for a checkpoint or the job's
-        end.
-        """
+        """Verifies and commits the last update alone, for a checkpoint or the job's end."""
         self._check_state()
         self._tally(None)
 

@@ -92,8 +92,10 @@ class AuditedLoop(Framework):
         return found | {"common": formats.read_torch(path / "common.pt")}
 
     def derived(self, name: str) -> bool:
-        """Gated layers are saved in halves, and Adam's counts of steps as one number. The
-        optimizer's `shard_float16_groups` are views of the model's weights."""
+        """Gated layers are saved in halves, and Adam's step counts as one number.
+
+        The optimizer's `shard_float16_groups` are views of the model's weights.
+        """
         otherwise = ".linear_fc1." in name or ".shard_float16_groups." in name
         return otherwise or name.endswith((".step", *_SCRATCH))
 

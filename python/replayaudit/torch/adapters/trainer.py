@@ -224,9 +224,7 @@ class AuditedTrainer(Framework):
 
     @contextlib.contextmanager
     def _without_side_effects(self) -> Iterator[None]:
-        """Undoes what a rerun does to the trainer, since subclasses log and count as they compute
-        the loss.
-        """
+        """Undoes what a rerun does to the trainer. Subclasses log and count in `compute_loss`."""
         trainer = self._trainer
         owners = trainer, trainer.state, trainer.control
         before = [{k: (v, _copy(v)) for k, v in vars(each).items()} for each in owners]

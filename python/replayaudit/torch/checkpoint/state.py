@@ -16,7 +16,6 @@ import torch.distributed as dist
 from torch import Tensor, nn
 from torch.amp.grad_scaler import GradScaler
 from torch.distributed.tensor import DTensor
-from torch.multiprocessing.reductions import StorageWeakRef
 from torch.nn.parallel import DistributedDataParallel
 from torch.utils._pytree import tree_leaves
 
@@ -313,11 +312,6 @@ def resolved(fingerprints: list[Fingerprint]) -> list[Fingerprint]:
     """Brings the fingerprints to the host, and returns the same list."""
     resolve(fingerprints)
     return fingerprints
-
-
-def versions(tensors: Sequence[Tensor]) -> list[tuple[int, StorageWeakRef]]:
-    """These change when one of the tensors is written in place, or given other memory."""
-    return [(each._version, StorageWeakRef(local(each).untyped_storage())) for each in tensors]
 
 
 def _named_modules(models: Sequence[nn.Module]) -> list[tuple[str, nn.Module]]:

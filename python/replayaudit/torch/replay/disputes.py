@@ -178,9 +178,7 @@ class CallInquest(Inquest):
             self._vote_again(mine, peers, [claim])
 
     def suspect(self, reason: str, chip: Chip | None = None) -> None:
-        """Given a reason, makes this chip or `chip` a suspect, for an error that no replay can
-        show.
-        """
+        """Given a reason, makes this chip or `chip` a suspect of an error that no case shows."""
         self._suspects += self._gather(reason, chip)
 
     def may_be_at_fault(self, reason: str, chip: Chip | None = None) -> list[Chip]:
@@ -253,9 +251,7 @@ class CallInquest(Inquest):
     def corrections(
         self, decided: Sequence[tuple[CaseFile, Ruling]], mine: Claim | None
     ) -> bytes | None:
-        """If `mine` is a replay that turned out to be the only wrong result, fetches the right
-        outputs.
-        """
+        """If `mine` is a replay that was the only wrong result, fetches the right outputs."""
         world, right = self._world, None
         for case, ruling in decided:
             if not ruling.complete or ruling.spoils_training:

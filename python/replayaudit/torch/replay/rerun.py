@@ -77,8 +77,7 @@ class Gradient:
         return [*self._state.gradients(), *self._state.buffers().values()]
 
     def stale(self) -> list[tuple[Tensor, Tensor]]:
-        """Gradients that the last update used and the job has not dropped, each with its old
-        values.
+        """Gradients that the last update used and that are still there, with their old values.
 
         No checkpoint holds those, so a run that adds to them is valid only if they were 0.
         """
@@ -89,9 +88,7 @@ class Gradient:
 
     @contextlib.contextmanager
     def keep(self) -> Iterator[None]:
-        """Undoes a run that is made within it, so that the job goes on with the earlier run's
-        results.
-        """
+        """Undoes a run within it, so that the job goes on with the earlier run's results."""
         state, parameters = self._state, self._state.parameters.values()
         gradients = [None if p.grad is None else _clone(p.grad) for p in parameters]
         buffers = {name: _clone(local(each)) for name, each in state.buffers().items()}
