@@ -1,8 +1,9 @@
-"""Checks what ranks send to each other. A collective cannot be shadowed, for it is not local.
+"""Checks what ranks send to each other. A collective cannot be checked by running it twice.
 
-A copy must arrive with the fingerprint that it left with. Each rank adds up its fingerprints with
-weights that cancel over a group if all copies are exact, and the step's tally sums those. A sum
-over ranks has no such fingerprint, and is held to a bound (sums.py).
+For a collective that only copies, each message must arrive with the fingerprint that it left with.
+Each rank adds up its fingerprints with weights that cancel over the group if all copies are exact,
+and the step's tally sums those. A sum over ranks has no such fingerprint, so it is checked against
+an error bound instead (sums.py).
 """
 
 import contextlib
@@ -35,12 +36,13 @@ from replayaudit.torch.check.sums import Sums
 if TYPE_CHECKING:
     from replayaudit.torch.check.checker import Checker
 
-#: They move no values.
+#: Collectives that move no values.
 _IDLE = {"barrier", "monitored_barrier_", "check_for_nan", "mesh_get_process_group"}
 _IDLE |= {"_wrap_tensor_autograd"}
 _WAITS = {"wait_tensor", "wait_tensors"}
 _RESULT = -1
-#: Each operator's pattern, the argument that it sends, and the one that it fills.
+#: For each operator: its pattern, the index of the argument that it sends, and that of the one that
+#: it fills.
 _OPERATORS: dict[str, tuple[str, int | None, Any]] = {
     name: shape
     for names, shape in {
@@ -65,6 +67,7 @@ _OPERATORS: dict[str, tuple[str, int | None, Any]] = {
     for name in names.split()
 }
 _SUM, _AVERAGE = 0, 1
+#: A reduction other than a floating-point sum is run twice if it is no larger than this.
 MAX_REPEATED_BYTES = 1 << 20
 
 
@@ -102,13 +105,15 @@ class Collective:
         self.scale = {_SUM: 1, "sum": 1, _AVERAGE: self.size, "avg": self.size}.get(reduction)
         if self.pattern == "other" or not all(each.is_floating_point() for each in self.sent):
             self.scale = None
-        #: All that it does, and the fingerprints of what it sent and of what it received.
+        #: `gave` has a hash of the operation and the fingerprints of what it sent. `got` has those
+        #: of what it received.
         manner = "" if self.pattern == "pair" else f"{func} {reduction} {root} {self.size}"
         self.gave: list[Fingerprint] = [draw(manner)]
         self.got: list[Fingerprint] = []
         self.views: list[View] = []
         self.work: Any = None
-        #: A message's work. Only the script may wait for it, as a second wait would never end.
+        #: The handle of a send or a receive. Only the script may wait on it, since a second wait
+        #: would never return.
         self.message: Any = None
 
     def pieces(self, tensors: list[Tensor], sizes: str) -> list[Tensor]:
@@ -120,12 +125,16 @@ class Collective:
 
 
 class Exchanges:
-    """The collectives of one half of a step."""
+    """Runs and checks the collectives of one phase of a step.
+
+    A collective may be asynchronous, so its result is fingerprinted only when the script waits for
+    it or first reads it. Until then it is *in flight*.
+    """
 
     def __init__(self, checker: "Checker", check_sums: bool, sums_twice: bool) -> None:
         self._checker, self._sums_twice = checker, sums_twice
         self.sums = Sums(checker.device) if check_sums else None
-        #: Those whose results nobody has read yet, by the storages that they use.
+        #: The collectives that are in flight, by the `id` of each storage that they use.
         self.in_flight: dict[int, list[Collective]] = {}
         self._fingerprints: list[Fingerprint] = []
         self._weights: list[tuple[str, int]] = []
@@ -168,7 +177,7 @@ class Exchanges:
             # Between steps, what it writes was computed by no checked call.
             for tensor in tensors:
                 guarded = id(tensor.untyped_storage()) in (checker.guarded or ())
-                # Without a seal, another collective may be using it, and it must be left alone.
+                # An untracked tensor may be in use by another collective, so leave it alone.
                 if guarded and checker.memory.is_tracked(View(tensor)):
                     checker.check_tensor(tensor)
                 memory.untrack(tensor.untyped_storage())
@@ -180,7 +189,7 @@ class Exchanges:
         self.unanswered += (name == "send") - (name == "recv_")
         self._leaving(call)
         if call.pattern in ("reduce", "scatter") and (self._sums_twice or self.sums):
-            # No bound holds for a maximum, say. Those are small, and can be done twice.
+            # There is no error bound for a maximum, say. But those are small, so run them twice.
             small = sum(each.nbytes for each in call.sent) <= MAX_REPEATED_BYTES
             if self._sums_twice or (small and not call.scale):
                 self._sum_copies(func, args, kwargs)
@@ -211,7 +220,7 @@ class Exchanges:
         return result
 
     def is_own_copy(self, call: Call) -> bool:
-        """Before each call: notes what has arrived, for a script waits before it reads a result.
+        """Call it before each call. It completes the collectives whose results that call will read.
 
         Returns whether the call is gloo's own, which puts a reduce-scatter's result in place.
         """
@@ -231,6 +240,7 @@ class Exchanges:
         return False
 
     def finish(self) -> None:
+        """Waits for all collectives that are still in flight."""
         for call in list(dict.fromkeys(c for each in self.in_flight.values() for c in each)):
             self._wait_and_complete(call)
 
@@ -249,7 +259,7 @@ class Exchanges:
         return totals
 
     def record(self) -> dict[str, list[list[int]]]:
-        """For each group, what this rank gave and got in each of its collectives."""
+        """For the step log: by group, fingerprints of what each collective sent and received."""
         groups: dict[str, list[list[int]]] = {}
         for call in self._done:
             groups.setdefault(call.group, []).append([combine(call.gave), combine(call.got)])
@@ -327,6 +337,7 @@ class Exchanges:
         self._complete(call)
 
     def _complete(self, call: Collective) -> None:
+        """Fingerprints what a finished collective has written, and adds it to the check."""
         tracker, views, sent = self._checker.memory, call.views, len(call.sent)
         with unwatched():
             for view in views:
@@ -349,7 +360,7 @@ class Exchanges:
                 self._arrived(call)
             for view in views:
                 tracker.close(view)
-        # No copy shows what went into a sum, so what was sent is checked again after its use.
+        # No received copy shows what went into a sum, so check the input again after its use.
         if (call.scale or call.pattern == "split") and self._checker.level.memory:
             for view in views[:sent]:
                 if not _fills(call, view):
@@ -357,7 +368,7 @@ class Exchanges:
         call.sent, call.received, call.views, call.named, call.work = [], [], [], {}, None
 
     def _sum_copies(self, func: OpOverload, args: Any, kwargs: dict[str, Any]) -> None:
-        """Runs a sum on copies first."""
+        """Runs a reduction on copies of its tensors, to compare the real one with."""
         with unwatched():
             args, kwargs = tree_map_only(Tensor, Tensor.clone, (args, kwargs))
         trial, result = Collective(func, args, kwargs), func(*args, **kwargs)
@@ -390,7 +401,7 @@ def moves_values(func: OpOverload) -> bool:
 
 
 def count_begun() -> int:
-    """A number that grows with each collective, even one inside an operator, which no mode sees."""
+    """Counts this rank's collectives, even those inside a custom operator, which no mode sees."""
     total = 0
     for group in list(_world.pg_map):
         with contextlib.suppress(RuntimeError):  # Some back ends do not count.

@@ -1,8 +1,8 @@
-"""Calls that only move bytes, as FSDP2 does with every weight. They need no second run.
+"""A cheaper check for calls that only copy bytes, as FSDP2 does with every weight.
 
 What such a call should have written is already in memory, as pieces of its inputs. Fingerprinting
-those takes one pass, where a shadow takes three and fresh memory. This can only pass a call: if the
-fingerprints differ, or anything is unusual, the call gets its shadow as any other does.
+those takes one pass, where a second run takes three and fresh memory. This check can only pass a
+call. If the fingerprints differ, or anything is unusual, the call is run twice like any other.
 """
 
 from collections.abc import Callable, Sequence

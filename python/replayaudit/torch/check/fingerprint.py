@@ -1,7 +1,7 @@
-"""Fingerprints of tensors, taken on their own device without waiting for it.
+"""Takes fingerprints (64-bit hashes) of tensors, on their own device and without waiting for it.
 
 Memory is hashed in blocks, so that part of a large buffer can be checked without reading the rest.
-Fingerprints can be compared only within one type of device.
+CPUs and GPUs use different hashes, so fingerprints can be compared only within one type of device.
 """
 
 import ctypes
@@ -42,12 +42,15 @@ _openmp = ("GOMP_parallel", "omp_get_thread_num", "omp_get_num_threads")
 _loaded: list[Any] = [getattr(ctypes.CDLL(None), name, None) for name in _openmp]
 _native.prepare(*(ctypes.cast(each, ctypes.c_void_p).value or 0 for each in _loaded))
 _TABLE, _fold = _ffi.typeof("int64_t[]"), _native.fold
-# Asking for a writable pointer would mark the memory as lent; see memory.py.
+# Asking for a writable pointer would mark the memory as exposed; see memory.py.
 _address = getattr(Tensor, "const_data_ptr", Tensor.data_ptr)
 
 
 class Rehashing:
-    """The chip that hashes is under audit too, and a wrong fingerprint looks like a wrong value."""
+    """A switch for taking every fingerprint twice.
+
+    The chip that hashes may itself be faulty, and a wrong fingerprint looks like a wrong value.
+    """
 
     #: Take each fingerprint on a CPU twice, and a third time if those differ.
     enabled = False
@@ -184,7 +187,10 @@ def unpack(values: bytes, tensors: list[Tensor]) -> None:
 
 
 def resolve(*lists: list[Fingerprint]) -> None:
-    """Brings fingerprints, or float64 numbers, to the host in place. It waits once."""
+    """Replaces fingerprints and numbers that are still on the device with Python numbers.
+
+    It changes the lists in place, and waits for the device only once.
+    """
     places = [(row, i, x) for row in lists for i, x in enumerate(row) if isinstance(x, Tensor)]
     if not places:
         return
@@ -207,7 +213,7 @@ def resolve(*lists: list[Fingerprint]) -> None:
 
 
 def fetch(words: Tensor) -> Any:
-    """The only way in which a sound step's checks read from the device."""
+    """Copies to the host. It is the only read from the device that a healthy step's checks make."""
     return words.cpu().numpy()
 
 

@@ -1,7 +1,7 @@
 """The checks' Triton kernels, for a GPU. Each reads its operand once, and none waits for it.
 
 They add their answers into *slots*: zeroed numbers in a page of device memory, which is read once a
-step. Those that read sealed memory take addresses, since Triton would ask a tensor for a writable
+step. Those that read tracked memory take addresses, since Triton would ask a tensor for a writable
 pointer (see memory.py). Call everything here `unwatched`.
 """
 # mypy: disable-error-code="no-untyped-def, untyped-decorator, import-untyped"

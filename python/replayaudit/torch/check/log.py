@@ -1,9 +1,9 @@
-"""What the checker writes down during one half of a step: its gradient, or its update.
+"""The checker's record of one phase of a step: the results of its calls, and its alarms.
 
-Each call has a *work* number, made from its operator, its constants and the fingerprints that its
-inputs were sealed with; and a *result* number, made from its inputs as they were found and from its
-outputs. Healthy chips get the same result for the same work, whatever script asked for it. All
-disputes are about two results for one work.
+Each call is reduced to two numbers. Its *work* is a hash of its operator, its constants, and the
+fingerprints that its inputs had when they were written. Its *result* is a hash of its inputs as
+they were found when it read them, and of its outputs. Healthy chips get the same result for the
+same work, whatever script asked for it. So every dispute is about two results for one work.
 """
 
 import statistics
@@ -19,7 +19,7 @@ from replayaudit.torch.check.evidence import Evidence
 from replayaudit.torch.check.fingerprint import Fingerprint
 from replayaudit.torch.check.levels import Coverage
 
-#: More than these in one half of a step are counted, and not heard.
+#: Alarms beyond this many in one phase are counted, but their calls are not replayed.
 MAX_ALARMS = 32
 
 
@@ -29,17 +29,19 @@ class Entry:
 
     operator: Operator
     signature: int
-    #: For each tensor that it read: by the seal, and as found.
+    #: For each tensor that it read: its fingerprint as it was written and as it was found, and its
+    #: `TrackedStorage`.
     as_written: list[Fingerprint]
     found: list[Fingerprint]
     storages: list[Any]
     outputs: list[Fingerprint]
     #: For a product: whether its checksum failed.
     failed: list[Fingerprint]
-    #: The outputs of its shadow, if it had one.
+    #: The outputs of its second run (its shadow), if it had one.
     shadow: list[Fingerprint] | None = None
 
     def waiting(self) -> list[list[Fingerprint]]:
+        """The lists that `resolve` must bring to the host."""
         return [self.as_written, self.found, self.outputs, self.shadow or [], self.failed]
 
     @property
@@ -52,6 +54,7 @@ class Entry:
 
     @property
     def sound(self) -> bool:
+        """Whether it passed all of its checks."""
         agrees = self.shadow is None or self.shadow == self.outputs
         return agrees and self.as_written == self.found and not any(self.failed)
 
@@ -62,11 +65,11 @@ class Entry:
 
 @dataclass(slots=True)
 class RecordedCall:
-    """A call that other chips may be asked to replay."""
+    """A call that other chips may be asked to replay: an alarm, or a sample."""
 
     operator: Operator
     work: int
-    #: What training went on with.
+    #: The result that training used.
     result: int
     #: None if its inputs are gone.
     evidence: Evidence | None = None
@@ -76,29 +79,32 @@ class RecordedCall:
     reason: str = ""
     #: Another result that this chip got for the same work.
     other_result: int | None = None
-    #: Training went on with that one too.
+    #: Whether training used that other result too.
     used_both: bool = False
     checksum_failed: bool = False
-    #: If a seal was broken: the bytes that were found, by the input's place. They may be missing.
+    #: If an input changed in memory: the bytes that were found, by the input's index, where they
+    #: could be kept.
     damaged: dict[int, Tensor] | None = None
-    #: The seals that were found broken.
+    #: The `TrackedStorage` of each input that changed.
     broken: Sequence[Any] = ()
-    #: The seals of the arguments that it writes in place.
+    #: The `TrackedStorage` of each argument that it writes in place.
     written: Sequence[Any] = ()
-    #: The input that changed was in memory that the script can write to.
+    #: Whether the input that changed was in memory that the script can write to by a pointer.
     exposed: bool = False
-    #: The input that changed came from before this run, so running it again will not mend it.
+    #: Whether the input that changed is older than this run, so that a rerun would not remake it.
     lasting: bool = False
 
 
 class Log:
+    """The calls of one phase. `results` and `operators` are by work number."""
+
     def __init__(self) -> None:
         self.results: dict[int, int] = {}
         self.operators: dict[int, Operator] = {}
         self.alarms: list[RecordedCall] = []
         self.alarm_count = 0
         self.samples: list[RecordedCall] = []
-        #: Calls whose results differ from, or were asked for by, an earlier run.
+        #: Calls that a rerun was asked to capture, or that differ from the step log being verified.
         self.requested: list[RecordedCall] = []
         #: Calls whose fingerprints are still on the device.
         self.pending: list[Entry] = []
@@ -109,6 +115,10 @@ class Log:
         self.sampled_bytes = 0
 
     def add_if_sound(self, entry: Entry) -> bool:
+        """Records a call that passed its checks.
+
+        False if it did not, or had another result before.
+        """
         if not entry.sound:
             return False
         work, result = entry.work, entry.result()
@@ -139,7 +149,8 @@ class Log:
             alarm.reason = "it gave another result when it was run again"
         if not broken and entry.shadow not in (None, entry.outputs):
             alarm.other_result = entry.result(entry.shadow)
-        if not alarm.exposed:  # or it may have been other work, on inputs that the script gave it
+        # If the script changed an input, this was other work than its number says.
+        if not alarm.exposed:
             self.results.setdefault(work, result)
             self.operators[work] = entry.operator
         self.raise_alarm(alarm)

@@ -1,7 +1,8 @@
-"""Checks that what the reducing collectives gave is the sum of what they took.
+"""Checks that the results of all-reduce and reduce-scatter are the sums of their inputs.
 
-Element i of every tensor goes into bucket i mod 4096. The bound on a bucket is the worst that
-rounding can do, so it never fails a right sum, and sees only errors that are large.
+Each rank folds what it sends and what it receives into 4,096 buckets: element i goes into bucket i
+mod 4096. Over all ranks, the two must be equal but for rounding. The bound on each bucket is the
+worst that rounding can do, so a right sum never fails, and only large errors are seen.
 """
 
 from collections.abc import Sequence
@@ -19,6 +20,8 @@ _CHUNK_ROWS = 128
 
 
 class Sums:
+    """This rank's buckets for one phase of a step."""
+
     def __init__(self, device: torch.device) -> None:
         self._device = device
         #: By group: what went in less what came out, and the bound on that.
@@ -40,7 +43,11 @@ class Sums:
     def received(
         self, group: str, tensors: Sequence[Tensor], scale: int, share: tuple[int, int] | None
     ) -> None:
-        """With a `share`, as a place and a count, all ranks got the same and each folds a part."""
+        """Subtracts a result, times `scale` to undo an average.
+
+        After an all-reduce all ranks have the same result, so each folds only its `share`, which is
+        its index and the number of ranks.
+        """
         with unwatched():
             for tensor in tensors:
                 own = tensor.detach().reshape(1, -1)
@@ -50,12 +57,18 @@ class Sums:
                 self._balance_of(group)[0].sub_(_fold(own)[0].to(self._device), alpha=scale)
 
     def wrong(self) -> Fingerprint:
-        """A collective of all ranks. On a GPU it does not wait."""
+        """The number of buckets that exceed their bound.
+
+        All ranks call it. On a GPU it does not wait.
+        """
         with unwatched():
             return _unbalanced(sum(self._balances.values(), self._blank()), None)
 
     def wrong_in_own_groups(self) -> bool:
-        """A collective, for an inquest."""
+        """Whether a sum was wrong in a group that this rank is in.
+
+        All ranks call it, in an inquest.
+        """
         with unwatched():
             balance = sorted(self._balances.items())  # so that no two groups wait for each other
             groups = ((_resolve_process_group(name), each) for name, each in balance)  # type: ignore[arg-type]

@@ -112,7 +112,10 @@ class Mirror:
 
     @property
     def token(self) -> int:
-        """Of the results that it got itself. It is the audited chip's only if all were redone."""
+        """A hash of the results that it got itself.
+
+        It matches the audited chip's only if all agreed.
+        """
         failed = self.lost or self.difference or self.redone is not None
         return 0 if failed else draw(hash(tuple(self._results)))
 
@@ -146,7 +149,10 @@ class Mirror:
             self.difference = None
 
     def take_over(self) -> None:
-        """Witnesses have borne this chip out. It finishes the update from its own values."""
+        """Witnesses have confirmed this chip's result.
+
+        It finishes the update from its own values.
+        """
         assert self.difference
         self.redone = []
         self._note_redone(self.difference.recorded, self.difference.execution)
@@ -199,9 +205,12 @@ class Mirror:
         self._imported.setdefault(number, self._tape["blobs"][blob])
 
     def _vouch(self, number: int, again: bool, use: str) -> None:
-        """A tensor from outside the step counts if this chip's own job has made the same bytes, or
-        if this chip has just verified them. Older ones count only for a tensor that is sent
-        `again`, or a stale value would pass."""
+        """Decides whether to trust an outsider: a tensor that no call on the tape made.
+
+        It is trusted if this chip's own job has made the same bytes, or if this chip has just
+        verified them. Bytes that were verified earlier count only for a tensor that is sent
+        `again`, or a stale value would pass.
+        """
         if self._vouched.get(self._imported[number], -1) < (0 if again else self._step):
             self.gap = self.gap or (
                 f"{use} that was computed outside the audited function and the update, and that "

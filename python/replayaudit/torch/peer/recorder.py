@@ -34,7 +34,7 @@ class Recorder(Checker):
         self.memory = self.tape.memory
         #: The audit is putting back values that should be what they were.
         self.restoring = False
-        #: NumPy may read these at any time, so they are checked again as the half of a step ends.
+        #: NumPy may read these at any time, so they are checked again at the end of each phase.
         self.read_by_numpy: list[Tensor] = []
         self.tracer: Tracer | None = None
         _watch_host_reads()

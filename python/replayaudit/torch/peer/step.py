@@ -1,7 +1,8 @@
-"""A step that earns `clean`: before each tally, every chip plays the tape of the chip it audits.
+"""Runs a step with a peer: before each tally, every chip plays the tape of the chip it audits.
 
-Where the two differ, the first call with two results is an ordinary dispute. If the audited chip
-was wrong the step is spoiled. If its peer was, the peer is put right and goes on.
+If the two differ, the first call with two results is replayed by witnesses like any other dispute.
+If the audited chip was wrong, the step is wrong. If its peer was, the peer takes the right result
+and goes on.
 """
 
 import json
@@ -56,7 +57,8 @@ from replayaudit.torch.replay.witness import InnerMode
 from replayaudit.torch.settings import TorchSettings
 from replayaudit.torch.step import Phase
 
-#: These round nothing, so every right build gives the same bits, and a chip need not prove its own.
+#: These kernels round nothing, so every correct build gives the same bits. A chip need not have
+#: matched another host with them before a difference can count against it.
 EXACT_KERNELS = {f"aten.{name}.default" for name in ("cat", "clone", "embedding", "_int_mm")}
 
 log = logging.getLogger("replayaudit")
@@ -64,17 +66,19 @@ log = logging.getLogger("replayaudit")
 
 @dataclass(slots=True)
 class Outcome:
-    """What came of all chips' tapes for one half of a step. It is the same on every rank."""
+    """The result of playing all chips' tapes for one phase of a step. The same on every rank."""
 
     #: Every peer got every result that the chip it audits had claimed.
     passed: bool
-    #: The hearings that were held on the way. They are not yet on record.
+    #: The inquest into any differences. It is still open.
     inquest: CallInquest | None
     #: For a wrong update: every peer has the right state, and a third chip has confirmed that.
     redone: bool = False
 
 
 class PeerStepper(RecoveringStepper):
+    """Replaces the screen and the sampled replays with a peer's verification of every call."""
+
     checker: Recorder
 
     def __init__(
@@ -140,7 +144,7 @@ class PeerStepper(RecoveringStepper):
         self._coverages = []
 
     def _other_tensors(self) -> list[Tensor]:
-        """Integers in `extra`, such as a loader's position, are given, like the data."""
+        """Leaves out integers in `extra`, such as a loader's position. They are trusted."""
         state = self._state
         modules = [each.get_extra_state() for each in state.stateful_modules()]
         extras = _floats_in([state.extra_tensors(), modules])
@@ -155,7 +159,11 @@ class PeerStepper(RecoveringStepper):
                 self._verified_others = list(map(self.checker.check_tensor, self._other_tensors()))
 
     def _watch_for_feedback(self) -> None:
-        """No peer redoes an evaluation, so its results must not steer the optimizer."""
+        """Notes a gap if an unverified number, such as a validation loss, may have changed a
+        setting.
+
+        No peer redoes an evaluation, so a `clean` state must not depend on one.
+        """
         earlier, self._optimizer_settings = self._optimizer_settings, self._settings_now()
         if self._tape.read_unverified and earlier not in (None, self._optimizer_settings):
             self._tape.note_gap(
@@ -170,7 +178,10 @@ class PeerStepper(RecoveringStepper):
         return [[_setting(v) for key, v in each.items() if key != "params"] for each in groups]
 
     def _trust(self, schedule: LRScheduler) -> None:
-        """What its `step` changes is no feedback. Its class is patched, as it saves its `vars`."""
+        """Exempts the changes that a schedule's `step` makes from `_watch_for_feedback`.
+
+        It patches the class, since a patch on the instance would be saved with its `state_dict`.
+        """
         step = type(schedule).step
 
         def trusted(scheduler: LRScheduler, *args: Any, **kwargs: Any) -> None:
@@ -210,7 +221,7 @@ class PeerStepper(RecoveringStepper):
         return phase
 
     def _track_inputs(self, batch: list[Tensor]) -> None:
-        """What an earlier step computed is no input, even if it is passed as one."""
+        """Gives the batch to the peer on trust, except what an earlier step computed."""
         tape = self._tape
         data = [each for each in batch if tape.origin(each.untyped_storage()) is Origin.DATA]
         if any(tape.is_computed_in_disguise(each.untyped_storage()) for each in data):
@@ -295,7 +306,10 @@ class PeerStepper(RecoveringStepper):
         return set(found) <= set(self._verified_others)
 
     def _verify(self, section: Section, phase: Phase, is_gradient: bool = False) -> Outcome:
-        """A collective. Every chip plays one section of the tape of the chip that it audits."""
+        """Has every chip play one section of the tape of the chip that it audits.
+
+        All ranks call it.
+        """
         world, mirror, key = self.world, self._mirror, f"tape/{section.number}"
         with self.checker.paused():
             world.side_channel.post(key, section.encoded())
@@ -357,7 +371,7 @@ class PeerStepper(RecoveringStepper):
         return Outcome(passed, inquest, redone)
 
     def _confirm_redone(self, key: str, step: int) -> bool:
-        """A collective. What a peer computed alone is replayed by that peer's own peer."""
+        """Has what a peer computed alone replayed by that peer's own peer. All ranks call it."""
         world, mirror, witness = self.world, self._mirror, self._witness
         for each in mirror.redone or ():
             witness.offer(each, step)
@@ -400,8 +414,11 @@ class PeerStepper(RecoveringStepper):
     def _resolve_differences(
         self, inquest: CallInquest, section: Section, phase: Phase, may_take_over: bool
     ) -> None:
-        """Each peer that has stopped hands its evidence to the chip that it audits, so that the
-        call is heard like a sample of that chip's."""
+        """Has witnesses replay the calls at which peers have stopped.
+
+        Each peer hands the call's inputs to the chip that it audits, and the call is then treated
+        like a disputed sample of that chip's.
+        """
         world, witness, difference = self.world, self._witness, self._mirror.difference
         mine, step = None, phase.step
         if difference:
@@ -437,7 +454,8 @@ class PeerStepper(RecoveringStepper):
         witness.proven.update(each.operator.name for each in earlier)
         calls_log.add_pending()
         alarm = next((each for each in calls_log.alarms if each.work == entry.work), None)
-        if alarm and not alarm.exposed:  # It is heard here, and not a second time as an alarm.
+        # It is decided here, so it must not be replayed again as an alarm.
+        if alarm and not alarm.exposed:
             calls_log.alarms.remove(alarm)
             calls_log.alarm_count -= 1
         source = Work()
@@ -448,7 +466,7 @@ class PeerStepper(RecoveringStepper):
         return replace(recorded, evidence=witness.fetch(source), exposed=recorded.exposed or raced)
 
     def _verify_state_alone(self) -> None:
-        """There is no step to run again, so the job stops if this fails."""
+        """Has the peers verify the state. There is no step to rerun, so a failure stops the job."""
         phase = Phase(self.world.step, self.checker.log, self.checker.exchanges, sampled=False)
         outcome = self._verify(self._tape.cut(), phase)
         if outcome.inquest:
@@ -460,6 +478,10 @@ class PeerStepper(RecoveringStepper):
             self._respond(finding, repairable=False)
 
     def _lower_grade(self, own_gap: str, audited_gap: str, step: int) -> None:
+        """Gives up `clean` after a gap, which is work that no peer could verify.
+
+        In the first step it refuses the job instead.
+        """
         world, chips = self.world, self.world.roster.chips
         whose, why = (world.chip, own_gap) if own_gap else (chips[self._audited], audited_gap)
         mine = f"{whose.name}, step {step}: {why}".encode() if why else b""
@@ -494,7 +516,7 @@ def _floats_in(nested: object) -> list[Tensor]:
 
 
 def _neighbours(world: World, same_host: bool) -> tuple[int, int]:
-    """A collective. The rank whose tape this one plays, and the one that plays this one's."""
+    """The rank that this one audits, and the rank that is its peer. All ranks call it."""
     roster = world.roster
     if not same_host:
         problem = "a peer on another host needs at least two hosts" * (roster.host_count < 2)

@@ -83,7 +83,7 @@ class Mirrored:
 
 @dataclass(slots=True)
 class Section:
-    """The tape of one half of a step."""
+    """The part of the tape for one phase of a step: its gradient, or its update."""
 
     number: int
     events: list[tuple[Any, ...]] = field(default_factory=list)
@@ -365,8 +365,10 @@ class Tape:
 
 
 class _LastingTracker(MemoryTracker):
-    """A storage stays tracked for as long as the peer has a copy of it, so that the audited chip
-    notices a change in its memory before the peer does."""
+    """Keeps a storage tracked for as long as the peer has a copy of it.
+
+    The audited chip then notices a change in its own memory before the peer does.
+    """
 
     def __init__(self, live: weakref.WeakValueDictionary[int, Mirrored]) -> None:
         super().__init__()

@@ -1,4 +1,4 @@
-"""Runs checksums.c on CPU tensors."""
+"""Checks matrix products on a CPU, by calling checksums.c."""
 
 import ctypes
 import functools
@@ -38,14 +38,14 @@ _KINDS = {torch.float32: 0, torch.bfloat16: 1, torch.float16: 2}
 _KINDS |= {torch.int8: 4, torch.uint8: 5, torch.int32: 6, torch.int64: 7}
 _FLOAT8, _DEPTH = 3, 256
 
-# Taking a writable pointer would tell the audit that the script has borrowed the memory.
+# Asking for a writable pointer would mark the memory as exposed; see memory.py.
 _address = getattr(Tensor, "const_data_ptr", Tensor.data_ptr)
 _empty_strided: Callable[..., Tensor] = torch._C._dynamo.guards._empty_strided_cpu  # type: ignore[attr-defined]
 _buffers = threading.local()
 
 
 class Checksums:
-    """Holds `sums` to their terms and, if `result` is another tensor, rounds them into it.
+    """Checks `sums` against the terms. If `result` is another tensor, it rounds them into that.
 
     A large product may come in panels of rows, in order. They share the checksums of `b`.
     """

@@ -1,8 +1,9 @@
-"""A CPU product of bfloat16 or float16 that keeps its float32 sums, by the oneDNN inside PyTorch.
+"""Multiplies bfloat16 or float16 matrices on a CPU, and returns the unrounded float32 sums.
 
-Only that copy of oneDNN adds in the same order as the job's own products. PyTorch does not export
-its C interface, so the functions are looked up in the library's symbol table. Where that fails,
-the operands are widened instead, and `sums.keeps_bits` will say that the order differs.
+It calls the copy of oneDNN inside PyTorch, since only that one adds in the same order as the job's
+own products. PyTorch does not export its C interface, so the functions are looked up in the
+library's symbol table. Where that fails, the operands are converted to float32 instead, and
+`sums.keeps_bits` will find that the order differs.
 """
 
 import ctypes

@@ -1,6 +1,7 @@
-"""The checksums of checksums.c in tensor operators, for products that kernels.py does not cover.
+"""Checks matrix products with ordinary tensor operators, where kernels.py has no GPU kernel.
 
-There is no second stage, since choosing what to look at again would wait for the device.
+It computes the checksums of checksums.c, without that file's second, finer stage. Choosing what to
+look at again would mean waiting for the device.
 """
 
 import math

@@ -1,4 +1,4 @@
-"""Reads the arguments of every kind of product into one form."""
+"""Converts the arguments of `mm`, `addmm`, `bmm` and the other products into one form, `Terms`."""
 
 from collections.abc import Sequence
 from typing import Any, NamedTuple
