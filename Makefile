@@ -133,11 +133,13 @@ plot: all
 	.venv/bin/python -m pip install -q --disable-pip-version-check matplotlib
 	.venv/bin/python bench/plot.py
 
-# Over 1,000 faults under load, on 3 and on 5 nodes. About 12 minutes on 8 cores.
+# Over 1,000 faults under load, on 3 and on 5 nodes. Each drill needs about three cores to meet its
+# recovery times, so three run at once for every eight cores, and at least one.
 # One drill again: make chaos CHAOS='-seed 7 -seeds 1'
+CHAOS_PARALLEL ?= $(shell cores=$$(nproc); echo $$(( cores < 3 ? 1 : cores * 3 / 8 )))
 .PHONY: chaos
 chaos: all
-	go test -tags chaos -run Chaos -count 1 -timeout 3h -v ./internal/drill $(CHAOS)
+	go test -tags chaos -run Chaos -count 1 -timeout 3h -parallel $(CHAOS_PARALLEL) -v ./internal/drill $(CHAOS)
 
 # The PyTorch audit's benchmarks; see docs/screen.md. Each takes ARGS=--help.
 .PHONY: screen-flips screen-quiet python-time pytorch-overhead

@@ -16,6 +16,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/drill"
 	"github.com/replayaudit/replayaudit/internal/version"
 )
 
@@ -107,9 +108,9 @@ func writeBundle(path string, answer *api.VerdictResponse) error {
 func runBundleModule(ctx context.Context, bundle string, flags ...string) error {
 	const module = "replayaudit.torch.replay.bundle"
 	self, _ := os.Executable()
-	python, err := exec.LookPath(filepath.Join(filepath.Dir(self), "python"))
+	python, err := drill.FindPython(self)
 	if err != nil {
-		python = "python3"
+		return err
 	}
 	// Without PyTorch the import would fail with exit code 1, which here means that the chip failed.
 	const program = "import sys\ntry: from " + module + " import main\nexcept Exception as error: print(f'{error}; install replayaudit[torch]'); sys.exit(2)\nsys.exit(main())"

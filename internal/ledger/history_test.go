@@ -49,7 +49,10 @@ func TestHistoriesAreLinearizable(t *testing.T) {
 			random := rand.New(rand.NewPCG(*faultSeed, uint64(size)))
 			rollBack := map[*node]func(){}
 			var recoveries []time.Duration
-			for range *faultCount {
+			for done := range *faultCount {
+				if done > 0 && done%25 == 0 {
+					t.Logf("%d of %d faults so far", done, *faultCount)
+				}
 				c.inflict(random, rollBack)
 				healed := time.Now()
 				c.awaitReady(c.nodes...)
