@@ -7,6 +7,8 @@ import xxhash
 
 from replayaudit.job import PRIME, Array
 
+_WRITTEN_OUT = (str, int)
+
 
 def raw_bytes(value: bytes | Array) -> memoryview:
     """The bytes of a contiguous array, without a copy."""
@@ -16,10 +18,15 @@ def raw_bytes(value: bytes | Array) -> memoryview:
 def digest(*items: bytes | str | int | Array) -> bytes:
     """Returns a 16-byte hash of the items. Lengths count, so ("ab", "c") is not ("a", "bc")."""
     state = xxhash.xxh3_128()
+    update = state.update
     for item in items:
-        raw = str(item).encode() if isinstance(item, str | int) else raw_bytes(item)
-        state.update(len(raw).to_bytes(8, "little"))
-        state.update(raw)
+        raw: bytes | memoryview
+        if isinstance(item, bytes):
+            raw = item
+        else:
+            raw = str(item).encode() if isinstance(item, _WRITTEN_OUT) else raw_bytes(item)
+        update(len(raw).to_bytes(8, "little"))
+        update(raw)
     return state.digest()
 
 

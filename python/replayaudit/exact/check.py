@@ -25,8 +25,9 @@ it. Do not count on a later product to show a change: rounding can hide it.
 
 import hashlib
 import struct
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import cache
+from operator import itemgetter
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -325,6 +326,25 @@ class _PassReader(NamedTuple):
         self.check.kernels.read(self.what, tile, self.check.results)
 
 
+_Picker = Callable[[list[int]], Sequence[int]]
+
+
+def _picker(places: list[int]) -> _Picker:
+    """Takes these places from a list. `itemgetter` is the fastest way, but needs two or more."""
+    return itemgetter(*places) if len(places) > 1 else lambda found: [found[at] for at in places]
+
+
+class _Compiled(NamedTuple):
+    """What `Check.finish` needs, worked out once."""
+
+    dots: Dots | None
+    descriptions: list[Pass | Dots]
+    values: _Picker  #: the two sides of every equality
+    expected: _Picker
+    sketches: _Picker
+    wrong: _Picker
+
+
 class Check:
     """The self-check and the fingerprint of one kind of work. Describe it once, and run it often.
 
@@ -346,7 +366,7 @@ class Check:
         self._passes: list[Pass] = []
         self._terms: list[tuple[Array, Array, int]] = []
         self._equalities: list[tuple[int, int]] = []
-        self._dots: Dots | None = None
+        self._compiled: _Compiled | None = None
 
     def sketch(self, matrix: Array, rows: Key, columns: Key) -> Sketch:
         """Adds a buffer, whose sketch goes into the fingerprint.
@@ -427,19 +447,20 @@ class Check:
         Returns:
             The findings, to which the trainer may add before it takes their `outcome`.
         """
+        self._compiled = compiled = self._compiled or self._compile()
         findings = Findings(self.kernels, self.relations)
-        if self.relations and self._terms:
-            self._dots = self._dots or Dots(self._terms)
-            self.kernels.dots(self._dots, self.results)
-            findings.failed = not self._dots.intact()
+        if compiled.dots:
+            self.kernels.dots(compiled.dots, self.results)
         self.found: list[int] = self.results.tolist()
         found = self.found
-        findings.failed |= not all(map(Pass.intact, self._passes))
-        findings.require(not [a for a, b in self._equalities if found[a] != found[b]])
-        findings.record(*[found[sketch.at] for sketch in self._sketches])
-        for sketch in self._sketches:
-            if found[sketch.at + WRONG]:
-                findings.reject(sketch.matrix)
+        for each in compiled.descriptions:
+            findings.failed |= not each.intact()
+        findings.require(compiled.values(found) == compiled.expected(found))
+        findings.record(*compiled.sketches(found))
+        if any(compiled.wrong(found)):
+            for sketch in self._sketches:
+                if found[sketch.at + WRONG]:
+                    findings.reject(sketch.matrix)
         return findings
 
     def value(self, sketch: Sketch) -> int:
@@ -452,6 +473,17 @@ class Check:
             Its sketch in the last run.
         """
         return self.found[sketch.at + SKETCH]
+
+    def _compile(self) -> _Compiled:
+        dots = Dots(self._terms) if self.relations and self._terms else None
+        return _Compiled(
+            dots,
+            [*self._passes, dots] if dots else [*self._passes],
+            _picker([value for value, _ in self._equalities]),
+            _picker([expected for _, expected in self._equalities]),
+            _picker([sketch.at + SKETCH for sketch in self._sketches]),
+            _picker([sketch.at + WRONG for sketch in self._sketches]),
+        )
 
     def _reserve(self, count: int) -> int:
         self._size += count

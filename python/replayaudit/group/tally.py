@@ -6,6 +6,7 @@ copy fails that check gets the true sums over the side channel. So all ranks act
 numbers, whatever was damaged on the way.
 """
 
+from collections.abc import Iterable
 from functools import partial
 from operator import mul
 
@@ -18,6 +19,7 @@ from replayaudit.job import PRIME, Array, PeerLostError, Ranks
 MAX_FIELDS = 16
 # Values are sent as two limbs, so that the sum over 2^32 ranks still fits in an int64.
 _LIMB_BITS = 31
+_LIMB_MASK = (1 << _LIMB_BITS) - 1
 
 
 class Tally:
@@ -30,8 +32,8 @@ class Tally:
         """Sums each field over all ranks, modulo PRIME. All ranks must pass the same names."""
         self._taken += 1
         phase = draw(self._key, self._taken, " ".join(fields))
-        words = [limb for value in fields.values() for limb in _limbs(value)]
-        mine = np.array([*words, *_limbs(self._check_word(words, phase))], np.int64)
+        words = _limbs(fields.values())
+        mine = np.array(words + _limbs([self._check_word(words, phase)]), np.int64)
         key = f"tally/{self._taken}/branch"
         add_branch = partial(self._add_branch, key, mine.tobytes())
         self._side_channel.post(key, add_branch)
@@ -84,6 +86,10 @@ class Tally:
         return bytes(np.sum([np.frombuffer(share, np.int64) for share in shares], 0))
 
 
-def _limbs(value: int) -> tuple[int, int]:
-    high, low = divmod(value % PRIME, 1 << _LIMB_BITS)
-    return low, high
+def _limbs(values: Iterable[int]) -> list[int]:
+    """The low and the high limb of each value."""
+    limbs: list[int] = []
+    for value in values:
+        value %= PRIME
+        limbs += value & _LIMB_MASK, value >> _LIMB_BITS
+    return limbs

@@ -8,6 +8,7 @@ is full too, a bounded number of records wait in memory.
 import contextlib
 import fcntl
 import hmac
+import io
 import logging
 import os
 import shutil
@@ -15,6 +16,7 @@ import subprocess
 import sys
 import threading
 import time
+import weakref
 import zlib
 from collections import deque
 from collections.abc import Sequence
@@ -67,6 +69,7 @@ class Spool:
         self._membership = membership
         self._folder, self._run, self._chip, self._service = folder, run, chip, service
         self._claim_log = folder / "claims" / f"{run}.{chip.name.replace('/', '_')}.log"
+        self._open_log: io.FileIO | None = None
         self._last_progress: Path | None = None
         self._agents: dict[Path, subprocess.Popen[bytes]] = {}  # by the folder that each ships
         self._agentless: set[Path] = set()
@@ -102,13 +105,17 @@ class Spool:
         if self._waiting and time.monotonic() >= self._retry_at_s:
             self._retry()
         with contextlib.suppress(OSError):
-            file = os.open(self._claim_log, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
-            try:
-                os.write(file, line.encode())
-                if os.lseek(file, 0, os.SEEK_CUR) > MAX_LOG_BYTES:
-                    self._claim_log.replace(self._claim_log.with_suffix(".old"))
-            finally:
-                os.close(file)
+            if (
+                not self._open_log
+            ):  # It stays open, as a small model's step would notice opening it.
+                self._open_log = open(self._claim_log, "ab", buffering=0)  # noqa: SIM115
+                self._log_bytes = self._open_log.tell()
+                self._close_log = weakref.finalize(self, self._open_log.close)
+            self._log_bytes += self._open_log.write(line.encode())
+            if self._log_bytes > MAX_LOG_BYTES:
+                self._open_log = None
+                self._close_log()
+                self._claim_log.replace(self._claim_log.with_suffix(".old"))
 
     def claim(self, claim: Claim) -> None:
         self._write(Evidence(claim=claim), MAX_RECORDS)

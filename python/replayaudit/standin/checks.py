@@ -38,10 +38,12 @@ from replayaudit.job import PRIME, Array, Outcome, Update
 from replayaudit.standin.config import Config
 from replayaudit.standin.data import Batch, Dataset, Rows
 from replayaudit.standin.layout import Layout
-from replayaudit.standin.scales import Scales
+from replayaudit.standin.scales import Scales, scale_moves
 from replayaudit.standin.state import State
 
 Readers = Sequence[Reader]
+
+_MAX_KEPT_EXPONENTS = 256
 
 
 def _words(exponents: Sequence[int]) -> list[int]:
@@ -225,12 +227,26 @@ class PartCheck:
             for bias, rows in zip(weights.biases, keys.biases, strict=True)
         ]
         self._reader = check.reader(*loaded, *relations, *self._biases)
-        self._energies = [relation.result.at + ENERGY for relation in relations]
+        # The statistics are a zero for the batch, each relation's energy, and the number of rows.
+        self._width = width = len(keys.outputs)
+        *of_energies, of_rows = (
+            keys.statistics.values.item(at // width) * keys.outputs.values.item(at % width)
+            for at in range(1, len(relations) + 2)
+        )
+        self._energies = [
+            (relation.result.at + ENERGY, key)
+            for relation, key in zip(relations, of_energies, strict=True)
+        ]
+        self._sketch_of_rows = len(batch) * of_rows
         # A large gradient's sketch is predicted twice, so that a slip in one shows at once.
         ones = np.ones(len(batch), np.int64)
         self._predictions = [
             [
-                (check.dot(given.right, error.right), check.dot(ones, error.right), key.values)
+                (
+                    check.dot(given.right, error.right),
+                    check.dot(ones, error.right),
+                    key.values.item(),
+                )
                 for given, error, key in zip(inputs, errors, keys.biases, strict=True)
             ]
             for _ in range(1 + self._is_large)
@@ -279,25 +295,15 @@ class PartCheck:
         """The sketch that the gradients of the weights and biases must have."""
         found, predicted = self._check.found, 0
         for of_weights, of_bias, bias_key in self._predictions[which]:
-            predicted += found[of_weights] + found[of_bias] * bias_key.item()
+            predicted += found[of_weights] + found[of_bias] * bias_key
         return predicted
 
     def _expected_statistics(self) -> int:
-        """The sketch of the statistics: a zero for the batch, the energies, and the row count."""
-        found, rows, expected = self._check.found, len(self._data_sums[0]), 0
-        row_key, column_key = self._keys.statistics.values, self._keys.outputs.values
-        width = len(column_key)
-        for at, value in enumerate([*[found[at] // width for at in self._energies], rows], 1):
-            expected += value * row_key.item(at // width) * column_key.item(at % width)
+        """The sketch that the statistics must have."""
+        found, expected = self._check.found, self._sketch_of_rows
+        for at, key in self._energies:
+            expected += found[at] // self._width * key
         return expected
-
-
-class Exponents(NamedTuple):
-    """The scales' exponents around an update."""
-
-    old: list[int]  #: as stored, after the update has used them
-    next: list[int]  #: as stored
-    expected: list[int]  #: the next ones, computed a second time from the accepted state
 
 
 class UpdateCheck:
@@ -308,42 +314,58 @@ class UpdateCheck:
     """
 
     def __init__(
-        self,
-        check: Check,
-        keys: Keys,
-        used: Sequence[CheckBeforeOverwrite],
-        total: Array,
-        state: State,
-        spare: State,
+        self, check: Check, keys: Keys, config: Config, total: Array, state: State, spare: State
     ) -> None:
-        """`used` has each layer's weights as used, if the next momentum is to overwrite them."""
-        self._check, self._keys, self._used = check, keys, used
-        rows = keys.statistics_rows.start
+        """It serves every update that has the same buffers."""
+        self._check, self._config = check, config
+        self._total = total  # so that no other array gets its id while this check is kept
+        rows, total = keys.statistics_rows.start, total.reshape(state.weights.shape)
         buffers = state.weights[:rows], spare.momentum[:rows], state.momentum[:rows], total
         self._sketches = [check.sketch(each, keys.parameters, keys.outputs) for each in buffers]
         self._reader = check.reader(*self._sketches)
-        check.begin()
+        self._tile_rows = tiles(*total.shape)[0].stop
+        #: The next exponents, by the accepted ones and their moves. The same few keep coming.
+        self._next_exponents: dict[tuple[int, ...], list[int]] = {}
+
+    def begin(self, used: Sequence[CheckBeforeOverwrite]) -> None:
+        """`used` has each layer's weights as used, if the next momentum is to overwrite them."""
+        self._used, self._rows_read = used, 0
+        self._check.begin()
 
     def before_descent(self, layer: int, bias: bool) -> Readers:
         """These must be shown each tile before the kernel writes it."""
         return () if bias else self._used[layer : layer + 1]
 
-    def read(self, rows: slice) -> None:
-        """Call it after these rows of the parameters are updated."""
-        self._reader.read(rows)
+    def updated(self, rows: int) -> None:
+        """So many rows of the parameters are done. They are read once they fill a tile."""
+        if rows - self._rows_read >= self._tile_rows:
+            self._reader.read(slice(self._rows_read, rows))
+            self._rows_read = rows
 
     def finish(
-        self, accepted: StateSketch, data: DataSums, exponents: Exponents
+        self, accepted: StateSketch, data: DataSums, statistics: Array, state: State, spare: State
     ) -> tuple[StateSketch, Update]:
-        self.read(self._keys.statistics_rows)
+        """`statistics` are the total's. `spare` holds the next exponents."""
+        expected = self._expected_exponents(accepted, statistics.tolist())
+        self._reader.read(slice(self._rows_read, ALL.stop))
         findings = self._check.finish()
         weights, momentum, old_momentum, total = map(self._check.value, self._sketches)
-        after = StateSketch(weights, momentum, exponents.next)
+        after = StateSketch(weights, momentum, spare.exponents.tolist())
         findings.equal(weights + momentum, accepted.weights)
-        findings.require(exponents.next == exponents.expected)
+        findings.require(after.exponents == expected)
         # The decay of the momentum and the clamps on the exponents can hide a change to either.
-        as_read = StateSketch(accepted.weights, old_momentum, exponents.old)
+        as_read = StateSketch(accepted.weights, old_momentum, state.exponents.tolist())
         intact = as_read == accepted and not any(look.changed for look in self._used)
         damage = b"" if intact else as_read.outcome(findings, data).fingerprint
         findings.failed |= bool(damage)
         return after, Update(after.outcome(findings, data), total, damage)
+
+    def _expected_exponents(self, accepted: StateSketch, statistics: list[int]) -> list[int]:
+        """A second computation, from the accepted state."""
+        key = *accepted.exponents, *scale_moves(self._config, statistics)
+        if key not in self._next_exponents:
+            if len(self._next_exponents) == _MAX_KEPT_EXPONENTS:
+                self._next_exponents.clear()
+            scales = Scales(self._config, accepted.exponents)
+            self._next_exponents[key] = scales.adapted(statistics).exponents()
+        return self._next_exponents[key]

@@ -234,18 +234,25 @@ class Butterfly(Exchange):
         return total
 
     def _sum_by_tree(self, phase: int, values: Array) -> Array:
-        """For short vectors: each team's first member sums for it, and goes up a stage."""
-        led = []
-        for leader, *others in self._teams:
-            if self.rank != leader:
+        """For short vectors: each team's first member sums for it, and goes up a stage.
+
+        If there are several stages, the members of the last swap their sums, which saves a trip.
+        """
+        led: list[int] = []
+        for team in self._teams:
+            leader, others = team[0], [peer for peer in team if peer != self.rank]
+            swaps = bool(led) and team is self._teams[-1]
+            if self.rank != leader and not swaps:
                 sent, values = values, np.empty_like(values)
                 self._swap(phase, {leader: sent}, {leader: values})
                 break
             inbox = np.empty((len(others), values.size), values.dtype)
-            self._swap(phase, {}, dict(zip(others, inbox, strict=True)))
+            outgoing = dict.fromkeys(others, values) if swaps else {}
+            self._swap(phase, outgoing, dict(zip(others, inbox, strict=True)))
             values = values + inbox.sum(0, values.dtype)
-            led += others
-        self._swap(phase, dict.fromkeys(reversed(led), values), {})
+            led += [] if swaps else others
+        if led:
+            self._swap(phase, dict.fromkeys(reversed(led), values), {})
         return values
 
     def _swap(self, phase: int, outgoing: dict[int, Array], incoming: dict[int, Array]) -> None:

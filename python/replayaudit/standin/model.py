@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import replace
 from functools import partial
+from typing import TypeVar
 
 import numpy as np
 
@@ -25,7 +26,6 @@ from replayaudit.job import PRIME, Array, Gradient, Outcome, Update
 from replayaudit.standin.buffers import catalogue
 from replayaudit.standin.checks import (
     DataSums,
-    Exponents,
     Keys,
     PartCheck,
     PartOps,
@@ -48,8 +48,20 @@ _NO_OUTCOME = Outcome(bytes(16), 0, Claim.unchecked)
 #: Raise it when the same work gets another fingerprint. It is part of every assignment, so a claim
 #: is never compared with a replay by another version.
 _FINGERPRINT_FORMAT = 2
-#: Three buffers take turns to hold the weights as used, and the scales move among a few values.
-_MAX_KEPT_CHECKS = 24
+#: So many buffers take turns to hold the weights as used, the momentum and a gradient.
+_TURNS = 3
+#: The scales move among a few values, and each needs a check of its own for each turn.
+_MAX_KEPT_CHECKS = 16 * _TURNS
+
+T = TypeVar("T")
+
+
+def _keep(kept: dict[object, T], key: object, value: T, limit: int) -> T:
+    """Stores the value, and forgets the oldest if there are too many."""
+    if len(kept) == limit:
+        del kept[next(iter(kept))]
+    kept[key] = value
+    return value
 
 
 class Model:
@@ -89,7 +101,9 @@ class Model:
         self._next: tuple[State, StateSketch] | None = None
         self._scales: Scales | None = None  # None when `_used` is not the state's weights.
         self._weights_check: WeightsCheck | None = None
+        # Describing a check costs more than running it on a small model, so they are kept.
         self._kept_checks: dict[object, WeightsCheck] = {}
+        self._kept_update_checks: dict[object, UpdateCheck] = {}
         if self._audited:
             self._network.probe(self._chip, self._used)
         self.adopt()
@@ -171,7 +185,7 @@ class Model:
             return total
 
     def update(self, step: int, total: Array) -> Update:
-        total, state = total.reshape(self._gradient.shape), self._state
+        given, total, state = total, total.reshape(self._gradient.shape), self._state
         used = self._weights_check.last_looks() if self._scales and self._weights_check else []
         self._scales = None
         scales = Scales(self._config, state.exponents.tolist())
@@ -182,17 +196,16 @@ class Model:
         # The two large buffers are dead by now, so keeping the old state takes no memory.
         spare = State(self._network.part.view(np.int32), self._used, self._spare_exponents)
         for chip in self._chip, self._idle:
-            check = UpdateCheck(self._check(), self._keys, used, total, state, spare)
+            check = self._update_check(given, state, spare)
+            check.begin(used)
             self._network.descend(chip, check, total, state, spare)
-            accepted = Scales(self._config, self._accepted.exponents)
-            expected = accepted.adapted(self._network.statistics(total).tolist())
-            stored = state.exponents.tolist(), spare.exponents.tolist()
-            exponents = Exponents(*stored, expected.exponents())
-            sketch, update = check.finish(self._accepted, self._sums, exponents)
+            statistics = self._network.statistics(total)
+            sketch, update = check.finish(self._accepted, self._sums, statistics, state, spare)
             if self._key_guard.restore():
                 update = replace(update, outcome=self._key_guard.fail_if_damaged(update.outcome))
             if update.outcome.checks != Claim.failed:
                 break
+            self._kept_update_checks = {}
         self._state = State(state.weights, spare.momentum, spare.exponents)
         self._next = self._state, sketch
         self._replace_state(State(spare.weights, state.momentum, state.exponents))
@@ -261,14 +274,18 @@ class Model:
         return self._cast_on(self._idle, scales, ops, self._new_check(ops))
 
     def _kept_check(self, ops: list[Requantise]) -> WeightsCheck:
-        """Describing a check costs more than running it on a small model, so they are kept."""
         buffers = self._state.weights, self._used, self._network.part
         key = *[id(buffer.base) for buffer in buffers], *self._accepted.exponents
-        if key not in self._kept_checks:
-            if len(self._kept_checks) == _MAX_KEPT_CHECKS:
-                del self._kept_checks[next(iter(self._kept_checks))]
-            self._kept_checks[key] = self._new_check(ops)
-        return self._kept_checks[key]
+        kept = self._kept_checks
+        return kept.get(key) or _keep(kept, key, self._new_check(ops), _MAX_KEPT_CHECKS)
+
+    def _update_check(self, total: Array, state: State, spare: State) -> UpdateCheck:
+        key = id(total), id(state.weights.base), id(state.momentum.base), id(spare.momentum.base)
+        kept = self._kept_update_checks
+        if key not in kept:
+            check = UpdateCheck(self._check(), self._keys, self._config, total, state, spare)
+            _keep(kept, key, check, _TURNS)
+        return kept[key]
 
     def _new_check(self, ops: list[Requantise]) -> WeightsCheck:
         return WeightsCheck(self._check(), self._keys, self._config, self._accepted.exponents, ops)
@@ -297,12 +314,14 @@ class Model:
         *parts, whole = self._vouch([*parts, findings.outcome(claimed)])
         return Gradient(into.reshape(-1), parts, whole)
 
-    def _vouch(self, outcomes: Sequence[Outcome]) -> list[Outcome]:
+    def _vouch(self, outcomes: list[Outcome]) -> list[Outcome]:
         """Call it when work is done. Checks that may have used damaged keys prove nothing."""
         self._key_guard.restore()
         if self._key_guard.damage:
             self._scales = None  # so that a replay projects the weights afresh
-        return [self._key_guard.fail_if_damaged(outcome) for outcome in outcomes]
+            self._kept_checks = {}
+            return [self._key_guard.fail_if_damaged(outcome) for outcome in outcomes]
+        return outcomes
 
     def _part(self, step: int, rank: int, part: int, into: Array | None, more: Readers) -> Outcome:
         assert self._scales

@@ -152,7 +152,7 @@ class Network:
                     reader.read(tile)
                 chip.descend(names, op, tile)
                 if check:
-                    check.read(slice(rows.start + tile.start, rows.start + tile.stop))
+                    check.updated(rows.start + tile.stop)
         adapted = scales.adapted(chip.fetch(self.statistics(total)))
         chip.store("scales", adapted.exponents(), (spare or state).exponents)
 

@@ -29,6 +29,13 @@ def weight_exponent(config: Config) -> int:
     return (((config.limit + 1) ** 2 * config.width // 32).bit_length() - 1) // 2
 
 
+def scale_moves(config: Config, statistics: Sequence[int]) -> list[int]:
+    """Keeps each tensor's root mean square between a seventh and a third of the limit."""
+    *energies, rows = statistics
+    full = config.limit**2 * rows
+    return [(0 < 49 * energy < full) - (9 * energy > full) for energy in energies]
+
+
 class Scales:
     """The exponents nearest to `wanted` that the kernels can apply, and the shifts between them."""
 
@@ -60,10 +67,7 @@ class Scales:
         return [*self.forward, *self.backward, *self.bias, self.target]
 
     def adapted(self, statistics: Sequence[int]) -> "Scales":
-        """Keeps each tensor's root mean square between a seventh and a third of the limit."""
-        *energies, rows = statistics
-        full = self._config.limit**2 * rows
-        moves = [(0 < 49 * energy < full) - (9 * energy > full) for energy in energies]
+        moves = scale_moves(self._config, statistics)
         return Scales(self._config, [a + b for a, b in zip(self.exponents(), moves, strict=True)])
 
     def loss(self, statistics: Sequence[int]) -> float:
