@@ -175,7 +175,7 @@ def report(config, ms, read):
     for label in sorted(full, key=lambda label: (label == "step", not label.startswith("check"))):
         size = read.get(label)
         traffic = f"{size / 1e6:9.0f}{size / 1e6 / full[label]:7.1f}" if size else ""
-        print(f"{label:24}{off[label]:9.1f}{full[label]:9.1f}{traffic}")
+        print(f"{label:24}{off[label]:9.2f}{full[label]:9.2f}{traffic}")
 
     def beyond_off(name):
         # The products are the same calls on both sides, and their noise would drown the rest.

@@ -22,10 +22,12 @@ def digest(*items: bytes | str | int | Array) -> bytes:
     for item in items:
         raw: bytes | memoryview
         if isinstance(item, bytes):
-            raw = item
+            raw, size = item, len(item)
+        elif isinstance(item, _WRITTEN_OUT):
+            size = len(raw := str(item).encode())
         else:
-            raw = str(item).encode() if isinstance(item, _WRITTEN_OUT) else raw_bytes(item)
-        update(len(raw).to_bytes(8, "little"))
+            raw, size = item.ravel().data, item.nbytes
+        update(size.to_bytes(8, "little"))
         update(raw)
     return state.digest()
 

@@ -62,8 +62,7 @@ class Stepper:
         world.spool.note(f"{world.lineage.attempt} {step} {world.rank} {whole.fingerprint.hex()}\n")
         if failed and not self.manager.inquests_paused:
             raise_alarm(world, own_alarm(world, gradient))
-        with audit_time.running():
-            sampled, mismatch = self._replay_sample(gradient)
+        sampled, mismatch = self._replay_sample(gradient)
         try:
             draft = self._draft(
                 world.group.exchange(step, gradient.values),
@@ -119,7 +118,8 @@ class Stepper:
             return [], 0
         audited, replays, mismatch = world.roster.audited_by(world.rank, sample.pairing), [], 0
         for part in sample.parts:
-            outcome = world.job.replay_part(world.step, audited, part)
+            with audit_time.running():
+                outcome = world.job.replay_part(world.step, audited, part)
             replays.append(world.claim(world.gradient_work(audited, part), outcome, replay=True))
             own = gradient.parts[part]
             mismatch += draw(world.rank, part, own.fingerprint, own.checksum)

@@ -1,6 +1,5 @@
 """The stand-in as a `Job`: the network, its checks, and the state that they share."""
 
-import hashlib
 from collections.abc import Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import replace
@@ -86,8 +85,11 @@ class Model:
         tables = self._keys.arrays() | self._sums.arrays() if self._audited else {}
         self._key_guard = KeyGuard(tables)
         occasional = {f"sums_{kind}" for kind in ANOMALIES}  # a resumed job may have other ones
-        self._sealed = digest(
-            *(d for name, d in self._key_guard.digests.items() if name not in occasional)
+        shape = config.width, config.layers, config.rows, config.micro_batches, config.chips
+        #: All that an assignment depends on and that stays the same from step to step.
+        self._settings_digest = digest(
+            repr((_FINGERPRINT_FORMAT, shape, sorted(config.features), config.model_seed)),
+            *(d for name, d in self._key_guard.digests.items() if name not in occasional),
         )
         self._state = initial_state(config, layout)
         self._network = Network(config, layout, self._data)
@@ -141,13 +143,9 @@ class Model:
         return self._accepted.outcome(Findings(Kernels()), self._sums).fingerprint
 
     def assignment(self, step: int, rank: int) -> bytes:
-        config = self._config
-        shape = config.width, config.layers, config.rows, config.micro_batches, config.chips
-        anomaly = config.anomalies.get(step)
-        data = config.model_seed, self._data.seed, anomaly, step, rank
-        tables = _FINGERPRINT_FORMAT, self._sealed, self._key_guard.digests.get(f"sums_{anomaly}")
-        described = repr((shape, sorted(config.features), data, tables))
-        return hashlib.blake2b(described.encode(), digest_size=16).digest()
+        anomaly = self._config.anomalies.get(step)
+        table = self._key_guard.digests.get(f"sums_{anomaly}") if anomaly else None
+        return digest(self._settings_digest, f"{self._data.seed} {anomaly} {table} {step} {rank}")
 
     def gradient(self, step: int, rank: int) -> Gradient:
         self.discard()
@@ -239,7 +237,7 @@ class Model:
 
     def _stored(self, checksum: int) -> int:
         self._chip.wrote("checksum", stored := np.array([checksum], np.uint64), ALL)
-        return int(stored[0]) % PRIME
+        return int(stored.item()) % PRIME
 
     def _check(self) -> Check:
         return Check(self._kernels, relations=self._config.audit == "full")
