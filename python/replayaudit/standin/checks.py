@@ -230,7 +230,7 @@ class PartCheck:
         # The statistics are a zero for the batch, each relation's energy, and the number of rows.
         self._width = width = len(keys.outputs)
         *of_energies, of_rows = (
-            keys.statistics.values.item(at // width) * keys.outputs.values.item(at % width)
+            int(keys.statistics.values[at // width]) * int(keys.outputs.values[at % width])
             for at in range(1, len(relations) + 2)
         )
         self._energies = [
