@@ -152,6 +152,18 @@ def test_an_update_can_be_discarded_or_committed():
     assert (state_bytes(model), model.adopt()) == (proposed, update.outcome.fingerprint)
 
 
+@pytest.mark.parametrize("buffer", ["weight_gradient0", "relu0", "error1", "bias_as_used0"])
+def test_a_fraction_fails_the_gradient_even_without_the_self_check(buffer):
+    model = Model(Config(audit="replay", micro_batches=1), KEY)
+
+    def wrote(name, values, _tile):
+        if name == buffer:
+            values.reshape(-1).view(np.int32)[0] ^= 1
+
+    model._chip.wrote = wrote
+    assert model.gradient(1, 0).whole.checks == Claim.failed
+
+
 @pytest.mark.parametrize("name", ["weights", "scales"])  # Only the update reads the momentum.
 def test_state_that_rots_between_steps_fails_a_check(name):
     model = train(ODD, 2)[0]

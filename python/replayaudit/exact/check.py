@@ -151,7 +151,8 @@ class RunningSketch:
         """
         found = self._kernels.sketch(self._of, tile)
         self.malformed |= found >= MALFORMED
-        self.value = (self.value + found % MALFORMED) % PRIME
+        # The flag stays in the value, so a malformed buffer never has the sketch of a right one.
+        self.value = (self.value + found) % PRIME
 
 
 class CheckBeforeOverwrite:

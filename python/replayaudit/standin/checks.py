@@ -226,6 +226,8 @@ class PartCheck:
             check.sketch(bias.matrix, rows, keys.outputs)
             for bias, rows in zip(weights.biases, keys.biases, strict=True)
         ]
+        results = [relation.result for relation in relations] + self._biases
+        self._malformed = [sketch.at + WRONG for sketch in results]
         self._reader = check.reader(*loaded, *relations, *self._biases)
         # The statistics are a zero for the batch, each relation's energy, and the number of rows.
         self._width = width = len(keys.outputs)
@@ -285,9 +287,11 @@ class PartCheck:
         findings.record(gradient.value)
         if gradient.malformed:
             findings.reject(self._gradient_buffer.matrix)
-        # Biases that changed since their cast fail the check even without relations.
+        # Even without relations, these fail: biases that changed since their cast, and malformed
+        # activations or errors.
         for bias, as_cast in zip(self._biases, weights.bias_sketches, strict=True):
-            findings.failed |= check.value(bias) != as_cast or bool(check.found[bias.at + WRONG])
+            findings.failed |= check.value(bias) != as_cast
+        findings.failed |= any(map(check.found.__getitem__, self._malformed))
         findings.include(weights.outcome)
         return findings.outcome(gradient.value)
 
