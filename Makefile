@@ -115,6 +115,13 @@ campaign: all
 bitflips: all
 	.venv/bin/python -m tests.bitflip $(ARGS)
 
+# A few minutes of `campaign`, `bitflips` and `clean-campaign`, with fixed seeds. CI runs this.
+.PHONY: short-campaign
+short-campaign: torch
+	.venv/bin/python bench/campaign.py --injections 480 --at-rest 160 --healthy-worker-steps 16000 --processes 4
+	.venv/bin/python -m tests.bitflip --flips 500 --lanes 2 --seed 2
+	.venv/bin/python bench/screen/clean_campaign.py --jobs 2 --steps 20 --models ddp fsdp
+
 # Damages every buffer of a small model, in every bit, at every moment. About 6 minutes on 8 cores.
 .PHONY: sweep
 sweep: all
@@ -198,49 +205,19 @@ ledger-faults:
 	go test ./internal/ledger -v -timeout 2h -run TestHistoriesAreLinearizable -faults 500 -seed $(or $(SEED),1)
 	go test ./internal/ledger -run - -bench Failover -benchtime 10x
 
-# Hostile scenarios, checked by code that shares nothing with the drill; see docs/promises.md.
-# About 15 minutes. Other draws: make review REVIEW='61-200 c31-200'
-REVIEW ?= tests/adversarial/scenarios/*.toml 1-60 c1-30 p1-20 m1-30
-.PHONY: review
-review: torch
-	.venv/bin/python tests/adversarial/run.py $(REVIEW)
+# Attacks on the promises; see tests/README.md. CI makes the short run.
+# For a part: make test-adversarial ONLY=threaded ARGS='--seeds 501-600'
+ADVERSARIAL = OPENBLAS_NUM_THREADS=1 $(UNSHARE) .venv/bin/pytest -q -rsx -n $(or $(JOBS),$$(( ($$(nproc) + 2) / 3 ))) \
+	--dist worksteal tests/adversarial/$(ONLY) $(ARGS)
+.PHONY: test-adversarial adversarial-long
+test-adversarial: torch
+	$(ADVERSARIAL)
 
-# An operator's mistakes, really full disks and faults of its own, with TLS. About 4 minutes. Linux only.
-.PHONY: review-mistakes
-review-mistakes: all
-	unshare -rm .venv/bin/python tests/adversarial/mistakes.py $(CASES)
-
-# The independent review of the PyTorch path.
-.PHONY: review-pytorch
-review-pytorch: torch
-	.venv/bin/python tests/adversarial/run.py tests/adversarial/llama-scenarios/*.toml
-	.venv/bin/python tests/adversarial/matrix.py
-	.venv/bin/python tests/adversarial/torch_jobs.py
-	.venv/bin/python tests/adversarial/product_edges.py
-	.venv/bin/python tests/adversarial/product_scales.py
-	.venv/bin/python tests/adversarial/odd_scripts.py
+# All seeds, and the tests that need an idle machine. A few hours on 8 cores. Linux only.
+adversarial-long: UNSHARE = $(shell unshare -rm true 2>/dev/null && echo unshare -rm)
+adversarial-long: torch
 	.venv/bin/python -m pip install -q --disable-pip-version-check expecttest
-	.venv/bin/python tests/adversarial/operators.py
-	.venv/bin/pytest -q -n 2 tests/adversarial/lowest_bits.py
-
-# Tiny jobs whose groups break at any call, judged by a real service. About a seed a second.
-.PHONY: fuzz-workers
-fuzz-workers: all
-	OPENBLAS_NUM_THREADS=1 .venv/bin/python tests/adversarial/fuzz.py $(or $(SEEDS),1 500)
-
-# What a drill cannot stage: the kernels' paths, restarts, crowded steps and repairs. About 10 minutes.
-.PHONY: review-workers
-review-workers: all
-	for each in framed.py 'sweep.py 1 100' 'restarts.py 1 150' 'crowds.py 1 120' 'copies.py 1 80' 'repairs.py 1 8' \
-		'storms.py 1 60' 'misreads.py 1 120' 'wide.py 1 9'; do \
-		OPENBLAS_NUM_THREADS=1 .venv/bin/python tests/adversarial/$$each || exit; \
-	done
-
-# Nodes are removed and added under load, while leaders die. About 2 minutes.
-.PHONY: review-seats
-review-seats: all
-	rm -rf out/seats
-	.venv/bin/python tests/adversarial/seats.py out/seats $(or $(SEED),1) 60
+	$(ADVERSARIAL) --long
 
 # The service under synthetic hosts; see docs/scale.md. About 25 minutes on 32 cores.
 .PHONY: scale

@@ -10,8 +10,8 @@ from replayaudit.standin.local import free_address
 PATIENCE_S = 180
 
 # Forking from a process that has imported PyTorch saves seconds for each rank.
-_CONTEXT = multiprocessing.get_context("forkserver")
-_CONTEXT.set_forkserver_preload(["replayaudit.standin.llama_worker"])
+FORKSERVER = multiprocessing.get_context("forkserver")
+FORKSERVER.set_forkserver_preload(["replayaudit.standin.llama_worker"])
 
 
 def on_ranks(count, function, *args):
@@ -20,9 +20,9 @@ def on_ranks(count, function, *args):
     ranks, results = {}, {}
     try:
         for rank in range(count):
-            mine, theirs = _CONTEXT.Pipe()
+            mine, theirs = FORKSERVER.Pipe()
             call = theirs, function, rank, coordinator, *args
-            ranks[mine] = _CONTEXT.Process(target=_answer, args=call)
+            ranks[mine] = FORKSERVER.Process(target=_answer, args=call)
             ranks[mine].start()
             theirs.close()
         while len(results) < count:

@@ -42,9 +42,12 @@ class Service:
         return [(each["chip"], each["step"]) for each in verdicts]
 
     def grades(self, run):
-        """By the name of each checkpoint's folder."""
+        """By the name of each checkpoint's folder. Of several at one path, the newest counts."""
         listed = json.loads(self.command("checkpoints", run, "--json").stdout)["checkpoints"]
-        return {Path(each["path"]).name: each["grade"] for each in listed}
+        grades = {}
+        for each in listed:  # newest first
+            grades.setdefault(Path(each["path"]).name, each["grade"])
+        return grades
 
 
 @contextlib.contextmanager

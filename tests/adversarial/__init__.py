@@ -1,0 +1,1 @@
+"""Attacks on the promises in docs/promises.md. Most came from independent reviews."""

@@ -1,0 +1,1 @@
+"""Hostile scenarios for `replayaudit drill`, checked by code that shares nothing with it."""

@@ -1,0 +1,194 @@
+"""Draws hostile Llama drills, and says which findings the limits in docs/pytorch.md allow."""
+
+import random
+
+from tests.adversarial.drills import draw_basic
+from tests.adversarial.faults import unscheduled_corruption
+from tests.adversarial.history import FATAL, Run, point
+
+PARALLEL = ["ddp", "fsdp", "hsdp", "tp", "pp"]
+STEPS = 10
+OPERATORS = {"input", "activation", "nonlinearity", "weight_grad", "bias_grad"}
+UPDATE = {"reduced_grad", "optimizer_state", "weights"}
+PRODUCTS = {"activation", "weight_grad"}
+TOP_OF_EXPONENT = {"float32": [30], "bfloat16": [28], "float16": [28]}
+#: From this seed on the service has three nodes, which fail too.
+FAILING_NODES_FROM = 1000
+#: From this one on they have readers to answer, too.
+READERS_FROM = 8000
+#: From this one on the jobs may be compiled or have experts, and values may change at rest.
+REAL_MODELS_FROM = 20000
+READS = [{"query": query, "clients": 4, "per_s": 40} for query in ("newest_clean", "verdicts")]
+BLOWS = ["crash", "crash", "stall", "power_loss", "disk_full"]
+
+
+def corruption(r, name, chip):
+    fault = unscheduled_corruption(r, name, chip)
+    step = r.choice([1, 2, 3, 4, 6, 7, STEPS])
+    when = r.choice(
+        [{"steps": [step]}, {"steps": [step]}, {"onset": step, "every": r.choice([1, 3])}]
+    )
+    if fault["output"] == "checkpoint":
+        when = {"steps": [6]}
+    return fault | when | {"bits": r.choice([[0], [23], [28], [30], [31]])}
+
+
+def event(r, fault):
+    when, chip = {"at_step": r.choice([2, 4, 6, 7])}, r.choice(["worker:any", "h0", "host:all"])
+    if r.random() < 0.5:
+        when = {"on": r.choice(draw_basic.TRIGGERS), "of": fault["id"]}
+        chip = r.choice([chip, "culprit", "auditor"])
+    anomaly = r.choice(["overflow", "loss_spike", "zero_grad", "denormal"])
+    choices = [
+        *[when | {"kind": kind, "target": chip, "for_s": 1} for kind in BLOWS],
+        when | {"kind": "crash", "target": "ledger:leader", "for_s": 2},
+        when | {"kind": "remap_ranks"},
+        {"kind": "data_anomaly", "anomaly": anomaly, "at_step": r.choice([1, 3, 4, 7])},
+        {"kind": r.choice(["rollback", "checkpoint_rot"]), "checkpoint": 3, "at_step": 5},
+    ]
+    return r.choice(choices) | {"run": "r"}
+
+
+def node_event(r, fault):
+    when = r.choice([{"on": r.choice(draw_basic.TRIGGERS), "of": fault["id"]}, {"at_step": 3}])
+    kind = r.choice(["crash", "stall", "power_loss", "disk_full"])
+    target = r.choice(["ledger:leader", "ledger:follower", "ledger:all"])
+    return when | {"kind": kind, "target": target, "for_s": 2, "run": "r"}
+
+
+def make_real(r, job, faults):
+    job |= {"compile": r.random() < 0.4, "model": r.choice(["dense", "moe"])}
+    if job["parallel"] == "hsdp" and r.random() < 0.5:
+        job["parallel"] = "fsdp+tp"
+    if job["parallel"] in ("tp", "fsdp+tp"):
+        job["model"] = "dense"
+    elif job["model"] == "moe" and job["hosts"] == 4 and r.random() < 0.5:
+        job["parallel"] = "ep"
+    for fault in faults:
+        if fault["output"] in OPERATORS | UPDATE and r.random() < 0.6:
+            fault["when"] = "at_rest"
+
+
+def scenario(seed):
+    r, parallel = random.Random(seed), PARALLEL[seed % len(PARALLEL)]
+    hosts, chips = r.choice([(4, 1), (4, 1), (3, 2)] + [(3, 1)] * (parallel != "hsdp"))
+    job = {
+        **{"id": "r", "workload": "llama", "parallel": parallel, "steps": STEPS, "layers": 1},
+        **{"hosts": hosts, "workers_per_host": chips, "spare_hosts": 3, "micro_batches": 2},
+        "pack": r.random() < 0.3,
+        "dtype": r.choice(["float32", "bfloat16", "bfloat16", "float16"]),
+        "features": r.choice([[], ["momentum", "dropout", "grad_clip", "uneven_batches"]]),
+        "checkpoint_every": 3,
+        "rescue": r.random() < 0.8,
+        "on_named": r.choice(["continue", "repair", "replace_and_resume"]),
+        **r.choice([{"accept": "screened"}] * 3 + [{"accept": "sampled", "audit": "replay"}]),
+        **r.choice([{}, {}, {"replay_share": 1}]),
+    }
+    culprits = r.sample(range(hosts), 1 + (hosts > 3 and r.random() < 0.3))
+    faults = [corruption(r, f"c{h}", f"h{h}w{r.randrange(chips)}") for h in culprits]
+    events = [event(r, faults[0]) for _ in range(r.choice([0, 0, 1, 2]))]
+    if seed >= REAL_MODELS_FROM:
+        make_real(r, job, faults)
+    nodes, drain_s = 1, 4
+    if seed >= FAILING_NODES_FROM:
+        nodes, drain_s = 3, 8
+        events.append(node_event(r, faults[0]))
+    return {
+        **{"name": f"llama-{seed}", "seed": seed, "time_limit_s": 600, "drain_s": drain_s},
+        "service": {"service_nodes": nodes, "ledger_nodes": nodes},
+        "run": [job],
+        "corruption": faults,
+        "event": events,
+        "reads": READS * (seed >= READERS_FROM),
+    }
+
+
+def noticed(record, fault):
+    after = (alarm for alarm in record.lines["alarm"] if alarm["t"] >= fault["t"])
+    return any(point(alarm) == point(fault) for alarm in after)
+
+
+def untraced(job, fault):
+    """Gloo does not say who summed or sent what, and DDP's sums overwrite their inputs."""
+    in_transit = fault["output"] == "grad_after_evidence" and job["parallel"] not in ("fsdp", "tp")
+    return in_transit or fault["output"] == "reduction_sum"
+
+
+def plan_of(drawn, fault):
+    return next(each for each in drawn["corruption"] if each["id"] == fault["id"])
+
+
+def loud(drawn, fault):
+    """The screen sees every product, and this flip moves a value by 2 or more."""
+    (job,), plan = drawn["run"], plan_of(drawn, fault)
+    flipped = plan["op"] == "flip" and plan["bits"] == TOP_OF_EXPONENT[job["dtype"]]
+    return flipped and fault["output"] in PRODUCTS and job.get("audit") != "replay"
+
+
+def within_tolerance(drawn, record, fault):
+    """Only operators and sums have a tolerance, and once an alarm is raised it excuses nothing."""
+    (job,) = drawn["run"]
+    screened = fault["output"] in OPERATORS and job.get("replay_share") != 1
+    screened = screened and not (loud(drawn, fault) or plan_of(drawn, fault).get("when"))
+    summed = untraced(job, fault) and job["parallel"] != "pp"
+    return (screened or summed) and not noticed(record, fault)
+
+
+def killed_first(record, fault):
+    """The job was killed before the tally that would have seen it."""
+    later = (a["t"] for a in record.lines["attempt"] if a["attempt"] > fault["attempt"])
+    end = min(later, default=0)
+    blows = (e for e in record.lines["event"] if e["event"] in (*FATAL, "rollback"))
+    killed = any(not e.get("skipped") and e["t"] < end and fault["t"] < e["t"] + 1 for e in blows)
+    steps = (line for kind in ("injected", "checkpoint") for line in record.lines[kind])
+    got_past = any(
+        line["attempt"] == fault["attempt"] and line["step"] > fault["step"] + 1 for line in steps
+    )
+    return killed and not (got_past or noticed(record, fault))
+
+
+def refused(drawn, said, record, fault):
+    """In step 1, a change to a shard looks like a write that bypasses the dispatcher.
+
+    Then the job must stop in that step, with an error that points at the chip.
+    """
+    (job,) = drawn["run"]
+    if fault["step"] != 1 or fault["output"] not in UPDATE or job["parallel"] == "ddp":
+        return False
+    lines = (line for kind in ("injected", "checkpoint", "finished") for line in record.lines[kind])
+    got_past = any(line["attempt"] == fault["attempt"] and line["step"] > 2 for line in lines)
+    pointed_at = f"standin: {fault['chip']}: a tensor changed between two operators" in said
+    return pointed_at and noticed(record, fault) and not got_past
+
+
+def always_refused(drawn, said, record):
+    """The one chip that spoilt step 1 of every attempt, if nothing but the start was saved."""
+    faults = [fault for fault in record.tainting if refused(drawn, said, record, fault)]
+    chips, attempts = ({fault[key] for fault in faults} for key in ("chip", "attempt"))
+    saved = any(line["step"] for line in record.lines["checkpoint"])
+    return len(chips) == 1 and attempts == record.attempts.keys() and not saved and chips.pop()
+
+
+def excuses(drawn, outcome):
+    """The limits in docs/pytorch.md. A chip is excused only if each of its injections is."""
+    (job,), record, said = drawn["run"], Run(outcome.history, "r"), outcome.output
+    for chip in {fault["chip"] for fault in record.tainting}:
+        if all(
+            untraced(job, fault)
+            or within_tolerance(drawn, record, fault)
+            or killed_first(record, fault)
+            or refused(drawn, said, record, fault)
+            for fault in record.tainting
+            if fault["chip"] == chip
+        ):
+            yield f"{chip} .* was never named"
+    for end in record.lines["finished"]:
+        applied = (f for f in record.tainting if point(f) in record.taint(*point(end)))
+        if all(within_tolerance(drawn, record, fault) for fault in applied):
+            yield "finished tainted"
+    last = [fault for fault in record.tainting if fault["attempt"] == max(record.attempts)]
+    if any(untraced(job, fault) and noticed(record, fault) for fault in last):
+        yield "the job did not finish"  # It comes back in every attempt.
+    if chip := always_refused(drawn, said, record):
+        yield "the job did not finish"
+        yield f"^exit 2: .* cannot go on: .* standin: {chip}: a tensor changed between two"

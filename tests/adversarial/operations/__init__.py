@@ -1,0 +1,1 @@
+"""What operators do to a service of several nodes, on purpose and by mistake."""

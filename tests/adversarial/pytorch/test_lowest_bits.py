@@ -1,0 +1,40 @@
+"""Lowest bits in a Llama, under each kind of parallelism, and what `verify` leaves on record."""
+
+import pytest
+
+from tests.torch.test_llama import (
+    FINISHED,
+    PARALLEL,
+    STOPPED,
+    Job,
+    fault,
+    final,
+    spare_from_samples,
+)
+
+FLIPS = [(each, "weight_grad", 1) for each in ("ddp", "tp", "pp")]
+FLIPS += [(each, "weight_grad", 64) for each in PARALLEL]
+FLIPS += [(each, "reduction_sum", 1) for each in PARALLEL if each != "pp"]  # which sums nothing
+
+
+@pytest.mark.parametrize(("parallel", "output", "elements"), FLIPS)
+def test_nothing_after_a_lowest_bit_is_clean(tmp_path, service, parallel, output, elements):
+    job = Job(tmp_path, service, parallel, steps=4, model_seed=7310)
+    spare_from_samples(job, 3)
+    # It repeats, or the shadow would see it at once.
+    how = {"output": output, "bits": [0], "elements": elements, "on_recompute": "identical"}
+    trained = job.train(fault("h2w0", 3, **how))
+    if (trained.codes, elements) == ({STOPPED}, 64):  # One of so many may fail a check.
+        assert (job.named, max(job.grades)) == ([("h2w0", 3)], "attempt-1-step-2")
+        return
+    assert (trained.codes, trained.of("alarm")) == ({FINISHED}, [])
+    record = job.train(verify="attempt-1-step-4")
+    if record.codes == {FINISHED}:
+        assert final(trained) == job.unaudited(), "a wrong state is clean"
+        # Adding the next micro-batch may round one flip away before the chip hands anything on.
+        assert (output, elements) == ("weight_grad", 1), "an error that was rounded away is clean"
+        return
+    assert (record.codes, record.of("stopped")[0]["step"]) == ({STOPPED}, 3)
+    assert job.named == [("h2w0", 3)] * (output == "weight_grad")
+    assert "clean" not in job.grades.values()
+    assert "attempt-1-step-2" in service.command("resume", job.run, "--accept", "screened").stdout
