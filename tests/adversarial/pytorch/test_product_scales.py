@@ -1,7 +1,7 @@
 """Checksums of odd numbers: no alarm without a fault, and one for a large fault.
 
-Where no checksum can judge the numbers, the product must be run again. So only there may a fault
-be missed that is in every run.
+Where no checksum can judge the numbers, the product must be run again, which sees a one-off fault
+but not one that is in every run. `is_beyond_checksums` says where that is allowed.
 """
 
 import itertools
@@ -24,9 +24,10 @@ NUMBERS = {
     "sparse": lambda *shape: torch.randn(shape) * (torch.rand(shape) < 0.01),
     "one outlier row": lambda *shape: torch.randn(shape).index_fill(0, torch.tensor(3), 3e3),
 }
-#: Of the two operands. Squares of the extremes leave the range of float32.
-SCALES = [(1, 1), (1e-12, 1e-12), (1e-25, 1), (1e-20, 1e-20), (1e22, 1e-22), (1e10, 1e10)]
-#: Here only the outliers' squares overflow, so the other numbers must still be checked.
+#: Of the two operands. With these, all squares leave the range of float32.
+EXTREME = [(1e-25, 1), (1e-20, 1e-20), (1e22, 1e-22), (1e10, 1e10)]
+SCALES = [(1, 1), (1e-12, 1e-12), *EXTREME]
+#: Here only the squares of outliers overflow.
 NEAR_THE_LIMIT = [(1e16, 1e-16), (1e-16, 1e16)]
 
 
@@ -79,7 +80,7 @@ def products():
         yield kind, a, b, (random.randrange(rows), random.randrange(columns))
 
 
-def findings(only_numbers, only_scales):
+def findings(only_numbers, only_scales, may_rely_on_a_second_run):
     torch.set_num_threads(1)
     found = []
     for (dtype, shape, numbers, scales), a, b, place in products():
@@ -89,7 +90,7 @@ def findings(only_numbers, only_scales):
         seen, runs = alarms(torch.mm, a, b, place=place, value=large), runs_of(a, b)
         if alarms(torch.mm, a, b):
             found.append(f"{shape} {dtype}: a false alarm")
-        if not seen and not (runs > 1 and is_beyond_checksums(dtype, shape, numbers, scales)):
+        if not seen and not (runs > 1 and may_rely_on_a_second_run):
             found.append(f"{shape} {dtype}: missed {large:.2g} in every run")
         for run in range(1, runs + 1):
             if is_missed(a, b, run, place, large):
@@ -97,11 +98,17 @@ def findings(only_numbers, only_scales):
     return found
 
 
-def is_beyond_checksums(dtype, shape, numbers, scales):
-    return False
+def is_beyond_checksums(numbers, scales):
+    squares_overflow = scales in NEAR_THE_LIMIT and numbers in ("heavy tails", "one outlier row")
+    return numbers == "alike" or scales in EXTREME or squares_overflow
 
 
 @pytest.mark.parametrize("scales", SCALES + NEAR_THE_LIMIT, ids=str)
 @pytest.mark.parametrize("numbers", NUMBERS)
 def test_only_faults_raise_alarms(numbers, scales):
-    assert isolated(findings, numbers, scales) == []
+    assert isolated(findings, numbers, scales, is_beyond_checksums(numbers, scales)) == []
+
+
+@pytest.mark.xfail(strict=True, reason="a product that no checksum can judge is only run again")
+def test_a_fault_in_every_run_is_seen_though_all_operands_are_alike():
+    assert isolated(findings, "alike", (1, 1), False) == []

@@ -26,6 +26,11 @@ class Evidence:
         cls, call: Call, inputs: Sequence[Tensor], random_state: Tensor | None, own: bool
     ) -> "Evidence":
         """`inputs` are the call's tensors as they were before it ran. Call it `unwatched`."""
+        # An empty `out=` has been resized by the call, but its work was numbered before that.
+        inputs = [
+            each.new_empty(0) if view.start == view.stop and each.numel() else each
+            for each, view in zip(inputs, call.views, strict=True)
+        ]
         views, blobs, rooms = [View(each) for each in inputs], [], []
         read = set(call.places_read())
         tensors: list[Any] = [None] * len(views)
