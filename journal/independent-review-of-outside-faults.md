@@ -1,8 +1,8 @@
 # An independent review of the fixes for faults from outside
 
 Faults that did not go through our injector had [broken the promises](../docs/bitflips.md) in nine ways. A reviewer who had written none of the
-fixes then checked them, in exact jobs and the service: with [faults of its own](../tests/adversarial/bad_host.py), with
-[an operator's mistakes](../tests/adversarial/mistakes.py) (`make review-mistakes`), and on separate machines, all with TLS.
+fixes then checked them, in exact jobs and the service: with [faults of its own](../tests/adversarial/operations/broken_host.py), with
+[an operator's mistakes](../tests/adversarial/operations/test_mistakes.py) (`make review-mistakes`), and on separate machines, all with TLS.
 [The list of promises](../docs/promises.md#an-operators-mistakes) has what it held them to.
 
 ## What it found
@@ -30,12 +30,12 @@ Three more things came up. The first two are on the safe side, and are listed un
 - A chip that trained on another rank's batch, which is outside the fault model, had a checkpoint called clean before a sampled replay halted the run.
   `resume` still gave that checkpoint, and exited with 0.
 
-[`messages.py`](../tests/adversarial/messages.py) failed on the first two, and now excuses just those. *link-case-cut-short* requires the naming at the third fault.
+[`messages.py`](../tests/adversarial/drills/draw_messages.py) failed on the first two, and now excuses just those. *link-case-cut-short* requires the naming at the third fault.
 
 ## Under load, on separate machines
 
 Three nodes on virtual machines of their own. A fourth trained four jobs of 18 chips at a time, and recorded every answer
-([`record.py`](../tests/adversarial/record.py)). The nodes lost power, singly and together, were paused and partitioned, came back with old and empty disks, and had a
+([`record.py`](../tests/adversarial/operations/load.py)). The nodes lost power, singly and together, were paused and partitioned, came back with old and empty disks, and had a
 disk filled. The hosts were cut off, and in the first pass their agents were killed.
 
 | | runs | faults | questions | verdicts | promises broken | slowest return of `clean` |

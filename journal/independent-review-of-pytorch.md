@@ -51,7 +51,7 @@ Not tried: a GPU, long runs, wide models under faults, partitions, and the opera
 Another reviewer, who wrote none of the system, read what had changed since 4778dfb and ran what is now
 `make review-pytorch`, at 62bcefd, on one busy machine. A drill trains one Llama on like hosts, so it
 cannot show what a *healthy* host does when the job or the fleet is odd. Most of the new cases
-([`review/torch_cases`](../tests/adversarial/torch_cases)) are therefore small jobs of their own, judged by a real service.
+([`review/torch_cases`](../tests/adversarial/pytorch/cases)) are therefore small jobs of their own, judged by a real service.
 
 ## What held
 
@@ -107,7 +107,7 @@ checks that its flip changed the state. It also expected the grade to become `ta
 record stays, and the checkpoint is no longer offered; the case now asks `resume`.
 
 `check.py` holds only `clean` to promise 2, and `llamas.py` excuses every chip that is not named. So neither
-would notice a wrong `screened`. [`screened.py`](../tests/adversarial/screened.py) lists those for a person to judge.
+would notice a wrong `screened`. [`screened.py`](../tests/adversarial/drills/list_screen_misses.py) lists those for a person to judge.
 
 Not tried: a GPU, separate machines, the screen's compiled checks at the edges, and long runs.
 

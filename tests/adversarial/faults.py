@@ -1,7 +1,5 @@
 """Draws faults for the injector. Several kinds of seeded test share this."""
 
-import hashlib
-
 OUTPUTS = """input activation nonlinearity weight_grad bias_grad grad_after_evidence reduction_sum
 reduced_grad optimizer_state weights evidence tally checkpoint any""".split()  # noqa: SIM905
 OPS = ["flip", "flip", "stuck_at_1", "zero", "swap", "stale", "cancel"]
@@ -35,9 +33,3 @@ def unscheduled_corruption(r, name, chip=None):
     """The same draw, but the caller says in which steps it strikes."""
     timing = "steps", "onset", "every", "rate"
     return {key: value for key, value in corruption(r, name, chip).items() if key not in timing}
-
-
-def fix_key(folder, seed):
-    """A run draws its samples from a random key in its folder. This one makes them repeatable."""
-    folder.mkdir(parents=True, exist_ok=True)
-    (folder / "key").write_bytes(hashlib.sha256(str(seed).encode()).digest()[:16])

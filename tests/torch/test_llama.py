@@ -15,6 +15,7 @@ from replayaudit.standin.config import Config
 from replayaudit.standin.llama_worker import LlamaWorker
 from replayaudit.standin.local import Record
 from replayaudit.standin.worker import FINISHED, PEER_LOST, STOPPED, Host
+from tests.support.keys import fix_key
 from tests.support.ranks import on_ranks
 
 PARALLEL = ["ddp", "fsdp", "hsdp", "tp", "pp"]
@@ -323,24 +324,38 @@ def test_wrong_prints_in_every_step_spoil_nothing(tmp_path, service):
     assert [chip for chip, _ in job.named] == ["h1w0"]
 
 
-@pytest.mark.parametrize(
-    ("parallel", "on_named"), [("tp", "repair"), ("ddp", "continue"), ("fsdp", "continue")]
-)
-def test_a_wrong_print_that_repeats_counts_as_a_wrong_value(tmp_path, service, parallel, on_named):
-    """Nothing on its chip tells the two apart. So it may cost steps, but never a right answer."""
+#: Every fingerprint of the chip is wrong from step 1 on, and alike in every run of a call. Nothing
+#: on the chip tells that from a wrong value. The run's key decides which check meets it first.
+REPEATED_WRONG_FINGERPRINT = {
+    **{"id": "c", "chips": ["h1w0"], "output": "evidence"},
+    **{"every": 1, "on_recompute": "identical"},
+}
+
+
+@pytest.mark.parametrize(("parallel", "on_named"), [("tp", "repair"), ("ddp", "continue")])
+def test_a_repeated_wrong_fingerprint_that_the_preflight_samples_refuses_the_job(
+    tmp_path, service, parallel, on_named
+):
+    """There it cannot be told from another kernel either, so nobody is named."""
+    fix_key(tmp_path / "run", 0)
     job = Job(tmp_path, service, parallel, steps=6, on_named=on_named)
-    wrong = {"id": "c", "chips": ["h1w0"], "output": "evidence", "every": 1}
-    try:
-        record = job.train(wrong | {"on_recompute": "identical"})
-    except AssertionError as error:
-        # In step 1 it cannot be told from another kernel either, and the job must not begin.
-        assert "SetupError: h1w0: its result for" in str(error)
-        service.catch_up(tmp_path / "spools")
-        assert (job.named, list(job.grades)) == ([], ["attempt-1-step-0"])
-        return
-    assert [chip for chip, _ in job.named] == ["h1w0"]
-    if on_named == "continue" or record.codes != {STOPPED}:
-        assert final(record) == job.unaudited()
+    with pytest.raises(AssertionError, match="SetupError: h1w0: its result for"):
+        job.train(REPEATED_WRONG_FINGERPRINT)
+    service.catch_up(tmp_path / "spools")
+    assert (job.named, job.grades) == ([], {"attempt-1-step-0": "screened"})
+
+
+@pytest.mark.parametrize(("parallel", "key"), [("ddp", 2), ("fsdp", 0)])
+def test_a_repeated_wrong_fingerprint_otherwise_counts_as_a_wrong_value(
+    tmp_path, service, parallel, key
+):
+    """So it costs steps, but never a right answer."""
+    fix_key(tmp_path / "run", key)
+    job = Job(tmp_path, service, parallel, steps=6, on_named="continue")
+    record = job.train(REPEATED_WRONG_FINGERPRINT)
+    assert job.named == [("h1w0", 1)]
+    assert list(job.grades.values()) == ["tainted"] * 3 + ["screened"]
+    assert final(record) == job.unaudited()
 
 
 @pytest.mark.parametrize("on_named", ["continue", "replace_and_resume"])

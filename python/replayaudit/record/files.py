@@ -1,5 +1,7 @@
 """Atomic, durable file writes: after a crash, a file is either complete or absent."""
 
+import contextlib
+import errno
 import os
 from pathlib import Path
 
@@ -24,6 +26,37 @@ def write_file(
         draft.unlink(missing_ok=True)
     if sync:
         sync_folder(path.parent)
+
+
+def fill_reserve(reserve: Path, files: int, size_bytes: int) -> None:
+    """Sets disk space aside in the folder `reserve`, for `write_from_reserve`."""
+    reserve.mkdir(0o770, parents=True, exist_ok=True)
+    for path in (reserve / f"{number}.room" for number in range(files)):
+        if not path.exists():
+            write_file(path, bytes(size_bytes), sync=False)
+
+
+def write_from_reserve(path: Path, data: bytes, reserve: Path) -> None:
+    """Writes `path` on a full disk, by overwriting a file of the reserve and moving it there.
+
+    Deleting that file instead would give its space to whoever fills the disk.
+    """
+    draft = path.with_suffix(".tmp")
+    for room in reserve.glob("*.room"):
+        with contextlib.suppress(FileNotFoundError):  # another process took this one
+            room.rename(draft)
+            break
+    else:
+        raise OSError(errno.ENOSPC, "the reserve is used up")
+    try:
+        with open(draft, "r+b") as file:
+            file.write(data)
+            file.truncate()
+            os.fsync(file.fileno())
+        draft.replace(path)
+    finally:
+        draft.unlink(missing_ok=True)
+    sync_folder(path.parent)
 
 
 def sync_folder(folder: Path) -> None:

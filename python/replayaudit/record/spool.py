@@ -6,6 +6,7 @@ is full too, a bounded number of records wait in memory.
 """
 
 import contextlib
+import errno
 import fcntl
 import hmac
 import io
@@ -36,13 +37,15 @@ from replayaudit.evidence_pb2 import (
     Report,
 )
 from replayaudit.record import formats
-from replayaudit.record.files import write_file
+from replayaudit.record.files import fill_reserve, write_file, write_from_reserve
 from replayaudit.record.folder import RunFolder
 from replayaudit.settings import Settings
 
 MAX_RECORDS = 20_000
 #: Room that reports may not use. A later report replaces a lost one, but nothing replaces a claim.
 RESERVED_FOR_CASES = 4_000
+#: Disk space that a host sets aside for claims and case files, in case all spools' disks fill up.
+RESERVE_FILES, RESERVE_FILE_BYTES = 8, 16 << 10
 MAX_REPEATED_CASE_FILES = 64
 MAX_WAITING_RECORDS = 1024
 RETRY_S = 0.25
@@ -85,6 +88,8 @@ class Spool:
         for name in ("outbox", "claims"):  # private, since records hold the proof of membership
             with contextlib.suppress(OSError):  # every write reports it
                 (folder / name).mkdir(0o770, parents=True, exist_ok=True)
+        with contextlib.suppress(OSError):
+            fill_reserve(folder / "reserve", RESERVE_FILES, RESERVE_FILE_BYTES)
 
     @classmethod
     def of(cls, settings: Settings, chip: Chip) -> "Spool":
@@ -219,11 +224,15 @@ class Spool:
             try:
                 return self._store(self._folder, evidence, max_records, keep)
             except OSError as error:
+                disk_is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
                 self._dropped += 1
                 if self._dropped.bit_count() == 1:
                     log.warning("%d records of evidence did not fit: %s", self._dropped, error)
             with contextlib.suppress(OSError):
                 return self._store_overflow(evidence, max_records, keep)
+            if disk_is_full and (evidence.HasField("claim") or evidence.HasField("case_file")):
+                with contextlib.suppress(OSError):
+                    return self._store(self._folder, evidence, max_records, True, in_reserve=True)
             if keep and len(self._waiting) < MAX_WAITING_RECORDS:
                 self._waiting.append((evidence, max_records))
             return None
@@ -250,7 +259,14 @@ class Spool:
         with contextlib.suppress(OSError):
             os.utime(link, follow_symlinks=False)
 
-    def _store(self, folder: Path, evidence: Evidence, max_records: int, sync: bool) -> Path:
+    def _store(
+        self,
+        folder: Path,
+        evidence: Evidence,
+        max_records: int,
+        sync: bool,
+        in_reserve: bool = False,
+    ) -> Path:
         evidence.MergeFrom(Evidence(run=self._run, sender=self._chip, membership=self._membership))
         evidence.dropped, evidence.audit_share = self._dropped, self.audit_share
         evidence.format = formats.EVIDENCE
@@ -260,7 +276,10 @@ class Spool:
         path = folder / "outbox" / f"{time.time_ns():020d}-{os.urandom(6).hex()}{tags}.ev"
         if len(os.listdir(path.parent)) >= max_records:
             raise OSError("the spool is full; is the service reachable?")
-        write_file(path, record, sync=sync)
+        if in_reserve:
+            write_from_reserve(path, record, folder / "reserve")
+        else:
+            write_file(path, record, sync=sync)
         return path
 
     def _tags(self, record: bytes) -> str:

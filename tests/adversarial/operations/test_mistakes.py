@@ -295,11 +295,6 @@ def test_a_chip_is_named_with_spools_full_from_the_start(site, small_disk):
 
 
 @pytest.mark.timed
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the evidence of a one-off fault has no disk to go to",
-)
 def test_a_chip_is_named_with_spools_and_folder_on_one_full_disk(site, small_disk):
     keys = {"folder": str(site.spools / "run"), "steps": 400}
     job = Job(site, broken={"h2": at("product", 330)}, **keys).reaches(60)

@@ -15,8 +15,8 @@ import torch
 import torch.distributed as dist
 
 from replayaudit.torch import Audit
-from tests.adversarial.faults import fix_key
 from tests.adversarial.pytorch.isolation import FORK
+from tests.support.keys import fix_key
 from tests.support.service import BINARY, running_service
 
 PATIENCE_S = 400

@@ -4,9 +4,8 @@ import itertools
 
 import pytest
 
-from tests.adversarial.faults import fix_key
+from tests.support.keys import fix_key
 from tests.torch.test_llama import Job, final
-
 
 SETUPS = [("tp", "repair"), ("ddp", "continue"), ("fsdp", "continue")]
 

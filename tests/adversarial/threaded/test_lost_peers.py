@@ -11,9 +11,10 @@ from dataclasses import dataclass
 import pytest
 
 from replayaudit.replay import witnesses
-from tests.adversarial.faults import fix_key, unscheduled_corruption
+from tests.adversarial.faults import unscheduled_corruption
 from tests.adversarial.history import Run, point
 from tests.adversarial.threaded.jobs import STEPS, draw_job, fault_free_state, losing_peers, train
+from tests.support.keys import fix_key
 
 UPDATE = ["weights", "optimizer_state"]
 LATE = ["weights", "weights", "optimizer_state", "reduced_grad", "reduction_sum", "weight_grad"]

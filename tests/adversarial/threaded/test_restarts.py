@@ -14,9 +14,10 @@ from replayaudit import PeerLostError
 from replayaudit.evidence_pb2 import Work
 from replayaudit.replay.witnesses import WitnessPool
 from replayaudit.standin.worker import Host
-from tests.adversarial.faults import fix_key, unscheduled_corruption
+from tests.adversarial.faults import unscheduled_corruption
 from tests.adversarial.history import Run, point
 from tests.adversarial.threaded.jobs import draw_job, fault_free_state, losing_peers, train
+from tests.support.keys import fix_key
 
 
 def draw(r):
