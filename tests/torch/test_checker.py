@@ -10,7 +10,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils.checkpoint import checkpoint
 
 from replayaudit.standin import llama
-from replayaudit.torch.check import memory
+from replayaudit.torch.check import adam, memory
 from replayaudit.torch.check.calls import Kind, operator_of
 from replayaudit.torch.check.checker import Checker, Plan
 from replayaudit.torch.check.levels import level_of
@@ -234,3 +234,53 @@ def test_the_lowest_bit_of_a_large_result_is_caught(work, monkeypatch):
     assert not alarms(work, runs := Fault())
     assert len(runs.seen) == len(set(runs.seen)) == 2  # The shadow was given its output.
     assert alarms(work, Fault(0, lowest_bit))
+
+
+def updated(optimizer, fault=None):
+    """Steps an optimizer as an audited update does, where Adam makes one call for each weight."""
+    adam.install()
+    checker = Checker(level_of("full"), torch.device("cpu"))
+    log, checker.guarded = checker.begin(Plan(waits=True)), None
+    with fault or Fault(), checker:
+        optimizer.step()
+    return log
+
+
+@pytest.mark.parametrize("dtype", DTYPES)
+@pytest.mark.parametrize(
+    ("kind", "settings", "by_weight"),
+    [
+        (torch.optim.AdamW, {}, True),
+        (torch.optim.Adam, {"weight_decay": 0.1, "maximize": True}, True),
+        (torch.optim.AdamW, {"amsgrad": True}, False),
+        (torch.optim.AdamW, {"lr": torch.tensor(0.01)}, False),
+    ],
+)
+def test_adam_keeps_its_bits(kind, settings, by_weight, dtype):
+    torch.set_num_threads(3)
+    weights = [random(*shape, dtype=dtype) for shape in ([3072, 544], [7, 3], [1])]
+    plain, audited = (kind([w.clone() for w in weights], **settings) for _ in range(2))
+    pairs = list(zip(*(each.param_groups[0]["params"] for each in (plain, audited)), strict=True))
+    for step in range(3):
+        for place, (a, b) in enumerate(pairs):  # One weight misses a step, so its count differs.
+            a.grad = b.grad = None if place == step == 1 else torch.randn_like(a)
+        plain.step()
+        log = updated(audited)
+        assert (log.alarms, "adam" in log.kernels()) == ([], by_weight)
+    for a, b in pairs:
+        assert torch.equal(a, b) and b._version
+        assert all(torch.equal(plain.state[a][k], v) for k, v in audited.state[b].items())
+
+
+def test_the_lowest_bit_of_any_value_inside_adam_is_caught_and_can_be_replayed():
+    weight = random(8, 8)
+    weight.grad, optimizer = torch.randn_like(weight), torch.optim.AdamW([weight])
+    optimizer.step()
+    right = Fault()
+    assert not updated(optimizer, right).alarms
+    witness = Checker(level_of("full"), torch.device("cpu"))
+    for target in range(len(right.seen)):
+        (alarm,) = updated(optimizer, Fault(target, lowest_bit)).alarms
+        replayed = witness.replay(alarm.evidence).entry
+        assert replayed.work == alarm.work
+        assert replayed.result() in {alarm.result, alarm.other_result}

@@ -296,7 +296,8 @@ def test_a_wrong_auditor_is_named_instead_of_the_chip_that_it_audits(tmp_path, s
 def test_it_takes_two_replays_to_name_the_auditor_of_a_sharded_update(tmp_path, service):
     job = Job(tmp_path, service, "fsdp", steps=2, replay_share=1, on_named="continue")
     spools, job.service = tmp_path / "spools", Mock()  # so that the evidence stays to be read
-    job.train(fault("h1w0", 2, during="replay", on_recompute="identical", output="evidence"))
+    every_replay = {"during": "replay", "replay_rate": 1, "on_recompute": "identical"}
+    job.train(fault("h1w0", 2, output="evidence", **every_replay))
     records = (Evidence.FromString(path.read_bytes()[8:]) for path in spools.glob("h0/outbox/*"))
     case_files = [record.case_file for record in records if record.HasField("case_file")]
     assert len(case_files) == 2  # the gradient's sample, and the update's

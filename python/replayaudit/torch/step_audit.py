@@ -32,7 +32,7 @@ from replayaudit.record import reporting
 from replayaudit.record.folder import RunFolder
 from replayaudit.record.spool import Spool
 from replayaudit.torch import preflight
-from replayaudit.torch.check import compiled
+from replayaudit.torch.check import adam, compiled
 from replayaudit.torch.check.levels import NO_CHECKS, Coverage, level_of
 from replayaudit.torch.checkpoint import buckets, restart
 from replayaudit.torch.checkpoint.state import State
@@ -321,6 +321,7 @@ class StepAudit:
         # every chip.
         torch.utils.deterministic.fill_uninitialized_memory = True  # type: ignore[attr-defined]
         compiled.install()
+        adam.install()
         setup = preflight.environment(state.device) | {"the level": repr(self._level)}
         first = json.loads(
             world.side_channel.all_reduce(json.dumps(setup).encode() * (world.rank == 0))

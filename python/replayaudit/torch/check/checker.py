@@ -129,6 +129,11 @@ class Checker(TorchDispatchMode):
         return self.guarded is None and self.level.memory and not self._paused
 
     @property
+    def is_updating(self) -> bool:
+        """Whether a step's update is being checked, which is when its plan waits for each call."""
+        return self.follows_values and self.plan.waits
+
+    @property
     def switches_changed(self) -> bool:
         return calls.kernel_switches() != self._switches
 
@@ -303,7 +308,12 @@ class Checker(TorchDispatchMode):
         repair = plan.repairs.get(execution.work_as_found()) if plan.repairs else None
         if operator.product and level.products and not repair:
             product = products.multiply(
-                operator.func, call.args, call.kwargs, wide=level.wide, sums=level.sums
+                operator.func,
+                call.args,
+                call.kwargs,
+                wide=level.wide,
+                sums=level.sums,
+                guard=execution.fingerprint_product,
             )
             # A checksum sees an error that repeats, and a shadow the lowest bit of any other.
             shadowed = product is None or (arithmetic < SMALL_PRODUCT and not level.wide)
@@ -322,8 +332,9 @@ class Checker(TorchDispatchMode):
         local = operator.own or collectives == count_begun()  # or no witness could run it alone
         if not (local and all(map(calls.is_plain, outputs))):
             return self._give_up(call, outputs, result)
-        with unwatched():
-            execution.fingerprint_outputs(result, outputs)
+        if not (product and entry.outputs):
+            with unwatched():
+                execution.fingerprint_outputs(result, outputs)
         if product:
             entry.failed.append(product.check()[0])
             log.tolerances.append(product.tolerance)

@@ -118,6 +118,10 @@ class Execution:
         if self.random_state is not None:
             self.state_after = calls.random_state(self.call.generator())
 
+    def fingerprint_product(self, result: Tensor) -> None:
+        with unwatched():
+            self.fingerprint_outputs(result, [result])
+
     def run_shadow(self) -> bool:
         """Returns False if the runs drew other numbers, as when another thread draws in between."""
         call, args, kwargs, tensors = self.call, self.call.args, self.call.kwargs, self.inputs

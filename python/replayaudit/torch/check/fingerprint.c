@@ -17,6 +17,7 @@
 #define PARALLEL_BYTES (8 * BLOCK_BYTES)
 #define BUCKETS 4096
 #define ROWS_IN_FLOAT 128
+#define ROWS_AT_ONCE 4
 #define ODD 0x9E3779B97F4A7C15ull
 
 typedef uint64_t block_function(const uint8_t *, uint64_t);
@@ -176,35 +177,65 @@ struct fold {
     char lock;
 };
 
-static void add_row(const uint8_t *row, uint64_t count, uint64_t width, float *restrict sums) {
+static inline float element(const uint8_t *bytes, uint64_t i, uint64_t width) {
+    union { uint32_t bits; float value; } each;
+    each.bits = width == 2 ? (uint32_t)((const uint16_t *)bytes)[i] << 16 : ((const uint32_t *)bytes)[i];
+    return each.value;
+}
+
+// Adds `rows` rows at once, which saves most of the loads and stores of `sums`.
+static inline __attribute__((always_inline)) void add_rows(const uint8_t *bytes, int rows, uint64_t count,
+                                                           uint64_t width, float *restrict sums) {
     for (uint64_t i = 0; i < count; i++) {
-        union { uint32_t bits; float value; } each;
-        each.bits = width == 2 ? (uint32_t)((const uint16_t *)row)[i] << 16 : ((const uint32_t *)row)[i];
-        sums[i] += each.value;
-        sums[BUCKETS + i] += __builtin_fabsf(each.value);
+        float sum = sums[i], size = sums[BUCKETS + i];
+        for (int row = 0; row < rows; row++) {
+            float value = element(bytes, row * BUCKETS + i, width);
+            sum += value, size += __builtin_fabsf(value);
+        }
+        sums[i] = sum, sums[BUCKETS + i] = size;
     }
 }
 
-static void fold_rows(void *shared) {
-    struct fold *job = shared;
+static inline __attribute__((always_inline)) void fold_rows(struct fold *job, uint64_t width) {
     uint64_t first, end;
+    double totals[2 * BUCKETS] = {0}; // Threads that shared these would spend their time waiting.
     share((job->count + BUCKETS - 1) / BUCKETS, job->in_parallel, &first, &end);
     for (; first < end; first += ROWS_IN_FLOAT) {
         float sums[2 * BUCKETS] = {0};
-        for (uint64_t row = first; row < end && row < first + ROWS_IN_FLOAT; row++) {
+        uint64_t row = first, stop = end < first + ROWS_IN_FLOAT ? end : first + ROWS_IN_FLOAT;
+        for (; row + ROWS_AT_ONCE < stop; row += ROWS_AT_ONCE)
+            add_rows(job->bytes + row * BUCKETS * width, ROWS_AT_ONCE, BUCKETS, width, sums);
+        for (; row < stop; row++) { // The last row may be short.
             uint64_t left = job->count - row * BUCKETS;
-            add_row(job->bytes + row * BUCKETS * job->width, left < BUCKETS ? left : BUCKETS, job->width, sums);
+            add_rows(job->bytes + row * BUCKETS * width, 1, left < BUCKETS ? left : BUCKETS, width, sums);
         }
-        while (__atomic_test_and_set(&job->lock, __ATOMIC_ACQUIRE)) {}
         for (int i = 0; i < 2 * BUCKETS; i++)
-            job->sums[i] += sums[i];
-        __atomic_clear(&job->lock, __ATOMIC_RELEASE);
+            totals[i] += sums[i];
     }
+    while (__atomic_test_and_set(&job->lock, __ATOMIC_ACQUIRE)) {}
+    for (int i = 0; i < 2 * BUCKETS; i++)
+        job->sums[i] += totals[i];
+    __atomic_clear(&job->lock, __ATOMIC_RELEASE);
 }
+
+#define DEFINE_FOLD(name)                                                                          \
+    static void name(void *job) {                                                                  \
+        ((struct fold *)job)->width == 2 ? fold_rows(job, 2) : fold_rows(job, 4);                  \
+    }
+
+DEFINE_FOLD(fold_plain)
+#ifdef __x86_64__
+__attribute__((target("avx2"))) DEFINE_FOLD(fold_avx2)
+#endif
 
 // Adds element i to sums[i % BUCKETS], and its absolute value to sums[BUCKETS + i % BUCKETS].
 // Elements are bfloat16 if `width` is 2, and float32 if it is 4.
 void fold(uintptr_t address, uint64_t count, uint64_t width, uintptr_t sums) {
     struct fold job = {(const uint8_t *)address, count, width, (double *)sums, parallel && count * width >= PARALLEL_BYTES, 0};
-    job.in_parallel ? parallel(fold_rows, &job, 0, 0) : fold_rows(&job);
+    void (*work)(void *) = fold_plain;
+#ifdef __x86_64__
+    if (hash_block != hash_plain)
+        work = fold_avx2;
+#endif
+    job.in_parallel ? parallel(work, &job, 0, 0) : work(&job);
 }

@@ -82,6 +82,13 @@ def tensors_in(value: Any) -> Iterator[Tensor]:
 
 def fingerprint(tensor: Tensor) -> Fingerprint:
     """Depends on every bit of a tensor's elements, and on their order."""
+    if (
+        type(tensor) is Tensor
+        and tensor.is_cpu
+        and tensor.layout is torch.strided
+        and tensor.is_contiguous()
+    ):
+        return _scan_host(_address(tensor), tensor.nbytes, _ffi.NULL, 0)[1]
     with unwatched():
         tensor = local(tensor).detach()
         tensor = (tensor if tensor.layout == torch.strided else tensor.to_dense()).contiguous()

@@ -34,7 +34,7 @@ ALIGNMENT_BYTES = 64
 #: From this size on, the C library maps fresh pages for each allocation. Ours are then huge ones.
 HUGE_FROM_BYTES = 32 << 20
 #: Smaller ones it may give back to the system and map again, so we keep a few for the next call.
-_KEPT_FROM_BYTES, _MOST_KEPT = 1 << 20, 4
+_KEPT_FROM_BYTES, _MOST_KEPT = 1 << 18, 8
 #: These ask for addresses only to compare them, or to read there.
 _NEVER_WRITE = (
     *("torch.distributed.fsdp.", "torch.serialization", "torch._dynamo."),

@@ -5,7 +5,7 @@ the copies stay small, and on a CPU all passes but the first find their data in 
 """
 
 import functools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any
 
 import torch
@@ -18,8 +18,10 @@ from replayaudit.torch.check.fingerprint import tensors_in, unwatched
 #: A call on lists of tensors is split into parts of this size.
 MAX_LIST_BYTES = 64 << 20
 #: What each thread gets of one part of a pointwise call.
-BYTES_PER_THREAD = 512 << 10
+BYTES_PER_THREAD = 256 << 10
 
+#: A smaller tensor is in the cache anyway.
+_LEAST_CUT_BYTES = 2 << 20
 #: PyTorch gives a thread no fewer elements than this.
 _GRAIN = 32768
 _VECTOR = 128
@@ -54,7 +56,7 @@ def run_pointwise(
 ) -> Any:
     """For an operator that does the same to each element."""
     first = args[0]
-    if not (isinstance(first, Tensor) and is_plain(first) and first.nbytes > 4 * BYTES_PER_THREAD):
+    if not (isinstance(first, Tensor) and is_plain(first) and first.nbytes > _LEAST_CUT_BYTES):
         return run(operator, args, kwargs)
     length = _part_length(first, list(tensors_in([args, list(kwargs.values())])))
     if length and not operator.roles:
@@ -78,6 +80,17 @@ def run_pointwise(
             named = {name: _part(each, start, length) for name, each in kwargs.items()}
         run(operator, part, named)
     return first if 0 in operator.roles else next(kwargs[n] for n in kwargs if n in operator.roles)
+
+
+def parts_of(tensors: list[Tensor]) -> Iterable[Sequence[Tensor]] | None:
+    """Cuts the tensors of a pointwise call alike. None if they are large and cannot be cut."""
+    first, most_bytes = tensors[0], 2 * torch.get_num_threads() * BYTES_PER_THREAD
+    if first.nbytes <= max(most_bytes, _LEAST_CUT_BYTES):
+        return [tensors]
+    if not (length := _part_length(first, tensors)):
+        return None
+    with unwatched():
+        return zip(*(each.detach().view(-1).split(length) for each in tensors), strict=True)
 
 
 def _part_length(first: Tensor, tensors: list[Tensor]) -> int:

@@ -53,7 +53,13 @@ class Product(NamedTuple):
 
 
 def multiply(
-    func: Any, args: Sequence[Any], kwargs: dict[str, Any], *, wide: bool, sums: bool = True
+    func: Any,
+    args: Sequence[Any],
+    kwargs: dict[str, Any],
+    *,
+    wide: bool,
+    sums: bool = True,
+    guard: Callable[[Tensor], None] | None = None,
 ) -> Product | None:
     """Does `func` and prepares its check, or returns None if the caller must run it twice.
 
@@ -63,6 +69,9 @@ def multiply(
 
     Values that a checksum cannot judge, such as NaN, show only once the product is done. It then
     returns None too, and may have written `out`, but never an input.
+
+    `guard` may be called with the result before its checksum is taken. The caller then watches it
+    for changes, which saves `check` a pass over it.
     """
     if func not in OPERATORS:
         return None
@@ -87,7 +96,8 @@ def multiply(
     inputs = (each for each in args if isinstance(each, Tensor))
     if method == "again" or ("out" in kwargs and any(_overlaps(kwargs["out"], x) for x in inputs)):
         return None
-    return (_on_cpu if terms.a.is_cpu else _on_device)(func, args, kwargs, terms, method == "sums")
+    on_device = _on_cpu if terms.a.is_cpu else _on_device
+    return on_device(func, args, kwargs, terms, method == "sums", guard)
 
 
 def is_exact(func: Any, args: Sequence[Any]) -> bool:
@@ -141,7 +151,12 @@ def _drops_bits(terms: Terms) -> bool:
 
 
 def _on_cpu(
-    func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Terms, wide: bool
+    func: Any,
+    args: Sequence[Any],
+    kwargs: dict[str, Any],
+    terms: Terms,
+    wide: bool,
+    guard: Callable[[Tensor], None] | None,
 ) -> Product | None:
     if wide:
         result = kwargs["out"] if "out" in kwargs else native.empty(terms.shape, terms.dtype)
@@ -153,7 +168,10 @@ def _on_cpu(
             checked.append(native.Checksums(panel, unrounded, part, top))
     else:
         result = func(*args, **kwargs)
+        if guard:
+            guard(result)
         checked = [native.Checksums(terms, result, result)]
+    unguarded = checked if wide or not guard else []
     wrong = undecided = evidence = 0
     for each in checked:
         wrong, undecided = wrong + each.wrong, undecided + each.undecided
@@ -162,13 +180,13 @@ def _on_cpu(
         return None
 
     def check() -> tuple[int, int]:
-        return int(wrong > 0 or any(map(native.Checksums.changed, checked))), evidence
+        return int(wrong > 0 or any(map(native.Checksums.changed, unguarded))), evidence
 
     return Product(result, check, checked[0].tolerance)
 
 
 def _on_device(
-    func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Terms, wide: bool
+    func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Terms, wide: bool, _guard: Any
 ) -> Product:
     usual = terms.alpha == terms.beta == 1
     fused = usual and terms.a.dtype == torch.bfloat16 and not terms.a.is_cpu
