@@ -13,6 +13,7 @@ from torch import nn
 from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
 from torch.utils._python_dispatch import TorchDispatchMode
+from torch.utils.flop_counter import FlopCounterMode
 
 from replayaudit.evidence_pb2 import Evidence, Grade
 from replayaudit.record import checkpoint
@@ -64,6 +65,8 @@ def job(rank, coordinator, root, flaw, resume=None):
     if flaw == "clashes":
         nn.init.constant_(inner[0].weight, rank)
     optimizer = torch.optim.SGD(model.parameters(), 0.01, momentum=0.9)
+    if flaw == "counts flops":
+        optimizer = torch.optim.AdamW(model.parameters())
     scaler, calls = torch.amp.GradScaler("cpu", 2.0**127), itertools.count(1)
     if flaw == "compiled":
         inner.compile()
@@ -100,7 +103,9 @@ def job(rank, coordinator, root, flaw, resume=None):
             audited(torch.randn(4 + (done == 5), 8).index_fill(1, torch.tensor([0]), UNLUCKY))
             if flaw == "edits":
                 inner[0].weight.grad.to_local().numpy()[0] = 1
-            scaler.step(optimizer)
+            counts = flaw == "counts flops" and rank == 0
+            with FlopCounterMode(display=False) if counts else contextlib.nullcontext():
+                scaler.step(optimizer)
             scaler.update()
             optimizer.zero_grad(set_to_none=False)
             if flaw == "clamps":
@@ -130,7 +135,7 @@ def test_it_is_refused(tmp_path, flaw, advice):
         assert Evidence.FromString(path.read_bytes()[8:]).HasField("report")
 
 
-@pytest.mark.parametrize("habit", ["counts", "switches", "compiled", "clamps"])
+@pytest.mark.parametrize("habit", ["counts", "switches", "compiled", "clamps", "counts flops"])
 def test_it_needs_no_refusal_and_raises_no_alarm(tmp_path, habit):
     assert all(isinstance(weights, dict) for weights in on_ranks(3, job, tmp_path, habit))
     for path in tmp_path.glob("spools/*/outbox/*"):

@@ -29,7 +29,7 @@ from replayaudit.manager import Manager
 from replayaudit.replay.inquest import reasons_in
 from replayaudit.replay.sampling import MAX_WINDOW_STEPS, Sampling
 from replayaudit.torch import preflight
-from replayaudit.torch.check import memory
+from replayaudit.torch.check import adam, memory
 from replayaudit.torch.check.calls import is_plain
 from replayaudit.torch.check.checker import Checker, Plan
 from replayaudit.torch.check.collectives import Exchanges
@@ -392,10 +392,16 @@ class Stepper(ABC):
             fields[f"{name} uncovered"] = bool(phase.log.coverage.shortfall())
         if update:
             fields["update replicas"] = self._replicas.vote(self.state_fingerprints)
-            if self._replicas.can_vote:
-                fields["update replicas"] += self._replicas.vote_on(update.log.voted_digest())
+            for name, number in (
+                ("calls", update.log.voted_digest()),
+                ("ways", adam.ran(update.log)),
+            ):
+                fields[name] = self._replicas.vote_on(number) * self._replicas.can_vote
             fields["update diverged"] = self._diverged(update.step)
         sums, state = self._count(fields)
+        # If only some replicas could run Adam weight by weight, then only their states compare.
+        if update and sums["calls"] and not sums["ways"]:
+            sums["update replicas"] = True
         if sums["misuse"]:
             refuse(world, self._misuse)
         if any(sums[f"{name} unanswered"] for name in phases):

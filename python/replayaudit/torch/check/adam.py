@@ -12,7 +12,7 @@ import functools
 import importlib
 import json
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import torch
 from torch import Tensor
@@ -26,6 +26,9 @@ from torch.utils._python_dispatch import (
 from replayaudit.torch.check import splitting
 from replayaudit.torch.check.calls import UPDATE, Operator, is_plain, operator_of
 from replayaudit.torch.check.fingerprint import fingerprint, local, tensors_in, unwatched
+
+if TYPE_CHECKING:
+    from replayaudit.torch.check.log import Log
 
 _PLAIN_TYPES = Tensor, torch.nn.Parameter
 
@@ -52,6 +55,11 @@ def install() -> None:
     code = getattr(module._single_tensor_adam, "__code__", None)
     if getattr(code, "co_filename", "") == module.__file__:  # or it is replaced already
         module._single_tensor_adam = _by_weight(module._single_tensor_adam)
+
+
+def ran(log: "Log") -> int:
+    """How many of the calls that replicas vote on were these."""
+    return sum(entry.operator is ADAM for entry in log.voted)
 
 
 def _by_weight(loop: Callable[..., None]) -> Callable[..., None]:
