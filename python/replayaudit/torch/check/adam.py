@@ -30,16 +30,19 @@ from replayaudit.torch.check.fingerprint import fingerprint, local, tensors_in, 
 if TYPE_CHECKING:
     from replayaudit.torch.check.log import Log
 
+#: Rounding often keeps an error in a value in between from reaching the weight or its moments.
+#: That does no harm, and yet shows a faulty chip. So it is looked for where that costs little.
+SMALL_BYTES = 256 << 10
+
 _PLAIN_TYPES = Tensor, torch.nn.Parameter
 
 
 def _run(program: str, written: Sequence[Tensor], gradient: Tensor) -> Tensor:
-    """Returns a fingerprint of the values in between. Rounding often hides an error in those from
-    the weight, and yet it shows that the chip is faulty."""
-    tensors, fingerprints = [*written, gradient], []
+    """Returns a fingerprint of the values in between, if those are small."""
+    tensors, fingerprints, small = [*written, gradient], [], gradient.nbytes <= SMALL_BYTES
     for run, args, kwargs, in_between in _parsed(program, len(written)):
         tensors.append(run(*[tensors[a[0]] if type(a) is list else a for a in args], **kwargs))
-        if in_between:
+        if in_between and small:
             fingerprints.append(fingerprint(tensors[-1]))
     with unwatched():
         return torch.scalar_tensor(hash(tuple(fingerprints)), dtype=torch.int64, device="cpu")

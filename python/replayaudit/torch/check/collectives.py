@@ -7,6 +7,8 @@ an error bound instead (sums.py).
 """
 
 import contextlib
+import ctypes
+import threading
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from typing import TYPE_CHECKING, Any
@@ -66,6 +68,10 @@ _OPERATORS: dict[str, tuple[str, int | None, Any]] = {
     }.items()
     for name in names.split()
 }
+#: GNU OpenMP's function. LLVM's and Intel's, known by their `kmp` symbols, would stop all threads.
+_pause_openmp: Any = not hasattr(ctypes.CDLL(None), "kmp_set_blocktime") and getattr(
+    ctypes.CDLL(None), "omp_pause_resource_all", None
+)
 _SUM, _AVERAGE = 0, 1
 #: A reduction other than a floating-point sum is run twice if it is no larger than this.
 MAX_REPEATED_BYTES = 1 << 20
@@ -208,6 +214,8 @@ class Exchanges:
         self._done.append(call)
         if call.pattern != "pair" and not call.functional:
             call.work = _work_in(result)
+            if call.pattern == "gather" and tensors[0].is_cpu and call.work:
+                _release_threads_after(call.work)
         elif not call.functional:
             call.message = _work_in(result)
         if not call.received:
@@ -416,6 +424,23 @@ def _fills(call: Collective, view: View) -> bool:
 def _work_in(result: Any) -> Any:
     boxed = result[-1] if isinstance(result, tuple) else result
     return dist.Work.unbox(boxed) if isinstance(boxed, torch.ScriptObject) else None
+
+
+def _release_threads_after(work: Any) -> None:
+    """Ends the OpenMP threads that gloo's own thread starts, to copy an all-gather's result.
+
+    While a process has more OpenMP threads than processors, they all sleep between parallel loops
+    instead of spinning. Each loop then takes ten times as long to start, and checks make many.
+    """
+    caller = threading.get_ident()
+
+    def release(_future: Any) -> None:
+        if threading.get_ident() != caller:  # or the work was done already
+            _pause_openmp(1)  # "Softly", and only the threads that the calling thread started.
+
+    if _pause_openmp and torch.get_num_threads() > 1:
+        with contextlib.suppress(RuntimeError):  # Some kinds of work have no future.
+            work.get_future().add_done_callback(release)
 
 
 def _already_done(result: Any) -> Any:

@@ -18,10 +18,8 @@ from replayaudit.torch.check.fingerprint import tensors_in, unwatched
 #: A call on lists of tensors is split into parts of this size.
 MAX_LIST_BYTES = 64 << 20
 #: What each thread gets of one part of a pointwise call.
-BYTES_PER_THREAD = 256 << 10
+BYTES_PER_THREAD = 512 << 10
 
-#: A smaller tensor is in the cache anyway.
-_LEAST_CUT_BYTES = 2 << 20
 #: PyTorch gives a thread no fewer elements than this.
 _GRAIN = 32768
 _VECTOR = 128
@@ -56,7 +54,7 @@ def run_pointwise(
 ) -> Any:
     """For an operator that does the same to each element."""
     first = args[0]
-    if not (isinstance(first, Tensor) and is_plain(first) and first.nbytes > _LEAST_CUT_BYTES):
+    if not (isinstance(first, Tensor) and is_plain(first) and first.nbytes > 4 * BYTES_PER_THREAD):
         return run(operator, args, kwargs)
     length = _part_length(first, list(tensors_in([args, list(kwargs.values())])))
     if length and not operator.roles:
@@ -85,7 +83,7 @@ def run_pointwise(
 def parts_of(tensors: list[Tensor]) -> Iterable[Sequence[Tensor]] | None:
     """Cuts the tensors of a pointwise call alike. None if they are large and cannot be cut."""
     first, most_bytes = tensors[0], 2 * torch.get_num_threads() * BYTES_PER_THREAD
-    if first.nbytes <= max(most_bytes, _LEAST_CUT_BYTES):
+    if first.nbytes <= max(most_bytes, 4 * BYTES_PER_THREAD):
         return [tensors]
     if not (length := _part_length(first, tensors)):
         return None
