@@ -28,11 +28,11 @@ class Loop(Framework):
         return read_distributed(path)
 
     def rescue(self):
-        path = output / f"step-{self.step}"
+        path = output / ("latest" if "one-name" in mishap else f"step-{self.step}")
         self.wait()
         with audit.saving(path) as checkpoint:
             state = self.contents()
-            if mishap == "wrong-write" and self.step == 4:
+            if "wrong-write" in mishap and self.step == 4:
                 state["model"]["0.bias"] = state["model"]["0.bias"] + (dist.get_rank() == 1)
             checkpoint.future = dcp.async_save(state, checkpoint_id=path, process_group=writers)
             self.writing = checkpoint.future
@@ -58,10 +58,14 @@ if resumed := audit.resume_point():
         model, optimizer, model_state_dict=state["model"], optim_state_dict=state["optimizer"]
     )
     loop.step = state["step"]
+if mishap == "new-rate" or (mishap == "misread-rate" and dist.get_rank() == 1):
+    optimizer.param_groups[0]["lr"] *= 2
 first = loop.step
 audit.start(model, optimizer, first)
 while loop.step < steps:
     audit.begin_step()
+    if mishap == "own-resume" and loop.step == first:
+        model.load_state_dict({name: each * 2 for name, each in model.state_dict().items()})
     position = loop.step - first * (mishap == "wrong-data")
     draws = torch.Generator().manual_seed(100 * position + dist.get_rank())
     if mishap == "broken-audit" and loop.step == 3 and dist.get_rank() == 1:

@@ -47,6 +47,29 @@ def test_restarts_after_a_wrong_write_with_wrong_data_after_a_fault_and_on_fewer
     assert (newest["attempt"], newest["step"], newest["grade"]) == (5, 6, "screened")
 
 
+def test_a_bad_checkpoint_does_not_overwrite_the_only_good_one(job):
+    _, weights = train(job, 5, "one-name", "wrong-write")
+    offer = job.service.command("resume", job.run, "--accept", "screened").stdout.strip()
+    assert offer == str(job.root / "out" / "replayaudit-previous" / "latest")
+    assert train(job, 5, "one-name") == (2, weights)
+    assert train(job, 5, "one-name") == (4, weights)
+
+
+def test_a_taint_follows_a_checkpoint_into_a_new_run(job, tmp_path):
+    train(job, 4, "wrong-write")
+    (new := tmp_path / "new").mkdir()
+    other = Job(new, job.service, SCRIPT)
+    train(other, 6, REPLAYAUDIT_RESUME=str(job.root / "out" / "step-4"))
+    assert other.grades == {"step-6": "tainted"}
+
+
+def test_a_restart_must_go_on_from_what_was_certified(job):
+    train(job, 2)
+    for mishap, why in ("misread-rate", "only some ranks"), ("own-resume", "replaced the weights"):
+        assert all(why in each.error for each in job.train(job.root / "out", 4, mishap))
+    assert train(job, 4, "new-rate")[0] == 2
+
+
 def test_in_report_only_mode_an_audit_that_breaks_on_one_rank_stops_no_training(job):
     train(job, 6, "broken-audit", REPLAYAUDIT_REPORT_ONLY="1")
     assert job.grades.keys() <= {"step-2"}

@@ -108,6 +108,8 @@ def script(root, habit):
             with torch.no_grad():
                 if habit == "adds noise":
                     layers[0].bias += torch.rand(8, generator=torch.Generator()) * len(mask)
+                elif habit == "loads weights" and audit.lineage.step == 2:
+                    layers[0].load_state_dict({"weight": torch.eye(8), "bias": torch.ones(8)})
                 elif habit in ("evaluates", "steers by evaluation"):
                     loss = model(torch.rand(4, 8)).square().mean().item()
                     model.reshard()
@@ -133,6 +135,7 @@ def test_what_no_peer_verified_is_never_clean(tmp_path):
         "same host": "clean on one host",
         "evaluates": "clean",
         "steers by evaluation": "sampled",
+        "loads weights": "sampled",
         "adds noise": "computed outside the audited function",
         "reads its own tensor": "computed outside the audited function",
         "writes through NumPy": "NumPy",

@@ -22,6 +22,7 @@ from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.torch import Audit, StoppedError
 from replayaudit.torch.check import fingerprint
 from replayaudit.torch.check.fingerprint import local
+from replayaudit.torch.checkpoint import shards
 from tests.support.ranks import on_ranks
 
 #: A defective chip always gets this number wrong, in the same way.
@@ -221,6 +222,27 @@ def test_gradients_that_are_carried_over_turn_no_witness_against_a_healthy_chip(
     fault = {"chips": ["h1"], "output": "activation", "bits": [30], "steps": [3]}
     (tmp_path / "faults.json").write_text(json.dumps({"corruptions": [fault]}))
     assert on_ranks(3, accumulate, tmp_path) == [["h1/cpu1"]] * 3
+
+
+def misread_once_hashed(rank, *args):
+    read = shards.read
+
+    def misread(file, record):
+        values = read(file, record)
+        if rank == 1 and record.key == "rank.1":
+            raw = values.numpy().tobytes()
+            values[raw.index(b"lr") + 1] ^= 1
+        return values
+
+    shards.read = misread
+    return job(rank, *args)
+
+
+def test_a_restart_checks_the_very_bytes_that_it_loads(tmp_path):
+    on_ranks(3, job, tmp_path, "")
+    middle = tmp_path / "run" / "attempt-1-step-4"
+    for error in on_ranks(3, misread_once_hashed, tmp_path, "", middle):
+        assert "changed between two readings" in error
 
 
 def test_a_restart_goes_on_bit_for_bit_and_refuses_damage(tmp_path):

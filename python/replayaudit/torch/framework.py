@@ -10,7 +10,7 @@ import copy
 import logging
 from collections.abc import Iterator, Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import torch
 
@@ -203,7 +203,8 @@ class FrameworkAudit(StepAudit):
         """Wraps the framework's writing of a checkpoint, so that it can be certified.
 
         Enter it on every rank, between steps. On leaving it, other hosts read the files back, and
-        the checkpoint is reported to the service.
+        the checkpoint is reported to the service. If `path` holds the newest good checkpoint, that
+        is first moved into a folder `replayaudit-previous` beside it, since the new one may be bad.
 
         Args:
             path: Where the framework will write: a folder or a single file.
@@ -224,6 +225,11 @@ class FrameworkAudit(StepAudit):
         if audited:
             with self._auditing():
                 self._prepare(pending)
+                if path == self._good:
+                    self._keep_aside(path)
+        elif path == self._good and path.is_file() and self._world.rank == 0:
+            foreign.move_aside(path)  # A single file has one writer, so no rank need wait for this.
+            log.warning("replayaudit: the last good checkpoint is now %s", foreign.kept_path(path))
         if not self._joined or self._world.rank == 0:
             for name in checkpoint.MANIFEST, checkpoint.DAMAGED:
                 # They describe the files that are being replaced.
@@ -326,6 +332,10 @@ class FrameworkAudit(StepAudit):
             refuse(world, problem and f"{path} was not loaded rightly: {problem}")
             # That misses tensors which are saved in another form, so it is not enough for `clean`.
             lineage.state, lineage.grade = "", min(lineage.grade, Grade.screened)
+        elif key := foreign.misloaded_setting(
+            world, path, self._framework.contents(), self._framework.read
+        ):
+            refuse(world, f"only some ranks have loaded {key} as it is in {path}; start again")
         return lineage
 
     def _adopt(self, path: Path | None, step: int) -> None:
@@ -344,10 +354,37 @@ class FrameworkAudit(StepAudit):
         refuse(world, "" if known or self.report_only else unknown)
         world.lineage.step = step
         # `clean` would say that every step before it had passed its audit.
-        world.lineage.grade = min(world.lineage.grade, Grade.screened if known else Grade.tainted)
+        grade = min(Grade.screened, self._earlier_grade(path)) if known else Grade.tainted
+        world.lineage.grade = min(world.lineage.grade, grade)
         if world.rank == 0:
-            what = "it is taken as given" if known else "all later checkpoints are tainted"
-            log.warning("replayaudit: %s was not audited, so %s", path, what)
+            tainted = grade == Grade.tainted
+            what = "it is taken as given" if not tainted else "all later checkpoints are tainted"
+            why = "is tainted" if known and tainted else "was not audited as part of this run"
+            log.warning("replayaudit: %s %s, so %s", path, why, what)
+
+    def _earlier_grade(self, path: Path | None) -> Grade:
+        """The grade that another run's audit wrote into a checkpoint, or else the best one."""
+        grade = Grade.clean
+        if path and self._world.rank == 0:
+            notes = foreign.sidecar_folder(path)
+            if (notes / checkpoint.MANIFEST).exists():
+                grade = Grade.tainted  # also if the manifest is damaged
+                with contextlib.suppress(ValueError):
+                    if not checkpoint.read_manifest(notes).get("problem"):
+                        grade = checkpoint.read_lineage(notes).grade
+        return cast(Grade, int(self._world.side_channel.all_reduce(b"%d" % grade, min)))
+
+    def _keep_aside(self, path: Path) -> None:
+        """Keeps the newest good checkpoint from being overwritten. All ranks call it."""
+        world, moved = self._world, b""
+        if world.rank == 0:
+            with contextlib.suppress(FileNotFoundError):  # The script has deleted it already.
+                foreign.move_aside(path)
+                moved = b"y"
+        self._good = None
+        if world.side_channel.all_reduce(moved):
+            self._good = foreign.kept_path(path)
+            foreign.report_moved(world, self._good)
 
     def _prepare(self, pending: Pending) -> None:
         """Verifies the state, and fingerprints what the framework is about to write."""

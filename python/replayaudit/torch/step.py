@@ -46,7 +46,7 @@ from replayaudit.torch.check.fingerprint import (
 from replayaudit.torch.check.levels import Coverage, Level
 from replayaudit.torch.check.log import Log
 from replayaudit.torch.checkpoint import saving
-from replayaudit.torch.checkpoint.state import State
+from replayaudit.torch.checkpoint.state import State, resolved
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay.batch import Batch
 from replayaudit.torch.replay.disputes import CallInquest
@@ -345,6 +345,8 @@ class Stepper(ABC):
         """Checks the whole state against its tracked fingerprints. It ends an update."""
         checker = self.checker
         if self.state_fingerprints and not self._update:
+            if self.world.step == self._first_step > 1:
+                self._refuse_a_second_resume()
             return  # A checkpoint has just checked it, and the step's own calls will do so again.
         checker.plan.waits = False
         others = self._other_tensors()
@@ -356,6 +358,19 @@ class Stepper(ABC):
             for each in others:
                 checker.check_tensor(each)
         self._guard()
+
+    def _refuse_a_second_resume(self) -> None:
+        """A script's own code for resuming may load the newest checkpoint, which may be tainted."""
+        tensors = self._state.tensors()
+        now = resolved([fingerprint(each) for each in tensors.values()])
+        pairs = zip(tensors.values(), now, self.state_fingerprints, strict=False)
+        changed = [a != b for tensor, a, b in pairs if id(tensor) in self._state.trained]
+        if 2 * sum(changed) > len(changed):
+            self._misuse = (
+                "the script replaced the weights after the audit had resumed from a checkpoint. "
+                "Remove its own code for resuming. If it changes the weights in every step, let "
+                "it do so right after the update"
+            )
 
     def _tally(self, gradient: Phase | None, added_to: Sequence[Tensor] = ()) -> None:
         """Waits for the device, takes the tally, and commits the last update if there is one.

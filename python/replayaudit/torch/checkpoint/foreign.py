@@ -10,6 +10,7 @@ import contextlib
 import json
 import logging
 import os
+import shutil
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -38,6 +39,8 @@ Reader = Callable[[Path, int], Mapping[str, Any]]
 _TRIES = 3
 #: In place of the digest of a file that is not there.
 _MISSING = "missing"
+#: The folder, beside a checkpoint that is always written under one name, for the one before it.
+PREVIOUS = "replayaudit-previous"
 
 log = logging.getLogger("replayaudit")
 
@@ -170,6 +173,56 @@ def mismatch(
     except Exception as error:  # A damaged file can make a framework's reader raise anything.
         return f"rank {rank}'s part cannot be read back: {error!r}"
     return ""
+
+
+def misloaded_setting(world: World, path: Path, contents: Mapping[str, Any], read: Reader) -> str:
+    """Names a number, such as a learning rate, that only some ranks have as it was saved.
+
+    All ranks call it once the framework has loaded `path`. No fingerprint of the state covers such
+    numbers. A user may change one on purpose, but then on every rank.
+    """
+    numbers = {
+        key: _value_fingerprint(value)
+        for key, value in _leaves("", contents)
+        if isinstance(value, float)
+        or (isinstance(value, list | tuple) and float in map(type, value))
+        if "rng" not in key.lower()
+    }
+    with unwatched():
+        saved = dict(_leaves("", read(path, world.rank))) if numbers else {}
+    mine = {(key, _value_fingerprint(saved.get(key)) == each) for key, each in numbers.items()}
+    everyones = json.loads(world.side_channel.all_reduce(json.dumps(list(mine)).encode(), _union))
+    kept, changed = ({key for key, same in everyones if same is each} for each in (True, False))
+    return min(kept & changed, default="")
+
+
+def _union(lists: list[bytes]) -> bytes:
+    return json.dumps(list({tuple(pair) for each in lists for pair in json.loads(each)})).encode()
+
+
+def move_aside(path: Path) -> None:
+    """Moves a checkpoint that is about to be overwritten, in place of the last one that was."""
+    kept, sidecar = kept_path(path), sidecar_folder(path)
+    (sidecar / checkpoint.MANIFEST).stat()  # raises if it is gone, before an older one is deleted
+    kept.parent.mkdir(exist_ok=True)
+    for old in {sidecar_folder(kept), kept}:
+        shutil.rmtree(old) if old.is_dir() else old.unlink(missing_ok=True)
+    for each in {sidecar, path}:
+        each.rename(kept.with_name(each.name))
+    sync_folder(kept.parent)
+
+
+def kept_path(path: Path) -> Path:
+    """Where `move_aside` puts a checkpoint. It keeps its name, which a framework may rely on."""
+    return path.parent / PREVIOUS / path.name
+
+
+def report_moved(world: World, path: Path) -> None:
+    """Has a certified checkpoint certified at its new path too. All ranks call it."""
+    world = replace(world, lineage=checkpoint.read_lineage(sidecar_folder(path)))
+    # The manifest lists all other files, and a restart checks them against it.
+    files = _hash_twice(world, path, [checkpoint.MANIFEST])
+    reporting.report_checkpoint(world, Checkpoint(path=str(path), files=files))
 
 
 def find_damage(world: World, path: Path) -> str:

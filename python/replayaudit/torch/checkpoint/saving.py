@@ -117,10 +117,22 @@ def load(world: World, state: State, path: Path) -> tuple[Lineage, str]:
 
 def saved_small_state(path: Path, rank: int, device: torch.device) -> dict[str, Any]:
     """Another rank's `State.small_state()` in a checkpoint. Empty if it cannot be read."""
-    with contextlib.suppress(*_UNREADABLE), open(path / shards.file_name(rank), "rb") as file:
-        blob = shards.read(file, shards.read_index(file).records[0])
-        return dict(_unpack(blob.numpy().tobytes(), device)[0])
+    with contextlib.suppress(*_UNREADABLE):
+        return dict(_unpack(_read_small_state(path, rank), device)[0])
     return {}
+
+
+def _read_small_state(path: Path, rank: int) -> bytes:
+    """A rank's pickle. The file was hashed in an earlier reading, and this one may differ.
+
+    The tensors need no such check, as the first tally compares the whole state with the lineage.
+    """
+    with open(path / shards.file_name(rank), "rb") as file:
+        record = shards.read_index(file).records[0]
+        blob = shards.read(file, record)
+    if _steady_fingerprint(blob) != record.fingerprint:
+        raise ValueError(f"{shards.file_name(rank)} changed between two readings; start again")
+    return blob.numpy().tobytes()
 
 
 def _plan(
@@ -367,9 +379,7 @@ def _check_files(world: World, path: Path, manifest: dict[str, Any], writer: int
 
 def _load(world: World, state: State, path: Path) -> tuple[Lineage, str]:
     try:
-        with open(path / shards.file_name(world.rank), "rb") as file:
-            blob = shards.read(file, shards.read_index(file).records[0])
-        small_state, sources, layout = _unpack(blob.numpy().tobytes(), state.device)
+        small_state, sources, layout = _unpack(_read_small_state(path, world.rank), state.device)
         state.set_layout(layout)
         _load_tensors(path, world.rank, state.tensors(), json.loads(sources))
         state.set_small_state(small_state)
