@@ -2,6 +2,7 @@
 
 We aimed for checks and fingerprints under 1% of a step. **We got from 8.3% to between 3.2% and 3.8%,** and in
 [a second round](#the-second-round) to about 2%. [Measurements](../docs/measurements.md#overhead) has the whole audit's cost.
+[A fourth round](one-pass-after-the-micro-batch.md) replaced much of what follows.
 
 The measure is `bench/account.py`: one process with the shape of `scenarios/overhead.toml` (width 4,096, 2 layers,
 4 micro-batches of 1,024 rows), with audited and unaudited steps in turn. It leaves out the exchange, the
