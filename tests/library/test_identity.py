@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -114,3 +115,11 @@ def test_a_copy_of_a_folder_is_another_run_and_a_link_to_it_is_not(tmp_path):
     other, others = RunFolder(tmp_path / "copy").identify("name")
     assert other != run
     assert others.token != membership.token
+
+
+@pytest.mark.parametrize("wrong", range(3))
+def test_one_wrong_reading_does_not_change_the_key(tmp_path, monkeypatch, wrong):
+    key = RunFolder(tmp_path).key()
+    readings = (bytes(16) if number == wrong else key for number in range(3))
+    monkeypatch.setattr(Path, "read_bytes", lambda _path: next(readings))
+    assert RunFolder(tmp_path).key() == key

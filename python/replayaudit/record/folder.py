@@ -16,6 +16,7 @@ import logging
 import os
 import re
 import shutil
+import statistics
 import threading
 from collections.abc import Sequence
 from pathlib import Path
@@ -250,7 +251,8 @@ class RunFolder:
         if not path.exists():
             with contextlib.suppress(FileExistsError):
                 write_file(path, os.urandom(size_bytes), replace=False, mode=mode)
-        return path.read_bytes()
+        # Nothing checks these bytes later, and a rank with its own key would leave the others.
+        return statistics.mode(path.read_bytes() for _ in range(3))
 
     def _had_one_host(self, attempt: int) -> bool:
         return (self._attempts / f"{attempt}.one-host").exists()

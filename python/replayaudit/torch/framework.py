@@ -329,7 +329,11 @@ class FrameworkAudit(StepAudit):
             loaded = [each for each in expected if each.dtype and "rng" not in each.key.lower()]
             read, device = self._framework.read, self._state.device
             problem = foreign.mismatch(path, world.rank, loaded, read, device)
-            refuse(world, problem and f"{path} was not loaded rightly: {problem}")
+            saved = checkpoint.read_manifest(notes)["ranks"]
+            refuse(
+                world,
+                problem and f"{path} is of {saved} ranks, and does not fit this job: {problem}",
+            )
             # That misses tensors which are saved in another form, so it is not enough for `clean`.
             lineage.state, lineage.grade = "", min(lineage.grade, Grade.screened)
         elif key := foreign.misloaded_setting(
