@@ -196,8 +196,7 @@ def _round(values: Tensor, along: int) -> tuple[Tensor, Tensor]:
     A NaN or an infinity shows in its scale.
     """
     largest = values.abs().amax(along, keepdim=True).float().clamp(min=1e-30)
-    scales = largest / _LARGEST
-    return (values * scales.reciprocal()).round().to(torch.int8), scales
+    return (values * (_LARGEST / largest)).round().to(torch.int8), largest / _LARGEST
 
 
 def _multiply(a: Tensor, b: Tensor) -> Tensor:
