@@ -95,6 +95,8 @@ class Checker(TorchDispatchMode):
     """It lies beneath DTensor and other wrappers, so it sees the operators of this chip alone."""
 
     supports_higher_order_operators = True
+    #: Whether large pointwise calls are made in parts; see splitting.py.
+    splits_pointwise = True
 
     @classmethod
     def ignore_compile_internals(cls) -> bool:
@@ -179,7 +181,7 @@ class Checker(TorchDispatchMode):
             return self.exchanges.run(func, args, kwargs)
         if kind is Kind.ALLOCATION:
             return self._allocated(func(*args, **kwargs))
-        if operator.pointwise and self.follows_values:
+        if operator.pointwise and self.follows_values and self.splits_pointwise:
             return splitting.run_pointwise(self.call, operator, args, kwargs)
         if operator.for_each and self.follows_values:
             return splitting.run_for_each(self.call, operator, args, kwargs)

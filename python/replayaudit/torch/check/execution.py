@@ -287,7 +287,9 @@ class Execution:
         """The call's tensors, with copies in place of those that it changes."""
         tensors = [view.tensor for view in views]
         blank = [place not in self._read for place in self.changing]
-        copies = memory.copies([views[place] for place in self.changing], blank)
+        copies = memory.copies(
+            [views[place] for place in self.changing], blank, self._tracker.allocate
+        )
         for place, copy in zip(self.changing, copies, strict=True):
             tensors[place] = copy
         return tensors

@@ -169,6 +169,17 @@ int64_t scan(uintptr_t address, uint64_t size, int64_t *table, uint64_t first_en
     return job.after;
 }
 
+// Returns what `scan` would for blocks whose fingerprints are these, or 0 if one is missing.
+int64_t recall(const int64_t *table, uint64_t first_entry, uint64_t count) {
+    uint64_t total = 0;
+    for (uint64_t i = 0; i < count; i++) {
+        if (!table[first_entry + i])
+            return 0;
+        total += mix(table[first_entry + i] + i * ODD);
+    }
+    return total;
+}
+
 struct fold {
     const uint8_t *bytes;
     uint64_t count, width;

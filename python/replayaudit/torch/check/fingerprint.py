@@ -35,13 +35,14 @@ _ffi = cffi.FFI()
 _ffi.cdef("""
     void prepare(uintptr_t, uintptr_t, uintptr_t);
     int64_t scan(uintptr_t, uint64_t, int64_t *, uint64_t, const uint64_t *);
+    int64_t recall(const int64_t *, uint64_t, uint64_t);
     void fold(uintptr_t, uint64_t, uint64_t, uintptr_t);
 """)
 _native: Any = _ffi.dlopen(str(Path(__file__).with_name("libfingerprint.so")))
 _openmp = ("GOMP_parallel", "omp_get_thread_num", "omp_get_num_threads")
 _loaded: list[Any] = [getattr(ctypes.CDLL(None), name, None) for name in _openmp]
 _native.prepare(*(ctypes.cast(each, ctypes.c_void_p).value or 0 for each in _loaded))
-_TABLE, _fold = _ffi.typeof("int64_t[]"), _native.fold
+_TABLE, _fold, _recall = _ffi.typeof("int64_t[]"), _native.fold, _native.recall
 # Asking for a writable pointer would mark the memory as exposed; see memory.py.
 _address = getattr(Tensor, "const_data_ptr", Tensor.data_ptr)
 
@@ -136,6 +137,16 @@ def scan(
     places = storage.data_ptr() + start, stop - start, table.data_ptr() + 8 * first
     both: tuple[Tensor, Tensor] = device_kernels().scan(*places, table.device)
     return both
+
+
+def recall(table: Table, start: int, stop: int) -> int:
+    """The fingerprint of whole blocks as `scan` last found them, without reading them again.
+
+    It is 0 if some have not been scanned, or if the table is on a device.
+    """
+    if type(table) is Tensor:
+        return 0
+    return int(_recall(table, 1 + start // BLOCK_BYTES, -((start - stop) // BLOCK_BYTES)))
 
 
 def clear(table: Table, start: int, stop: int) -> None:

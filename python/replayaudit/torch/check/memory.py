@@ -18,7 +18,7 @@ import mmap
 import sys
 import threading
 import weakref
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -30,6 +30,9 @@ from replayaudit.torch.check import fingerprint
 from replayaudit.torch.check.fingerprint import BLOCK_BYTES, Fingerprint, bytes_of, unwatched
 
 ALIGNMENT_BYTES = 64
+
+#: Anything that can stand for `allocate`.
+Allocator = Callable[[int, int, torch.device], torch.UntypedStorage]
 
 #: From this size on, the C library maps fresh pages for each allocation. Ours are then huge ones.
 HUGE_FROM_BYTES = 32 << 20
@@ -154,6 +157,8 @@ class MemoryTracker:
         self._period = 0
         #: Whether what is written gets a spare copy.
         self.sparing = False
+        #: Gives the memory for large copies of what a call changes.
+        self.allocate: Allocator = allocate
 
     def begin_period(self, kept: Iterable[Tensor] = ()) -> None:
         """Drops all seals but those of `kept`. Between steps, loaders may refill any other."""
@@ -337,7 +342,9 @@ def skew_of(view: View) -> int:
     return view.storage.data_ptr() % ALIGNMENT_BYTES if not view.storage.resizable() else 0
 
 
-def copies(views: Sequence[View], blank: Sequence[bool]) -> list[Tensor]:
+def copies(
+    views: Sequence[View], blank: Sequence[bool], allocate: Allocator = allocate
+) -> list[Tensor]:
     """Copies that overlap and are aligned as the originals are. `blank` ones need no values."""
     if all(map(_is_small, views)) and len({id(view.storage) for view in views}) == len(views):
         return [view.tensor.clone() for view in views]

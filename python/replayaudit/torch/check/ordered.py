@@ -9,8 +9,10 @@ from collections.abc import Sequence
 from typing import Any
 
 import torch
+import torch.distributed as dist
 from torch import Tensor
 from torch._ops import OpOverload
+from torch.distributed.distributed_c10d import _resolve_process_group
 from torch.nn import functional
 from torch.utils._python_dispatch import TorchDispatchMode
 
@@ -70,7 +72,7 @@ def sum_in(func: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> Collective
 def run(func: OpOverload, call: Collective) -> Any:
     """Does the collective at once, and returns what `func` would have."""
     sent = [torch.cat([each.flatten() for each in call.sent])] if call.sends_pieces else call.sent
-    return finish(func, call, [_reduce(call, each.detach()) for each in sent])
+    return finish(func, call, [_reduce(call, each) for each in sent])
 
 
 def finish(func: OpOverload, call: Collective, results: list[Tensor]) -> Any:
@@ -78,7 +80,8 @@ def finish(func: OpOverload, call: Collective, results: list[Tensor]) -> Any:
     if call.fills_result:
         return results if "coalesced" in func._opname else results[0]
     for target, result in zip(call.received, results, strict=True):
-        target.detach().copy_(result.view(target.shape))
+        if result is not target:
+            target.detach().copy_(result.view(target.shape))
     work = finished_work(call.received)
     kinds = (str(each.type) for each in func._schema.returns)
     values = [
@@ -103,7 +106,7 @@ def add_up(rows: Tensor, reduction: int | str) -> Tensor:
 
 
 def _reduce(call: Collective, tensor: Tensor) -> Tensor:
-    ranks, flat = call.size, tensor.contiguous().view(-1)
+    ranks, flat = call.size, tensor.detach().contiguous().view(-1)
     if padding := -len(flat) % ranks:
         flat = functional.pad(flat, (0, padding))
     sizes = [len(flat) // ranks] * ranks
@@ -111,6 +114,9 @@ def _reduce(call: Collective, tensor: Tensor) -> Tensor:
     total = add_up(slices.view(ranks, sizes[0]), call.reduction)
     if call.pattern == "scatter":
         return total if call.sends_pieces or not call.fills_result else _as_part(total, tensor)
+    if tensor.is_contiguous() and not (padding or call.fills_result):  # It saves a copy.
+        dist.all_gather_into_tensor(flat, total, _resolve_process_group(call.group))  # type: ignore[arg-type]
+        return tensor
     everyones = _functional.all_gather_into_tensor(total, ranks, call.group)
     whole: Tensor = _functional.wait_tensor(everyones)
     return whole[: tensor.numel()].view(tensor.shape)

@@ -16,15 +16,18 @@ from replayaudit.torch.check.checker import MAX_EVIDENCE_BYTES
 from replayaudit.torch.check.evidence import decode, operator_named
 from replayaudit.torch.check.execution import Execution
 from replayaudit.torch.check.fingerprint import (
+    Fingerprint,
     blank,
     bytes_of,
     fingerprint,
     host_array,
+    recall,
     resolve,
     unwatched,
 )
 from replayaudit.torch.check.log import RecordedCall
-from replayaudit.torch.check.memory import View
+from replayaudit.torch.check.memory import MemoryTracker, View
+from replayaudit.torch.peer.buffers import Buffers
 from replayaudit.torch.peer.tape import MAX_INLINE_BYTES, Section, number_of
 
 #: The fingerprints of whole storages that are known to be right; the oldest are dropped.
@@ -57,20 +60,41 @@ class _Signature(NamedTuple):
     grad_mode: bool
 
 
+class _OwnMemory(MemoryTracker):
+    """The peer's copies. No script can reach them, so they are never closed against writes."""
+
+    def __init__(self, buffers: Buffers) -> None:
+        super().__init__()
+        self.allocate = buffers.allocate
+
+    def scan(self, view: View) -> tuple[Fingerprint, Fingerprint]:
+        """Reads an input again only if there are spare copies, which could prove and mend a change.
+
+        Otherwise a change could only stop the job, and it still does that if it alters a result.
+        """
+        known = 0 if self.sparing else recall(view.tracked.table, view.first, view.last)
+        return (known, known) if known else super().scan(view)
+
+    def written(self, view: View) -> Fingerprint:
+        view.tracked.blank = False
+        return super().scan(view)[1]
+
+
 class Mirror:
     """Each event of a tape is played by the method of that name, such as `_call` or `_write`."""
 
     def __init__(
-        self, device: torch.device, proven: set[str], has_usual_kernels: Callable[[], bool]
+        self,
+        device: torch.device,
+        buffers: Buffers,
+        proven: set[str],
+        has_usual_kernels: Callable[[], bool],
     ) -> None:
-        # No script can reach this memory, so it is never closed against writes by pointer.
-        self.memory, self._has_usual_kernels = memory.MemoryTracker(), has_usual_kernels
+        self.memory, self._has_usual_kernels = _OwnMemory(buffers), has_usual_kernels
         self._proven, self._on_device = proven, device.type != "cpu"
         self._storages: dict[int, torch.UntypedStorage] = {}
         self._imported: dict[int, int] = {}  # each storage's first blob, by its fingerprint
         self._vouched: dict[int, int] = {}  # by fingerprint: the last step that it counts in
-        #: Whether to keep a second copy of each value, so that it can put right its own memory.
-        self.keeps_spares = False
         self.load(Section(0).encoded(), lambda *_: None, {}, [], 0)
 
     def load(
@@ -183,26 +207,39 @@ class Mirror:
         self._signatures.append(_Signature(operator, args, dict(kwargs), grad_mode))
 
     def _room(self, number: int, size_bytes: int, device: Any, skew_bytes: int) -> None:
-        self._storages[number] = memory.allocate(size_bytes, skew_bytes, decode(device))
+        self._storages[number] = self.memory.allocate(size_bytes, skew_bytes, decode(device))
 
     def _allocate(self, number: int, size_bytes: int, device: Any, dtype: Any) -> None:
-        make, kind = (torch.empty, decode(dtype)) if dtype else (torch.zeros, torch.uint8)
+        """It holds what `torch.empty` leaves for `dtype`, or zeros if there is none."""
         with unwatched():
-            tensor = make(size_bytes // kind.itemsize, dtype=kind, device=decode(device))
+            if kind := decode(dtype):
+                tensor = torch.empty(size_bytes // kind.itemsize, dtype=kind, device=decode(device))
+            else:
+                storage = self.memory.allocate(size_bytes, 0, decode(device))
+                tensor = bytes_of(storage, 0, size_bytes).zero_()
         self._storages[number] = tensor.untyped_storage()
 
     def _write(self, number: int, start: int, blob: int) -> None:
+        """Takes bytes from the audited chip, or from this chip's own job if that has the same."""
+        size_bytes, claimed = self._tape["sizes"][blob], self._tape["blobs"][blob]
         with unwatched():
-            view = View(bytes_of(self._storages[number], start, start + self._tape["sizes"][blob]))
+            view = View(bytes_of(self._storages[number], start, start + size_bytes))
             self.memory.open(view)
-            self._read_blob(blob, view.tensor)
-            as_written = self.memory.written(view)
-            arrived = [as_written if view.whole else view.fingerprint()]
+            own = self._own_blobs.get(claimed)
+            if fits := own is not None and own.shape == view.tensor.shape:
+                view.tensor.copy_(own)
+            if not (fits and self._written(view) == claimed):
+                self._read_blob(blob, view.tensor)
+                if self._written(view) != claimed:
+                    raise _Lost("a value changed on its way to its peer")
         self._keep_spares([view])
-        resolve(arrived)
-        if arrived != [self._tape["blobs"][blob]]:
-            raise _Lost("a value changed on its way to its peer")
-        self._imported.setdefault(number, self._tape["blobs"][blob])
+        self._imported.setdefault(number, claimed)
+
+    def _written(self, view: View) -> Fingerprint:
+        of_blocks = self.memory.written(view)
+        taken = [of_blocks if view.whole else view.fingerprint()]
+        resolve(taken)
+        return taken[0]
 
     def _vouch(self, number: int, again: bool, use: str) -> None:
         """Decides whether to trust an outsider: a tensor that no call on the tape made.
@@ -223,7 +260,11 @@ class Mirror:
 
     def _claim(self, place: Any, index: int) -> None:
         with unwatched():
-            taken = [fingerprint(self._tensor(*place))]
+            view, known = View(self._tensor(*place)), 0
+            if view.whole and view.tensor.is_contiguous():
+                self.memory.open(view)
+                known = recall(view.tracked.table, view.first, view.last)
+            taken = [known or fingerprint(view.tensor)]
         resolve(taken)
         if taken != [self._tape["claims"][index]]:
             raise _Lost("it and its peer have different copies of a message")
@@ -315,7 +356,7 @@ class Mirror:
         self._keep_spares(execution.made)
 
     def _keep_spares(self, views: list[View]) -> None:
-        if self.keeps_spares:
+        if self.memory.sparing:
             with unwatched():
                 for view in views:
                     self.memory.keep_spare(view)
@@ -326,7 +367,8 @@ class Mirror:
         with unwatched():
             result = call.kwargs.get("out")
             if result is None:
-                result = blank((len(a), b.shape[1]), torch.int32, a.device)
+                storage = self.memory.allocate(4 * len(a) * b.shape[1], 0, a.device)
+                result = a.new_empty(0, dtype=torch.int32).set_(storage).view(len(a), b.shape[1])
             # The check has a secret key, so a product needs no other protection from a forger.
             self._read_blob(blob, result, signed=False)
         if products.check_only(call.operator.func, call.args, call.kwargs, result):
@@ -341,21 +383,14 @@ class Mirror:
 
     def _read_blob(self, index: int, into: Tensor, signed: bool = True) -> None:
         """Call it `unwatched`, on an open view."""
-        whole = into if into.is_contiguous() else into.new_empty(into.shape)
-        claimed = self._tape["blobs"][index]
-        own = self._own_blobs.get(claimed) if signed else None
-        if index not in self._inline and own is not None and fingerprint(own) == claimed:
-            whole.view(-1).view(torch.uint8).copy_(bytes_of(own.untyped_storage(), 0, own.nbytes))
+        direct = into.is_cpu and into.is_contiguous()
+        on_host = into if direct else blank(into.shape, into.dtype, torch.device("cpu"))
+        if index in self._inline:
+            host_array(on_host)[:] = self._inline[index]
         else:
-            on_host = whole.cpu()
-            if index in self._inline:
-                host_array(on_host)[:] = self._inline[index]
-            else:
-                self._fetch(index, host_array(on_host), signed)
-            if on_host is not whole:
-                whole.copy_(on_host)
-        if whole is not into:
-            into.copy_(whole)
+            self._fetch(index, host_array(on_host), signed)
+        if not direct:
+            into.copy_(on_host)
 
     def note_vouched(self, whole: int, until_step: int) -> None:
         """Notes that a storage with this fingerprint is right, wherever it comes from."""

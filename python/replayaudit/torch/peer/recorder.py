@@ -28,6 +28,9 @@ _LIFT = torch.ops.aten.lift_fresh.default
 class Recorder(Checker):
     """A checker that runs nothing twice. It fingerprints each call, and puts it on the tape."""
 
+    # With no shadow to run, the parts cost more in Python, on two chips, than the cache saves.
+    splits_pointwise = False
+
     def __init__(self, device: torch.device) -> None:
         self.tape = Tape()
         super().__init__(NO_CHECKS, device)
@@ -177,8 +180,7 @@ class _TapedExchanges(Exchanges):
 
     def _arrived(self, call: Collective) -> None:
         for tensor, claimed in zip(call.received, call.got, strict=True):
-            self._tape.received(View(tensor))
-            self._tape.claim(tensor, claimed)
+            self._tape.received(View(tensor), claimed)
         super()._arrived(call)
 
     def _of(self, tensors: Sequence[Tensor]) -> list[Fingerprint]:

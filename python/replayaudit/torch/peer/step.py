@@ -94,7 +94,9 @@ class PeerStepper(RecoveringStepper):
             world, state, settings, NO_CHECKS, inner_mode, step_log, Recorder(state.device)
         )
         self._tape = self.checker.tape
-        self._mirror = Mirror(state.device, self._witness.proven, self.checker._has_usual_kernels)
+        self._mirror = Mirror(
+            state.device, self._tape.buffers, self._witness.proven, self.checker._has_usual_kernels
+        )
         self._audited, self._peer = _neighbours(world, settings.peer == "same host")
         self._tracer = self.checker.tracer = Tracer(world, settings.links_to_name)
         self._witness.proven |= EXACT_KERNELS
@@ -204,6 +206,7 @@ class PeerStepper(RecoveringStepper):
     def _begin_gradient(self) -> None:
         self._runs = 0
         self._tape.random_states.clear()
+        self._tape.buffers.trim()
         super()._begin_gradient()
 
     def _begin_run(self, gradient: Gradient, plan: Plan) -> Phase:
@@ -330,15 +333,16 @@ class PeerStepper(RecoveringStepper):
             world.side_channel.fetch_into(self._audited, f"{key}/{index}", into, streams, signed)
 
         fingerprints = list(map(int, section.blob_fingerprints))
+        own_blobs = {fingerprints[i]: section.blobs[i] for i in large if fingerprints[i]}
         mirror.load(
             world.side_channel.fetch(self._audited, key),
             fetch,
-            dict(zip(fingerprints, section.blobs, strict=True)),
+            own_blobs,
             [fingerprints[index] for index in section.own_outsiders],
             phase.step,
         )
         state_bytes = sum(each.nbytes for each in self._own_tensors([]))
-        mirror.keeps_spares = state_bytes <= self._settings.max_spare_bytes
+        mirror.memory.sparing = state_bytes <= self._settings.max_spare_bytes
         mirror.vouches = not is_gradient
         # A gradient can be run again. An update works in place, so only the peer can redo it.
         may_take_over = phase is self._update and self._settings.on_error == "repair"
@@ -365,6 +369,8 @@ class PeerStepper(RecoveringStepper):
             self._resolve_differences(inquest, section, phase, may_take_over)
         for index in large:  # Every peer has come to that tally.
             world.side_channel.post(f"{key}/{index}", b"")
+        own_blobs.clear()
+        section.blobs.clear()
         if inquest and not passed:
             chips = world.roster.chips
             inquest.may_be_at_fault(mirror.lost, chips[self._audited])

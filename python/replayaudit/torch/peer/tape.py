@@ -39,6 +39,7 @@ from replayaudit.torch.check.fingerprint import (
 )
 from replayaudit.torch.check.log import Entry
 from replayaudit.torch.check.memory import MemoryTracker, View
+from replayaudit.torch.peer.buffers import Buffers
 
 #: Smaller blobs travel with the tape, since asking for each would take longer than sending it.
 MAX_INLINE_BYTES = 256 << 10
@@ -124,6 +125,7 @@ class Tape:
         self.section = Section(0)
         self.live = weakref.WeakValueDictionary[int, Mirrored]()
         self.memory = _LastingTracker(self.live)
+        self.buffers = Buffers()
         #: Whether what this chip computed between steps is still its own work alone.
         self.independent = True
         #: Whether the script has read a number of unverified origin.
@@ -219,8 +221,8 @@ class Tape:
                     start, stop = (0, known.size) if whole else (view.first, view.last)
                     self._send(view, known, start, stop, track=True)
 
-    def received(self, view: View) -> None:
-        """Sends what a collective has written."""
+    def received(self, view: View, claimed: Fingerprint) -> None:
+        """Sends what a collective has written. `claimed` is the fingerprint of its elements."""
         if view.stop > view.start:
             with unwatched(), self._opened(view):
                 known = self._known(view, overwritten=True)
@@ -228,7 +230,9 @@ class Tape:
                     self.note_gap("a collective wrote to a tensor that is not contiguous")
                 _overwrite(known, view)
                 known.blank, known.changed_in = False, self.section.number
-                self._send(view, known, view.start, view.stop, track=False)
+                in_order = claimed if view.tensor.is_contiguous() else None
+                self._send(view, known, view.start, view.stop, track=False, taken=in_order)
+        self.claim(view.tensor, claimed)
 
     def claim(self, tensor: Tensor, claimed: Fingerprint, event: str = "claim") -> None:
         """Has the peer take the fingerprint of its own copy of a tensor."""
@@ -271,8 +275,8 @@ class Tape:
         if operator.product and products.is_exact(operator.func, call.args):
             result = execution.made[0].tensor
             with unwatched(), memory.reading_by_pointer([result]):
-                copy = result.clone(memory_format=torch.contiguous_format)
-            product = self._blob(copy, is_product=True)
+                # It needs no fingerprint, since the peer checks it against its operands.
+                product = self._blob(self.buffers.copy_of(result), 0)
         signatures, signature = section.signatures, execution.entry.signature
         if signature not in signatures:
             signatures[signature] = len(signatures)
@@ -283,7 +287,7 @@ class Tape:
         drawn = None
         if before is not None and after is not None:
             numbers = number_of(before), number_of(after)
-            drawn = self._blob(before), numbers[0] != numbers[1], numbers[1]
+            drawn = self._blob(before, fingerprint(before)), numbers[0] != numbers[1], numbers[1]
             self._follow_generator(call.generator(), *numbers)
         self._add("call", len(section.entries), signatures[signature], places, made, drawn, product)
         section.entries.append(execution.entry)
@@ -325,19 +329,31 @@ class Tape:
                 self.section.own_outsiders.append(len(self.section.blobs) - 1)
         return known
 
-    def _send(self, view: View, known: Mirrored, start: int, stop: int, track: bool) -> None:
-        """The view must be open. `track` fingerprints the bytes, so a later change shows."""
+    def _send(
+        self,
+        view: View,
+        known: Mirrored,
+        start: int,
+        stop: int,
+        track: bool,
+        taken: Fingerprint | None = None,
+    ) -> None:
+        """Sends some bytes of an open view's storage, whose fingerprint may have been `taken`.
+
+        With `track`, a later change in them will show.
+        """
         raw = bytes_of(view.storage, start, stop)
         if track:
             sent = View(raw)
             self.memory.open(sent)
             self.memory.scan(sent)
-        self._add("write", known.number, start, self._blob(raw.clone()))
+        copy = self.buffers.copy_of(raw)
+        blob = self._blob(copy, fingerprint(copy) if taken is None else taken)
+        self._add("write", known.number, start, blob)
 
-    def _blob(self, values: Tensor, is_product: bool = False) -> int:
-        """A product needs no fingerprint, since it has a checksum."""
+    def _blob(self, values: Tensor, taken: Fingerprint) -> int:
         self.section.blobs.append(values)
-        self.section.blob_fingerprints.append(0 if is_product else fingerprint(values))
+        self.section.blob_fingerprints.append(taken)
         return len(self.section.blobs) - 1
 
     def _mark_and_reserve(self, view: View) -> Mirrored:
