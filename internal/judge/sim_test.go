@@ -94,6 +94,8 @@ func TestSimulation(t *testing.T) {
 	)
 }
 
+// runSchedules plays every seed, and then reports the lowest ones that failed. It does not stop at the first
+// failure, because which seed fails first would depend on how the goroutines were scheduled.
 func runSchedules(t *testing.T, play func(*world), mustReach ...string) {
 	if *onlySeed != 0 {
 		if failure := simulate(play, *onlySeed, map[string]int{}, t.Logf); failure != "" {
@@ -103,14 +105,16 @@ func runSchedules(t *testing.T, play func(*world), mustReach ...string) {
 	}
 	var mu sync.Mutex
 	var wg sync.WaitGroup
-	total := map[string]int{}
+	total, failures := map[string]int{}, map[uint64]broken{}
 	workers := uint64(runtime.GOMAXPROCS(0))
 	for first := range workers {
 		wg.Go(func() {
 			tally := map[string]int{}
-			for seed := 1 + first; seed <= *schedules && !t.Failed(); seed += workers {
+			for seed := 1 + first; seed <= *schedules; seed += workers {
 				if failure := simulate(play, seed, tally, func(string, ...any) {}); failure != "" {
-					t.Errorf("%s\nreplay it: go test ./internal/judge -run '%s$' -seed %d", failure, t.Name(), seed)
+					mu.Lock()
+					failures[seed] = failure
+					mu.Unlock()
 				}
 			}
 			mu.Lock()
@@ -121,8 +125,12 @@ func runSchedules(t *testing.T, play func(*world), mustReach ...string) {
 		})
 	}
 	wg.Wait()
-	if t.Failed() {
-		return
+	if len(failures) > 0 {
+		const maxReported = 20
+		for _, seed := range slices.Sorted(maps.Keys(failures))[:min(len(failures), maxReported)] {
+			t.Errorf("%s\nreplay it: go test ./internal/judge -run '%s$' -seed %d", failures[seed], t.Name(), seed)
+		}
+		t.Fatalf("%d of %d schedules failed", len(failures), *schedules)
 	}
 	for _, name := range slices.Sorted(maps.Keys(total)) {
 		t.Logf("%9d %s", total[name], name)
