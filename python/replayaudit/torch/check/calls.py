@@ -6,7 +6,7 @@ A call's result depends on nothing but what is written down here, so any chip ca
 import functools
 import re
 import sys
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from enum import Enum
 from types import NoneType
@@ -19,7 +19,7 @@ from torch._ops import OpOverload
 
 from replayaudit.digest import draw
 from replayaudit.torch.check import memory, products
-from replayaudit.torch.check.fingerprint import host_bytes, tensors_in
+from replayaudit.torch.check.fingerprint import SEQUENCES, host_bytes, tensors_in
 from replayaudit.torch.check.memory import View
 
 READ, UPDATE, OVERWRITE = range(3)
@@ -40,6 +40,8 @@ _CONSTANTS = {NoneType, bool, int, float, complex, str, torch.dtype, torch.layou
 _CONSTANTS |= {torch.memory_format}
 _KERNEL = re.compile(r"^(?:CPU|CUDA|Composite\S*): registered at (\S+)", re.MULTILINE)
 _OWN_SOURCE = re.compile(r"aten/src/ATen/|torch/(csrc|_native|distributed)/|replayaudit/")
+_is_grad_enabled, _thread_count = torch.is_grad_enabled, torch.get_num_threads
+_is_mkldnn_enabled, _default_dtype = torch._C._get_mkldnn_enabled, torch.get_default_dtype
 
 
 class Kind(Enum):
@@ -129,45 +131,52 @@ class Call:
 
     def __init__(self, operator: Operator, args: Sequence[Any], kwargs: dict[str, Any]) -> None:
         self.operator, self.args, self.kwargs = operator, args, kwargs
-        #: Its tensors, in order, and what it does to each.
+        #: Its tensors, in order, where each lies, and what it does to each.
+        self.tensors: list[Tensor] = []
         self.views: list[View] = []
-        self.roles: list[int] = []
         #: A number for its operator, and for each constant and each tensor's form.
         self._numbers = [_number_for(operator.name)]
-        roles = operator.roles
-        for place, value in enumerate(args):
-            self._note(value, roles.get(place, READ) if roles else READ)
-        for name, value in kwargs.items():
+        if not (operator.roles or kwargs):
+            self._note(args, READ)
+            self.roles = [READ] * len(self.views)
+            return
+        self.roles = []
+        named: list[tuple[Any, Any]] = [*enumerate(args), *kwargs.items()]
+        for name, value in named:
             if name != "generator":
-                self._numbers.append(_number_for(name))
-                self._note(value, roles.get(name, READ))
+                role = operator.roles.get(name, READ)
+                self._note((name, value) if type(name) is str else (value,), role)
+                self.roles += [role] * (len(self.views) - len(self.roles))
 
-    def _note(self, value: Any, role: int) -> None:
-        if isinstance(value, Tensor):
-            if is_plain(value):
-                view = View(value)
-                self.views.append(view)
-                self.roles.append(role)
-                self._numbers.append(view.form + value.is_cpu)
+    def _note(self, values: Sequence[Any], role: int) -> None:
+        numbers = self._numbers
+        for value in values:
+            if type(value) in _CONSTANTS:
+                # Zeros of either sign are equal, so they would share an entry in the cache.
+                numbers.append(_number_for(value if value else repr(value)))
+            elif isinstance(value, Tensor):
+                if is_plain(value):
+                    self.tensors.append(value)
+                    self.views.append(view := View(value))
+                    numbers.append(view.form + value.is_cpu)
+                else:
+                    if role != READ and (value.is_conj() or value.is_neg()):
+                        memory.untrack(value.untyped_storage())
+                    self.opaque = True
+            elif isinstance(value, SEQUENCES):
+                numbers.append(len(value))
+                self._note(value, role)
+            elif isinstance(value, torch.device):
+                numbers.append(_number_for(value.type))
             else:
-                if role != READ and (value.is_conj() or value.is_neg()):
-                    memory.untrack(value.untyped_storage())
                 self.opaque = True
-        elif type(value) in _CONSTANTS:
-            # Zeros of either sign are equal, so they would share an entry in the cache.
-            self._numbers.append(_number_for(value if value else repr(value)))
-        elif isinstance(value, list | tuple):
-            self._numbers.append(len(value))
-            for item in value:
-                self._note(item, role)
-        elif isinstance(value, torch.device):
-            self._numbers.append(_number_for(value.type))
-        else:
-            self.opaque = True
 
     def places_read(self) -> Sequence[int]:
-        """The tensors whose blocks its result depends on. Those that it overwrites are among them
-        if they share blocks with other values, since their seals cover those too."""
+        """The indices of the tensors whose blocks its result depends on.
+
+        One that it overwrites counts too if it shares blocks with other values, since a block has
+        only one fingerprint.
+        """
         if self.operator.shapes_only:
             return ()
         if OVERWRITE not in self.roles:
@@ -176,14 +185,24 @@ class Call:
         return [place for place, (view, role) in pairs if role != OVERWRITE or not view.whole]
 
     def signature(self, random_state: Tensor | None) -> int:
-        """All that its result depends on but the values in its tensors, which must be open."""
-        numbers = [*self._numbers, torch.is_grad_enabled(), kernels_replaced()]
+        """A hash of all that its result depends on, but for the values in its tensors.
+
+        Its views must be open.
+        """
         # Reading every switch is slow, and most operators depend on these alone.
-        numbers += torch.get_num_threads(), torch._C._get_mkldnn_enabled(), _TINY / 2 == 0
-        numbers.append(_number_for(torch.get_default_dtype()))
+        numbers = [
+            *self._numbers,
+            _is_grad_enabled(),
+            _replaced_given(len(torch.ops.loaded_libraries), len(torch.library._impls)),
+            _thread_count(),
+            _is_mkldnn_enabled(),
+            _TINY / 2 == 0,
+            _number_for(_default_dtype()),
+        ]
         if self.operator.multiplies:
-            numbers.append(_number_for(_precisions(self.views[0].tensor.is_cpu)))
-        numbers += [memory.skew_of(view) if view.tracked.exposed else 0 for view in self.views]
+            numbers.append(_number_for(_precisions(self.tensors[0].is_cpu)))
+        for view in self.views:
+            numbers.append(memory.skew_of(view) if view.tracked.exposed else 0)
         if random_state is not None:
             numbers.append(xxhash.xxh3_64_intdigest(host_bytes(random_state)))
         return hash(tuple(numbers))
@@ -191,8 +210,8 @@ class Call:
     def with_tensors(self, tensors: Sequence[Tensor]) -> tuple[list[Any], dict[str, Any]]:
         """Its arguments, with others in place of its tensors."""
         others = iter(tensors)
-        args = [_replaced(each, others) for each in self.args]
-        return args, {name: _replaced(each, others) for name, each in self.kwargs.items()}
+        args = _replaced(self.args, others)
+        return args, dict(zip(self.kwargs, _replaced(self.kwargs.values(), others), strict=True))
 
     def outputs(self, result: Any, tensors: Sequence[Tensor]) -> list[Tensor]:
         """What a run of it wrote, given that run's result and tensor arguments."""
@@ -326,9 +345,12 @@ def _is_composite(func: OpOverload) -> bool:
     return known and has("CompositeImplicitAutograd") and not any(map(has, others))
 
 
-def _replaced(value: Any, others: Iterator[Tensor]) -> Any:
-    if isinstance(value, Tensor):
-        return next(others)
-    if isinstance(value, list | tuple):
-        return [_replaced(item, others) for item in value]
-    return value
+def _replaced(values: Iterable[Any], others: Iterator[Tensor]) -> list[Any]:
+    """Puts the next of `others` in place of each tensor."""
+    made: list[Any] = []
+    for value in values:
+        if isinstance(value, Tensor):
+            made.append(next(others))
+        else:
+            made.append(_replaced(value, others) if isinstance(value, SEQUENCES) else value)
+    return made

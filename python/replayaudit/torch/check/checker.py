@@ -34,6 +34,7 @@ MAX_EVIDENCE_BYTES = 4 << 30
 
 _UNSEEN = "NumPy, or kernels that are not registered with torch.library"
 _FAKE = torch._C._TorchDispatchModeKey.FAKE
+_dispatch_mode, _VIEW, _COMPUTATION = torch._C._get_dispatch_mode, Kind.VIEW, Kind.COMPUTATION
 _PLAIN_DISPATCH = Tensor.__torch_dispatch__
 
 
@@ -163,14 +164,19 @@ class Checker(TorchDispatchMode):
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         for kind in types:
             if kind.__torch_dispatch__ is not _PLAIN_DISPATCH:
-                if torch._C._get_dispatch_mode(_FAKE):  # DTensor is working out a shape
+                if _dispatch_mode(_FAKE):  # DTensor is working out a shape
                     return func(*args, **(kwargs or {}))
                 return NotImplemented  # The wrapper will call again, with its inner tensors.
-        operator = calls.operator_of(func)
+        operator, kwargs = calls.operator_of(func), kwargs or {}
         kind = operator.kind
-        if kind is Kind.VIEW or self._paused or torch._C._get_dispatch_mode(_FAKE):
-            return func(*args, **(kwargs or {}))
-        kwargs = kwargs or {}
+        if kind is _VIEW or self._paused or _dispatch_mode(_FAKE):
+            return operator.run(*args, **kwargs)
+        if kind is _COMPUTATION:
+            if operator.pointwise and self.follows_values and self.splits_pointwise:
+                return splitting.run_pointwise(self.call, operator, args, kwargs)
+            if operator.for_each and self.follows_values:
+                return splitting.run_for_each(self.call, operator, args, kwargs)
+            return self.call(operator, args, kwargs)
         if kind is Kind.COMPOSITE:
             with self:
                 return func._op_dk(calls.key_of_parts(func), *args, **kwargs)
@@ -181,10 +187,6 @@ class Checker(TorchDispatchMode):
             return self.exchanges.run(func, args, kwargs)
         if kind is Kind.ALLOCATION:
             return self._allocated(func(*args, **kwargs))
-        if operator.pointwise and self.follows_values and self.splits_pointwise:
-            return splitting.run_pointwise(self.call, operator, args, kwargs)
-        if operator.for_each and self.follows_values:
-            return splitting.run_for_each(self.call, operator, args, kwargs)
         return self.call(operator, args, kwargs)
 
     def call(self, operator: Operator, args: Sequence[Any], kwargs: dict[str, Any]) -> Any:
@@ -201,7 +203,7 @@ class Checker(TorchDispatchMode):
         if self.exchanges.in_flight and self.exchanges.is_own_copy(call):
             with unwatched():
                 return operator.run(*args, **kwargs)
-        if call.opaque or operator.kind is not Kind.COMPUTATION or not self._concerns(call):
+        if call.opaque or operator.kind is not _COMPUTATION or not self._concerns(call):
             return self._unchecked(call)
         began_s = time.perf_counter()
         result = self._checked(call)[0]
@@ -209,7 +211,7 @@ class Checker(TorchDispatchMode):
         return result
 
     def check_tensor(self, tensor: Tensor) -> Fingerprint:
-        """Checks a tensor against its seal. Returns the fingerprint of its elements, in order."""
+        """Checks that a tensor is as it was written. Returns the fingerprint of its elements."""
         call = Call(CHECK_TENSOR, [tensor], {})
         if call.views[0].whole and tensor.is_contiguous():
             return self._checked(call)[1].entry.found[0]
@@ -227,8 +229,8 @@ class Checker(TorchDispatchMode):
         with torch.set_grad_enabled(evidence.fact("grad_mode")), torch._C._DisableAutocast():
             call, random_state = evidence.rebuild()
             result, execution = witness._checked(call, random_state, replaying=True)
-        outputs, arguments = ([v.tensor for v in each] for each in (execution.made, call.views))
-        return Replay(execution.entry, outputs, result, arguments, execution.drawn_to)
+        outputs = [view.tensor for view in execution.made]
+        return Replay(execution.entry, outputs, result, call.tensors, execution.drawn_to)
 
     def _ignores(self, operator: Operator, args: Sequence[Any], kwargs: dict[str, Any]) -> bool:
         """For a level that checks only products: whether a call needs nothing around it."""
@@ -266,7 +268,7 @@ class Checker(TorchDispatchMode):
             if role != READ:
                 memory.untrack(view.storage)
         if self.guarded is None and operator.kind is not Kind.METADATA:
-            values = sum(map(Tensor.numel, call.outputs(result, [view.tensor for view in views])))
+            values = sum(map(Tensor.numel, call.outputs(result, call.tensors)))
             if call.opaque or operator.kind is Kind.OPAQUE:
                 self.log.coverage.count_out_of_reach(operator.name, values)
             else:
@@ -330,7 +332,7 @@ class Checker(TorchDispatchMode):
             result = operator.run(*call.args, **call.kwargs)
         self._job_s = time.perf_counter() - began_s
 
-        outputs, entry = call.outputs(result, [view.tensor for view in call.views]), execution.entry
+        outputs, entry = call.outputs(result, call.tensors), execution.entry
         local = operator.own or collectives == count_begun()  # or no witness could run it alone
         if not (local and all(map(calls.is_plain, outputs))):
             return self._give_up(call, outputs, result)

@@ -17,7 +17,6 @@ from torch._inductor.async_compile import AsyncCompile
 from torch._inductor.codecache import PyCodeCache
 from torch._inductor.cpp_builder import get_compiler_version_info, get_cpp_compiler
 from torch._inductor.output_code import CompiledFxGraph
-from torch.utils._python_dispatch import _get_current_dispatch_mode_stack
 
 from replayaudit.digest import digest
 from replayaudit.torch.check.calls import UPDATE, Operator
@@ -169,8 +168,8 @@ def _zeroing(allocate: Callable[..., torch.Tensor]) -> Callable[..., torch.Tenso
 
 def active_checker() -> Any:
     """The one on this thread's stack of dispatch modes, if any."""
-    for mode in _get_current_dispatch_mode_stack():
-        if hasattr(mode, "follows_values"):
+    for place in range(torch._C._len_torch_dispatch_stack()):
+        if hasattr(mode := torch._C._get_dispatch_stack_at(place), "follows_values"):
             return mode
     return None
 

@@ -1,14 +1,17 @@
 """One call, from before it runs until it has been checked.
 
-1. Inputs that the call will change are copied, and held to their seals (memory.py).
-2. It runs, as the job asked, and its outputs are sealed.
-3. A product is held to a checksum (products/). Any other call is run again, and the two are
+1. Inputs that the call will change are copied, and compared with their fingerprints (memory.py).
+2. It runs, as the job asked, and its outputs are fingerprinted.
+3. A product is checked with a checksum (products/). Any other call is run again, and the two are
    compared bit for bit. That second run is its *shadow*.
-4. Its other inputs are held to their seals, after their use.
+4. Its other inputs are compared with their fingerprints, after their use.
+
+A layer makes hundreds of calls, so the usual path through here avoids comprehensions and helpers.
 """
 
 import time
 from dataclasses import replace
+from operator import attrgetter
 from typing import Any
 
 import torch
@@ -37,18 +40,22 @@ WRITER_GRACE_S = 0.05
 
 MAX_KEPT_OUTPUT_BYTES = 128 << 20
 
+_version_of = attrgetter("_version")
+
 
 class Execution:
     """Call its methods `unwatched`, but for `run_shadow`."""
 
     #: The places of the tensors that share a storage with one that the call writes.
     changing: list[int] = []  # noqa: RUF012
+    #: How many of its input values were written by something that the audit cannot see.
+    unseen_values = 0
     #: Whether `inputs` still hold what the call was given.
     inputs_kept = True
     #: Its shadow's tensor arguments, and its outputs.
     _shadow_inputs: list[Tensor] | None = None
     shadow_outputs: list[Tensor] = []  # noqa: RUF012
-    #: The bytes of each input whose seal was found broken, by its place.
+    #: The bytes of each input that was found changed, by its place.
     damaged: dict[int, Tensor] = {}  # noqa: RUF012
     #: The random state after it, if it may draw.
     state_after: Tensor | None = None
@@ -57,41 +64,34 @@ class Execution:
 
     def __init__(self, call: Call, tracker: MemoryTracker, random_state: Tensor | None) -> None:
         self.call, self._tracker, self.random_state = call, tracker, random_state
-        self.inputs = [view.tensor for view in call.views]
+        self.inputs = call.tensors
         self._versions = _versions_of(call)
         self._read = read = call.places_read()
         self._scans: dict[tuple[int, int, int], tuple[Fingerprint, Fingerprint]] = {}
-        #: How many of its input values were written by something that the audit cannot see.
-        self.unseen_values = 0
-        computes = call.operator is not calls.CHECK_TENSOR
         for place, view in enumerate(call.views):
             was_tracked, tracked = tracker.open(view), view.tracked
-            if (
-                not was_tracked
-                and tracked.exposed
-                and place in read
-                and view.tensor.is_floating_point()
-            ):
-                self.unseen_values += view.tensor.numel() * (not view.storage.resizable())
             if tracked.read_first is None:
                 tracked.read_first = call.roles[place] != calls.OVERWRITE and not tracked.blank
-            if (
-                tracked.blank
-                and tracked.exposed
-                and place in read
-                and view.tensor.is_floating_point()
-            ):
-                self.unseen_values += view.tensor.numel()
-                tracked.blank = False
-            if not was_tracked and call.roles[place] == READ and place in read and computes:
-                tracker.scan(view)
+            if (tracked.blank or not was_tracked) and place in read:
+                self._note_unwritten(place, was_tracked)
         self.entry = Entry(call.operator, call.signature(random_state), [], [], [], [], [])
+
+    def _note_unwritten(self, place: int, was_tracked: bool) -> None:
+        """For an input that no call has written."""
+        call, view = self.call, self.call.views[place]
+        if view.tracked.exposed and view.tensor.is_floating_point():
+            foreign = not (was_tracked or view.storage.resizable())
+            self.unseen_values += view.tensor.numel() * (foreign + view.tracked.blank)
+            view.tracked.blank = False
+        computes = call.operator is not calls.CHECK_TENSOR
+        if computes and not was_tracked and call.roles[place] == READ:
+            self._tracker.scan(view)
 
     def prepare(self, shadowed: bool, as_evidence: bool) -> None:
         """For a call that writes some of its arguments: step 1."""
         views, roles = self.call.views, self.call.roles
-        written = {id(view.storage) for view, role in zip(views, roles, strict=True) if role}
-        self.changing = [place for place, view in enumerate(views) if id(view.storage) in written]
+        written = {view.tracked for view, role in zip(views, roles, strict=True) if role}
+        self.changing = [place for place, view in enumerate(views) if view.tracked in written]
         at_risk = [place for place in self.changing if place in self._read]
         if at_risk:
             small = sum(views[place].last - views[place].first for place in at_risk) <= SMALL_BYTES
@@ -111,7 +111,7 @@ class Execution:
         return replace(self.entry, as_written=found).work
 
     def fingerprint_outputs(self, result: Any, outputs: list[Tensor]) -> None:
-        self.made = [View(each) for each in outputs]
+        self.made = list(map(View, outputs))
         for view in self.made:
             self._tracker.open(view)
         self.entry.outputs = self._fingerprint_made() or [_number_for(result)]
@@ -128,7 +128,8 @@ class Execution:
         if self.changing and copying.expected_outputs(call) == self.entry.outputs:
             self.entry.shadow = list(self.entry.outputs)
             return True
-        if not self.changing and self._agrees_in_scratch():
+        large = len(self.made) == 1 and self.made[0].last >= memory.HUGE_FROM_BYTES
+        if large and not self.changing and self._agrees_in_scratch():
             return True
         if self.changing:
             with unwatched():
@@ -156,16 +157,19 @@ class Execution:
     def close(self) -> None:
         tracker = self._tracker
         if tracker.sparing:
-            alike = self.entry.shadow == self.entry.outputs and len(self.shadow_outputs) == 1
-            for view in self.made:
-                tracker.keep_spare(view, self.shadow_outputs[0] if alike and view.whole else None)
+            alike = self.shadow_outputs and self.entry.shadow == self.entry.outputs
+            for place, view in enumerate(self.made):
+                tracker.keep_spare(
+                    view, self.shadow_outputs[place] if alike and view.whole else None
+                )
         foreign = not self.call.operator.own
-        for view in (*self.made, *self.call.views):
-            view.tracked.exposed |= foreign  # It may have kept a pointer.
+        for view in self.made + self.call.views:
+            if foreign:  # It may have kept a pointer.
+                view.tracked.exposed = True
             tracker.close(view)
 
     def note_other_writers(self) -> None:
-        """Marks as lent any input that another thread has written with an operator meanwhile."""
+        """Marks as exposed any input that another thread has written with an operator meanwhile."""
         time.sleep(WRITER_GRACE_S)
         versions = zip(self.call.views, self._versions, _versions_of(self.call), strict=True)
         for view, before, now in versions:
@@ -201,7 +205,7 @@ class Execution:
         return was.result(was.shadow if was.result() == entry.result() else None)
 
     def evidence(self, usual_kernels: bool) -> Evidence | None:
-        """None unless the inputs that its work was sealed with are still to be had."""
+        """None unless the inputs that its work number stands for are still to be had."""
         call, entry, inputs = self.call, self.entry, list(self.inputs)
         for index, place in enumerate(self._read):
             spare, tensor = call.views[place].tracked.spare, call.views[place].tensor
@@ -226,8 +230,6 @@ class Execution:
         That takes another form of the operator, so only a true shadow's difference is an alarm.
         """
         call, made, operator = self.call, self.made, self.call.operator
-        if len(made) != 1 or made[0].last < memory.HUGE_FROM_BYTES:
-            return False
         converts = operator.func is torch.ops.aten._to_copy.default
         writing = splitting.with_output(operator.func) if operator.pointwise else None
         if not ((writing or converts) and made[0].tensor.is_cpu and made[0].whole):
@@ -247,7 +249,7 @@ class Execution:
     def _views_of_inputs(self) -> list[View]:
         """Only those that change have moved."""
         views = list(self.call.views)
-        for place in self.changing:
+        for place in self.changing if self.inputs is not self.call.tensors else ():
             views[place] = View(self.inputs[place])
         return views
 
@@ -267,21 +269,24 @@ class Execution:
 
     def _fingerprint_made(self) -> list[Fingerprint]:
         """A result is its own elements alone. Others may be writing beside it, in its blocks."""
-        as_written = [(view, self._tracker.written(view)) for view in self.made]
-        return [blocks if view.whole else view.fingerprint() for view, blocks in as_written]
+        fingerprints = list(map(self._tracker.written, self.made))
+        for place, view in enumerate(self.made):
+            if not view.whole:
+                fingerprints[place] = view.fingerprint()
+        return fingerprints
 
     def _fingerprint_shadow_outputs(self) -> list[Fingerprint]:
-        return [View(each).fingerprint() for each in self.shadow_outputs]
+        return list(map(memory.fingerprint_in_place, self.shadow_outputs))
 
     def _scan(self, view: View) -> tuple[Fingerprint, Fingerprint]:
         """Scans each input once, however often it is passed."""
         key = id(view.storage), view.first, view.last
-        if key not in self._scans:
-            as_written, found = self._scans[key] = self._tracker.scan(view)
-            if type(found) is int and as_written != found:  # on a CPU, where it is known at once
+        if (both := self._scans.get(key)) is None:
+            both = self._scans[key] = self._tracker.scan(view)
+            if type(both[1]) is int and both[0] != both[1]:  # on a CPU, where it is known at once
                 damaged = bytes_of(view.storage, view.first, view.last).clone()
                 self.damaged = self.damaged | {self.call.views.index(view): damaged}
-        return self._scans[key]
+        return both
 
     def _copies(self, views: list[View]) -> list[Tensor]:
         """The call's tensors, with copies in place of those that it changes."""
@@ -296,7 +301,10 @@ class Execution:
 
 
 def _versions_of(call: Call) -> list[int]:
-    return [0 if view.tensor.is_inference() else view.tensor._version for view in call.views]
+    try:
+        return list(map(_version_of, call.tensors))
+    except RuntimeError:
+        return [0 if each.is_inference() else each._version for each in call.tensors]
 
 
 def _number_for(result: Any) -> int:

@@ -27,6 +27,8 @@ Fingerprint = int | Tensor
 Table = Any
 
 BLOCK_BYTES = 1 << 16
+#: `list | tuple` would be built again at each use.
+SEQUENCES = list, tuple
 
 #: A context that keeps the audit's own operators out of every dispatch mode.
 unwatched = torch._C._DisableTorchDispatch
@@ -42,9 +44,10 @@ _native: Any = _ffi.dlopen(str(Path(__file__).with_name("libfingerprint.so")))
 _openmp = ("GOMP_parallel", "omp_get_thread_num", "omp_get_num_threads")
 _loaded: list[Any] = [getattr(ctypes.CDLL(None), name, None) for name in _openmp]
 _native.prepare(*(ctypes.cast(each, ctypes.c_void_p).value or 0 for each in _loaded))
-_TABLE, _fold, _recall = _ffi.typeof("int64_t[]"), _native.fold, _native.recall
+_TABLE, _NULL, _fold, _recall = _ffi.typeof("int64_t[]"), _ffi.NULL, _native.fold, _native.recall
 # Asking for a writable pointer would mark the memory as exposed; see memory.py.
 _address = getattr(Tensor, "const_data_ptr", Tensor.data_ptr)
+_storage_address = torch.UntypedStorage.data_ptr  # as it is before memory.py wraps it
 
 
 class Rehashing:
@@ -53,7 +56,6 @@ class Rehashing:
     The chip that hashes may itself be faulty, and a wrong fingerprint looks like a wrong value.
     """
 
-    #: Take each fingerprint on a CPU twice, and a third time if those differ.
     enabled = False
 
 
@@ -76,7 +78,7 @@ def is_wrapper(kind: type[Tensor]) -> bool:
 def tensors_in(value: Any) -> Iterator[Tensor]:
     if isinstance(value, Tensor):
         yield value
-    elif isinstance(value, list | tuple):
+    elif isinstance(value, SEQUENCES):
         for item in value:
             yield from tensors_in(item)
 
@@ -89,7 +91,7 @@ def fingerprint(tensor: Tensor) -> Fingerprint:
         and tensor.layout is torch.strided
         and tensor.is_contiguous()
     ):
-        return _scan_host(_address(tensor), tensor.nbytes, _ffi.NULL, 0)[1]
+        return _of_host(_address(tensor), tensor.nbytes)
     with unwatched():
         tensor = local(tensor).detach()
         tensor = (tensor if tensor.layout == torch.strided else tensor.to_dense()).contiguous()
@@ -99,7 +101,7 @@ def fingerprint(tensor: Tensor) -> Fingerprint:
 def fingerprint_of_bytes(tensor: Tensor, size_bytes: int) -> Fingerprint:
     """Of the memory that begins at a tensor's first element. Call it `unwatched`."""
     if tensor.is_cpu or not size_bytes:
-        return _scan_host(_address(tensor), size_bytes, _ffi.NULL, 0)[1]
+        return _of_host(_address(tensor), size_bytes)
     kernels = device_kernels()
     now: Tensor = kernels.scan(kernels.address(tensor), size_bytes, 0, tensor.device)[1]
     return now
@@ -112,14 +114,15 @@ def fingerprint_of_pieces(pieces: list[tuple[Tensor, int, int]]) -> Fingerprint:
         width = tensor.element_size()
         numbers += _address(tensor) + first * width, size_bytes, size_bytes + count * width
         size_bytes += count * width
-    return _scan_host(0, size_bytes, _ffi.NULL, 0, numbers)[1]
+    return _of_host(0, size_bytes, numbers)
 
 
-def new_table(storage: torch.UntypedStorage, on_cpu: bool) -> Table:
-    entries = 1 - (-storage.nbytes() // BLOCK_BYTES)
-    if on_cpu:
+def new_table(tensor: Tensor, size_bytes: int) -> Table:
+    """For a tensor whose storage has this size."""
+    entries = 1 - (-size_bytes // BLOCK_BYTES)
+    if tensor.is_cpu:
         return _ffi.new(_TABLE, entries)
-    return torch.zeros(entries, dtype=torch.int64, device=storage.device)
+    return torch.zeros(entries, dtype=torch.int64, device=tensor.device)
 
 
 def scan(
@@ -131,7 +134,10 @@ def scan(
     """
     first = 1 + start // BLOCK_BYTES
     if type(table) is not Tensor:
-        return _scan_host(storage.data_ptr() + start, stop - start, table, first)
+        address, size_bytes = _storage_address(storage) + start, stop - start
+        now = _native.scan(address, size_bytes, table, first, _NULL)
+        before = table[0]
+        return before, _again(now, address, size_bytes, table, first) if Rehashing.enabled else now
     if start == stop:
         return 0, 0
     places = storage.data_ptr() + start, stop - start, table.data_ptr() + 8 * first
@@ -158,7 +164,7 @@ def clear(table: Table, start: int, stop: int) -> None:
 def bytes_of(storage: torch.UntypedStorage, start: int, stop: int) -> Tensor:
     """A view of part of a storage. Call it `unwatched`."""
     empty = torch.empty(0, dtype=torch.uint8, device=storage.device)
-    return empty.set_(storage, start, [stop - start], [1])
+    return empty.set_(storage, start, (stop - start,), (1,))
 
 
 def blank(shape: Sequence[int], dtype: torch.dtype, device: torch.device) -> Tensor:
@@ -240,11 +246,15 @@ def combine(fingerprints: list[Fingerprint]) -> int:
     return draw(*map(int, fingerprints))
 
 
-def _scan_host(
-    address: int, size_bytes: int, table: Table, first: int, pieces: Any = _ffi.NULL
-) -> tuple[int, int]:
-    now = _native.scan(address, size_bytes, table, first, pieces)
-    before = table[0] if first else 0
-    if Rehashing.enabled and now != _native.scan(address, size_bytes, table, first, pieces):
+def _of_host(address: int, size_bytes: int, pieces: Any = _NULL) -> int:
+    now: int = _native.scan(address, size_bytes, _NULL, 0, pieces)
+    return _again(now, address, size_bytes, _NULL, 0, pieces) if Rehashing.enabled else now
+
+
+def _again(
+    now: int, address: int, size_bytes: int, table: Table, first: int, pieces: Any = _NULL
+) -> int:
+    """Takes a fingerprint a second time, and a third if the first two differ."""
+    if now != _native.scan(address, size_bytes, table, first, pieces):
         now = _native.scan(address, size_bytes, table, first, pieces)
-    return before, now
+    return now

@@ -1,14 +1,14 @@
 """Notices values that change while they sit in memory.
 
-Each storage has a *seal*: a fingerprint for each of its blocks, taken when a call writes them and
-checked when a call has read them.
+Each storage is *tracked*: it has a fingerprint for each of its blocks, which is taken when a call
+writes them and checked when a call has read them.
 
-A broken seal is the hardware's doing only if no software can have written there. Scripts do write
-past the dispatcher: through NumPy, raw pointers, extensions and other threads. But each of those
-must first ask PyTorch for a writable pointer, and that clears a storage's copy-on-write flag. So we
-set that flag between calls (it copies nothing, as no copy is kept). A storage whose flag we find
-cleared has been *lent*, and a change in it never counts against the chip. So has one whose address
-a script asked for while the flag was not set, as before the audit began.
+A change is the hardware's doing only if no software can have written there. Scripts do write past
+the dispatcher: through NumPy, raw pointers, extensions and other threads. But each of those must
+first ask PyTorch for a writable pointer, and that clears a storage's copy-on-write flag. So we set
+that flag between calls (it copies nothing, as no copy is kept). A storage whose flag we find
+cleared is *exposed*, and a change in it never counts against the chip. So is one whose address a
+script asked for while the flag was not set, as before the audit began.
 """
 
 import contextlib
@@ -59,25 +59,32 @@ exposed_storages = weakref.WeakSet[torch.UntypedStorage]()
 class TrackedStorage:
     """What is known of one storage. It is an attribute of that storage, and goes when it goes."""
 
-    #: Software may hold a pointer to it.
-    exposed = False
-    #: We have set its copy-on-write flag.
-    armed = False
-    #: Its table of fingerprints counts only while this is the memory's current period.
-    period = -1
-    table: fingerprint.Table = None
-    size_bytes = 0
-    #: It was allocated, and no call has written it.
-    blank = False
-    #: Whether this period's first call read it or overwrote it. None before that call.
-    read_first: bool | None = None
-    #: It receives messages that are asked for between steps, and so may come at any time.
-    awaited = False
-    #: How many collectives are using it, and the bytes that they are writing.
-    in_flight = 0
-    filling: tuple[tuple[int, int], ...] = ()
-    #: A second copy of its bytes, if it holds values that cannot be computed again.
-    spare: torch.UntypedStorage | None = None
+    __slots__ = (
+        *("__weakref__", "armed", "awaited", "blank", "exposed", "filling", "in_flight"),
+        *("period", "read_first", "size_bytes", "spare", "table"),
+    )
+
+    def __init__(self, storage: torch.UntypedStorage) -> None:
+        #: Software may hold a pointer to it. NumPy's memory, mapped files and shared memory are
+        #: known by not being resizable.
+        self.exposed = not storage.resizable()
+        #: We have set its copy-on-write flag.
+        self.armed = False
+        #: Its table of fingerprints counts only while this is the memory's current period.
+        self.period = -1
+        self.table: fingerprint.Table = None
+        self.size_bytes = 0
+        #: It was allocated, and no call has written it.
+        self.blank = False
+        #: Whether this period's first call read it or overwrote it. None before that call.
+        self.read_first: bool | None = None
+        #: It receives messages that are asked for between steps, and so may come at any time.
+        self.awaited = False
+        #: How many collectives are using it, and the bytes that they are writing.
+        self.in_flight = 0
+        self.filling: tuple[tuple[int, int], ...] = ()
+        #: A second copy of its bytes, if it holds values that cannot be computed again.
+        self.spare: torch.UntypedStorage | None = None
 
 
 class View:
@@ -127,6 +134,13 @@ class View:
         return self.storage is other.storage and self.start < other.stop and other.start < self.stop
 
 
+def fingerprint_in_place(tensor: Tensor) -> Fingerprint:
+    """The same as `View.fingerprint`, but quicker if there is no view yet."""
+    if tensor.is_contiguous():
+        return fingerprint.fingerprint_of_bytes(tensor, tensor.nbytes)
+    return View(tensor).fingerprint()
+
+
 class _Scratch(threading.local):
     """Memory for copies, which is used again once no tensor lies in it."""
 
@@ -152,7 +166,7 @@ class MemoryTracker:
     """Call `open`, then `scan`, then `close`, and all of them `unwatched`."""
 
     def __init__(self, sees_all_calls: bool = True) -> None:
-        #: If it does not, it cannot tell who has taken a pointer, so all memory counts as lent.
+        #: If it does not, it cannot tell who has taken a pointer, so all memory counts as exposed.
         self._sees_all_calls = sees_all_calls
         self._period = 0
         #: Whether what is written gets a spare copy.
@@ -161,7 +175,7 @@ class MemoryTracker:
         self.allocate: Allocator = allocate
 
     def begin_period(self, kept: Iterable[Tensor] = ()) -> None:
-        """Drops all seals but those of `kept`. Between steps, loaders may refill any other."""
+        """Stops tracking all but `kept`. Between steps, loaders may refill any other tensor."""
         self._period += 1
         for tracked in map(_tracking_of, kept):
             if tracked and tracked.period == self._period - 1:
@@ -172,11 +186,11 @@ class MemoryTracker:
         return bool(tracked and tracked.period == self._period)
 
     def open(self, view: View) -> bool:
-        """Readies a storage for a call. Returns whether it had a seal."""
+        """Readies a storage for a call. Returns whether it was tracked already."""
         storage = view.storage
         view.tracked = tracked = storage.replayaudit_tracking
         if tracked is None:
-            view.tracked = tracked = track(storage)
+            view.tracked = tracked = storage.replayaudit_tracking = TrackedStorage(storage)
         elif tracked.armed:
             tracked.armed = False
             tracked.exposed |= not _is_copy_on_write(view.tensor)
@@ -187,12 +201,12 @@ class MemoryTracker:
         if tracked.period == self._period and tracked.size_bytes == size_bytes:
             return True
         tracked.period, tracked.size_bytes = self._period, size_bytes
-        tracked.table = fingerprint.new_table(storage, view.tensor.is_cpu)
+        tracked.table = fingerprint.new_table(view.tensor, size_bytes)
         tracked.spare = tracked.read_first = None
         return False
 
     def scan(self, view: View) -> tuple[Fingerprint, Fingerprint]:
-        """Seals a view's blocks anew. Returns their fingerprint by the old seal, and by the new."""
+        """Reads a view's blocks. Returns their fingerprint as they were written, and as found."""
         tracked = view.tracked
         both = fingerprint.scan(view.storage, view.first, view.last, tracked.table)
         for start, stop in tracked.filling:
@@ -200,7 +214,7 @@ class MemoryTracker:
         return both
 
     def written(self, view: View) -> Fingerprint:
-        """Seals what a call has written, and returns the fingerprint of its blocks."""
+        """Tracks what a call has written, and returns the fingerprint of its blocks."""
         tracked = view.tracked
         tracked.blank, tracked.read_first = False, bool(tracked.read_first)
         return self.scan(view)[1]
@@ -236,8 +250,9 @@ class MemoryTracker:
 
     def close(self, view: View) -> None:
         tracked = view.tracked
-        tracked.exposed |= not self._sees_all_calls
-        if not (tracked.armed or tracked.exposed or tracked.in_flight) and tracked.size_bytes:
+        if not self._sees_all_calls:
+            tracked.exposed = True
+        elif not (tracked.armed or tracked.exposed or tracked.in_flight) and tracked.size_bytes:
             try:
                 _set_copy_on_write(view.tensor)
                 tracked.armed = True
@@ -248,9 +263,9 @@ class MemoryTracker:
 @contextlib.contextmanager
 def reading_by_pointer(tensors: Sequence[Tensor]) -> Iterator[None]:
     """Lets the audit's own code, which only reads them, take pointers without leaving a mark."""
-    tracker = ((each, _tracking_of(each)) for each in tensors)
+    pairs = ((each, _tracking_of(each)) for each in tensors)
     armed = [
-        each for each, tracked in tracker if tracked and tracked.armed and _is_copy_on_write(each)
+        each for each, tracked in pairs if tracked and tracked.armed and _is_copy_on_write(each)
     ]
     for tensor in armed:  # Two threads that cleared one flag at once would crash the process.
         _clear_flag(tensor.untyped_storage())
@@ -371,7 +386,7 @@ def copies(
 
 def _is_small(view: View) -> bool:
     """Whether `clone` gives a copy of its blocks, with the same layout."""
-    small = view.whole and view.last <= BLOCK_BYTES
+    small = view.whole and view.last < _KEPT_FROM_BYTES
     return small and view.tensor.is_contiguous() and view.storage.resizable()
 
 
@@ -399,9 +414,7 @@ def _tracking_of(tensor: Tensor) -> TrackedStorage | None:
 
 def track(storage: Any) -> TrackedStorage:
     if not storage.replayaudit_tracking:
-        storage.replayaudit_tracking = TrackedStorage()
-        # NumPy's memory, mapped files and shared memory cannot be resized.
-        storage.replayaudit_tracking.exposed = not storage.resizable()
+        storage.replayaudit_tracking = TrackedStorage(storage)
     return storage.replayaudit_tracking  # type: ignore[no-any-return]
 
 

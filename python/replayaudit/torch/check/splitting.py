@@ -54,7 +54,7 @@ def run_pointwise(
 ) -> Any:
     """For an operator that does the same to each element."""
     first = args[0]
-    if not (isinstance(first, Tensor) and is_plain(first) and first.nbytes > 4 * BYTES_PER_THREAD):
+    if not (isinstance(first, Tensor) and first.numel() > _GRAIN and is_plain(first)):
         return run(operator, args, kwargs)
     length = _part_length(first, list(tensors_in([args, list(kwargs.values())])))
     if length and not operator.roles:
@@ -96,6 +96,8 @@ def _part_length(first: Tensor, tensors: list[Tensor]) -> int:
 
     A kernel may round the elements that do not fill a vector differently, so there must be none.
     """
+    if first.nbytes <= 4 * BYTES_PER_THREAD:
+        return 0
     if not all(each.is_cpu and is_plain(each) and each.dtype == first.dtype for each in tensors):
         return 0
     large = [each for each in tensors if each.dim()]

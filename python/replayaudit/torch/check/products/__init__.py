@@ -159,8 +159,10 @@ def _on_cpu(
     guard: Callable[[Tensor], None] | None,
 ) -> Product | None:
     if wide:
-        result = kwargs["out"] if "out" in kwargs else native.empty(terms.shape, terms.dtype)
-        result.data_ptr()  # As in any kernel, a copy-on-write tensor gets its own memory.
+        if (result := kwargs.get("out")) is None:
+            result = native.empty(terms.shape, terms.dtype)
+        else:
+            result.data_ptr()  # As in any kernel, a copy-on-write tensor gets its own memory.
         checked = []
         for top, panel, part in sums.panels(terms, result):
             unrounded = native.buffer("sums", part.shape)

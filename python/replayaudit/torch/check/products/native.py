@@ -127,16 +127,25 @@ def _strides(shape: tuple[int, ...]) -> tuple[int, ...]:
 
 def job(matrices: tuple[Tensor | None, ...], shape: tuple[int, ...], *rest: float) -> Any:
     """A `Job` of checksums.c. Its fields are given in their order, and those left out are 0."""
-    words = [0] * (_RESULT + 6 * 7)
+    layouts = [None if x is None else (x.dtype, x.shape, x.stride()) for x in matrices]
+    work = _Job.from_buffer_copy(_blank_job(shape, rest, *layouts))
     for i, each in enumerate(matrices):
         if each is not None:
-            at = _RESULT + 6 * i
-            words[at : at + 6] = _address(each), *_layout(each.dtype, each.shape, each.stride())
-    rest += (0,) * (8 - len(rest))
-    return _Job.from_buffer_copy(_JOB.pack(*words, *(1, *shape)[-3:], *rest))
+            work[_RESULT + 6 * i] = _address(each)
+    return work
 
 
 @functools.lru_cache(4096)
+def _blank_job(shape: tuple[int, ...], rest: tuple[float, ...], *layouts: Any) -> bytes:
+    """A `Job` without the addresses of its matrices."""
+    words = [0] * (_RESULT + 6 * 7)
+    for i, each in enumerate(layouts):
+        if each is not None:
+            at = _RESULT + 6 * i
+            words[at + 1 : at + 6] = _layout(*each)
+    return _JOB.pack(*words, *(1, *shape)[-3:], *rest, *(0,) * (8 - len(rest)))
+
+
 def _layout(dtype: torch.dtype, shape: tuple[int, ...], strides: tuple[int, ...]) -> list[int]:
     """A side of length 1 gets a stride of 0, so that a bias or a scale is broadcast along it."""
     steps = [step * dtype.itemsize * (n > 1) for n, step in zip(shape, strides, strict=True)]
