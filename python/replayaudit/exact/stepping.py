@@ -1,4 +1,9 @@
-"""One audited step of an exact job. See docs/protocol.md."""
+"""Runs one audited step of an exact job. See docs/protocol.md.
+
+A healthy step computes its gradient, exchanges it, and computes the next state beside the old one.
+One tally then covers all of that, and the next state is committed. If the tally fails, the next
+state is set aside while an inquest finds the error (disputes.py).
+"""
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
@@ -20,7 +25,8 @@ from replayaudit.replay.inquest import raise_alarm, reasons_in
 from replayaudit.replay.sampling import Sampling
 from replayaudit.settings import Settings
 
-#: If no writer has more than this to write, the rescue comes before the replays and not after.
+#: If no rank has more than this to write, the rescue checkpoint is written before the replays, and
+#: otherwise after them.
 QUICK_RESCUE_BYTES = 32 << 20
 
 
@@ -40,6 +46,8 @@ class Draft:
 
 
 class Stepper:
+    """Every rank makes the same calls, in the same order."""
+
     def __init__(
         self,
         world: ExactWorld,
@@ -53,7 +61,7 @@ class Stepper:
         self._began_s, self._spent_before_s = perf_counter(), audit_time.spent_s
 
     def step(self) -> None:
-        """A sound step waits for its peers once, at the tally, when all its work is done."""
+        """Runs a step. If it is sound, the audit makes ranks wait only once, at the tally."""
         world, job, step = self.world, self.world.job, self.world.step
         world.side_channel.expire_old_posts()
         world.links.arrange_relays(world, world.step)
@@ -97,7 +105,8 @@ class Stepper:
             inquest.examine_gradients(
                 gradient, sampled, reopened, draft.total, draft.claimed, draft.sum_is_right
             )
-            # Unless the hearings found the error, it was in a checksum, or is nobody's.
+            # No case explains the wrong sum. Checksum it again: if it now matches, only a checksum
+            # was wrong.
             if not inquest.finding.spoiled:
                 again = world.tally.take(copy=draw(job.checksum(draft.total)))["copy"]
                 if not world.tally.unanimous(again, draw(draft.claimed)):
@@ -127,12 +136,13 @@ class Stepper:
         return replays, mismatch
 
     def _draft(self, total: Array, sent: Array, claimed: int, **more: int) -> Draft:
-        """Updates first, beside the old state, so that one tally covers the whole step."""
+        """Computes the next state beside the old one, and then takes the step's only tally."""
         world = self.world
         update = world.job.update(world.step, total)
         vote, failed = draw(update.outcome.fingerprint), update.outcome.checks == Claim.failed
         if failed and not self.manager.inquests_paused:
-            # The checksum names the case's inputs. If it is wrong too, no replica can ever answer.
+            # The total's checksum identifies this claim's inputs. If that is wrong too, no
+            # replica's claim would ever be compared with it.
             if world.job.checksum(total) != update.total_checksum:
                 update = replace(update, total_checksum=world.job.checksum(total))
             state = digest(*world.job.proposed().values())
@@ -180,7 +190,7 @@ class Stepper:
         given: int,
         reopened: Sequence[Claim] = (),
     ) -> bool:
-        """Makes `state` the majority's, and ends the inquest. Returns whether the step is spoiled.
+        """Makes `state` the majority's and ends the inquest. Returns whether the step is wrong.
 
         `given` is the checksum of the total that `state` was made from.
         """
@@ -202,6 +212,7 @@ class Stepper:
     def _install(
         self, state: Mapping[str, Array], draft: Draft, grade: Grade, spoiled: bool
     ) -> None:
+        """Commits a state that was set aside, after an inquest."""
         world = self.world
         if spoiled and self._settings.on_error == "repair":
             rendezvous.begin_attempt(world)
@@ -233,9 +244,10 @@ class Stepper:
         return draft
 
     def _update_claim(self, state: bytes, checksum: int, update: Update) -> Claim:
-        """`state` is a digest of the next state's bytes, so a slip in a sketch is no dissent.
+        """This replica's claim for the update. `state` is a digest of the next state's bytes.
 
-        An update that read a damaged state does dissent, even if its result came out right.
+        So a replica does not differ merely because it took a sketch wrongly. One that read a
+        damaged state does differ, even if its result came out right.
         """
         work = self.world.work(Work.update, digest(self.world.lineage.state, checksum))
         fingerprint = digest(state, update.damage) if update.damage else state
@@ -249,7 +261,7 @@ class Stepper:
         )
 
     def _rescue_first(self, accused: list[Chip]) -> None:
-        """With its state on disk a case can be heard later, wherever the job goes after a crash."""
+        """Saves the state early if that is quick, so that the case can be decided after a crash."""
         world = self.world
         size_bytes = sum(array.nbytes for array in world.job.state().values())
         if size_bytes <= QUICK_RESCUE_BYTES * min(world.group.size, checkpoint.MAX_SHARDS):

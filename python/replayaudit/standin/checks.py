@@ -1,4 +1,4 @@
-"""What must hold between the stand-in's buffers, said with `replayaudit.exact`.
+"""The exact workload's self-check: what must hold between its buffers, in `replayaudit.exact`.
 
 One rule covers every buffer: it is read for the check *after the trainer's last use of it*, and
 must then be, bit for bit, what the relations say. `tests/exact/sweep.py` damages each buffer at
@@ -63,7 +63,7 @@ class Keys:
         self.statistics = self.parameters[self.statistics_rows]
 
     def arrays(self) -> dict[str, Array]:
-        """Those of every key above, so that a new key cannot be left out of the seal."""
+        """The arrays of every key above, found by reflection so that none can be left unguarded."""
         return {
             f"key_{name}{number}_{limb}": array
             for name, keys in vars(self).items()
@@ -94,7 +94,10 @@ class DataSums:
 
 @dataclass(frozen=True, slots=True)
 class StateSketch:
-    """What a state held when it was accepted. Its buffers are held to this at every use."""
+    """The sketch of a state when it was accepted.
+
+    Its buffers are checked against it at each use.
+    """
 
     weights: int
     momentum: int
@@ -168,7 +171,7 @@ class WeightsCheck:
         self.bias_sketches = list(map(check.value, self.biases))
         self.outcome = findings.outcome(0)
 
-    def last_looks(self) -> list[CheckBeforeOverwrite]:
+    def checks_before_overwrite(self) -> list[CheckBeforeOverwrite]:
         """The weights as used serve a whole step, until the update overwrites them."""
         if self.outcome.checks == Claim.failed:  # There is an alarm already.
             return []

@@ -1,6 +1,6 @@
-"""The stand-in's collectives: a butterfly all-reduce, and its form over sockets.
+"""The exact workload's collectives: a butterfly all-reduce, and its transport over sockets.
 
-Ranks meet in stages, in teams of up to eight. On the way in, each member of a team sums one share
+Ranks work in stages, in teams of up to eight. On the way in, each member of a team sums one share
 of what the team holds, so every chip sums something for everyone. On the way out they swap shares.
 A worker's cost grows only with the number of stages.
 """

@@ -1,4 +1,4 @@
-"""Sockets between workers: finding the peers, and moving tagged messages without ever hanging."""
+"""Sockets for the exact workload: finding the other ranks, and sending messages without hanging."""
 
 import contextlib
 import json
@@ -63,7 +63,7 @@ class Links:
                 for peer in readable:
                     rest = receiving[peer]
                     if not (count := self._sockets[peer].recvmsg_into(rest)[0]):
-                        raise ConnectionResetError(f"rank {peer} hung up")
+                        raise ConnectionResetError(f"rank {peer} closed the connection")
                     if not _advance(rest, count):
                         del receiving[peer]
                     expected = _HEADER.pack(phase, len(incoming[peer]))
@@ -234,12 +234,15 @@ def _await_linked(lines: Mapping[int, socket.socket]) -> None:
                 raise TimeoutError("some ranks never linked up")
             for key, _ in ready:
                 if lines[key.data].recv(len(_LINKED)) != _LINKED:
-                    raise ConnectionResetError(f"rank {key.data} hung up")
+                    raise ConnectionResetError(f"rank {key.data} closed the connection")
                 waiting.unregister(key.fileobj)
 
 
 def _listen(coordinator: Address, backlog: int) -> socket.socket:
-    """No rejoin mends a port that stays taken, and the other ranks would wait for an hour."""
+    """Opens the coordinator's port, or gives up with an error that is not retried.
+
+    Rejoining cannot free a port that stays taken, and the other ranks would wait for an hour.
+    """
     deadline = time.monotonic() + HANDSHAKE_S
     while True:
         try:

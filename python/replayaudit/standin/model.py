@@ -1,4 +1,4 @@
-"""The stand-in as a `Job`: the network, its checks, and the state that they share."""
+"""The exact workload as a `replayaudit.Job`: the network, its checks, and their shared state."""
 
 from collections.abc import Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
@@ -162,7 +162,7 @@ class Model:
     def replay_part(self, step: int, rank: int, part: int) -> Outcome:
         self._cast_for_replay()
         with self._replaying(step, rank, "part", [part]):
-            [outcome] = self._vouch([self._part(step, rank, part, None, ())])
+            [outcome] = self._fail_if_keys_damaged([self._part(step, rank, part, None, ())])
             return outcome
 
     def replay_gradient(self, step: int, rank: int) -> Gradient:
@@ -184,7 +184,11 @@ class Model:
 
     def update(self, step: int, total: Array) -> Update:
         given, total, state = total, total.reshape(self._gradient.shape), self._state
-        used = self._weights_check.last_looks() if self._scales and self._weights_check else []
+        used = (
+            self._weights_check.checks_before_overwrite()
+            if self._scales and self._weights_check
+            else []
+        )
         self._scales = None
         scales = Scales(self._config, state.exponents.tolist())
         self.loss = scales.loss(self._network.statistics(total).tolist())
@@ -309,10 +313,10 @@ class Model:
         for outcome in parts:
             findings.include(outcome)
         findings.record(claimed)
-        *parts, whole = self._vouch([*parts, findings.outcome(claimed)])
+        *parts, whole = self._fail_if_keys_damaged([*parts, findings.outcome(claimed)])
         return Gradient(into.reshape(-1), parts, whole)
 
-    def _vouch(self, outcomes: list[Outcome]) -> list[Outcome]:
+    def _fail_if_keys_damaged(self, outcomes: list[Outcome]) -> list[Outcome]:
         """Call it when work is done. Checks that may have used damaged keys prove nothing."""
         self._key_guard.restore()
         if self._key_guard.damage:

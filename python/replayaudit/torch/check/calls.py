@@ -1,6 +1,6 @@
-"""A *call*: one operator or one compiled kernel, with its arguments. It is the unit of evidence.
+"""Describes a *call*: one operator or compiled kernel with its arguments, the unit of evidence.
 
-A call's result depends on nothing but what is written down here, so any chip can run it again.
+A call's result depends on nothing but what is captured here, so any chip can run it again.
 """
 
 import functools
@@ -22,6 +22,7 @@ from replayaudit.torch.check import memory, products
 from replayaudit.torch.check.fingerprint import SEQUENCES, host_bytes, tensors_in
 from replayaudit.torch.check.memory import View
 
+#: The roles of a tensor argument: only read, read and written, or only written.
 READ, UPDATE, OVERWRITE = range(3)
 
 _OWN_NAMESPACES = ("aten", "prims", "fsdp", "inductor")
@@ -45,6 +46,8 @@ _is_mkldnn_enabled, _default_dtype = torch._C._get_mkldnn_enabled, torch.get_def
 
 
 class Kind(Enum):
+    """What an operator does. Only a COMPUTATION is checked as a call."""
+
     VIEW = "moves no values"
     METADATA = "may replace a tensor's memory, or needs its allocator"
     ALLOCATION = "makes memory without values"
@@ -56,12 +59,15 @@ class Kind(Enum):
 
 @dataclass(frozen=True, eq=False)
 class Operator:
+    """What the checker needs to know about an operator or a compiled kernel."""
+
     name: str  #: the same in every process
     run: Callable[..., Any]
     kind: Kind = Kind.COMPUTATION
     #: What it does to an argument, by position and by name, if not READ.
     roles: dict[int | str, int] = field(default_factory=dict)
-    #: It is PyTorch's own code, and so the same build on every host. Only such code names a chip.
+    #: Whether it is PyTorch's own code, and so the same on every host. Only a wrong result from
+    #: such code can get a chip named.
     own: bool = True
     #: It looks only at its arguments' shapes.
     shapes_only: bool = False
@@ -81,7 +87,8 @@ class Operator:
     source: Any = None
 
 
-#: Reads a tensor that no operator is about to, such as one that is sent or saved.
+#: A call that does nothing. Making it checks a tensor that no operator is about to read, such as
+#: one that is sent or saved.
 CHECK_TENSOR = Operator("hold", lambda _tensor: None)
 
 
@@ -124,7 +131,7 @@ def _describe(func: Any) -> Operator:
 
 
 class Call:
-    """Making it reads no values."""
+    """An operator with its arguments. Constructing it reads no tensor's values."""
 
     #: It has an argument that cannot be fingerprinted or copied.
     opaque = False
@@ -172,10 +179,10 @@ class Call:
                 self.opaque = True
 
     def places_read(self) -> Sequence[int]:
-        """The indices of the tensors whose blocks its result depends on.
+        """The indices of the tensors whose values its work number depends on.
 
-        One that it overwrites counts too if it shares blocks with other values, since a block has
-        only one fingerprint.
+        A tensor that it only overwrites is among them if that shares a block with other values,
+        since a block has just one fingerprint.
         """
         if self.operator.shapes_only:
             return ()
@@ -185,9 +192,9 @@ class Call:
         return [place for place, (view, role) in pairs if role != OVERWRITE or not view.whole]
 
     def signature(self, random_state: Tensor | None) -> int:
-        """A hash of all that its result depends on, but for the values in its tensors.
+        """A hash of all that its result depends on, except its tensors' values.
 
-        Its views must be open.
+        They must be open.
         """
         # Reading every switch is slow, and most operators depend on these alone.
         numbers = [
@@ -227,7 +234,7 @@ class Call:
         ]
 
     def generator(self) -> torch.Generator:
-        """The one that it draws from, if it draws."""
+        """The random generator that it would draw from."""
         given: torch.Generator | None = self.kwargs.get("generator")
         device = self.kwargs.get("device") or (self.views[0].tensor.device if self.views else "cpu")
         return given or default_generator(torch.device(device))
@@ -249,7 +256,10 @@ def default_generator(device: torch.device) -> torch.Generator:
 def run_from(
     state: Tensor, call: Call, args: Sequence[Any], kwargs: dict[str, Any]
 ) -> tuple[Any, Tensor]:
-    """Runs a call from a random state, and leaves the job's own. Also returns the state after."""
+    """Runs a call from a given random state, without advancing the job's own generator.
+
+    Returns its result, and the random state after it.
+    """
     generator = call.generator()
     if call.operator.takes_generator:  # Then no other thread can draw from the same one.
         generator = torch.Generator(generator.device)
@@ -271,7 +281,7 @@ def random_state(generator: torch.Generator, replacement: Tensor | None = None) 
 
 
 def kernel_switches() -> list[object]:
-    """What changes an operator's bits, and yet is none of its arguments."""
+    """The global settings that can change the bits of an operator's result."""
     return [
         *(_precisions(on_cpu=True), _precisions(on_cpu=False)),
         torch._C._get_deterministic_fill_uninitialized_memory(),
@@ -302,7 +312,7 @@ def kernels_replaced() -> bool:
 
 @functools.lru_cache(1)
 def _replaced_given(*_registrations: int) -> bool:
-    """It reads every registration, so only when something may have made or removed one."""
+    """Reading all registrations is slow, so the answer is cached until their number changes."""
     names = torch._C._dispatch_get_all_op_names()
     dumps = (torch._C._dispatch_dump(name) for name in names if name.startswith("aten::"))
     return not all(_OWN_SOURCE.search(source) for dump in dumps for source in _KERNEL.findall(dump))

@@ -1,4 +1,4 @@
-"""A call written down with its inputs, so that another chip can run it with no model or data."""
+"""Packs a call with its inputs, so that another chip can run it without the model or the data."""
 
 import json
 from collections.abc import Callable, Sequence
@@ -18,6 +18,8 @@ _OUR_OPERATORS = {each.name: each for each in (CHECK_TENSOR, adam.ADAM)}
 
 @dataclass(frozen=True, slots=True)
 class Evidence:
+    """A call in a form that can be sent or saved."""
+
     #: JSON: the operator, its arguments, and where its tensors lie in `blobs`.
     header: bytes
     #: Bytes, on the host. One that the call only overwrites is empty.
@@ -27,7 +29,10 @@ class Evidence:
     def of(
         cls, call: Call, inputs: Sequence[Tensor], random_state: Tensor | None, own: bool
     ) -> "Evidence":
-        """`inputs` are the call's tensors as they were before it ran. Call it `unwatched`."""
+        """Packs a call.
+
+        `inputs` are its tensors as they were before it ran. Call it `unwatched`.
+        """
         # An empty `out=` has been resized by the call, but its work was numbered before that.
         inputs = [
             each.new_empty(0) if view.start == view.stop and each.numel() else each
@@ -71,6 +76,7 @@ class Evidence:
         return sum(each.nbytes for each in self.blobs)
 
     def fact(self, name: str) -> Any:
+        """Reads one field of the header, such as "name" or "own"."""
         return json.loads(self.header)[name]
 
     def rebuild(self) -> tuple[Call, Tensor | None]:

@@ -1,10 +1,12 @@
-"""One call, from before it runs until it has been checked.
+"""Checks one call, from before it runs until after its inputs' last use.
 
-1. Inputs that the call will change are copied, and compared with their fingerprints (memory.py).
+1. Inputs that the call will change are copied, and checked against their tracked fingerprints
+   (memory.py).
 2. It runs, as the job asked, and its outputs are fingerprinted.
-3. A product is checked with a checksum (products/). Any other call is run again, and the two are
-   compared bit for bit. That second run is its *shadow*.
-4. Its other inputs are compared with their fingerprints, after their use.
+3. A product is checked with a checksum (products/). Any other call is run again, and the two
+   results are compared bit for bit. That second run is its *shadow*.
+4. Its other inputs are checked against their tracked fingerprints. That comes last, so that nothing
+   can change between the check and the use.
 
 A layer makes hundreds of calls, so the usual path through here avoids comprehensions and helpers.
 """
@@ -35,7 +37,8 @@ from replayaudit.torch.check.memory import MemoryTracker, View
 
 #: An input of up to this size is copied twice, once for the shadow and once as evidence.
 SMALL_BYTES = 4 << 20
-#: An operator counts its write only when it ends, so another thread's gets this long to do so.
+#: How long to wait for another thread's write to show. An operator increases a tensor's version
+#: only when it ends.
 WRITER_GRACE_S = 0.05
 
 MAX_KEPT_OUTPUT_BYTES = 128 << 20
@@ -44,7 +47,7 @@ _version_of = attrgetter("_version")
 
 
 class Execution:
-    """Call its methods `unwatched`, but for `run_shadow`."""
+    """One call as it is being checked. Call its methods `unwatched`, except `run_shadow`."""
 
     #: The places of the tensors that share a storage with one that the call writes.
     changing: list[int] = []  # noqa: RUF012
@@ -104,7 +107,7 @@ class Execution:
                 self._scan(views[place])
 
     def work_as_found(self) -> int:
-        """Before it runs: the number of its work, if its inputs are intact."""
+        """Before it runs: its work number, assuming that its inputs are intact."""
         with unwatched():
             found = [self.call.views[place].fingerprint_of_blocks() for place in self._read]
         resolve(found)
@@ -186,8 +189,11 @@ class Execution:
         resolve(self.entry.outputs)
 
     def take_fingerprints_again(self) -> int | None:
-        """The chip that hashes is under audit too. If only a fingerprint was wrong, this corrects
-        the entry, and returns the result that the wrong one would have given."""
+        """After a failed check, tests whether only a fingerprint was wrong, and not a value.
+
+        If so, it corrects the entry, and returns the result that the wrong fingerprint gave. The
+        chip has still made an error, but training is unharmed.
+        """
         entry, was = self.entry, replace(self.entry, found=list(self.entry.found))
         for index, place in enumerate(self._read):
             if entry.as_written[index] != entry.found[index] and self._has_input(place):
@@ -205,7 +211,7 @@ class Execution:
         return was.result(was.shadow if was.result() == entry.result() else None)
 
     def evidence(self, usual_kernels: bool) -> Evidence | None:
-        """None unless the inputs that its work number stands for are still to be had."""
+        """Packs the call up for a replay. None if its inputs, as they were written, are gone."""
         call, entry, inputs = self.call, self.entry, list(self.inputs)
         for index, place in enumerate(self._read):
             spare, tensor = call.views[place].tracked.spare, call.views[place].tensor
@@ -225,9 +231,9 @@ class Execution:
         return Evidence.of(call, inputs, self.random_state, own)
 
     def _agrees_in_scratch(self) -> bool:
-        """Runs the shadow of a large pointwise call into memory that is cheaper than PyTorch's.
+        """Runs the shadow of a large pointwise call into scratch memory, which saves page faults.
 
-        That takes another form of the operator, so only a true shadow's difference is an alarm.
+        That uses the operator's `out=` form, so a difference here only leads to a true shadow.
         """
         call, made, operator = self.call, self.made, self.call.operator
         converts = operator.func is torch.ops.aten._to_copy.default
@@ -268,7 +274,10 @@ class Execution:
         return place not in self.changing or self.entry.shadow == self.entry.outputs
 
     def _fingerprint_made(self) -> list[Fingerprint]:
-        """A result is its own elements alone. Others may be writing beside it, in its blocks."""
+        """Fingerprints only each output's own elements.
+
+        Others may be writing to the same blocks.
+        """
         fingerprints = list(map(self._tracker.written, self.made))
         for place, view in enumerate(self.made):
             if not view.whole:

@@ -1,14 +1,15 @@
 """Notices values that change while they sit in memory.
 
 Each storage is *tracked*: it has a fingerprint for each of its blocks, which is taken when a call
-writes them and checked when a call has read them.
+writes the block, and checked when a call has read it.
 
-A change is the hardware's doing only if no software can have written there. Scripts do write past
-the dispatcher: through NumPy, raw pointers, extensions and other threads. But each of those must
-first ask PyTorch for a writable pointer, and that clears a storage's copy-on-write flag. So we set
-that flag between calls (it copies nothing, as no copy is kept). A storage whose flag we find
-cleared is *exposed*, and a change in it never counts against the chip. So is one whose address a
-script asked for while the flag was not set, as before the audit began.
+A changed block is the hardware's fault only if no software can have written there. Scripts do write
+behind the dispatcher's back, through NumPy, raw pointers, extensions and other threads. But each of
+those must first ask PyTorch for a writable pointer, which clears the storage's copy-on-write flag.
+So we set that flag between calls (nothing is copied, since no second reference is kept). A storage
+whose flag we find cleared is *exposed*, and a change in it never counts against the chip. The same
+goes for one whose address the script asked for while the flag was not set, as before the audit
+began.
 """
 
 import contextlib
@@ -57,7 +58,7 @@ exposed_storages = weakref.WeakSet[torch.UntypedStorage]()
 
 
 class TrackedStorage:
-    """What is known of one storage. It is an attribute of that storage, and goes when it goes."""
+    """What is known of one storage. It is an attribute of that storage, and is freed with it."""
 
     __slots__ = (
         *("__weakref__", "armed", "awaited", "blank", "exposed", "filling", "in_flight"),
@@ -70,13 +71,13 @@ class TrackedStorage:
         self.exposed = not storage.resizable()
         #: We have set its copy-on-write flag.
         self.armed = False
-        #: Its table of fingerprints counts only while this is the memory's current period.
+        #: Its table of fingerprints is valid only while this is the tracker's current period.
         self.period = -1
         self.table: fingerprint.Table = None
         self.size_bytes = 0
         #: It was allocated, and no call has written it.
         self.blank = False
-        #: Whether this period's first call read it or overwrote it. None before that call.
+        #: Whether the first call to use it in this period read it (True) or overwrote it (False).
         self.read_first: bool | None = None
         #: It receives messages that are asked for between steps, and so may come at any time.
         self.awaited = False
@@ -163,10 +164,14 @@ _scratch = _Scratch()
 
 
 class MemoryTracker:
-    """Call `open`, then `scan`, then `close`, and all of them `unwatched`."""
+    """Keeps the fingerprints of storages.
+
+    For each tensor of a call, use `open`, then `scan` or `written`, then `close`, all `unwatched`.
+    Time is divided into *periods*, one for each phase of a step.
+    """
 
     def __init__(self, sees_all_calls: bool = True) -> None:
-        #: If it does not, it cannot tell who has taken a pointer, so all memory counts as exposed.
+        #: Without that it cannot tell who has taken a pointer, so all memory counts as exposed.
         self._sees_all_calls = sees_all_calls
         self._period = 0
         #: Whether what is written gets a spare copy.
@@ -175,7 +180,7 @@ class MemoryTracker:
         self.allocate: Allocator = allocate
 
     def begin_period(self, kept: Iterable[Tensor] = ()) -> None:
-        """Stops tracking all but `kept`. Between steps, loaders may refill any other tensor."""
+        """Stops tracking all storages but those of `kept`. A data loader may refill any other."""
         self._period += 1
         for tracked in map(_tracking_of, kept):
             if tracked and tracked.period == self._period - 1:
@@ -186,7 +191,7 @@ class MemoryTracker:
         return bool(tracked and tracked.period == self._period)
 
     def open(self, view: View) -> bool:
-        """Readies a storage for a call. Returns whether it was tracked already."""
+        """Prepares a storage for a call. Returns whether it was being tracked already."""
         storage = view.storage
         view.tracked = tracked = storage.replayaudit_tracking
         if tracked is None:
@@ -206,7 +211,7 @@ class MemoryTracker:
         return False
 
     def scan(self, view: View) -> tuple[Fingerprint, Fingerprint]:
-        """Reads a view's blocks. Returns their fingerprint as they were written, and as found."""
+        """Fingerprints a view's blocks again. Returns their old fingerprint and their new one."""
         tracked = view.tracked
         both = fingerprint.scan(view.storage, view.first, view.last, tracked.table)
         for start, stop in tracked.filling:
@@ -214,7 +219,7 @@ class MemoryTracker:
         return both
 
     def written(self, view: View) -> Fingerprint:
-        """Tracks what a call has written, and returns the fingerprint of its blocks."""
+        """Records what a call has written, and returns the fingerprint of its blocks."""
         tracked = view.tracked
         tracked.blank, tracked.read_first = False, bool(tracked.read_first)
         return self.scan(view)[1]
@@ -249,6 +254,7 @@ class MemoryTracker:
             bytes_of(tracked.spare, *bounds).copy_(bytes_of(view.storage, *bounds))
 
     def close(self, view: View) -> None:
+        """Sets the copy-on-write flag, so that any later request for a pointer will show."""
         tracked = view.tracked
         if not self._sees_all_calls:
             tracked.exposed = True
@@ -262,7 +268,10 @@ class MemoryTracker:
 
 @contextlib.contextmanager
 def reading_by_pointer(tensors: Sequence[Tensor]) -> Iterator[None]:
-    """Lets the audit's own code, which only reads them, take pointers without leaving a mark."""
+    """Lets the audit's own code take pointers to these tensors without exposing them.
+
+    That code must only read them.
+    """
     pairs = ((each, _tracking_of(each)) for each in tensors)
     armed = [
         each for each, tracked in pairs if tracked and tracked.armed and _is_copy_on_write(each)
@@ -282,7 +291,7 @@ def was_read_first(tensor: Tensor) -> bool:
 
 
 def untrack(storage: Any) -> None:
-    """For a storage that is about to be written or replaced, and not by a checked call."""
+    """Call it before a storage is written or replaced by anything but a checked call."""
     if tracked := storage.replayaudit_tracking:
         if tracked.armed:
             with unwatched():
@@ -319,7 +328,7 @@ def is_awaited(tensor: Tensor) -> bool:
 
 
 def untrack_if_exposed(tensors: Iterable[Tensor]) -> None:
-    """For tensors that a script may well write by its own means between steps."""
+    """For tensors that a script may legitimately write through a pointer between steps."""
     for tensor in tensors:
         tracked = _tracking_of(tensor)
         if tracked and (tracked.exposed or (tracked.armed and not _is_copy_on_write(tensor))):
@@ -419,6 +428,8 @@ def track(storage: Any) -> TrackedStorage:
 
 
 def _marking_exposed(give_pointer: Any) -> Any:
+    """Wraps a method that gives out a pointer, so that the storage is marked as exposed."""
+
     @functools.wraps(give_pointer)
     def give(owner: Any, *args: Any, **kwargs: Any) -> Any:
         caller = sys._getframe(1).f_globals.get("__name__", "")

@@ -1,7 +1,13 @@
-"""Does matrix products, and holds them to checksums before they are rounded.
+"""Checks matrix products with checksums, where possible before their results are rounded.
 
 `multiply` is called from inside a dispatch mode, in place of the operator. The product itself
 reaches the modes beneath, and the check's own arithmetic does not. docs/products.md has the method.
+The other modules, in the order to read them:
+
+1. terms.py: one form for the arguments of all kinds of product.
+2. sums.py and onednn.py: getting the unrounded float32 sums of a 16-bit product.
+3. plain.py: the checksums, in ordinary operators. native.py computes them faster on a CPU, and
+   ../kernels.py on a GPU.
 """
 
 import functools
