@@ -59,6 +59,7 @@ generators' output for all seeds of the long run.
 | Case | Cause | Now |
 |---|---|---|
 | A resized `out=` | The evidence had the tensor's shape after the call, and the work's number its shape before | Fixed |
+| `SchedulesAndAverageOfShards`, in the first run of the new tree | A recent cache was an attribute of the device mesh, so it was pickled with a sharded `extra`, and the job was refused | Fixed. `make test` had not noticed |
 | Spools and folder on one full disk | The claims of a one-off fault had nowhere to go | Fixed: each host sets eight files aside, and overwrites one for a claim. Deleting them would hand the space to whoever fills the disk |
 | `sampled-update-and-misprints` | Fingerprints that are wrong anew each time withhold sound checkpoints | Strict xfail |
 | A repeated wrong fingerprint from step 3 | It looks like an input that changed in memory, whose right values are gone, so nobody is named | Strict xfail |

@@ -13,12 +13,15 @@ from typing import Any, NamedTuple
 import numpy as np
 from torch import Tensor
 from torch.distributed.tensor import DTensor
+from torch.utils.weak import WeakIdKeyDictionary
 
 from replayaudit.digest import draw
 from replayaudit.group.side_channel import SideChannel
 from replayaudit.job import PRIME, Array
 
 _MAX_RANKS = 1 << 24
+#: Not an attribute of each mesh, since a mesh is pickled with any DTensor in the job's `extra`.
+_chunks_by_mesh = WeakIdKeyDictionary()
 
 
 class Chunk(NamedTuple):
@@ -50,7 +53,7 @@ def chunks_of(tensors: dict[str, Tensor], rank: int) -> dict[str, Chunk]:
         mesh = tensor.device_mesh
         # Asking a DTensor is slow. The answer also comes from a tensor, the mesh's table of ranks,
         # which no check covers. So it is asked once, as the job starts or resumes.
-        known = vars(mesh).setdefault("replayaudit_chunks", {})
+        known = _chunks_by_mesh.setdefault(mesh, {})
         if (key := (tensor.placements, tensor.shape)) not in known:
             part = tensor.__create_chunk_list__()[0]
             places = zip(tensor.placements, mesh.get_coordinate() or (), strict=True)
