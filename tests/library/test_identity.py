@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from replayaudit import RunFolder
-from replayaudit.record import checkpoint
+from replayaudit import Claim, RunFolder
+from replayaudit.record import checkpoint, formats
 from replayaudit.standin.local import train
 from replayaudit.standin.worker import FINISHED
 
@@ -123,3 +123,11 @@ def test_one_wrong_reading_does_not_change_the_key(tmp_path, monkeypatch, wrong)
     readings = (bytes(16) if number == wrong else key for number in range(3))
     monkeypatch.setattr(Path, "read_bytes", lambda _path: next(readings))
     assert RunFolder(tmp_path).key() == key
+
+
+def test_a_claim_of_another_release_is_not_reopened(tmp_path, monkeypatch):
+    folder, claim = RunFolder(tmp_path), Claim(fingerprint="ab")
+    folder.keep_open(claim)
+    assert folder.open_claims() == [claim]
+    monkeypatch.setattr(formats, "CLAIMS", formats.CLAIMS + 1)
+    assert folder.open_claims() == []

@@ -17,6 +17,7 @@ from replayaudit.group.side_channel import SideChannel
 from replayaudit.group.tally import Tally
 from replayaudit.group.world import Observer, World
 from replayaudit.job import PeerLostError, Ranks
+from replayaudit.record import formats
 from replayaudit.record.folder import RunFolder
 from replayaudit.record.spool import Spool
 from replayaudit.settings import Settings
@@ -58,7 +59,7 @@ def form_world(
     key, shared = folder.key(), replace(settings, spool=Path(), service="", listen_host="")
     # All hosts get the same list of named chips from the service, so a few ranks can send it.
     named = list(spool.feedback().named) if group.rank < 64 else []
-    plan = digest(key, repr(shared), data).hex()[:16]
+    plan = digest(formats.CLAIMS, key, repr(shared), data).hex()[:16]
     terms = json.dumps([plan, holds, named], separators=(",", ":"))
     roster = Roster(_gather_intact(group, greeting(chip, side_channel.address, terms)))
     holders, everyones_named = _compare_terms(roster)
@@ -105,8 +106,8 @@ def _compare_terms(roster: Roster) -> tuple[dict[HeldState, list[int]], set[str]
         if len(plans) > 1:
             raise ValueError(
                 f"{roster.chips[ranks[0]].name} and {roster.chips[0].name} differ in their audit "
-                "settings, data or run folder; start all workers alike, with a folder that every "
-                "host sees"
+                "settings, data, run folder or release; start all workers alike, with a folder "
+                "that every host sees"
             )
         named.update(serials)
         if holds:

@@ -35,6 +35,7 @@ from replayaudit.evidence_pb2 import (
     Membership,
     Work,
 )
+from replayaudit.record import formats
 from replayaudit.record.checkpoint import MANIFEST, MAX_SHARDS, read_lineage, read_manifest
 from replayaudit.record.files import write_file
 
@@ -268,7 +269,8 @@ class RunFolder:
         return about_this_folder and overtaken
 
     def _claim_path(self, claim: Claim) -> Path:
-        name = digest(claim.SerializeToString(deterministic=True)).hex()
+        """A claim of another format has another name, and so is never reopened."""
+        name = digest(formats.CLAIMS, claim.SerializeToString(deterministic=True)).hex()
         return self._open / f"{claim.work.attempt:08d}-{name}.claim"
 
 
