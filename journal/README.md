@@ -57,4 +57,5 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [Reading it as a newcomer](reading-it-as-a-newcomer.md) |
 | | [Release 0.2](release-0.2.md): the README, a rehearsal in your own script, the site and the wheel |
 | | [Naming the chip that damages messages in a PyTorch job](links-in-a-collective.md) |
+| | [An independent review for the release](independent-review-for-the-release.md), also across machines |
 | | [What a restart must check](what-a-restart-must-check.md) |
