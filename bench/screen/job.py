@@ -10,6 +10,7 @@ import warnings
 from contextlib import contextmanager
 from pathlib import Path
 
+import old_engine  # noqa: F401  It must come before replayaudit.
 import torch
 import torch.distributed as dist
 

@@ -5,9 +5,12 @@ Two ranks each have half of the cores. At width 8,192 the two jobs need about 10
 
 import os
 from argparse import BooleanOptionalAction
+from contextlib import ExitStack
 from itertools import product
 from statistics import mean
+from unittest.mock import patch
 
+import old_engine
 import turns
 from job import arguments, record
 
@@ -21,11 +24,18 @@ def peak_of(steps):
 def measure(options, parallel, mode):
     warm = 1 + options.warm  # The first step is a short one, for the audit's own start.
     sampled_steps = [warm + options.rounds + 1] * options.sample
-    with turns.jobs(options, parallel, mode, sampled_steps) as (plain, audited):
-        rounds = []
+    with ExitStack() as stack:
+        plain, audited = stack.enter_context(turns.jobs(options, parallel, mode, sampled_steps))
+        rounds, old, old_steps = [], None, []
+        if options.old_engine and mode == "eager":  # It refuses a compiled job.
+            with patch.dict(os.environ, {old_engine.VARIABLE: options.old_engine}):
+                old = stack.enter_context(turns.job(options, parallel, mode, audited=True))
         for number in range(warm + options.rounds):
             rounds.append((plain(), audited()))
             times = [f"{step.wall_s:.2f} s" for step in rounds[-1]]
+            if old:
+                old_steps.append(old())
+                times[1] += f", by the old engine {old_steps[-1].wall_s:.2f} s"
             print(f"  step {number + 1}: {times[0]}, audited {times[1]}", flush=True)
         # A sample's work may spill into the next step.
         sampled = [audited(), audited()] if options.sample else []
@@ -47,6 +57,9 @@ def measure(options, parallel, mode):
         "in each round": " ".join(f"{share:+.2%}" for share in added),
         "peak memory added": f"{peak_of(ordinary) / peak - 1:+.1%}",
     }
+    if old:
+        pairs = zip(bases, old_steps[warm:], strict=True)
+        results["the old engine"] = " ".join(f"{b.wall_s / a.wall_s - 1:+.2%}" for a, b in pairs)
     if sampled:
         results["in a sampled step"] = f"{peak_of(sampled) / peak - 1:+.1%}"
         results["a sample"] = f"{sample_steps:.2f} steps, once in {MAX_WINDOW_STEPS}"
@@ -73,6 +86,7 @@ if __name__ == "__main__":
     parser = whole_step_arguments(__doc__)
     parser.add_argument("--sample", action=BooleanOptionalAction, default=True)
     parser.add_argument("--account", action="store_true", help="of one more audited step, by part")
+    parser.add_argument("--old-engine", help="a built checkout of 8223030, to take turns as well")
     options = parser.parse_args()
     for parallel, mode in product(options.parallel, options.modes):
         print(f"{parallel}, {mode}, width {options.width}, {options.threads} cores a rank")

@@ -14,6 +14,7 @@ from contextlib import ExitStack, contextmanager, nullcontext
 from pathlib import Path
 from typing import NamedTuple
 
+import old_engine
 import torch
 import torch.distributed as dist
 from job import MODELS, Job
@@ -39,7 +40,6 @@ class Step(NamedTuple):
 def add_arguments(parser):
     parser.add_argument("--model", default="dense", choices=[*MODELS, "int8"])
     parser.add_argument("--micro-batches", type=int, default=1)
-    parser.add_argument("--fill", action="store_true", help="the audited job fills new memory")
 
 
 @contextmanager
@@ -85,7 +85,7 @@ def train(options, parallel, mode, sampled_steps, folder, audited, rank, pipe):
     if options.pin:
         os.sched_setaffinity(0, cores[rank * options.threads :][: options.threads])
     torch.set_num_threads(options.threads)
-    torch.utils.deterministic.fill_uninitialized_memory = audited and options.fill
+    torch.utils.deterministic.fill_uninitialized_memory = audited and old_engine.IN_USE
     store = dist.FileStore(f"{folder}/store", RANKS)
     dist.init_process_group("gloo", store=store, rank=rank, world_size=RANKS)
     job = Job(options, options.model, DistributedDataParallel if parallel == "ddp" else shard)
