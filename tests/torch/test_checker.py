@@ -257,7 +257,7 @@ def updated(optimizer, fault=None):
     ],
 )
 def test_adam_keeps_its_bits(kind, settings, by_weight, dtype):
-    torch.set_num_threads(3)
+    torch.set_num_threads(1 if settings else 3)  # The largest weight is cut into parts for each.
     weights = [random(*shape, dtype=dtype) for shape in ([3072, 544], [7, 3], [1])]
     plain, audited = (kind([w.clone() for w in weights], **settings) for _ in range(2))
     pairs = list(zip(*(each.param_groups[0]["params"] for each in (plain, audited)), strict=True))

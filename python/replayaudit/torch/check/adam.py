@@ -25,7 +25,7 @@ from torch.utils._python_dispatch import (
 
 from replayaudit.torch.check import splitting
 from replayaudit.torch.check.calls import UPDATE, Operator, is_plain, operator_of
-from replayaudit.torch.check.fingerprint import fingerprint, local, tensors_in, unwatched
+from replayaudit.torch.check.fingerprint import local, tensors_in, unwatched
 
 if TYPE_CHECKING:
     from replayaudit.torch.check.log import Log
@@ -37,15 +37,16 @@ SMALL_BYTES = 256 << 10
 _PLAIN_TYPES = Tensor, torch.nn.Parameter
 
 
-def _run(program: str, written: Sequence[Tensor], gradient: Tensor) -> Tensor:
-    """Returns a fingerprint of the values in between, if those are small."""
-    tensors, fingerprints, small = [*written, gradient], [], gradient.nbytes <= SMALL_BYTES
+def _run(program: str, written: Sequence[Tensor], gradient: Tensor) -> Tensor | None:
+    """Returns the values in between, if those are small, so that they are checked as an output."""
+    tensors, kept, small = [*written, gradient], [], gradient.nbytes <= SMALL_BYTES
     for run, args, kwargs, in_between in _parsed(program, len(written)):
         tensors.append(run(*[tensors[a[0]] if type(a) is list else a for a in args], **kwargs))
         if in_between and small:
-            fingerprints.append(fingerprint(tensors[-1]))
+            with unwatched():
+                kept.append(tensors[-1].clone())
     with unwatched():
-        return torch.scalar_tensor(hash(tuple(fingerprints)), dtype=torch.int64, device="cpu")
+        return torch.stack(kept) if kept else None
 
 
 #: Its arguments are a program, the list of a weight and its moments, and the weight's gradient.
@@ -111,7 +112,7 @@ def _is_usual(row: Sequence[Tensor]) -> bool:
         if any(each.is_partial() for each in spec.placements):
             return False
         row = list(map(local, row))
-    return all(
+    return len({each.shape for each in row}) == 1 and all(
         type(each) in _PLAIN_TYPES and each.is_cpu and each.is_floating_point() and is_plain(each)
         for each in row
     )
