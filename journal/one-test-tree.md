@@ -29,7 +29,7 @@ generators' output for all seeds of the long run.
 | `fuzz`, `crowds`, `copies`, `misreads`, `storms` | 500, 120, 80, 120, 60 | `threaded/test_lost_peers.py` | 500, 120, 80, 120, 60 | 40, 10, 10, 10, 3 |
 | `restarts`, `framed` | 150, 4 | `threaded/test_restarts.py` | 150, 4 | 20, 4 |
 | `sweep`, `wide` | 100, 9 | `threaded/test_kernel_shapes.py` | 100, 9 | 25, 3 |
-| `mistakes` | 22, and 2 left out | `operations/test_mistakes.py` | 25 | 13 |
+| `mistakes` | 22, and 2 left out | `operations/test_mistakes.py` | 25 | 14 |
 | `repairs`, `seats` | 8, 1 | `operations/test_chip_repairs.py`, `test_membership.py` | 8, 1 | 0 |
 | `torch_jobs` | 211 | `pytorch/test_cases.py` | 211 | 211 |
 | `product_edges` | 654 checks | `pytorch/test_product_edges.py` | 654 | 654 |
@@ -51,7 +51,8 @@ generators' output for all seeds of the long run.
 - **Tighter: odd products.** Any product could pass by being run twice. Now only 32 named kinds of the 48 may.
 - **Tighter: a repeated wrong fingerprint.** One test allowed a refusal or a verdict, and asked for no grade. A review had said that it
   could not be tightened, since the key decides. With fixed keys it is two tests, each with one outcome and its grades.
-- **Restored: another host's credential,** valid but wrong, on a job that trains while the service is away.
+- **Restored: another host's credential,** valid but wrong. A job refuses it even while the service is away, so the test gives it to agents that
+  are started by hand, and it is the service that must refuse.
 - `Service.grades` gave the oldest of several checkpoints at one path, and now gives the newest.
 
 ## What failed

@@ -16,9 +16,11 @@ from replayaudit import RunFolder
 from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Work
 from replayaudit.record.spool import Spool
 from tests.adversarial.operations.cluster import HOSTS, Job, Site, eventually
+from tests.support.service import BINARY
 
 #: What the documents allow before silence is trouble, and a margin.
 SILENCE_S = 20 + 8
+UNKNOWN_RUN = 4  # an exit code
 
 
 @pytest.fixture
@@ -196,15 +198,12 @@ def test_wrong_credentials_are_refused_at_the_start(site):
 
 
 @pytest.mark.timed
-@pytest.mark.parametrize("whose", ["another authority's", "another host's"])
-def test_wrong_credentials_certify_nothing_until_put_right(site, whose):
+def test_wrong_credentials_certify_nothing_until_put_right(site):
     """The service is away at the start, so nobody notices. The operator leaves the agents alone."""
     site.issue(other := site.home / "other-authority")
     for node in site.nodes:
         node.send_signal(signal.SIGSTOP)
     posing = {host: other / f"host-{host}" for host in HOSTS[:2]}
-    if whose == "another host's":
-        posing = {"h0": "host-h9", "h1": "host-h8"}
     job = Job(site, posing_as=posing, steps=100_000).reaches(60)
     for node in site.nodes:
         node.send_signal(signal.SIGCONT)
@@ -216,6 +215,30 @@ def test_wrong_credentials_certify_nothing_until_put_right(site, whose):
     assert eventually(lambda: site.resume("job"), 80), (
         f"nothing is certified at step {job.step}:\n{site.ask('status', 'job').stdout}"
     )
+
+
+def test_agents_with_other_hosts_credentials_certify_nothing_until_put_right(site):
+    """A job refuses such a credential as it starts, so these agents are started by hand."""
+
+    def start_agent(host, holder):
+        command = [BINARY, "agent", "--spool", site.spools / host, "--service", site.service]
+        return site.start(command, site.home / f"{holder}.log", site.credential(holder))
+
+    service, site.service = site.service, ""
+    job = Job(site).wait()
+    site.service = service
+    impostors = [start_agent("h0", "host-h9"), start_agent("h1", "host-h8")]
+    for host in "h2", "h3":
+        start_agent(host, f"host-{host}")
+    for log in site.home / "host-h9.log", site.home / "host-h8.log":
+        assert eventually(lambda log=log: "credential" in log.read_text(), 120), log.read_text()
+    assert eventually(lambda: site.ask("verdicts", "job").returncode != UNKNOWN_RUN, 120)
+    assert not eventually(lambda: site.resume("job"), 5), "two hosts of four certified it"
+    for host, impostor in zip(("h0", "h1"), impostors, strict=True):
+        impostor.kill()
+        impostor.wait()
+        start_agent(host, f"host-{host}")
+    expect_offer(site, "job", job, 200)
 
 
 @pytest.mark.timed
