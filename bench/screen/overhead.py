@@ -55,6 +55,9 @@ def measure(options, parallel, mode):
         "baseline": f"{base_s:.2f} s, {gflops:.0f} GFLOP/s a rank, {peak / 1e9:.1f} GB",
         f"time added, samples {'included' if sampled else 'left out'}": f"{mean(added):+.2%}",
         "in each round": " ".join(f"{share:+.2%}" for share in added),
+        "the update, unaudited and audited": " ".join(
+            f"{mean(step.update_s for step in steps):.2f} s" for steps in (bases, ordinary)
+        ),
         "peak memory added": f"{peak_of(ordinary) / peak - 1:+.1%}",
     }
     if old:

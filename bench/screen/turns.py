@@ -31,6 +31,7 @@ RANKS = 2
 class Step(NamedTuple):
     wall_s: float
     cpu_s: float
+    update_s: float
     peak_bytes: int
     replayed: bool  #: work was done for another chip
     parameters: int
@@ -111,9 +112,11 @@ def train(options, parallel, mode, sampled_steps, folder, audited, rank, pipe):
         with account() if accounted else nullcontext(Counter()) as parts:
             start_s, start_cpu_s = time.perf_counter(), time.process_time()
             gradient(*batches)
+            update_s = -time.perf_counter()
             job.update()
+            update_s += time.perf_counter()
             done = next(steps)
-            spent = time.perf_counter() - start_s, time.process_time() - start_cpu_s
+            spent = time.perf_counter() - start_s, time.process_time() - start_cpu_s, update_s
         peak_kb = int(re.search(r"VmHWM:\s*(\d+)", Path("/proc/self/status").read_text())[1])
         pipe.send(Step(*spent, peak_kb << 10, "replay" in labels, parameters, parts))
 
