@@ -192,6 +192,8 @@ func (s *server) watchActivity(ctx context.Context) {
 		}
 		lookedAt = now
 		for _, r := range s.recordedRuns() {
+			// Time before a new run's first evidence is not silence, however long this node has been leading.
+			since := slices.MaxFunc([]time.Time{since, r.createdAt}, time.Time.Compare)
 			// If the append fails, the next tick finds the same change again.
 			_ = s.recordActivity(l.ctx, r, func() *pb.Activity {
 				return r.heartbeats.next(r.activity, r.reached(), since, now, s.SilentAfter)
