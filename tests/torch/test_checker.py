@@ -284,3 +284,16 @@ def test_the_lowest_bit_of_any_value_inside_adam_is_caught_and_can_be_replayed()
         replayed = witness.replay(alarm.evidence).entry
         assert replayed.work == alarm.work
         assert replayed.result() in {alarm.result, alarm.other_result}
+
+
+def test_a_wrong_count_in_adams_stand_in_does_not_reach_the_weight(monkeypatch):
+    weights = [torch.ones(8), torch.ones(8)]
+    plain, audited = (torch.optim.AdamW([each]) for each in weights)
+    for weight, optimizer in zip(weights, (plain, audited), strict=True):
+        weight.grad = torch.arange(8.0)
+        optimizer.step()
+    plain.step()
+    right = torch.tensor
+    monkeypatch.setattr(torch, "tensor", lambda count, **how: right(count + 0.5, **how))
+    assert not updated(audited).alarms
+    assert torch.equal(*weights)

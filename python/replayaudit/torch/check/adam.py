@@ -84,11 +84,11 @@ def _update(loop: Callable[..., None], args: Sequence[Any], settings: dict[str, 
     rows = list(zip(weights, *filter(None, moments), gradients, strict=True))
     if not (rows and all(map(_is_usual, rows)) and _are_usual(counters, settings)):
         return False
+    # Every number that goes into a program must come from a checked call, as `item` is.
     stacked = torch.stack(counters)
-    counts = stacked.tolist()
-    with checker.lifted():
-        checker.check_tensor(stacked)  # so that the numbers just read are known to be its own
-    programs = {n: _trace(loop, len(rows[0]), n, stacked.dtype, settings) for n in set(counts)}
+    least, most = stacked.min().item(), stacked.max().item()
+    counts = [least if least == most else each.item() for each in counters]
+    programs = {n: _program(loop, len(rows[0]), n, stacked.dtype, settings) for n in set(counts)}
     parts = [splitting.parts_of(list(map(local, row))) for row in rows]
     # Copies of a large weight that cannot be cut, and of its moments, would take too much memory.
     if not all(programs.values()) or None in parts:
@@ -130,22 +130,29 @@ def _are_usual(counters: Sequence[Tensor], settings: dict[str, Any]) -> bool:
     return alike and distinct and not any(isinstance(each, Tensor) for each in settings.values())
 
 
-def _trace(
+def _program(
     loop: Callable[..., None], width: int, count: float, dtype: torch.dtype, settings: Any
 ) -> str:
-    """The program for a weight that has had `count` updates, or "" if there is none."""
+    """The program for a weight that has had `count` updates, or "" if there is none.
+
+    No check sees the stand-ins, so its constants must not depend on a tensor. It is traced with a
+    plain number for the count, and again with a tensor to see that PyTorch does the same with one.
+    """
     with _disable_current_modes():
-        row, counter = (
-            [torch.ones(1, device="cpu") for _ in range(width)],
-            torch.tensor(count, dtype=dtype, device="cpu"),
-        )
-        expected = counter + 1
-        moments = [[each] for each in row[1:-1]] + [[]] * (5 - width)
-        with _Tracer(row) as tracer:
-            loop(row[:1], row[-1:], *moments, [counter], **settings)
-        # The gradient is the last of the row, and must only be read.
-        usual = tracer.usual and counter == expected and not row[-1]._version
-    return json.dumps(tracer.program) if usual else ""
+        counter = torch.tensor(count, dtype=dtype, device="cpu")
+        try:
+            plain, usual = (_trace(loop, width, each, settings) for each in (count, counter))
+        except (AttributeError, TypeError):  # This version of PyTorch takes no plain number.
+            return ""
+        return plain if plain == usual and counter.item() == count + 1 else ""
+
+
+def _trace(loop: Callable[..., None], width: int, counter: float | Tensor, settings: Any) -> str:
+    weight, *moments, gradient = row = [torch.ones(1, device="cpu") for _ in range(width)]
+    lists = [[each] for each in moments] + [[]] * (3 - len(moments))
+    with _Tracer(row) as tracer:
+        loop([weight], [gradient], *lists, [counter], **settings)
+    return json.dumps(tracer.program) if tracer.usual and not gradient._version else ""
 
 
 class _Tracer(TorchDispatchMode):
