@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from tests.support.keys import fix_key
-from tests.torch.test_llama import Job, final
+from tests.torch.test_llama import STOPPED, Job, final
 
 SETUPS = [("tp", "repair"), ("ddp", "continue"), ("fsdp", "continue")]
 
@@ -26,4 +26,6 @@ def test_a_wrong_fingerprint_that_repeats_names_its_chip(tmp_path, service):
         if not job.named:
             pytest.fail(f"nobody is named under {parallel}")
         assert [chip for chip, _ in job.named] == ["h1w0"]
+        if record.codes == {STOPPED}:
+            pytest.fail(f"it is named under {parallel}, but the job cannot go on")
         assert final(record) == job.unaudited()
