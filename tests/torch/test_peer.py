@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+from functools import partial
 
 import pytest
 import torch
@@ -12,9 +13,10 @@ from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.evidence_pb2 import Grade
-from replayaudit.standin import gloo
+from replayaudit.standin import gloo, llama_worker
 from replayaudit.standin.worker import STOPPED
-from replayaudit.torch import Audit, OrderedSums, SetupError, StoppedError
+from replayaudit.torch import Audit, OrderedSums, SetupError, StoppedError, int8
+from replayaudit.torch.peer.buffers import Buffers
 from tests.support.ranks import on_ranks
 from tests.torch.test_llama import Job, fault, final
 
@@ -56,6 +58,33 @@ def test_a_peer_redoes_a_wrong_update_of_a_shard(tmp_path, service):
     assert final(job.train(*faults)) == job.unaudited()
     assert job.named == [("h1w0", 2)]
     assert list(job.grades.values()) == ["clean"] * len(job.grades)
+
+
+def test_a_large_rotated_job_without_spare_copies_is_verified(tmp_path, service, monkeypatch):
+    """Products are fetched one by one into reused buffers, and the peer reads no input again."""
+    monkeypatch.setattr(llama_worker, "Audit", partial(Audit, max_spare_bytes=0))
+    monkeypatch.setattr(int8, "convert", partial(int8.convert, rotate=True))
+    sizes = {"width": 160, "rows": 512, "micro_batches": 1, "steps": 5, "checkpoint_every": 5}
+    job = Job(tmp_path, service, "ddp", arithmetic="int8", hosts=5, **sizes)
+    faults = [
+        fault("h0w0", 2, output="any", buffer="b?mm", **LOWEST),
+        fault("h1w0", 4, output="weight_grad", when="at_rest", bits=[0]),
+    ]
+    assert final(job.train(*faults, on_named="repair")) == job.unaudited()
+    assert sorted(job.named) == [("h0w0", 2), ("h1w0", 4)]
+    assert set(job.grades.values()) == {"clean"}
+
+
+def test_a_buffer_is_used_again_only_when_nothing_refers_to_it():
+    buffers, values = Buffers(), torch.rand(1 << 19)
+    first, second = buffers.copy_of(values), buffers.copy_of(-values)
+    address, kept = first.data_ptr(), second[1:]
+    del first, second
+    buffers.trim()
+    third, _ = buffers.copy_of(values[1:] + 1), buffers.copy_of(values + 2)
+    assert third.data_ptr() == address
+    assert torch.equal(third, values[1:] + 1)
+    assert torch.equal(kept, -values[1:])
 
 
 def sums(rank, coordinator):

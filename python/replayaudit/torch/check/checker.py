@@ -22,7 +22,13 @@ from replayaudit.torch.check.calls import CHECK_TENSOR, READ, Call, Kind, Operat
 from replayaudit.torch.check.collectives import Exchanges, count_begun
 from replayaudit.torch.check.evidence import Evidence
 from replayaudit.torch.check.execution import Execution
-from replayaudit.torch.check.fingerprint import Fingerprint, resolve, tensors_in, unwatched
+from replayaudit.torch.check.fingerprint import (
+    Fingerprint,
+    bytes_of,
+    resolve,
+    tensors_in,
+    unwatched,
+)
 from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.log import MAX_ALARMS, Entry, Log, RecordedCall
 from replayaudit.torch.check.memory import MemoryTracker, View
@@ -116,6 +122,8 @@ class Checker(TorchDispatchMode):
         self.ordered_sums = False
         #: The host's time in checks so far: that in `_checked`, less the job's own run of the call.
         self.own_s = self._job_s = 0.0
+        #: What a compiled graph has allocated since its last call, by the id of its storage.
+        self.new_buffers: dict[int, Tensor] = {}
         self._switches = calls.kernel_switches()
         self._paused, self._on_cpu = False, device.type == "cpu"
         self.begin(Plan())
@@ -171,6 +179,10 @@ class Checker(TorchDispatchMode):
         kind = operator.kind
         if kind is _VIEW or self._paused or _dispatch_mode(_FAKE):
             return operator.run(*args, **kwargs)
+        if self.new_buffers:
+            if operator.product and "out" in kwargs:  # A product writes every element.
+                self.take_new_buffer(kwargs["out"], [*args, *kwargs.values()])
+            self.zero_new_buffers()
         if kind is _COMPUTATION:
             if operator.pointwise and self.follows_values and self.splits_pointwise:
                 return splitting.run_pointwise(self.call, operator, args, kwargs)
@@ -218,6 +230,32 @@ class Checker(TorchDispatchMode):
         in_order = self.memory.fingerprint(call.views[0])
         self._checked(call)  # which comes last, so that it vouches for what was read before
         return in_order
+
+    def zero_new_buffers(self) -> None:
+        """What a compiled kernel leaves unwritten is fingerprinted, so all chips must agree on it.
+
+        This comes before a graph's next call, once that has taken the buffers that it overwrites.
+        """
+        while self.new_buffers:
+            tensor = self.new_buffers.popitem()[1]
+            with unwatched():
+                storage = tensor.untyped_storage()
+                bytes_of(storage, 0, storage.nbytes()).zero_()
+            self.zeroed(tensor)
+
+    def take_new_buffer(self, output: Any, arguments: Sequence[Any]) -> bool:
+        """Whether an argument is all of a new buffer, and no other argument lies in that buffer.
+
+        If so it will not be zeroed, and the caller must overwrite it.
+        """
+        if not (isinstance(output, Tensor) and id(output.untyped_storage()) in self.new_buffers):
+            return False
+        view = View(output)
+        uses = sum(each.untyped_storage() is view.storage for each in tensors_in(arguments))
+        if uses > 1 or not (view.dense and view.stop - view.start == view.storage.nbytes()):
+            return False
+        del self.new_buffers[id(view.storage)]
+        return True
 
     def zeroed(self, tensor: Tensor) -> None:
         """Is told of memory that was allocated without an operator, and now holds zeros."""

@@ -10,6 +10,7 @@ import ast
 import functools
 import re
 from collections.abc import Callable
+from dataclasses import replace
 from typing import Any
 
 import torch
@@ -19,8 +20,8 @@ from torch._inductor.cpp_builder import get_compiler_version_info, get_cpp_compi
 from torch._inductor.output_code import CompiledFxGraph
 
 from replayaudit.digest import digest
-from replayaudit.torch.check.calls import UPDATE, Operator
-from replayaudit.torch.check.fingerprint import bytes_of, unwatched
+from replayaudit.torch.check.calls import OVERWRITE, UPDATE, Operator
+from replayaudit.torch.check.fingerprint import unwatched
 from replayaudit.torch.preflight import SetupError
 
 #: A Triton kernel's source names its GPU's index, which is no part of what it computes.
@@ -37,6 +38,8 @@ def install() -> None:
 
 def kernel_from(source: list[Any]) -> Operator:
     """Another rank's kernel. It is compiled here if this rank's own graphs lack it."""
+    if source[0] == "zeroing":
+        return _zeroing_first(kernel_from(source[2]), tuple(source[1]))
     if _name_of(source) not in _kernels and source[0] == "triton":
         _register_triton(source)
     elif _name_of(source) not in _kernels:
@@ -56,10 +59,15 @@ def kernel_named(name: str, source: list[Any]) -> Operator:
 def _wrapping_kernels(run_graph: Any) -> Any:
     @functools.wraps(run_graph)
     def call(graph: Any, inputs: Any) -> Any:
-        if not hasattr(graph, "audited") and active_checker():
+        if not (checker := active_checker()):
+            return run_graph(graph, inputs)
+        if not hasattr(graph, "audited"):
             _wrap(graph)
             graph.audited = True
-        return run_graph(graph, inputs)
+        try:
+            return run_graph(graph, inputs)
+        finally:
+            checker.zero_new_buffers()
 
     call.audited = True  # type: ignore[attr-defined]
     return call
@@ -91,7 +99,7 @@ def _wrap(graph: Any) -> None:
                 else:
                     names[name] = functools.partial(_run, _register(source, names[name]))
     for name in [name for name in names if name.startswith("empty_strided")]:
-        names[name] = _zeroing(names[name])
+        names[name] = _announcing(names[name])
 
 
 def _register(source: list[Any], kernel: Any) -> Operator:
@@ -146,24 +154,47 @@ class _Launcher:
 
 
 def _run(operator: Operator, *args: Any) -> Any:
-    checker = active_checker()
-    return checker.call(operator, args, {}) if checker else operator.run(*args)
+    if not (checker := active_checker()):
+        return operator.run(*args)
+    if checker.new_buffers:
+        places = tuple(p for p in operator.roles if checker.take_new_buffer(args[p], args))  # type: ignore[index]
+        checker.zero_new_buffers()
+        operator = _zeroing_first(operator, places) if places else operator
+    return checker.call(operator, args, {})
 
 
-def _zeroing(allocate: Callable[..., torch.Tensor]) -> Callable[..., torch.Tensor]:
-    """What a kernel leaves unwritten must be the same on every chip, for it is fingerprinted."""
+@functools.cache
+def _zeroing_first(kernel: Operator, places: tuple[int, ...]) -> Operator:
+    """A kernel that begins by zeroing these arguments, which are new buffers.
 
-    def zeros(*args: Any, **kwargs: Any) -> torch.Tensor:
+    Its result then cannot depend on what they held, so that is neither fingerprinted nor copied.
+    """
+
+    def run(*args: Any) -> Any:
+        with unwatched():
+            for place in places:
+                args[place].data.zero_()  # Its version stays, or this would look like a race.
+        return kernel.run(*args)
+
+    return replace(
+        kernel,
+        name=f"compiled.{digest(kernel.name, *places).hex()}",
+        run=run,
+        roles=kernel.roles | dict.fromkeys(places, OVERWRITE),
+        source=["zeroing", list(places), kernel.source],
+    )
+
+
+def _announcing(allocate: Callable[..., torch.Tensor]) -> Callable[..., torch.Tensor]:
+    """Tells the checker of each buffer that a graph allocates; see `Checker.zero_new_buffers`."""
+
+    def announce(*args: Any, **kwargs: Any) -> torch.Tensor:
         tensor, checker = allocate(*args, **kwargs), active_checker()
         if checker and checker.follows_values:
-            with unwatched():
-                storage = tensor.untyped_storage()
-                dense = tensor.nbytes == storage.nbytes() and tensor.is_contiguous()
-                (tensor if dense else bytes_of(storage, 0, storage.nbytes())).zero_()
-            checker.zeroed(tensor)
+            checker.new_buffers[id(tensor.untyped_storage())] = tensor
         return tensor
 
-    return zeros
+    return announce
 
 
 def active_checker() -> Any:

@@ -63,9 +63,10 @@ class _Signature(NamedTuple):
 class _OwnMemory(MemoryTracker):
     """The peer's copies. No script can reach them, so they are never closed against writes."""
 
-    def __init__(self, buffers: Buffers) -> None:
+    def __init__(self) -> None:
         super().__init__()
-        self.allocate = buffers.allocate
+        self.buffers = Buffers()
+        self.allocate = self.buffers.allocate
 
     def scan(self, view: View) -> tuple[Fingerprint, Fingerprint]:
         """Reads an input again only if there are spare copies, which could prove and mend a change.
@@ -84,13 +85,9 @@ class Mirror:
     """Each event of a tape is played by the method of that name, such as `_call` or `_write`."""
 
     def __init__(
-        self,
-        device: torch.device,
-        buffers: Buffers,
-        proven: set[str],
-        has_usual_kernels: Callable[[], bool],
+        self, device: torch.device, proven: set[str], has_usual_kernels: Callable[[], bool]
     ) -> None:
-        self.memory, self._has_usual_kernels = _OwnMemory(buffers), has_usual_kernels
+        self.memory, self._has_usual_kernels = _OwnMemory(), has_usual_kernels
         self._proven, self._on_device = proven, device.type != "cpu"
         self._storages: dict[int, torch.UntypedStorage] = {}
         self._imported: dict[int, int] = {}  # each storage's first blob, by its fingerprint

@@ -111,8 +111,9 @@ class Recorder(Checker):
         self, call: Call, random_state: Tensor | None = None, replaying: bool = False
     ) -> tuple[Any, Execution]:
         operator, tape = call.operator, self.tape
+        reader = None if operator.shapes_only else operator.name
         places = [
-            tape.place(view, None if role == OVERWRITE or operator.shapes_only else operator.name)
+            tape.place(view, None, True) if role == OVERWRITE else tape.place(view, reader)
             for view, role in zip(call.views, call.roles, strict=True)
         ]
         result, execution = super()._checked(call)

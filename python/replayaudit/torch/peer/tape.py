@@ -243,11 +243,11 @@ class Tape:
             len(self.section.claims) - 1,
         )
 
-    def place(self, view: View, reader: str | None) -> Place:
+    def place(self, view: View, reader: str | None, overwritten: bool = False) -> Place:
         """Where the peer has a tensor. `reader` says what is about to read it, if anything is."""
         tensor, number = view.tensor, 0
         if view.storage.nbytes():
-            known = self._known(view)
+            known = self._known(view, overwritten)
             number, known.blank = known.number, False
             unvouched = known.unvouched if reader else None
             if unvouched and any(a < view.stop and view.start < b for a, b in unvouched):
@@ -364,7 +364,7 @@ class Tape:
     def _mark(self, storage: Any) -> Mirrored:
         self._count += 1
         known = self.live[self._count] = Mirrored(self._count, storage, self._freed)
-        known.changed_in, known.tracked = self.section.number, storage.replayaudit_tracking
+        known.changed_in, known.tracked = self.section.number, memory.track(storage)
         vars(storage)["mirrored"] = known
         return known
 
