@@ -63,10 +63,9 @@ class _Signature(NamedTuple):
 class _OwnMemory(MemoryTracker):
     """The peer's copies. No script can reach them, so they are never closed against writes."""
 
-    def __init__(self) -> None:
+    def __init__(self, buffers: Buffers) -> None:
         super().__init__()
-        self.buffers = Buffers()
-        self.allocate = self.buffers.allocate
+        self.allocate = buffers.allocate
 
     def scan(self, view: View) -> tuple[Fingerprint, Fingerprint]:
         """Reads an input again only if there are spare copies, which could prove and mend a change.
@@ -85,9 +84,13 @@ class Mirror:
     """Each event of a tape is played by the method of that name, such as `_call` or `_write`."""
 
     def __init__(
-        self, device: torch.device, proven: set[str], has_usual_kernels: Callable[[], bool]
+        self,
+        device: torch.device,
+        buffers: Buffers,
+        proven: set[str],
+        has_usual_kernels: Callable[[], bool],
     ) -> None:
-        self.memory, self._has_usual_kernels = _OwnMemory(), has_usual_kernels
+        self.memory, self._has_usual_kernels = _OwnMemory(buffers), has_usual_kernels
         self._proven, self._on_device = proven, device.type != "cpu"
         self._storages: dict[int, torch.UntypedStorage] = {}
         self._imported: dict[int, int] = {}  # each storage's first blob, by its fingerprint
@@ -208,13 +211,13 @@ class Mirror:
 
     def _allocate(self, number: int, size_bytes: int, device: Any, dtype: Any) -> None:
         """It holds what `torch.empty` leaves for `dtype`, or zeros if there is none."""
+        self._room(number, size_bytes, device, 0)
         with unwatched():
+            raw = bytes_of(self._storages[number], 0, size_bytes)
             if kind := decode(dtype):
-                tensor = torch.empty(size_bytes // kind.itemsize, dtype=kind, device=decode(device))
+                raw.view(kind).copy_(torch.empty((), dtype=kind, device=raw.device))
             else:
-                storage = self.memory.allocate(size_bytes, 0, decode(device))
-                tensor = bytes_of(storage, 0, size_bytes).zero_()
-        self._storages[number] = tensor.untyped_storage()
+                raw.zero_()
 
     def _write(self, number: int, start: int, blob: int) -> None:
         """Takes bytes from the audited chip, or from this chip's own job if that has the same."""

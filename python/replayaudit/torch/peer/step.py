@@ -94,7 +94,9 @@ class PeerStepper(RecoveringStepper):
             world, state, settings, NO_CHECKS, inner_mode, step_log, Recorder(state.device)
         )
         self._tape = self.checker.tape
-        self._mirror = Mirror(state.device, self._witness.proven, self.checker._has_usual_kernels)
+        self._mirror = Mirror(
+            state.device, self._tape.buffers, self._witness.proven, self.checker._has_usual_kernels
+        )
         self._audited, self._peer = _neighbours(world, settings.peer == "same host")
         self._tracer = self.checker.tracer = Tracer(world, settings.links_to_name)
         self._witness.proven |= EXACT_KERNELS
@@ -205,8 +207,6 @@ class PeerStepper(RecoveringStepper):
         self._runs = 0
         self._tape.random_states.clear()
         self._tape.buffers.trim()
-        self._mirror.memory.buffers.trim()
-        __import__("os").environ.get("DROP") and self._mirror.memory.buffers.trim()
         super()._begin_gradient()
 
     def _begin_run(self, gradient: Gradient, plan: Plan) -> Phase:

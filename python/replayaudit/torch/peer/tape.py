@@ -69,8 +69,10 @@ class Mirrored:
         self.was_batch = False
         #: It is an outsider that the peer has had before, or that came out of an evaluation.
         self.sent_again = False
-        #: It was allocated, and no call has used it.
+        #: It was allocated, and no call has used it, so the peer has not been told of it yet.
         self.blank = False
+        #: A blank one holds what `torch.empty` leaves for this type, or zeros.
+        self.filled_as: torch.dtype | None = None
         #: The stretches of an outsider's bytes that no call has read or overwritten.
         self.unvouched: list[tuple[int, int]] = []
 
@@ -196,8 +198,7 @@ class Tape:
         """It holds what `torch.empty` leaves for `dtype`, or zeros."""
         if storage.nbytes():
             known = self._mark(storage)
-            known.blank = True
-            self._add("allocate", known.number, known.size, storage.device, dtype)
+            known.blank, known.filled_as = True, dtype
 
     def give_state(self, tensors: Sequence[Tensor]) -> None:
         """The peer keeps these whatever becomes of the step that is under way."""
@@ -229,7 +230,7 @@ class Tape:
                 if not view.dense:
                     self.note_gap("a collective wrote to a tensor that is not contiguous")
                 _overwrite(known, view)
-                known.blank, known.changed_in = False, self.section.number
+                known.changed_in = self.section.number
                 in_order = claimed if view.tensor.is_contiguous() else None
                 self._send(view, known, view.start, view.stop, track=False, taken=in_order)
         self.claim(view.tensor, claimed)
@@ -248,7 +249,7 @@ class Tape:
         tensor, number = view.tensor, 0
         if view.storage.nbytes():
             known = self._known(view, overwritten)
-            number, known.blank = known.number, False
+            number = known.number
             unvouched = known.unvouched if reader else None
             if unvouched and any(a < view.stop and view.start < b for a, b in unvouched):
                 known.unvouched, known.changed_in = [], self.section.number
@@ -309,10 +310,10 @@ class Tape:
     def _known(self, view: View, overwritten: bool = False) -> Mirrored:
         """Sends the whole storage as an outsider, unless the peer has it or will not need it."""
         known = self.find(view.storage)
-        if overwritten and view.dense and view.stop - view.start == view.storage.nbytes():
-            return known or self._mark_and_reserve(view)
         if known and not known.blank:
             return known
+        if overwritten and view.dense and view.stop - view.start == view.storage.nbytes():
+            return self._mark_and_reserve(view)
         # What a wrong step has left behind may be wrong on every rank alike.
         again = self.origin(view.storage) is Origin.UNVERIFIED
         own = self.independent and self.origin(view.storage) is Origin.DATA
@@ -321,6 +322,9 @@ class Tape:
             # C++ code fills small tensors through a pointer, as DDP does with its buckets' layout.
             by_host = bool(known and view.tracked.exposed)
             if known and not by_host:
+                known.blank, known.changed_in = False, self.section.number
+                device = view.storage.device
+                self._add("allocate", known.number, known.size, device, known.filled_as)
                 return known
             known = self._mark_and_reserve(view)
             known.unvouched, known.sent_again = [(0, known.size)], again
