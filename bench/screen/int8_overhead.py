@@ -52,6 +52,7 @@ def measure(options, parallel, mode):
 if __name__ == "__main__":
     parser = whole_step_arguments(__doc__)
     parser.add_argument("--jobs", nargs="+", default=JOBS, choices=JOBS)
+    parser.add_argument("--rotate", action="store_true", help="in the int8 jobs")
     parser.set_defaults(modes=["compiled"], rounds=3, fused=True)
     os.environ.setdefault("THP_MEM_ALLOC_ENABLE", "1")  # Huge pages make every job faster.
     options = parser.parse_args()

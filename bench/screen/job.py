@@ -60,7 +60,7 @@ class Job:
         if model == "float8":
             llama_float8.convert(self.layers)
         elif model == "int8":
-            int8.convert(whole)
+            int8.convert(whole, rotate=getattr(options, "rotate", False))
         self.model = wrap(whole)
         rate, fused = 0.25 / options.width, options.fused or None
         self.optimizer = torch.optim.AdamW(self.model.parameters(), rate, fused=fused)
