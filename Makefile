@@ -50,8 +50,11 @@ test-python: all .venv/.torch
 test-frameworks: torch .venv-frameworks/.installed
 	PYTHONPATH=$(CURDIR)/.venv-frameworks .venv/bin/pytest -q -n auto --maxprocesses 4 tests/frameworks $(ARGS)
 
+# One package at a time: each of the large ones fills every core, and together they starve the clusters
+# that they start. -p also limits the compiler, so the build comes first.
 test-go: all
-	go test -race ./...
+	go build -race ./...
+	go test -race -p 1 ./...
 	@command -v chromium >/dev/null || echo "SKIPPED: the dashboard's tests need chromium"
 	@command -v prometheus >/dev/null || echo "SKIPPED: the alerts' tests need prometheus and promtool"
 
