@@ -66,6 +66,8 @@ type query struct {
 	json     bool
 	timeout  time.Duration
 	out, err io.Writer
+	// folder is the RUN argument, if that was given as a folder.
+	folder string
 }
 
 // addQuery adds to root a command that queries the service. It gives cmd the shared flags and help. If the
@@ -106,6 +108,7 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 					return err
 				}
 			}
+			q.folder = args[0]
 			if args[0], err = q.runIn(cmd.Context(), args[0]); err != nil {
 				return err
 			}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -43,13 +44,15 @@ Exit codes:
 				r.Activity = silent
 			}
 		}
-		troubled := slices.ContainsFunc(status.Runs, func(r *api.RunStatus) bool { return len(troubles(r)) > 0 })
+		troubled := slices.ContainsFunc(status.Runs, func(r *api.RunStatus) bool { return len(troubles(r, r.Run)) > 0 })
 		troubled = troubled || slices.ContainsFunc(status.Members, func(m *api.Member) bool { return m.Problem != "" })
-		return q.print(status, func() { printStatus(q.out, status) }, findingIf(troubled))
+		return q.print(status, func() { printStatus(q.out, status, q.folder) }, findingIf(troubled))
 	})
 }
 
-func printStatus(out io.Writer, status *api.StatusResponse) {
+// printStatus suggests commands with the run's folder if one was given, since a run that has its own service
+// cannot be reached by its name.
+func printStatus(out io.Writer, status *api.StatusResponse, folder string) {
 	unhealthy := slices.DeleteFunc(slices.Clone(status.Members), func(m *api.Member) bool { return m.Problem == "" })
 	if status.Problem != "" {
 		fmt.Fprintf(out, "Ledger: NOT HEALTHY as %s sees it: %s\n", status.Node, status.Problem)
@@ -86,14 +89,15 @@ func printStatus(out io.Writer, status *api.StatusResponse) {
 		for _, lifted := range r.LiftedHalts {
 			fmt.Fprintln(out, " ", describeLiftedHalt(lifted))
 		}
-		for _, trouble := range troubles(r) {
+		for _, trouble := range troubles(r, cmp.Or(folder, r.Run)) {
 			fmt.Fprintln(out, "  !", trouble)
 		}
 	}
 }
 
 // troubles returns a line for each thing about a run that needs attention.
-func troubles(r *api.RunStatus) (lines []string) {
+// run is what the commands that it suggests should call the run.
+func troubles(r *api.RunStatus, run string) (lines []string) {
 	say := func(when bool, format string, args ...any) {
 		if when {
 			lines = append(lines, fmt.Sprintf(format, args...))
@@ -102,16 +106,16 @@ func troubles(r *api.RunStatus) (lines []string) {
 	say(r.Halted != "", "CERTIFIED NO MORE: %s; see 'replayaudit lift-halt --help'", r.Halted)
 	say(r.Activity.GetState() == pb.Activity_silent,
 		"SILENT for %s: too few hosts are heard from to certify anything. Check the job and its agents; if it is over, run 'replayaudit end %s'",
-		time.Since(r.Activity.GetSince().AsTime()).Round(time.Second), r.Run)
+		time.Since(r.Activity.GetSince().AsTime()).Round(time.Second), run)
 	for _, c := range r.Disputed[:min(len(r.Disputed), casesShown)] {
 		say(true, "DISPUTED: the %s checkpoint at %s is no longer offered: %s", c.Grade, describeStep(c), c.Problem)
 	}
-	say(int(r.Disputes) > min(len(r.Disputed), casesShown), "%s disputed in all; see 'replayaudit checkpoints %s'", count(int(r.Disputes), "certificate"), r.Run)
+	say(int(r.Disputes) > min(len(r.Disputed), casesShown), "%s disputed in all; see 'replayaudit checkpoints %s'", count(int(r.Disputes), "certificate"), run)
 	if r.Rival != nil {
 		say(true, "%s", explainRival(r.Rival))
 	}
 	say(r.NotDeterministic, "the job is not deterministic: replays disagree with each other, so nobody can be named")
-	say(r.Unrepaired > 0, "%s named; see 'replayaudit verdicts %s'", count(int(r.Unrepaired), "chip"), r.Run)
+	say(r.Unrepaired > 0, "%s named; see 'replayaudit verdicts %s'", count(int(r.Unrepaired), "chip"), run)
 	say(r.FirstBad != nil, "training is tainted from %s", describeStep(r.FirstBad))
 	for _, c := range r.Unresolved[:min(len(r.Unresolved), casesShown)] {
 		suspects := ""

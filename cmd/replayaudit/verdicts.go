@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -51,7 +52,7 @@ func printVerdicts(out io.Writer, verdicts []*api.Verdict) {
 		if v.Checks == pb.Claim_failed {
 			doing += "; its own checks failed too"
 		}
-		action := "computed a wrong " + v.Work.GetKind().String()
+		action := "computed a wrong " + strings.ReplaceAll(v.Work.GetKind().String(), "_", "-")
 		if v.Work.GetKind() == pb.Work_message {
 			action = "damaged a message, for the second time and with another peer,"
 		}

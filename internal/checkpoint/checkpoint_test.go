@@ -38,7 +38,7 @@ func TestDamageIsFound(t *testing.T) {
 		{"torn", "has 3 bytes", func(c *pb.Checkpoint) error { return os.Truncate(file(c), 3) }},
 		{"altered with its time put back", "has changed", func(c *pb.Checkpoint) error { fixture.Rot(t, c); return nil }},
 		{"marked by the job's ranks", "h1 found rot", func(c *pb.Checkpoint) error {
-			return os.WriteFile(filepath.Join(c.Path, checkpoint.Damaged), []byte("h1 found rot"), 0o666)
+			return os.WriteFile(filepath.Join(c.Path, checkpoint.DamageMarker), []byte("h1 found rot"), 0o666)
 		}},
 		{"made a link", "not a regular file", func(c *pb.Checkpoint) error {
 			return errors.Join(os.Rename(file(c), file(c)+"2"), os.Symlink(file(c)+"2", file(c)))
@@ -66,9 +66,9 @@ func TestOfALargeCheckpointOnlyTheManifestIsRead(t *testing.T) {
 	c := fixture.Checkpoint(t, t.TempDir(), 1)
 	shard := filepath.Join(c.Path, "shard")
 	c.Files[0].Name = "manifest.json"
-	c.Files = append(c.Files, &pb.File{Name: "shard", SizeBytes: checkpoint.MaxWatchedBytes, Digest: "not that of zeros"})
+	c.Files = append(c.Files, &pb.File{Name: "shard", SizeBytes: checkpoint.MaxHashedBytes, Digest: "not that of zeros"})
 	fixture.Must(t, os.Rename(filepath.Join(c.Path, "state"), filepath.Join(c.Path, "manifest.json")))
-	fixture.Must(t, errors.Join(os.WriteFile(shard, nil, 0o666), os.Truncate(shard, checkpoint.MaxWatchedBytes)))
+	fixture.Must(t, errors.Join(os.WriteFile(shard, nil, 0o666), os.Truncate(shard, checkpoint.MaxHashedBytes)))
 	fixture.Must(t, checkpoint.Verify(c))
 
 	fixture.Rot(t, c)
@@ -94,7 +94,7 @@ func TestACheckpointMayBeASingleFile(t *testing.T) {
 	c.Path = filepath.Join(c.Path, "state")
 	fixture.Must(t, checkpoint.Verify(c))
 	fixture.Must(t, os.Mkdir(c.Path+".audit", 0o777))
-	fixture.Must(t, os.WriteFile(filepath.Join(c.Path+".audit", checkpoint.Damaged), []byte("rot"), 0o666))
+	fixture.Must(t, os.WriteFile(filepath.Join(c.Path+".audit", checkpoint.DamageMarker), []byte("rot"), 0o666))
 	if checkpoint.Verify(c) == nil {
 		t.Error("missed the mark of damage")
 	}

@@ -20,12 +20,12 @@ import (
 )
 
 const (
-	// MaxWatchedBytes is the largest checkpoint that one process hashes. Of a larger one it hashes only
+	// MaxHashedBytes is the largest checkpoint that one process hashes. Of a larger one it hashes only
 	// the manifest, and leaves the rest to the ranks that load it, who do that in parallel.
 	// python/replayaudit/record/checkpoint.py has the same limit.
-	MaxWatchedBytes = 1 << 30
-	// Damaged is the name of the file that ranks leave in a checkpoint that they found corrupted.
-	Damaged = "damaged.txt"
+	MaxHashedBytes = 1 << 30
+	// DamageMarker is the name of the file that ranks leave in a checkpoint that they found corrupted.
+	DamageMarker = "damaged.txt"
 
 	manifest       = "manifest.json"
 	maxReasonBytes = 300
@@ -42,7 +42,7 @@ func Visible(c *pb.Checkpoint) bool {
 }
 
 // Verify returns why checkpoint c cannot be used, or nil if it can. It checks every file's size, and every
-// file's digest unless the total exceeds MaxWatchedBytes.
+// file's digest unless the total exceeds MaxHashedBytes.
 func Verify(c *pb.Checkpoint) error {
 	if _, err := statFiles(c); err != nil {
 		return err
@@ -105,13 +105,13 @@ func statFiles(c *pb.Checkpoint) ([]stamp, error) {
 
 // markedDamaged returns what the job's ranks found wrong with a checkpoint, if anything.
 func markedDamaged(folder string) error {
-	file, err := open(locate(folder, Damaged))
+	file, err := open(locate(folder, DamageMarker))
 	if err != nil {
 		return nil // If the folder itself is unreadable, checking its files reports that.
 	}
 	defer file.Close()
 	reason, _ := io.ReadAll(io.LimitReader(file, maxReasonBytes))
-	return fmt.Errorf("the job could not load it, and wrote in %s: %q", Damaged, reason)
+	return fmt.Errorf("the job could not load it, and wrote in %s: %q", DamageMarker, reason)
 }
 
 func hashFiles(c *pb.Checkpoint) error {
@@ -120,7 +120,7 @@ func hashFiles(c *pb.Checkpoint) error {
 		totalBytes += f.SizeBytes
 	}
 	for _, f := range c.Files {
-		if totalBytes > MaxWatchedBytes && f.Name != manifest {
+		if totalBytes > MaxHashedBytes && f.Name != manifest {
 			continue
 		}
 		digest, err := Digest(locate(c.Path, f.Name))

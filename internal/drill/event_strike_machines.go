@@ -17,7 +17,7 @@ import (
 )
 
 // strikeMachines stages the events that act on processes and disks.
-func (e *event) strikeMachines(s *occurrence, machines []machine) error {
+func (e *event) strikeMachines(occ *occurrence, machines []machine) error {
 	machines = slices.Clone(machines)
 	for i, m := range machines {
 		if m.chip != "" && (e.Kind == "power_loss" || strings.HasPrefix(e.Kind, "disk_")) {
@@ -29,7 +29,7 @@ func (e *event) strikeMachines(s *occurrence, machines []machine) error {
 		return errors.New("the run had ended")
 	}
 	if e.drill.fleet != nil && slices.ContainsFunc(machines, func(m machine) bool { return m.host != nil }) {
-		return e.strikeSynthetic(s, machines)
+		return e.strikeSynthetic(occ, machines)
 	}
 	// Freeze all victims first, so that they fail in the same instant and none can react to another's
 	// failure.
@@ -41,39 +41,41 @@ func (e *event) strikeMachines(s *occurrence, machines []machine) error {
 	}
 	defer (&occurrence{undos: thaws}).undo()
 	for _, m := range machines {
-		if err := e.strike(s, m); err != nil {
+		if err := e.strike(occ, m); err != nil {
 			return fmt.Errorf("%s: %w", m.name, err)
 		}
 	}
 	return nil
 }
 
-func (e *event) strike(s *occurrence, m machine) error {
-	add := func(undo func(), err error) error {
+// strike stages the event on one machine, and records in occ how to undo it. The kinds that the first switch
+// does not return from go on to kill the machine's programs.
+func (e *event) strike(occ *occurrence, m machine) error {
+	recordUndo := func(undo func(), err error) error {
 		if err == nil {
-			s.undos = append(s.undos, undo)
+			occ.undos = append(occ.undos, undo)
 		}
 		return err
 	}
 	switch e.Kind {
 	case "stall":
-		s.undos = append(s.undos, each(m.programs, (*process.Program).Freeze)...)
+		occ.undos = append(occ.undos, each(m.programs, (*process.Program).Freeze)...)
 		return nil
 	case "clock_skew":
-		return errors.Join(each(m.programs, func(p *process.Program) error { return add(p.Skew(e.Offset.Duration())) })...)
+		return errors.Join(each(m.programs, func(p *process.Program) error { return recordUndo(p.Skew(e.Offset.Duration())) })...)
 	case "disk_full":
 		if m.node != nil {
-			return add(m.node.FillDisk())
+			return recordUndo(m.node.FillDisk())
 		}
-		return add(disk.BlockWrites(filepath.Join(m.dir, "outbox")))
+		return recordUndo(disk.BlockWrites(filepath.Join(m.dir, "outbox")))
 	case "disk_slow":
-		return add(slowDisk(m, time.Duration(e.LatencyMs*float64(time.Millisecond))), nil)
+		return recordUndo(slowDisk(m, time.Duration(e.LatencyMs*float64(time.Millisecond))), nil)
 	case "disk_old":
 		if _, err := os.Stat(e.copyPath(m)); err != nil {
 			return errors.New("no copy of its disk had been taken; copy_at_s must come first")
 		}
 	case "power_loss": // Its peers get no packets from it, not even to close their connections.
-		e.drill.disturb(s, network.Rule{Struck: map[string]bool{m.netName: true}, Cut: true})
+		e.drill.disturb(occ, network.Rule{Struck: map[string]bool{m.netName: true}, Cut: true})
 	}
 
 	restarts := each(m.programs, (*process.Program).Down)
@@ -81,14 +83,15 @@ func (e *event) strike(s *occurrence, m machine) error {
 	if hostIsGone && m.job.replace(m.host) {
 		return nil
 	}
-	s.undos = append(s.undos, restarts...)
+	occ.undos = append(occ.undos, restarts...)
 	switch {
 	case e.Kind == "disk_loss" || hostIsGone: // With no spare, a new machine takes its name.
 		return disk.Wipe(m.dir)
 	case e.Kind == "disk_old":
 		return disk.Copy(e.copyPath(m), m.dir)
 	case e.Kind == "disk_rot":
-		return disk.Rot(m.dir, 64, 4, e.rng)
+		const files, flipsPerFile = 64, 4
+		return disk.Rot(m.dir, files, flipsPerFile, e.rng)
 	case e.Kind == "power_loss" && m.host != nil:
 		return disk.LoseUnsynced(m.dir, e.rng)
 	}
@@ -105,7 +108,10 @@ func (e *event) copyDisks(ctx context.Context) {
 		return
 	}
 	for _, m := range e.drill.allMachines() {
-		if (m.node != nil) != (e.Target.Class == scenario.Node) || m.job != nil && (!m.job.Is(e.Run) || m.job.synthetic != nil) {
+		otherClass := (m.node != nil) != (e.Target.Class == scenario.Node)
+		otherRun := m.job != nil && !m.job.Is(e.Run)
+		hasNoDisk := m.job != nil && m.job.synthetic != nil
+		if otherClass || otherRun || hasNoDisk {
 			continue
 		}
 		thaws := each(m.programs, (*process.Program).Freeze)
@@ -124,7 +130,7 @@ func (e *event) copyDisks(ctx context.Context) {
 func slowDisk(m machine, latency time.Duration) (undo func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan struct{})
-	writer, dir := m.programs[len(m.programs)-1], m.dir
+	writer, dir := m.programs[len(m.programs)-1], m.dir // A node has one program, and a host's last is its agent.
 	if m.host != nil {
 		dir = filepath.Join(dir, "outbox")
 	}

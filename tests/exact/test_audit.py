@@ -510,7 +510,7 @@ def test_workers_on_two_hosts_mark_a_large_checkpoint_that_has_rotted(tmp_path, 
     data = (path / "shard-1.bin").read_bytes()
     (path / "shard-1.bin").write_bytes(bytes([data[0] ^ 1]) + data[1:])
     if large:
-        monkeypatch.setattr(checkpoint, "MAX_WATCHED_BYTES", 0)
+        monkeypatch.setattr(checkpoint, "MAX_HASHED_BYTES", 0)
     for _ in range(2):
         checkpoint.report_damage(path, "h0")
     assert not (path / checkpoint.DAMAGED).exists()

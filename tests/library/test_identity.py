@@ -82,7 +82,7 @@ def test_a_job_that_was_left_on_one_host_keeps_the_last_certified_checkpoint(job
 
 
 def test_a_checkpoint_of_another_folder_is_not_taken_for_damaged(job, tmp_path, monkeypatch):
-    monkeypatch.setattr(checkpoint, "MAX_WATCHED_BYTES", 0)
+    monkeypatch.setattr(checkpoint, "MAX_HASHED_BYTES", 0)
     job("run", 4)
     best = tmp_path / "run" / "attempt-1-step-4"
     with pytest.raises(ValueError, match="another folder's key"):

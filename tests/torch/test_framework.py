@@ -125,3 +125,4 @@ def test_a_first_run_needs_no_set_up_and_a_second_resumes_it(tmp_path):
     (newest / "optimizer.pt").write_bytes(b"rot")
     assert "Resume from step 9 of attempt 1: screened" in run(*launch).stderr
     assert (tmp_path / "out" / "model.safetensors").read_bytes() == weights
+    assert "NO STEP WAS TRAINED" in run(*launch).stderr

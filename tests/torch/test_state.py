@@ -196,7 +196,7 @@ def reported(root, path):
 
 def write_wrongly(rank, coordinator, root):
     connect(rank, coordinator, root)
-    checkpoint.MAX_WATCHED_BYTES = 0
+    checkpoint.MAX_HASHED_BYTES = 0
     world, (model, optimizer) = any_world(root), state_jobs.uneven_fsdp(rank)
     state = State([model], [optimizer], {})
     faults = {
@@ -267,7 +267,7 @@ def test_ranks_find_any_damage_before_they_load_and_one_host_cannot_condemn_a_ch
 def audited(rank, coordinator, root, address):
     """Returns the step that it began at, and its final state."""
     connect(rank, coordinator, root, 3, REPLAYAUDIT_SERVICE=address, REPLAYAUDIT_ACCEPT="screened")
-    checkpoint.MAX_WATCHED_BYTES = 0  # so that the service sees only the manifests
+    checkpoint.MAX_HASHED_BYTES = 0  # so that the service sees only the manifests
     torch.manual_seed(0)
     model, optimizer = state_jobs.uneven_fsdp(rank)
     audit = Audit(model, optimizer, run="rot", folder=root / "run", checkpoint_every=2)

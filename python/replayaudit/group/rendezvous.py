@@ -132,6 +132,12 @@ def begin_attempt(world: World) -> None:
     lineage.attempt = attempt
     if world.rank == 0 and world.roster.host_count == 1:
         world.folder.note_one_host(attempt)
+        if not world.folder.always_on_one_host():
+            log.warning(
+                "NOTHING WILL BE CERTIFIED: this run has had several hosts, and this job has only "
+                "one. Use more hosts, or a new run. After a rehearsal, let the ranks pose as new "
+                "hosts: REPLAYAUDIT_HOST='spare{rank}'"
+            )
     if not before and world.rank == 0 and (earlier := world.folder.unrelated_checkpoints(lineage)):
         log.warning(
             "this job starts at step 0, though its folder has checkpoints of earlier training, up "

@@ -25,7 +25,7 @@ MANIFEST = "manifest.json"
 MAX_SHARDS = 64
 #: The service and `replayaudit resume` hash a checkpoint up to this size themselves. A larger one
 #: is checked by the ranks that load it. internal/checkpoint has the same limit.
-MAX_WATCHED_BYTES = 1 << 30
+MAX_HASHED_BYTES = 1 << 30
 #: Ranks leave this file in a checkpoint that they find damaged. It is then no longer recommended.
 DAMAGED = "damaged.txt"
 _READ_BYTES = 1 << 18
@@ -129,7 +129,7 @@ def report_damage(path: Path, host: str) -> None:
     so. A small checkpoint is left to the service, which reads it too.
     """
     with contextlib.suppress(OSError):
-        if sum(each.stat().st_size for each in path.glob("shard-*")) > MAX_WATCHED_BYTES:
+        if sum(each.stat().st_size for each in path.glob("shard-*")) > MAX_HASHED_BYTES:
             write_file(path / f"{digest(host).hex()}.doubt", host.encode())
             hosts = sorted(each.read_text() for each in path.glob("*.doubt"))
             if len(hosts) > 1:

@@ -96,6 +96,7 @@ def main() -> None:
         if not flips:
             sys.exit(f"rehearsal: nothing was flipped: no matrix product ran in step {args.step}")
         say(f"to see the verdict: replayaudit verdicts {folders[-1]}")
+        say("to resume: put REPLAYAUDIT_HOST='spare{rank}' before the usual launch command")
 
 
 if __name__ == "__main__":

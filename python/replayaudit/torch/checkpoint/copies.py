@@ -15,12 +15,12 @@ from torch import Tensor
 from torch.distributed.tensor import DTensor
 from torch.utils.weak import WeakIdKeyDictionary
 
-from replayaudit.digest import draw
+from replayaudit.digest import draw  # a hash of its arguments, as a number below PRIME
 from replayaudit.group.side_channel import SideChannel
 from replayaudit.job import PRIME, Array
 
 _MAX_RANKS = 1 << 24
-#: Not an attribute of each mesh, since a mesh is pickled with any DTensor in the job's `extra`.
+#: It is not an attribute of each mesh, since it would then be pickled with every DTensor.
 _chunks_by_mesh = WeakIdKeyDictionary()
 
 
@@ -30,7 +30,7 @@ class Chunk(NamedTuple):
     whole: list[int]  #: the shape of all of the tensor
     offsets: list[int]
     sizes: list[int]
-    copy: int  #: the first rank of its copy
+    first_rank: int  #: of the copy that it belongs to
 
 
 class Plan(NamedTuple):
@@ -51,8 +51,8 @@ def chunks_of(tensors: dict[str, Tensor], rank: int) -> dict[str, Chunk]:
             chunks[name] = Chunk(shape, [0] * len(shape), shape, rank)
             continue
         mesh = tensor.device_mesh
-        # Asking a DTensor is slow. The answer also comes from a tensor, the mesh's table of ranks,
-        # which no check covers. So it is asked once, as the job starts or resumes.
+        # The answer is worked out once, as the job starts or resumes. That is faster, and safer:
+        # the mesh keeps its ranks in a tensor, and the audit would not notice a later flip in it.
         known = _chunks_by_mesh.setdefault(mesh, {})
         if (key := (tensor.placements, tensor.shape)) not in known:
             part = tensor.__create_chunk_list__()[0]
@@ -63,7 +63,7 @@ def chunks_of(tensors: dict[str, Tensor], rank: int) -> dict[str, Chunk]:
     return chunks
 
 
-def agree(
+def plan_writers(
     side_channel: SideChannel,
     chunks: dict[str, Chunk],
     dtypes: dict[str, str],
@@ -80,22 +80,24 @@ def agree(
     rank, table = side_channel.rank, []
     weight_of = functools.cache(functools.partial(draw, "copy"))
     for name, chunk in chunks.items():
-        first, weight = int(rank == chunk.copy), weight_of(chunk.copy)
+        first, weight = int(rank == chunk.first_rank), weight_of(chunk.first_rank)
         if name in fingerprints:
             # The hash includes the rank's offset in its copy. So equal copies have equally spaced
             # ranks, and a rank can work out which rank of another copy holds its chunk.
-            value = draw(f"{dtypes[name]} {chunk[:3]} {rank - chunk.copy} {fingerprints[name]}")
+            value = draw(
+                f"{dtypes[name]} {chunk[:3]} {rank - chunk.first_rank} {fingerprints[name]}"
+            )
         else:
             value = first * draw(f"{dtypes[name]} {chunk.whole}")
-        # Each copy draws a lot, and the lowest writes. That spreads the writing over the copies.
-        # Scalars are all left to the first.
-        lot = (
-            draw(f"{name} {chunk.copy}") // _MAX_RANKS
+        # Each copy gets a pseudo-random priority, and the lowest writes. That spreads the writing
+        # over the copies. Scalars are all left to the first.
+        priority = (
+            draw(f"{name} {chunk.first_rank}") // _MAX_RANKS
             if chunk.whole and name in fingerprints
             else 0
         )
         sums = value, value * weight % PRIME, first, first * weight
-        table.append((*sums, lot * _MAX_RANKS + chunk.copy))
+        table.append((*sums, priority * _MAX_RANKS + chunk.first_rank))
     kinds = {name: (dtypes[name], chunk.whole) for name, chunk in chunks.items()}
     header, totals = _decode(
         side_channel.all_reduce(_encode(kinds, np.array(table, np.int64)), _merge)
@@ -105,16 +107,16 @@ def agree(
     for (name, (dtype, shape)), row in zip(
         json.loads(header).items(), totals.tolist(), strict=True
     ):
-        values, weighted_values, count, weights, lot = row
+        values, weighted_values, count, weights, priority = row
         if (values * weights - weighted_values * count) % PRIME == 0:
             shared[name] = dtype, shape
             if name in chunks:
-                writers[name] = rank - chunks[name].copy + lot % _MAX_RANKS
+                writers[name] = rank - chunks[name].first_rank + priority % _MAX_RANKS
     return Plan(shared, writers)
 
 
 def _merge(messages: list[bytes]) -> bytes:
-    """Adds each name's sums, and keeps its lowest lot."""
+    """Adds each name's sums, and keeps its lowest priority."""
     if len(messages) == 1:
         return messages[0]
     decoded = list(map(_decode, messages))

@@ -149,7 +149,7 @@ def certify(world: World, pending: Pending, read: Reader, device: torch.device) 
     manifest.matches &= not problem and manifest.digest == xxhash.xxh3_128_hexdigest(text)
 
     # The service rechecks the files of a small checkpoint. Larger ones are checked at a restart.
-    small = sum(file.size_bytes for file in files) <= checkpoint.MAX_WATCHED_BYTES
+    small = sum(file.size_bytes for file in files) <= checkpoint.MAX_HASHED_BYTES
     watched = [file for file in files if small and "/" not in file.name][: checkpoint.MAX_SHARDS]
     world.notify("checkpoint", step=world.lineage.step, path=str(path), rescue=pending.rescue)
     if world.rank == 0 and not manifest.matches:

@@ -158,7 +158,7 @@ def _plan(
     chunks = copies.chunks_of(tensors | {f"model.{n}": b for n, b in buffers.items()}, world.rank)
     tensors |= {f"model.{name}": small_state["buffers"][name] for name in buffers}
     dtypes = {name: str(tensor.dtype) for name, tensor in tensors.items()}
-    plan = copies.agree(world.side_channel, chunks, dtypes, fingerprints)
+    plan = copies.plan_writers(world.side_channel, chunks, dtypes, fingerprints)
 
     sources = {
         name: (plan.writers[name], name in plan.shared, *chunks[name][:2]) for name in fingerprints
@@ -282,7 +282,7 @@ def _read_back(
 
     complete = world.tally.take(digests=draw(writer, shard.digest))["digests"] == facts["digests"]
     small = facts["ranks"] <= checkpoint.MAX_SHARDS
-    small &= facts["size_bytes"] + len(manifest) <= checkpoint.MAX_WATCHED_BYTES
+    small &= facts["size_bytes"] + len(manifest) <= checkpoint.MAX_HASHED_BYTES
     files = [shard, *wrong] if small or not shard.matches else wrong
     if writer == 0:
         files += [_hashed(path / metadata.NAME)] * small
