@@ -221,7 +221,7 @@ class PartCheck:
                 check.product(source, errors[layer + 1].left, weights.weights[layer + 1].left)
             relations.append(Relation(op, source, errors[layer]))
 
-        # The batch and the masks are held to the dataset's checksums, which `read` copies here.
+        # Check the batch and the masks against the dataset's checksums, which `read` copies here.
         self._data_sums = [np.zeros(len(batch), np.int64) for _ in loaded]
         for sketch, sums in zip(loaded, self._data_sums, strict=True):
             check.product(sketch, sketch.rows, sums)
@@ -243,7 +243,7 @@ class PartCheck:
             for relation, key in zip(relations, of_energies, strict=True)
         ]
         self._sketch_of_rows = len(batch) * of_rows
-        # A large gradient's sketch is predicted twice, so that a slip in one shows at once.
+        # A large gradient's sketch is predicted twice, so that an error in one shows at once.
         ones = np.ones(len(batch), np.int64)
         self._predictions = [
             [
@@ -267,7 +267,7 @@ class PartCheck:
     def gradient(self, summed: bool) -> Readers:
         """A large gradient that goes into a sum is not read here.
 
-        Its outcome carries the sketch that it must have, and the sum is held to the sum of those.
+        Its outcome carries the sketch that it must have, and the sum is checked against those.
         """
         self._gradient = RunningSketch(self._check.kernels, self._gradient_buffer)
         self._deferred = summed and self._is_large and self._check.relations

@@ -102,9 +102,9 @@ class Stepper(ABC):
         self._buckets_matter = preflight.uses_ddp(state) and not self.checker.ordered_sums
         self._witness, self._inner_mode = Witness(world, self.checker, inner_mode), inner_mode
         self._replicas = Replicas(world, state)
-        unheard = [] if settings.verify else rendezvous.open_claims(world)
-        votes = [claim for claim in unheard if claim.work.kind == Work.update]
-        self._open_claims = [claim for claim in unheard if claim.work.kind != Work.update]
+        left_open = [] if settings.verify else rendezvous.open_claims(world)
+        votes = [claim for claim in left_open if claim.work.kind == Work.update]
+        self._open_claims = [claim for claim in left_open if claim.work.kind != Work.update]
         self.manager = Manager(world, settings, self._write, votes, bool(step_log.previous))
         self.manager.keep_pattern = "attempt-*-step-0"  # `replayaudit verify` starts there.
         self._key, self._first_step = world.folder.key(), world.step

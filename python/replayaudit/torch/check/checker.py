@@ -1,7 +1,7 @@
 """The checker: a dispatch mode that sees every call of a job, and checks each as it is made.
 
-execution.py has what is done to one call. No operator needs a formula of its own, so one that we
-have never seen costs time, and not coverage.
+execution.py has what is done to one call. No operator needs a check of its own, since any can be
+run twice. So an operator that we have never seen costs time, but not coverage.
 """
 
 import contextlib
@@ -33,9 +33,9 @@ from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.log import MAX_ALARMS, Entry, Log, RecordedCall
 from replayaudit.torch.check.memory import MemoryTracker, View
 
-#: A product with fewer operations than this costs so little that it gets a shadow as well.
+#: A product with fewer operations than this is so cheap that it is also run twice.
 SMALL_PRODUCT = 1 << 21
-#: No more evidence is kept for one half of a step, once it has this much.
+#: The most bytes of inputs that are kept as evidence in one phase of a step.
 MAX_EVIDENCE_BYTES = 4 << 30
 
 _UNSEEN = "NumPy, or kernels that are not registered with torch.library"
@@ -46,23 +46,26 @@ _PLAIN_DISPATCH = Tensor.__torch_dispatch__
 
 @dataclass(slots=True)
 class Plan:
-    """What to do in one half of a step, beside checking."""
+    """What the checker is to do in one phase of a step, besides its usual checks."""
 
-    #: All ranks draw alike, so that they do the dear checks together and none waits for another.
+    #: Chooses which calls to check and to sample. All ranks draw alike, so that they do the costly
+    #: checks at the same time, and none waits for another.
     draws: random.Random = field(default_factory=random.Random)
     #: Wait for the device after each call, so that an alarm's inputs are still there.
     waits: bool = False
-    #: Set while calls are made that replicas vote on: the kernels that therefore need no shadow.
+    #: Set while replicas vote on the calls being made: the kernels that need no second run.
     voted: Collection[str] | None = None
     #: The share of calls to keep for a sampled replay, and the room for them.
     sample_share: float = 0.0
     sample_bytes: float = 0.0
     #: Also sample one call of each kernel that is not among these.
     tried: set[str] | None = None
-    #: Keep the evidence of these works, and of any whose result is not the one in `expected`.
+    #: Keep the inputs of the calls with these work numbers, and of any call whose result is not the
+    #: one in `expected`.
     wanted: Collection[int] = ()
     expected: Mapping[int, int] = field(default_factory=dict)
-    #: Works that this chip gets wrong, and so does not run: replays with its witnesses' outputs.
+    #: By work number, calls that this chip gets wrong. They are not run, and get the witnesses'
+    #: outputs instead.
     repairs: Mapping[int, "Replay"] = field(default_factory=dict)
     #: Run each sum over ranks twice.
     sums_twice: bool = False
@@ -70,6 +73,8 @@ class Plan:
 
 @dataclass(frozen=True, slots=True)
 class Replay:
+    """A call that was run from its `Evidence`."""
+
     entry: Entry
     outputs: list[Tensor]
     #: What it returned, and its tensor arguments.
@@ -79,7 +84,7 @@ class Replay:
     drawn_to: Tensor | None
 
     def stand_in_for(self, call: Call) -> Any:
-        """Does what a call of the same work would do, without running it. Call it `unwatched`."""
+        """Gives `call` this replay's outputs instead of running it. Call it `unwatched`."""
         theirs = {
             id(each): view.tensor for each, view in zip(self.arguments, call.views, strict=True)
         }
@@ -99,7 +104,7 @@ class Replay:
 
 
 class Checker(TorchDispatchMode):
-    """It lies beneath DTensor and other wrappers, so it sees the operators of this chip alone."""
+    """The dispatch mode. It lies beneath DTensor, and so sees only this chip's own tensors."""
 
     supports_higher_order_operators = True
     #: Whether large pointwise calls are made in parts; see splitting.py.
@@ -129,6 +134,7 @@ class Checker(TorchDispatchMode):
         self.begin(Plan())
 
     def begin(self, plan: Plan) -> Log:
+        """Starts a phase, with a new log."""
         self.log, self.plan = Log(), plan
         self.exchanges = Exchanges(self, self.level.products, plan.sums_twice)
         self._attentive = bool(plan.wanted or plan.expected or plan.repairs)
@@ -137,6 +143,7 @@ class Checker(TorchDispatchMode):
 
     @property
     def follows_values(self) -> bool:
+        """Whether every tensor is being tracked right now."""
         return self.guarded is None and self.level.memory and not self._paused
 
     @property
@@ -159,7 +166,7 @@ class Checker(TorchDispatchMode):
 
     @contextlib.contextmanager
     def lifted(self) -> Iterator[None]:
-        """Takes it and the modes above it off the stack, so that others can go in beneath it."""
+        """Pops it and the modes above it, so that other modes can be pushed beneath it."""
         above = [_pop_mode()]
         while above[-1] is not self:
             above.append(_pop_mode())
@@ -223,12 +230,12 @@ class Checker(TorchDispatchMode):
         return result
 
     def check_tensor(self, tensor: Tensor) -> Fingerprint:
-        """Checks that a tensor is as it was written. Returns the fingerprint of its elements."""
+        """Checks that a tensor is still as it was written, and returns its fingerprint."""
         call = Call(CHECK_TENSOR, [tensor], {})
         if call.views[0].whole and tensor.is_contiguous():
             return self._checked(call)[1].entry.found[0]
         in_order = self.memory.fingerprint(call.views[0])
-        self._checked(call)  # which comes last, so that it vouches for what was read before
+        self._checked(call)  # Last, so that a change during the read above is noticed.
         return in_order
 
     def zero_new_buffers(self) -> None:
@@ -261,7 +268,7 @@ class Checker(TorchDispatchMode):
         """Is told of memory that was allocated without an operator, and now holds zeros."""
 
     def replay(self, evidence: Evidence) -> Replay:
-        """Runs a call that was written down, as its first run was but without a shadow."""
+        """Runs another chip's call as its first run was, but only once."""
         witness = Checker(replace(self.level, memory=True), self.device)
         witness.begin(Plan(waits=True))
         with torch.set_grad_enabled(evidence.fact("grad_mode")), torch._C._DisableAutocast():
@@ -281,6 +288,7 @@ class Checker(TorchDispatchMode):
         return all(calls.is_plain(t) and id(t.untyped_storage()) not in busy for t in tensors)
 
     def _concerns(self, call: Call) -> bool:
+        """Whether the level, and the stage of the step, call for checking it."""
         if self.guarded is not None:
             pairs = zip(call.views, call.roles, strict=True)
             return any(role != READ and id(view.storage) in self.guarded for view, role in pairs)
@@ -292,6 +300,7 @@ class Checker(TorchDispatchMode):
         return call.operator.product
 
     def _unchecked(self, call: Call) -> Any:
+        """Runs a call without a check, and stops tracking what it writes."""
         operator, views = call.operator, call.views
         watched = [view for view in views if self.memory.is_tracked(view)]
         with unwatched():
@@ -314,7 +323,7 @@ class Checker(TorchDispatchMode):
         return result
 
     def _allocated(self, tensor: Tensor) -> Tensor:
-        """Notes fresh memory, so as to see if something other than a call fills it."""
+        """Tracks fresh memory, to notice if something other than a call fills it."""
         if self.follows_values and calls.is_plain(tensor):
             with unwatched():
                 view = View(tensor)
@@ -326,11 +335,12 @@ class Checker(TorchDispatchMode):
     def _checked(
         self, call: Call, random_state: Tensor | None = None, replaying: bool = False
     ) -> tuple[Any, Execution]:
+        """Runs a call with all its checks, in the steps that execution.py lists, and logs it."""
         operator, log, level, plan = call.operator, self.log, self.level, self.plan
         share = level.attention if operator.attention else level.others
         voted = plan.voted is not None and operator.name in plan.voted
         shadowed = (share >= 1 or plan.draws.random() < share) and not voted
-        # A shadow also shows whether another thread drew random numbers in the meantime.
+        # A second run also shows whether another thread drew random numbers in the meantime.
         shadowed = (shadowed or operator.takes_generator) and operator is not CHECK_TENSOR
         sampled = plan.sample_share > 0 and self._draw_sample(call)
         arithmetic = _arithmetic(call) if operator.product or operator.attention else 0
@@ -341,7 +351,7 @@ class Checker(TorchDispatchMode):
                 random_state = calls.random_state(call.generator())
             execution = Execution(call, self.memory, random_state)
             if operator.roles:
-                # A gradient can be run again for its evidence, and an update cannot.
+                # A gradient can be run again to capture a call's inputs. An update cannot.
                 as_evidence = sampled or self._attentive or (plan.waits and shadowed)
                 execution.prepare(shadowed or operator.product, as_evidence)
 
@@ -357,7 +367,8 @@ class Checker(TorchDispatchMode):
                 sums=level.sums,
                 guard=execution.fingerprint_product,
             )
-            # A checksum sees an error that repeats, and a shadow the lowest bit of any other.
+            # A checksum sees an error that repeats. A second run sees any other, down to the lowest
+            # bit.
             shadowed = product is None or (arithmetic < SMALL_PRODUCT and not level.wide)
         if repair:
             with unwatched():
@@ -371,7 +382,8 @@ class Checker(TorchDispatchMode):
         self._job_s = time.perf_counter() - began_s
 
         outputs, entry = call.outputs(result, call.tensors), execution.entry
-        local = operator.own or collectives == count_begun()  # or no witness could run it alone
+        # A custom operator that ran a collective cannot be replayed by one witness.
+        local = operator.own or collectives == count_begun()
         if not (local and all(map(calls.is_plain, outputs))):
             return self._give_up(call, outputs, result)
         if not (product and entry.outputs):
@@ -403,6 +415,7 @@ class Checker(TorchDispatchMode):
         return result, execution
 
     def _give_up(self, call: Call, outputs: list[Tensor], result: Any) -> tuple[Any, Any]:
+        """For a call that turns out to be uncheckable: counts it as out of reach."""
         with unwatched():
             for view, role in zip(call.views, call.roles, strict=True):
                 if role != READ:

@@ -1,4 +1,4 @@
-"""Brings the kernels that `torch.compile` generates within the checker's reach.
+"""Lets the checker see the kernels that `torch.compile` generates.
 
 A compiled graph is a Python function that calls kernels. Its products, attention and collectives go
 through the dispatcher, like eager code. Its generated kernels do not, so each is wrapped where the

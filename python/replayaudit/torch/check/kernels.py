@@ -72,7 +72,7 @@ def fold_buckets(pieces: Tensor, folded: Tensor) -> None:
 def check_product(
     terms: "Terms", sums: Tensor, result: Tensor, limit: float, tolerance: Tensor
 ) -> Tensor:
-    """Holds `sums` to `a @ b + bias` for bfloat16 operands, and `result` to their rounding.
+    """Checks that `sums` is `a @ b + bias`, for bfloat16 operands, and `result` their rounding.
 
     `limit` is a share of a checksum's typical size. Returns the number of failures. `tolerance`
     gets the error that can hide in one element, as a share of a typical one.

@@ -6,6 +6,6 @@ not redone, which makes this affordable for int8 models. docs/clean.md has the a
 
 1. step.py: how the two sides fit into a step.
 2. recorder.py and tape.py: the audited chip's side, which sees each call and writes it down.
-3. mirror.py: the peer's side.
+3. mirror.py: the peer's side. buffers.py keeps the memory that both sides use in every step.
 4. relays.py: finding a chip that damages messages.
 """

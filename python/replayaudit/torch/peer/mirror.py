@@ -68,7 +68,7 @@ class _OwnMemory(MemoryTracker):
         self.allocate = buffers.allocate
 
     def scan(self, view: View) -> tuple[Fingerprint, Fingerprint]:
-        """Reads an input again only if there are spare copies, which could prove and mend a change.
+        """Reads an input again only if there are spare copies, which can prove and undo a change.
 
         Otherwise a change could only stop the job, and it still does that if it alters a result.
         """

@@ -117,8 +117,8 @@ class PeerStepper(RecoveringStepper):
         self._verified_others: list[Fingerprint] = []
         #: The best grade that the job can still earn.
         self._best = Grade.clean
-        # A resumed job's state is held to its certificate by the first tally. Its buffers are in no
-        # certificate, so they count as outsiders, and its peer reads them from the checkpoint.
+        # The first tally checks a resumed job's state against its certificate. Its buffers are in
+        # no certificate, so they count as outsiders, and its peer reads them from the checkpoint.
         if step_log.previous:
             saved = saving.saved_small_state(
                 world.folder.path / step_log.previous, self._audited, state.device
@@ -169,10 +169,9 @@ class PeerStepper(RecoveringStepper):
                 self._verified_others = list(map(self.checker.check_tensor, self._other_tensors()))
 
     def _watch_for_feedback(self) -> None:
-        """Notes a gap if an unverified number, such as a validation loss, may have changed a
-        setting.
+        """Notes a gap if a setting may have changed because of an unverified number.
 
-        No peer redoes an evaluation, so a `clean` state must not depend on one.
+        No peer redoes an evaluation, so a `clean` state must not depend on a validation loss.
         """
         earlier, self._optimizer_settings = self._optimizer_settings, self._settings_now()
         if self._tape.read_unverified and earlier not in (None, self._optimizer_settings):
