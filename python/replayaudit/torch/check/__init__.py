@@ -13,6 +13,5 @@ decide who was wrong. docs/screen.md has the method. To read the code:
 6. collectives.py, sums.py and ordered.py: checks of what ranks send to each other.
 7. compiled.py: reaching the kernels of `torch.compile`.
 
-adam.py, copying.py, splitting.py and adam.py only make checks cheaper. kernels.py has the GPU's
-kernels.
+adam.py, copying.py and splitting.py only make checks cheaper. kernels.py has the GPU's kernels.
 """
