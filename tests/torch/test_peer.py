@@ -125,6 +125,10 @@ def script(root, habit):
     @audit.gradient
     def gradient(batch):
         scores = model(batch * mask)
+        if habit == "resizes outputs":
+            torch.mul(batch, 2, out=torch.empty(100))
+            torch.cat([batch] * 20_000, out=torch.empty(1 << 18).zero_().resize_(0))
+            torch.empty_strided((4, 8), (16, 1)).copy_(batch).sum()
         if habit == "writes through NumPy":
             scores.detach().numpy()[0] = 0
         scores.square().mean().backward()
@@ -163,6 +167,7 @@ def test_what_no_peer_verified_is_never_clean(tmp_path):
     expected = {
         "same host": "clean on one host",
         "evaluates": "clean",
+        "resizes outputs": "clean",
         "steers by evaluation": "sampled",
         "loads weights": "sampled",
         "adds noise": "computed outside the audited function",

@@ -219,6 +219,10 @@ class Mirror:
             else:
                 raw.zero_()
 
+    def _make_resizable(self, number: int) -> None:
+        with unwatched():
+            self._storages[number] = self._storages[number].clone()
+
     def _write(self, number: int, start: int, blob: int) -> None:
         """Takes bytes from the audited chip, or from this chip's own job if that has the same."""
         size_bytes, claimed = self._tape["sizes"][blob], self._tape["blobs"][blob]

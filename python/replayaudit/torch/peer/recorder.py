@@ -78,11 +78,19 @@ class Recorder(Checker):
             self.memory.close(view)
         self.tape.allocated(storage, None)
 
+    def take_new_buffer(self, output: Any, arguments: Sequence[Any]) -> bool:
+        if taken := super().take_new_buffer(output, arguments):
+            self.tape.place(View(output), None, overwritten=True)
+        return taken
+
     def _allocated(self, tensor: Tensor) -> Tensor:
-        super()._allocated(tensor)
         if self.follows_values and calls.is_plain(tensor):
-            self.tape.allocated(tensor.untyped_storage(), tensor.dtype)
-        return tensor
+            storage = tensor.untyped_storage()
+            if has_gaps := tensor.nbytes != storage.nbytes():  # PyTorch fills only its elements.
+                with unwatched():
+                    bytes_of(storage, 0, storage.nbytes()).zero_()
+            self.tape.allocated(storage, None if has_gaps else tensor.dtype)
+        return super()._allocated(tensor)
 
     def _concerns(self, call: Call) -> bool:
         """Between steps, a call is taped if it goes on from the model's values and those alone."""
@@ -112,8 +120,9 @@ class Recorder(Checker):
     ) -> tuple[Any, Execution]:
         operator, tape = call.operator, self.tape
         reader = None if operator.shapes_only else operator.name
+        fills_all = not call.kwargs  # An `out=` argument may be shrunk first.
         places = [
-            tape.place(view, None, True) if role == OVERWRITE else tape.place(view, reader)
+            tape.place(view, None, fills_all) if role == OVERWRITE else tape.place(view, reader)
             for view, role in zip(call.views, call.roles, strict=True)
         ]
         result, execution = super()._checked(call)

@@ -25,7 +25,7 @@ from torch import Tensor
 
 from replayaudit.digest import draw
 from replayaudit.torch.check import calls, memory, products
-from replayaudit.torch.check.calls import OVERWRITE
+from replayaudit.torch.check.calls import OVERWRITE, READ
 from replayaudit.torch.check.evidence import encode
 from replayaudit.torch.check.execution import Execution
 from replayaudit.torch.check.fingerprint import (
@@ -265,8 +265,10 @@ class Tape:
         """Puts a call on the tape. `places` are those of its tensors, from before it ran."""
         call, before, after = execution.call, execution.random_state, execution.state_after
         section, operator, made = self.section, call.operator, []
-        for view, role in zip(call.views, call.roles, strict=True):
-            if role == OVERWRITE and (target := self.find(view.storage)):
+        for view, role, (number, _) in zip(call.views, call.roles, places, strict=True):
+            if role != READ and not (target := self.find(view.storage)) and number:
+                section.events.append(("make_resizable", number))  # The call has enlarged it.
+            if role == OVERWRITE and target:
                 _overwrite(target, view)
         for storage in (view.storage for view in execution.made):
             known = self.find(storage) or self._mark(storage)
@@ -284,7 +286,8 @@ class Tape:
             args, kwargs = call.with_tensors([_TENSOR] * len(places))  # type: ignore[list-item]
             kwargs.pop("generator", None)
             arguments = args, list(kwargs.items()), torch.is_grad_enabled()
-            self._add("signature", operator.name, operator.source, *arguments)
+            # `_add` could free a storage that the call has enlarged, before the call is played.
+            section.events.append(("signature", operator.name, operator.source, *arguments))
         drawn = None
         if before is not None and after is not None:
             numbers = number_of(before), number_of(after)
