@@ -22,7 +22,7 @@ generators' output for all seeds of the long run.
 
 | Before | Cases | Now, in `tests/adversarial` | Long | CI |
 |---|---|---|---|---|
-| `scenarios/`, `llama-scenarios/` | 55, 13 | `drills/test_scenarios.py` | 55, 13 | 55, 12 |
+| `scenarios/`, `llama-scenarios/` | 55, 13 | `drills/test_scenarios.py` | 55, 13 | 55, 13 |
 | `draw`, `combine`, `pile`, `messages` | 60, 30, 20, 30 | `drills/test_drawn_scenarios.py` | 60, 30, 20, 30 | 4, 3, 2, 3 |
 | `llamas` | by hand | the same | 10 | 0 |
 | `matrix` | 18 | `drills/test_model_matrix.py` | 18 | 9 |
@@ -63,7 +63,7 @@ generators' output for all seeds of the long run.
 | `SchedulesAndAverageOfShards`, in the first run of the new tree | A recent cache was an attribute of the device mesh, so it was pickled with a sharded `extra`, and the job was refused | Fixed. `make test` had not noticed |
 | Spools and folder on one full disk | The claims of a one-off fault had nowhere to go | Fixed: each host sets eight files aside, and overwrites one for a claim. Deleting them would hand the space to whoever fills the disk |
 | `sampled-update-and-misprints` | Fingerprints that are wrong anew each time withhold sound checkpoints | Strict xfail |
-| A repeated wrong fingerprint from step 3 | It looks like an input that changed in memory, whose right values are gone, so nobody is named | Strict xfail |
+| A repeated wrong fingerprint from step 3 | It looks like an input that changed in memory, whose right values are gone, so nobody is named. Or the chip is named, but the job stops and is not repaired | Strict xfail |
 | A restored folder, on new hosts | Nothing that they can see says which attempt numbers were used | Strict xfail. The library would have to ask the service before it trains |
 | A repeated fault in a product of constant or extreme operands | Working out every element in float64 would take minutes at a real width | Strict xfail |
 

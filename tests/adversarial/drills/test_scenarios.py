@@ -5,21 +5,12 @@ from pathlib import Path
 import pytest
 
 HERE = Path(__file__).parent
-MARKS = {
-    "sampled-update-and-misprints": [
-        pytest.mark.timed,
-        pytest.mark.xfail(
-            strict=True,
-            reason="fingerprints that are wrong anew each time withhold sound checkpoints",
-        ),
-    ],
-}
+WITHHOLDS_CHECKPOINTS = HERE / "llama-scenarios/sampled-update-and-misprints.toml"
 
 
 def each_in(folder):
-    paths = sorted((HERE / folder).glob("*.toml"))
-    cases = [pytest.param(path, id=path.stem, marks=MARKS.get(path.stem, ())) for path in paths]
-    return pytest.mark.parametrize("path", cases)
+    paths = sorted({*(HERE / folder).glob("*.toml")} - {WITHHOLDS_CHECKPOINTS})
+    return pytest.mark.parametrize("path", paths, ids=lambda path: path.stem)
 
 
 @each_in("scenarios")
@@ -30,3 +21,14 @@ def test_scenario(check_drill, path):
 @each_in("llama-scenarios")
 def test_llama_scenario(check_drill, path):
     check_drill(path.read_text())
+
+
+def test_fingerprints_that_are_wrong_anew_each_time_cause_no_wrong_answer(check_drill):
+    """The same drill as below, whose expected failure could hide a worse one."""
+    check_drill(WITHHOLDS_CHECKPOINTS.read_text(), lambda *_: ["^r: live: clean ends"])
+
+
+@pytest.mark.timed
+@pytest.mark.xfail(strict=True, reason="the checkpoints of such a chip's steps are withheld")
+def test_fingerprints_that_are_wrong_anew_each_time_withhold_no_checkpoint(check_drill):
+    check_drill(WITHHOLDS_CHECKPOINTS.read_text())

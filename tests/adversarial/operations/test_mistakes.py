@@ -136,7 +136,12 @@ def test_a_restored_folder_inherits_no_taint(site):
     site.offers("job", 129)
     shutil.rmtree(run)
     snapshot.rename(run)
-    expect_offer(site, "job", Job(site, start, steps=300, on=HOSTS[4:]).wait(), 300)
+    job = Job(site, start, steps=300, on=HOSTS[4:]).wait()
+    try:
+        expect_offer(site, "job", job, 300)
+    finally:
+        if wrong := site.wrongly_clean("job", job):
+            pytest.fail(f"wrongly clean, which is not the expected failure: {wrong}")
 
 
 def test_a_copied_folder_is_another_run(site):
