@@ -117,6 +117,7 @@ def script(root, habit):
     schedule = torch.optim.lr_scheduler.StepLR(optimizer, 1)
     torch.manual_seed(dist.get_rank())
     mask = torch.rand(8) if habit == "reads its own tensor" else torch.ones(8)
+    outside = {"weight": torch.eye(8), "bias": torch.ones(8)}
     options = {"peer": "same host" if habit == "same host" else "other host", "run": "r"}
     options["extra"] = {"schedule": schedule} if habit == "evaluates" else {}
     options |= {"max_spare_bytes": 0} if habit in ("evaluates", "same host") else {}
@@ -136,13 +137,15 @@ def script(root, habit):
     try:
         for _ in audit.steps(4):
             gradient(torch.rand(4, 8))
+            if habit == "loads weights in a step" and audit.lineage.step == 2:
+                layers[0].load_state_dict(outside)
             optimizer.step()
             optimizer.zero_grad(set_to_none=habit != "evaluates")
             with torch.no_grad():
                 if habit == "adds noise":
                     layers[0].bias += torch.rand(8, generator=torch.Generator()) * len(mask)
                 elif habit == "loads weights" and audit.lineage.step == 2:
-                    layers[0].load_state_dict({"weight": torch.eye(8), "bias": torch.ones(8)})
+                    layers[0].load_state_dict(outside)
                 elif habit in ("evaluates", "steers by evaluation"):
                     loss = model(torch.rand(4, 8)).square().mean().item()
                     model.reshard()
@@ -170,6 +173,7 @@ def test_what_no_peer_verified_is_never_clean(tmp_path):
         "resizes outputs": "clean",
         "steers by evaluation": "sampled",
         "loads weights": "sampled",
+        "loads weights in a step": "sampled",
         "adds noise": "computed outside the audited function",
         "reads its own tensor": "computed outside the audited function",
         "writes through NumPy": "NumPy",

@@ -7,7 +7,7 @@ falls on the link to its relay, and that names it. See docs/protocol.md.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import CaseFile, Chip, Link, Point
@@ -23,6 +23,10 @@ MAX_LINKS_IN_CASE = 512
 CANDIDATES = 64
 
 SENDER, RECEIVER = range(2)
+
+#: For a job whose messages stay within groups of ranks. All ranks call it, with the two ranks of
+#: each accused link. It gives each of those ranks the group that its relay must be in.
+Groups = Callable[[list[tuple[int, int]]], Mapping[int, Sequence[int]]]
 
 
 def _end(link: Link, role: int) -> Chip:
@@ -84,7 +88,10 @@ class AccusedLinks:
     Every rank has an equal copy, and makes the same calls. They are also saved in the run's folder.
     """
 
-    def __init__(self, links: Iterable[Link], links_to_name: int) -> None:
+    def __init__(
+        self, links: Iterable[Link], links_to_name: int, groups: Groups | None = None
+    ) -> None:
+        self._groups = groups
         self._links_to_name = links_to_name
         self._links = list(links)  # oldest first
         self.relays = Relays({}, {})
@@ -93,10 +100,10 @@ class AccusedLinks:
         self._named_count = self._choose_at_step = 0
 
     @classmethod
-    def load(cls, world: World, links_to_name: int) -> "AccusedLinks":
+    def load(cls, world: World, links_to_name: int, groups: Groups | None = None) -> "AccusedLinks":
         saved = CaseFile(links=world.folder.accused_links() if world.rank == 0 else [])
         links = CaseFile.FromString(world.side_channel.all_reduce(saved.SerializeToString())).links
-        return cls(links, min(links_to_name, max(2, world.roster.host_count - 1)))
+        return cls(links, min(links_to_name, max(2, world.roster.host_count - 1)), groups)
 
     def arrange_relays(self, world: World, step: int) -> None:
         """Call it before each step's exchange. It does nothing unless something has changed."""
@@ -193,12 +200,19 @@ class AccusedLinks:
             return Relays(*chosen)
         far, load = _far_hosts(self._links), Counter[int]()
         accused_hosts = {end.host for x in self._links for end in (x.sender, x.receiver)}
-        stride = max(1, roster.host_count // CANDIDATES)
+        ends = (
+            [roster.rank_of.get(_end(x, role).serial) for role in (SENDER, RECEIVER)]
+            for x in self._links
+        )
+        pairs = [(a, b) for a, b in ends if a is not None and b is not None]
+        groups = self._groups(pairs) if self._groups else {}
         for serial, role in self._suspects(world.named):
             if (suspect := roster.rank_of.get(serial)) is None:
                 continue
             start = draw(serial, role, world.lineage.digest)
-            places = range(start, start + min(CANDIDATES, len(roster.interleaved)) * stride, stride)
+            ranks = groups.get(suspect, roster.interleaved)
+            stride = max(1, min(roster.host_count, len(ranks)) // CANDIDATES)
+            places = range(start, start + min(CANDIDATES, len(ranks)) * stride, stride)
             objections = {
                 rank: (
                     chip.serial in world.named,
@@ -207,11 +221,10 @@ class AccusedLinks:
                     chip.host in accused_hosts,
                     load[rank],
                 )
-                for rank in (
-                    roster.interleaved[place % len(roster.interleaved)] for place in places
-                )
+                for rank in (ranks[place % len(ranks)] for place in places)
                 if (chip := roster.chips[rank]).host != roster.chips[suspect].host
             }
-            relay = chosen[role][suspect] = min(objections, key=objections.__getitem__)
-            load[relay] += 1
+            if objections:
+                relay = chosen[role][suspect] = min(objections, key=objections.__getitem__)
+                load[relay] += 1
         return Relays(*chosen)

@@ -9,6 +9,7 @@ its chip. See replay/links.py.
 Tracing changes no value, and a job that has never had a damaged message does not pay for it.
 """
 
+import json
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -16,7 +17,7 @@ import numpy as np
 import torch
 import torch.distributed as dist
 from torch import Tensor
-from torch.distributed.distributed_c10d import _resolve_process_group
+from torch.distributed.distributed_c10d import _resolve_process_group, _world
 
 from replayaudit.evidence_pb2 import CaseFile
 from replayaudit.group.world import World
@@ -37,7 +38,7 @@ class Tracer:
     """Every rank makes the same calls, in the same order."""
 
     def __init__(self, world: World, links_to_name: int) -> None:
-        self._world, self.links = world, AccusedLinks.load(world, links_to_name)
+        self._world, self.links = world, AccusedLinks.load(world, links_to_name, self._groups_of)
         saved = b"%d" % world.folder.traced_until_step() if world.rank == 0 else b""
         self._until_step = int(world.side_channel.all_reduce(saved))
         self._tracing = False
@@ -95,6 +96,18 @@ class Tracer:
         if world.rank == 0:
             world.folder.keep_traced_until_step(self._until_step)
         return cases
+
+    def _groups_of(self, links: list[tuple[int, int]]) -> dict[int, list[int]]:
+        """Gives each end of a link the process group in which to look for its relay.
+
+        A link's group is the smallest with both its ends. Of those, a chip takes the largest, as a
+        group of two has nobody else to be a relay.
+        """
+        me, mine = self._world.rank, b""
+        groups = sorted(map(sorted, _world.pg_group_ranks.values()), key=len)
+        if found := [next(g for g in groups if {*link} <= {*g}) for link in links if me in link]:
+            mine = json.dumps([me, max(found, key=len)]).encode() + b"\n"
+        return dict(map(json.loads, self._world.side_channel.all_reduce(mine).splitlines()))
 
 
 def _within(relays: Relays, ranks: Sequence[int]) -> Relays:

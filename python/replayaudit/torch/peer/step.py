@@ -155,13 +155,7 @@ class PeerStepper(RecoveringStepper):
 
     def _check_state(self) -> None:
         self._watch_for_feedback()
-        # Even if every rank has loaded the same bytes, no peer has verified where they come from.
-        storages = (each.untyped_storage() for each in self._own_tensors([]))
-        if any(each.nbytes() and not self._tape.find(each) for each in storages):
-            self._tape.note_gap(
-                "the weights or the optimizer's state were written with values that were computed "
-                "outside the audited function and the update, as `load_state_dict` does"
-            )
+        self._tape.require_own_state(self._own_tensors([]))
         just_checked = self.state_fingerprints and not self._update
         super()._check_state()
         if not just_checked:

@@ -48,6 +48,10 @@ MAX_INLINE_BYTES = 256 << 10
 Place = tuple[int, int]
 
 _TENSOR: dict[str, list[int]] = {"tensor": []}
+_STATE_FROM_OUTSIDE = (
+    "the weights or the optimizer's state were written with values that were computed outside the "
+    "audited function and the update, as `load_state_dict` does"
+)
 
 
 class Origin(Enum):
@@ -67,6 +71,8 @@ class Mirrored:
         #: The last section of the tape that wrote it. -1 if none did, since it holds a batch.
         self.changed_in = -1
         self.was_batch = False
+        #: It holds weights or optimizer state.
+        self.is_state = False
         #: It is an outsider that the peer has had before, or that came out of an evaluation.
         self.sent_again = False
         #: It was allocated, and no call has used it, so the peer has not been told of it yet.
@@ -205,6 +211,26 @@ class Tape:
         self.give(tensors, whole=True)
         for known in filter(None, (self.find(each.untyped_storage()) for each in tensors)):
             known.changed_in = 0
+
+    def require_own_state(self, tensors: Iterable[Tensor]) -> None:
+        """Notes a gap if the training state was replaced off the tape.
+
+        Even if every rank has loaded the same bytes, no peer has verified where they come from.
+        """
+        for storage in (each.untyped_storage() for each in tensors):
+            if known := self.find(storage):
+                known.is_state = True
+            elif storage.nbytes():
+                self.note_gap(_STATE_FROM_OUTSIDE)
+
+    def copying(self, target: View, source: View) -> None:
+        """Notes a gap if a step is about to load an outsider into the training state."""
+        if (
+            (known := self.find(target.storage))
+            and known.is_state
+            and not self.find(source.storage)
+        ):
+            self.note_gap(_STATE_FROM_OUTSIDE)
 
     def give(self, tensors: Iterable[Tensor], whole: bool) -> None:
         """Sends the job's inputs. Unless `whole`, it sends only the blocks that they touch."""
