@@ -212,7 +212,7 @@ func (a *agent) resumeFeedback(ctx context.Context) {
 	for _, entry := range entries {
 		run, ok := strings.CutSuffix(entry.Name(), ".json")
 		if info, err := entry.Info(); ok && err == nil && identity.CheckRun(run) == nil && time.Since(info.ModTime()) < activeFor {
-			a.shipperOf(ctx, run)
+			a.shipperOf(ctx, run, nil)
 		}
 	}
 }
@@ -226,14 +226,14 @@ func (a *agent) dispatch(ctx context.Context, names []string) (busy bool) {
 		}
 		if run, body, ok := a.spool.read(name); ok {
 			busy = true
-			if s := a.shipperOf(ctx, run); s != nil {
+			var e pb.Evidence
+			_ = proto.Unmarshal(body, &e) // It was decoded when it was read.
+			membership := e.Membership
+			if identity.CheckMember(run, membership) != nil {
+				membership = nil
+			}
+			if s := a.shipperOf(ctx, run, membership); s != nil {
 				a.known.Store(name, nil)
-				var e pb.Evidence
-				_ = proto.Unmarshal(body, &e) // It was decoded when it was read.
-				if s.membership.Load() == nil && identity.CheckMember(run, e.Membership) == nil {
-					s.membership.Store(e.Membership)
-					a.spool.writeMembership(run, e.Membership)
-				}
 				report := e.GetReport()
 				s.add(name, senders(report.GetHosts()), report != nil && report.Checkpoint == nil && !report.Ended)
 			}
@@ -255,13 +255,21 @@ func (a *agent) dispatch(ctx context.Context, names []string) (busy bool) {
 
 // shipperOf returns a run's shipper, and starts one if need be. It returns nil if there are too many runs;
 // the record then waits for a later scan.
-func (a *agent) shipperOf(ctx context.Context, run string) *shipper {
-	if a.shippers[run] == nil && len(a.shippers) < maxRuns {
+// membership, if known, is stored before the shipper starts, since the service refuses a call without it.
+func (a *agent) shipperOf(ctx context.Context, run string, membership *pb.Membership) *shipper {
+	s := a.shippers[run]
+	if s == nil {
+		if len(a.shippers) >= maxRuns {
+			return nil
+		}
 		ctx, stop := context.WithCancel(ctx)
-		s := &shipper{agent: a, spool: a.spool, run: run, stop: stop, wake: make(chan struct{}, 1), addedAt: time.Now(), newsAt: time.Now()}
+		s = &shipper{agent: a, spool: a.spool, run: run, stop: stop, wake: make(chan struct{}, 1), addedAt: time.Now(), newsAt: time.Now()}
 		s.membership.Store(a.spool.readMembership(run))
 		a.shippers[run] = s
-		a.running.Go(func() { s.ship(ctx) })
+		defer a.running.Go(func() { s.ship(ctx) })
 	}
-	return a.shippers[run]
+	if membership != nil && s.membership.CompareAndSwap(nil, membership) {
+		a.spool.writeMembership(run, membership)
+	}
+	return s
 }
