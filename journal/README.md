@@ -59,3 +59,4 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [Naming the chip that damages messages in a PyTorch job](links-in-a-collective.md) |
 | | [An independent review for the release](independent-review-for-the-release.md), also across machines |
 | | [What a restart must check](what-a-restart-must-check.md) |
+| | [An independent review of the speed work](independent-review-of-the-speed-work.md) |
