@@ -20,6 +20,7 @@ import torch.distributed as dist
 import xxhash
 from job import MODELS, Job, alone, arguments, record
 
+from replayaudit.replay.sampling import Sampling
 from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.standin.torch_memory import bits, tensors_in
 from replayaudit.standin.torch_work import PRODUCTS
@@ -146,6 +147,8 @@ def audit(trials, count):
         if kind == "alarm":
             trials.alarm()
 
+    # Forks would share one connection to fetch a sample, and hang. So no step has a sample.
+    Sampling.at = lambda *_: None
     made = trials.job.audit(trials.folder, observer=observer, inner_mode=trials.injector.working)
     return made.steps(count), made.gradient(trials.gradient), nullcontext
 
