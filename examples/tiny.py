@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import time
 from datetime import timedelta
 
 import torch
@@ -64,3 +65,6 @@ def show(model, loss):
         weights.update(whole.detach().cpu().numpy().tobytes())
     if dist.get_rank() == 0:
         print(f"loss {loss.item():.4f}, weights {weights.hexdigest()[:16]}")
+    # Gloo's threads abort the process if they still hold a tensor when Python shuts down.
+    dist.barrier()
+    time.sleep(0.5)

@@ -47,3 +47,12 @@ The harness raised three false flags of its own: unseeded Python and NumPy gener
 Each was corrected. One faulty job from before the first correction was not run again, and is left out of the counts.
 
 Not tried: GPUs, buffers of 32 MiB or more, tensor parallelism, and faults during a restart. The restart checks were only read, apart from the two healthy restarts and finding 3.
+
+## What became of the last two findings
+
+**The kernel that reads past its input.** The review's trial had every witness run a compiled kernel twice more, with other bytes around its inputs. That would
+also triple the cost of each sampled replay, and leave the operator with "too few witnesses". So the test is made only once a chip has been outvoted, by that chip, under four
+surroundings and twice over. If the result follows the surroundings, nobody is named, and the error says what to change. The job still stops: its kernel is not repeatable.
+
+**Weights from outside, within a step.** The tape now marks outsiders and plain copies of them, and such values in the training state end `clean`. We did not follow them through
+arithmetic: `weight.zero_().add_(outside)` cannot be told from a script that uses its data.

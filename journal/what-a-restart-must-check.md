@@ -1,6 +1,6 @@
 # What a restart must check
 
-An independent review found four faults at the edge between a checkpoint and the job that loads it.
+An [independent review](independent-review-for-the-release.md) found four faults at the edge between a checkpoint and the job that loads it.
 Two were a wrong `clean`. We had checked the files, and the tensors after loading, and assumed that this covered the rest.
 
 | found | cause | now |

@@ -138,7 +138,9 @@ def script(root, habit):
         for _ in audit.steps(4):
             gradient(torch.rand(4, 8))
             if habit == "loads weights in a step" and audit.lineage.step == 2:
-                layers[0].load_state_dict(outside)
+                layers[0].load_state_dict({name: each.clone() for name, each in outside.items()})
+            if habit == "swaps a weight" and audit.lineage.step == 2:
+                layers[0].weight.data = outside["weight"]
             optimizer.step()
             optimizer.zero_grad(set_to_none=habit != "evaluates")
             with torch.no_grad():
@@ -173,6 +175,7 @@ def test_what_no_peer_verified_is_never_clean(tmp_path):
         "resizes outputs": "clean",
         "steers by evaluation": "sampled",
         "loads weights": "sampled",
+        "swaps a weight": "sampled",
         "loads weights in a step": "sampled",
         "adds noise": "computed outside the audited function",
         "reads its own tensor": "computed outside the audited function",

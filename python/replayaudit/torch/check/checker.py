@@ -267,12 +267,12 @@ class Checker(TorchDispatchMode):
     def zeroed(self, tensor: Tensor) -> None:
         """Is told of memory that was allocated without an operator, and now holds zeros."""
 
-    def replay(self, evidence: Evidence) -> Replay:
-        """Runs another chip's call as its first run was, but only once."""
+    def replay(self, evidence: Evidence, surround: int | None = None) -> Replay:
+        """Runs another chip's call as its first run was, but only once. See `Evidence.rebuild`."""
         witness = Checker(replace(self.level, memory=True), self.device)
         witness.begin(Plan(waits=True))
         with torch.set_grad_enabled(evidence.fact("grad_mode")), torch._C._DisableAutocast():
-            call, random_state = evidence.rebuild()
+            call, random_state = evidence.rebuild(surround)
             result, execution = witness._checked(call, random_state, replaying=True)
         outputs = [view.tensor for view in execution.made]
         return Replay(execution.entry, outputs, result, call.tensors, execution.drawn_to)

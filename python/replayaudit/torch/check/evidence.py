@@ -14,6 +14,8 @@ from replayaudit.torch.check.fingerprint import bytes_of, host_bytes, unwatched
 from replayaudit.torch.check.memory import View
 
 _OUR_OPERATORS = {each.name: each for each in (CHECK_TENSOR, adam.ADAM)}
+#: More than any vector, and a multiple of any alignment.
+_MARGIN_BYTES = 512
 
 
 @dataclass(frozen=True, slots=True)
@@ -79,8 +81,11 @@ class Evidence:
         """Reads one field of the header, such as "name" or "own"."""
         return json.loads(self.header)[name]
 
-    def rebuild(self) -> tuple[Call, Tensor | None]:
-        """The call on this chip, with fresh copies of its inputs, and its random state."""
+    def rebuild(self, surround: int | None = None) -> tuple[Call, Tensor | None]:
+        """The call on this chip, with fresh copies of its inputs, and its random state.
+
+        With `surround`, the memory on both sides of each input is filled with that byte.
+        """
         header, storages = json.loads(self.header), list[torch.UntypedStorage]()
 
         def tensor(number: int, dtype: Any, *layout: Any) -> Tensor:
@@ -89,7 +94,13 @@ class Evidence:
 
         with unwatched():
             for (device, size, skew), blob in zip(header["rooms"], self.blobs, strict=True):
-                storages.append(memory.allocate(size, skew, torch.device(device)))
+                if surround is None:
+                    storages.append(memory.allocate(size, skew, torch.device(device)))
+                else:
+                    start = _MARGIN_BYTES + skew
+                    room = memory.allocate(start + size + _MARGIN_BYTES, 0, torch.device(device))
+                    bytes_of(room, 0, room.nbytes()).fill_(surround)
+                    storages.append(room[start : start + size])
                 bytes_of(storages[-1], 0, len(blob)).copy_(blob)
             args, kwargs = decode(header["args"], tensor), dict(decode(header["kwargs"], tensor))
             state = header["random_state"] and _tensor_of(bytes.fromhex(header["random_state"]))

@@ -119,8 +119,6 @@ class Recorder(Checker):
         self, call: Call, random_state: Tensor | None = None, replaying: bool = False
     ) -> tuple[Any, Execution]:
         operator, tape = call.operator, self.tape
-        if operator.name == "aten.copy_.default" and len(call.views) == 2:
-            tape.copying(*call.views)
         reader = None if operator.shapes_only else operator.name
         fills_all = not call.kwargs  # An `out=` argument may be shrunk first.
         places = [

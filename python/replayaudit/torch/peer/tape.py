@@ -48,6 +48,8 @@ MAX_INLINE_BYTES = 256 << 10
 Place = tuple[int, int]
 
 _TENSOR: dict[str, list[int]] = {"tensor": []}
+#: Operators whose result is a copy of their last tensor.
+_COPIES = {"aten.copy_.default", "aten.clone.default", "aten._to_copy.default"}
 _STATE_FROM_OUTSIDE = (
     "the weights or the optimizer's state were written with values that were computed outside the "
     "audited function and the update, as `load_state_dict` does"
@@ -73,6 +75,8 @@ class Mirrored:
         self.was_batch = False
         #: It holds weights or optimizer state.
         self.is_state = False
+        #: It is an outsider or a copy of one, and no other result has replaced its values.
+        self.foreign = False
         #: It is an outsider that the peer has had before, or that came out of an evaluation.
         self.sent_again = False
         #: It was allocated, and no call has used it, so the peer has not been told of it yet.
@@ -213,24 +217,15 @@ class Tape:
             known.changed_in = 0
 
     def require_own_state(self, tensors: Iterable[Tensor]) -> None:
-        """Notes a gap if the training state was replaced off the tape.
+        """Notes a gap if the training state was replaced from outside.
 
         Even if every rank has loaded the same bytes, no peer has verified where they come from.
         """
         for storage in (each.untyped_storage() for each in tensors):
-            if known := self.find(storage):
+            if (known := self.find(storage)) and not known.foreign:
                 known.is_state = True
             elif storage.nbytes():
                 self.note_gap(_STATE_FROM_OUTSIDE)
-
-    def copying(self, target: View, source: View) -> None:
-        """Notes a gap if a step is about to load an outsider into the training state."""
-        if (
-            (known := self.find(target.storage))
-            and known.is_state
-            and not self.find(source.storage)
-        ):
-            self.note_gap(_STATE_FROM_OUTSIDE)
 
     def give(self, tensors: Iterable[Tensor], whole: bool) -> None:
         """Sends the job's inputs. Unless `whole`, it sends only the blocks that they touch."""
@@ -256,7 +251,7 @@ class Tape:
                 if not view.dense:
                     self.note_gap("a collective wrote to a tensor that is not contiguous")
                 _overwrite(known, view)
-                known.changed_in = self.section.number
+                known.changed_in, known.foreign = self.section.number, False
                 in_order = claimed if view.tensor.is_contiguous() else None
                 self._send(view, known, view.start, view.stop, track=False, taken=in_order)
         self.claim(view.tensor, claimed)
@@ -291,14 +286,18 @@ class Tape:
         """Puts a call on the tape. `places` are those of its tensors, from before it ran."""
         call, before, after = execution.call, execution.random_state, execution.state_after
         section, operator, made = self.section, call.operator, []
+        source = self.find(call.views[-1].storage) if operator.name in _COPIES else None
+        foreign = bool(source and source.foreign)
         for view, role, (number, _) in zip(call.views, call.roles, places, strict=True):
             if role != READ and not (target := self.find(view.storage)) and number:
                 section.events.append(("make_resizable", number))  # The call has enlarged it.
             if role == OVERWRITE and target:
                 _overwrite(target, view)
+                target.foreign &= target.is_state
         for storage in (view.storage for view in execution.made):
             known = self.find(storage) or self._mark(storage)
             known.changed_in = section.number
+            known.foreign |= foreign
             made.append(known.number)
         product = None
         if operator.product and products.is_exact(operator.func, call.args):
@@ -356,7 +355,7 @@ class Tape:
                 self._add("allocate", known.number, known.size, device, known.filled_as)
                 return known
             known = self._mark_and_reserve(view)
-            known.unvouched, known.sent_again = [(0, known.size)], again
+            known.unvouched, known.sent_again, known.foreign = [(0, known.size)], again, True
             self._send(view, known, 0, known.size, track=not was_tracked or by_host)
             if own or by_host:
                 self.section.own_outsiders.append(len(self.section.blobs) - 1)

@@ -38,6 +38,11 @@ KERNEL_MAY_DIFFER = (
     "its result for {} differs from other hosts', but that code is not PyTorch's own, or has never "
     "given their results on this chip. Its kernels may be others, or it may be broken for good"
 )
+READS_PAST = (
+    "the result of {} depends on memory beyond its inputs, so it cannot be repeated, and the chip "
+    "is probably healthy. Make the last dimension of its tensors a multiple of 16, or do not "
+    "compile that code"
+)
 
 
 class CallInquest(Inquest):
@@ -311,6 +316,8 @@ class CallInquest(Inquest):
         evidence = witness.fetch(claim.work)
         if recorded and self._may_be_software(recorded):
             return SCRIPT_MAY_HAVE_WRITTEN
+        if witness.reads_past_its_inputs(evidence):
+            return READS_PAST.format(evidence.fact("name"))
         if evidence.fact("own"):
             if recorded and (recorded.damaged or recorded.checksum_failed or recorded.other_result):
                 return ""

@@ -1,5 +1,6 @@
 """Sends a call and its inputs to other hosts over the side channel, and replays theirs."""
 
+import contextlib
 import json
 import logging
 from collections.abc import Callable, Sequence
@@ -25,6 +26,8 @@ ABSTAINS = Outcome(b"abstains", 0, Claim.failed)
 #: The most evidence that is saved against a crash, since the inquest waits while it is written.
 MAX_KEPT_BYTES = 1 << 30
 
+#: Bytes that repeat to make floats which are 0, about 3,000, huge, and NaN.
+_SURROUNDINGS = 0x00, 0x45, 0x7E, 0xFF
 _CRASHES = RuntimeError, IndexError, AttributeError, KeyError, TypeError, ValueError
 
 log = logging.getLogger("replayaudit")
@@ -89,6 +92,23 @@ class Witness:
         same = self.work(replay.entry.work, work.step, work.rank).inputs == work.inputs
         return replay if same and not self.switches_changed else None
 
+    def reads_past_its_inputs(self, evidence: Evidence) -> bool:
+        """Whether a compiled kernel's result depends on the memory around its inputs.
+
+        Inductor can load a whole vector at the end of a loop. A large number in an unused lane
+        then sends a sine down another path, which rounds the other lanes differently. Each case is
+        run twice, so that a chip that errs at random does not excuse itself.
+        """
+        if not isinstance(evidence.fact("operator"), list):
+            return False
+        with self._checker.lifted(), contextlib.suppress(*_CRASHES):
+            first, again = (
+                [self._checker.replay(evidence, byte).entry.result() for byte in _SURROUNDINGS]
+                for _ in range(2)
+            )
+            return first == again and len(set(first)) > 1
+        return False
+
     def cross_check(self, samples: Sequence[RecordedCall], step: int, pairing: int) -> Claim | None:
         """Replays another host's sampled calls, and returns the first replay that differs.
 
@@ -128,6 +148,8 @@ class Witness:
             other in (None, recorded.result, ~recorded.result)
             or folder.evidence_path(claim).exists()
         ):
+            return
+        if self.reads_past_its_inputs(evidence):
             return
         assert other is not None
         folder.keep_open(claim)

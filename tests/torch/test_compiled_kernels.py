@@ -1,0 +1,58 @@
+"""A compiled kernel that is not repeatable must never be held against a chip."""
+
+import ctypes
+import functools
+import os
+
+import torch
+from torch import nn
+from torch._inductor.codecache import CppPythonBindingsCodeCache as Kernels
+
+from replayaudit.standin import gloo
+from replayaudit.standin.torch_memory import bits
+from replayaudit.torch import Audit, StoppedError
+from tests.support.ranks import on_ranks
+
+HUGE = b"\x7e" * 16
+
+
+def job(rank, coordinator, root, reads_past):
+    """Rank 1's kernel gives another result in step 3: by a fault, or by what lies past its input.
+
+    Whether Inductor's own code reads past an input depends on the processor, so that is staged.
+    """
+    os.environ |= {"REPLAYAUDIT_HOST": "h{rank}", "REPLAYAUDIT_SPOOL": str(root / "spools")}
+    torch.use_deterministic_algorithms(True)
+    torch.set_num_threads(1)
+    gloo.connect(coordinator, rank, 3)
+    due, load = [], Kernels.load_pybinding_async.__func__
+
+    def run(kernel, source, *rest):
+        kernel(source, *rest)
+        past = ctypes.string_at(source.const_data_ptr() + source.nbytes, len(HUGE))
+        if (due and due.pop()) or (reads_past and past == HUGE):
+            bits(rest[0]).flat[0] ^= 1
+
+    def load_wrapped(*args, **kwargs):
+        loaded = load(*args, **kwargs)
+        return lambda: functools.partial(run, loaded())
+
+    Kernels.load_pybinding_async = classmethod(load_wrapped)
+    model, cosine = nn.parallel.DistributedDataParallel(nn.Linear(8, 8)), torch.compile(torch.cos)
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    audit = Audit(model, optimizer, run="r", folder=root / "run")
+    gradient = audit.gradient(lambda batch: model(cosine(batch)).square().sum().backward())
+    try:
+        for done in audit.steps(4):
+            due += [True] * (rank == 1 and done == 2)
+            gradient(torch.randn(4, 8))
+            optimizer.step()
+            optimizer.zero_grad()
+    except StoppedError as stop:
+        return stop.convicted, str(stop)
+
+
+def test_a_kernel_that_reads_past_its_input_names_nobody(tmp_path):
+    assert on_ranks(3, job, tmp_path / "fault", False)[0][0] == ["h1/cpu1"]
+    for convicted, why in on_ranks(3, job, tmp_path / "healthy", True):
+        assert convicted == [] and "memory beyond its inputs" in why
