@@ -29,7 +29,7 @@ generators' output for all seeds of the long run.
 | `fuzz`, `crowds`, `copies`, `misreads`, `storms` | 500, 120, 80, 120, 60 | `threaded/test_lost_peers.py` | 500, 120, 80, 120, 60 | 40, 10, 10, 10, 3 |
 | `restarts`, `framed` | 150, 4 | `threaded/test_restarts.py` | 150, 4 | 20, 4 |
 | `sweep`, `wide` | 100, 9 | `threaded/test_kernel_shapes.py` | 100, 9 | 25, 3 |
-| `mistakes` | 22, and 2 left out | `operations/test_mistakes.py` | 25 | 14 |
+| `mistakes` | 22, and 2 left out | `operations/test_mistakes.py` | 26 | 14 |
 | `repairs`, `seats` | 8, 1 | `operations/test_chip_repairs.py`, `test_membership.py` | 8, 1 | 0 |
 | `torch_jobs` | 211 | `pytorch/test_cases.py` | 211 | 211 |
 | `product_edges` | 654 checks | `pytorch/test_product_edges.py` | 654 | 654 |
@@ -44,16 +44,37 @@ generators' output for all seeds of the long run.
 
 - **Keys are fixed.** A run draws its samples from a random key, so a "seeded" test was not repeatable. The threaded jobs and the PyTorch
   cases now get a key from their seed. Which thread is cut off still depends on the scheduler, and a drill on the clock.
-- **Waiting for evidence.** The threaded tests waited 10 s in all, or 3 s without progress. Both now wait for 10 s without progress.
-  Their 60 s for a hang now covers each start of a job, and not the waiting too.
+- **Waiting for evidence.** The threaded tests waited 10 s in all, or 3 s without progress. In CI both wait for 10 s without progress,
+  and their 60 s for a hang covers each start of a job, and not the waiting too. The long run has the old limits.
 - **Tighter: damaged keys.** Any "clean ends too early" was excused. Now `clean` must reach the last checkpoint before the damage.
 - **Tighter: a link's case cut short.** The excuse followed from the scenario alone. Now the record must show the job killed after the second fault.
 - **Tighter: odd products.** Any product could pass by being run twice. Now only 32 named kinds of the 48 may.
 - **Tighter: a repeated wrong fingerprint.** One test allowed a refusal or a verdict, and asked for no grade. A review had said that it
   could not be tightened, since the key decides. With fixed keys it is two tests, each with one outcome and its grades.
+  The old test stays too.
 - **Restored: another host's credential,** valid but wrong. A job refuses it even while the service is away, so the test gives it to agents that
   are started by hand, and it is the service that must refuse.
 - `Service.grades` gave the oldest of several checkpoints at one path, and now gives the newest.
+
+## What an independent check found
+
+It compared the new tree with the old tests. We had said that the long run kept every limit, and it did not.
+
+| Finding | Now |
+|---|---|
+| `test_wrong_fingerprints.py` ended at its first expected miss, so up to 8 of its 9 jobs never ran. They could have hidden a healthy chip named | It runs all 9 and lists the misses. Any other chip named fails it. 7 of the 9 miss, and none names a healthy chip |
+| Splitting the test of a repeated wrong fingerprint lost two cases: named under `tp` with repair, and refused under `fsdp` | The old test is back, with 3 keys |
+| The threaded tests' limits had been loosened in the long run too | There they are the old ones: 60 s for a whole seed, 3 s without progress for restarts, and 10 s in all for lost peers |
+| `test_product_scales.py` had come to use one thread | It uses PyTorch's default again |
+| Without `unshare`, the tests with a full disk were skipped | The long run fails |
+| Tests of operations rested on sleeps and waits of 3 to 30 s, which a busy machine could miss | In CI they wait up to 300 s for their condition. The long run keeps the old limits. The refusal of another authority's credential is `timed`, since a job waits only 1 s for a node; CI tests that of another host's |
+| Some Llama tests, and those of a peer, drew random keys | They use the key of seed 0 |
+| CI's drills would pass if nobody were ever named, or if the drill exited 1 | **Still so**; only the long run fails for these |
+
+The check proposed to excuse those two only if the job did not finish. But a drill reads its final answers `drain_s` after the job
+ends, as little as 2 s, whether or not the agents have delivered everything. On a busy machine, a job that finished can so lack a
+verdict that is on its way. The drill should first wait until the spools are empty. Until then, it is the threaded tests, the tests of
+operations and `make test` that fail CI for a chip that goes unnamed.
 
 ## What failed
 

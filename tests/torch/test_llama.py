@@ -294,6 +294,7 @@ def test_a_wrong_auditor_is_named_instead_of_the_chip_that_it_audits(tmp_path, s
 
 
 def test_it_takes_two_replays_to_name_the_auditor_of_a_sharded_update(tmp_path, service):
+    fix_key(tmp_path / "run", 0)
     job = Job(tmp_path, service, "fsdp", steps=2, replay_share=1, on_named="continue")
     spools, job.service = tmp_path / "spools", Mock()  # so that the evidence stays to be read
     every_replay = {"during": "replay", "replay_rate": 1, "on_recompute": "identical"}
@@ -331,6 +332,29 @@ REPEATED_WRONG_FINGERPRINT = {
     **{"id": "c", "chips": ["h1w0"], "output": "evidence"},
     **{"every": 1, "on_recompute": "identical"},
 }
+
+
+@pytest.mark.parametrize("key", range(3))
+@pytest.mark.parametrize(
+    ("parallel", "on_named"), [("tp", "repair"), ("ddp", "continue"), ("fsdp", "continue")]
+)
+def test_a_wrong_print_that_repeats_counts_as_a_wrong_value(
+    tmp_path, service, parallel, on_named, key
+):
+    """Nothing on its chip tells the two apart. So it may cost steps, but never a right answer."""
+    fix_key(tmp_path / "run", key)
+    job = Job(tmp_path, service, parallel, steps=6, on_named=on_named)
+    try:
+        record = job.train(REPEATED_WRONG_FINGERPRINT)
+    except AssertionError as error:
+        # In step 1 it cannot be told from another kernel either, and the job must not begin.
+        assert "SetupError: h1w0: its result for" in str(error)
+        service.catch_up(tmp_path / "spools")
+        assert (job.named, list(job.grades)) == ([], ["attempt-1-step-0"])
+        return
+    assert [chip for chip, _ in job.named] == ["h1w0"]
+    if on_named == "continue" or record.codes != {STOPPED}:
+        assert final(record) == job.unaudited()
 
 
 @pytest.mark.parametrize(("parallel", "on_named"), [("tp", "repair"), ("ddp", "continue")])

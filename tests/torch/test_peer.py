@@ -17,6 +17,7 @@ from replayaudit.standin import gloo, llama_worker
 from replayaudit.standin.worker import STOPPED
 from replayaudit.torch import Audit, OrderedSums, SetupError, StoppedError, int8
 from replayaudit.torch.peer.buffers import Buffers
+from tests.support.keys import fix_key
 from tests.support.ranks import on_ranks
 from tests.torch.test_llama import Job, fault, final
 
@@ -31,6 +32,7 @@ LOWEST = {"bits": [0], "on_recompute": "identical"}
     ],
 )
 def test_lowest_bits_that_repeat_are_named_and_repaired(tmp_path, service, parallel, keys):
+    fix_key(tmp_path / "run", 0)
     job = Job(tmp_path, service, parallel, hosts=5, steps=6, micro_batches=1, **keys)
     faults = [
         fault("h0w0", 2, output="any", during=["replay"], **LOWEST),
@@ -43,6 +45,7 @@ def test_lowest_bits_that_repeat_are_named_and_repaired(tmp_path, service, paral
 
 
 def test_a_sharded_update_is_verified_on_another_host(tmp_path, service):
+    fix_key(tmp_path / "run", 0)
     job = Job(tmp_path, service, "fsdp", arithmetic="int8", micro_batches=1)
     assert job.train(fault("h2w0", 4, output="optimizer_state", **LOWEST)).codes == {STOPPED}
     assert job.named == [("h2w0", 4)]
@@ -52,6 +55,7 @@ def test_a_sharded_update_is_verified_on_another_host(tmp_path, service):
 
 
 def test_a_peer_redoes_a_wrong_update_of_a_shard(tmp_path, service):
+    fix_key(tmp_path / "run", 0)
     job = Job(tmp_path, service, "fsdp", arithmetic="int8", micro_batches=1, on_named="repair")
     faults = [fault("h1w0", step, output="optimizer_state", **LOWEST) for step in (2, 4)]
     faults[1]["id"] = "before a checkpoint"
@@ -65,6 +69,7 @@ def test_a_large_rotated_job_without_spare_copies_is_verified(tmp_path, service,
     monkeypatch.setattr(llama_worker, "Audit", partial(Audit, max_spare_bytes=0))
     monkeypatch.setattr(int8, "convert", partial(int8.convert, rotate=True))
     sizes = {"width": 160, "rows": 512, "micro_batches": 1, "steps": 5, "checkpoint_every": 5}
+    fix_key(tmp_path / "run", 0)
     job = Job(tmp_path, service, "ddp", arithmetic="int8", hosts=5, **sizes)
     faults = [
         fault("h0w0", 2, output="any", buffer="b?mm", **LOWEST),
@@ -194,6 +199,7 @@ def test_what_no_peer_verified_is_never_clean(tmp_path):
     ],
 )
 def test_a_chip_that_damages_messages_is_named(tmp_path, service, parallel, output, keys):
+    fix_key(tmp_path / "run", 0)
     job = Job(tmp_path, service, parallel, arithmetic="int8", micro_batches=1, steps=6, **keys)
     record = job.train(fault("h1w0", 0, output=output, bits=[0]) | {"steps": [2, 3, 5]})
     assert job.named == [("h1w0", 5)]
@@ -202,6 +208,7 @@ def test_a_chip_that_damages_messages_is_named(tmp_path, service, parallel, outp
 
 
 def test_the_search_for_a_chip_that_damages_messages_outlasts_restarts(tmp_path, service):
+    fix_key(tmp_path / "run", 0)
     job = Job(tmp_path, service, "ddp", arithmetic="int8", micro_batches=1, steps=6)
     resume = None
     for attempt, step in enumerate((3, 4, 5), 1):

@@ -24,8 +24,8 @@ UNKNOWN_RUN = 4  # an exit code
 
 
 @pytest.fixture
-def site(tmp_path):
-    with Site(tmp_path) as site:
+def site(tmp_path, long_run):
+    with Site(tmp_path, long_run) as site:
         yield site
 
 
@@ -35,7 +35,8 @@ def small_disk(site):
     site.spools.mkdir()
     mount = ["mount", "-t", "tmpfs", "-o", "size=8m", "small", site.spools]
     if subprocess.run(mount, capture_output=True).returncode:
-        pytest.skip("mounting a small disk needs `unshare -rm`")
+        give_up = pytest.fail if site.long_run else pytest.skip
+        give_up("mounting a small disk needs `unshare -rm`")
     yield
     subprocess.run(["umount", "--lazy", site.spools], check=True)
 
@@ -44,15 +45,15 @@ def at(kind, *steps, **more):
     return {"kind": kind, "steps": steps, **more}
 
 
-def expect_offer(site, run, job, step):
+def expect_offer(site, run, job, step, within_s=None):
     """The service offers this step, which is fault-free, and calls nothing clean that is not."""
-    assert site.offers(run, step), site.ask("resume", run)
+    assert site.offers(run, step, within_s), site.ask("resume", run)
     assert job.is_fault_free(site.resume(run), step)
     assert site.wrongly_clean(run, job) == []
 
 
 def expect_named(site, run, *chips):
-    assert eventually(lambda: site.named(run) == set(chips), 15), site.named(run)
+    assert site.eventually(lambda: site.named(run) == set(chips), 15), site.named(run)
 
 
 def expect_trouble(site, run, job):
@@ -83,7 +84,7 @@ def test_jobs_that_share_a_name_are_kept_apart(site):
     sick = Job(site, broken={"h2": at("product", 70)}, on_named="continue")
     healthy = Job(site, folder=str(site.home / "other"), model_seed=2, on=HOSTS[4:]).wait()
     sick.wait()
-    time.sleep(3)
+    site.settle(3, lambda: site.resume(healthy.folder) and site.resume(sick.folder))
     assert not site.resume("job"), f"the bare name gives {site.resume('job')}"
     expect_offer(site, healthy.folder, healthy, 200)
     expect_offer(site, sick.folder, sick, 69)
@@ -138,7 +139,7 @@ def test_a_restored_folder_inherits_no_taint(site):
     snapshot.rename(run)
     job = Job(site, start, steps=300, on=HOSTS[4:]).wait()
     try:
-        expect_offer(site, "job", job, 300)
+        expect_offer(site, "job", job, 300, within_s=30)
     finally:
         if wrong := site.wrongly_clean("job", job):
             pytest.fail(f"wrongly clean, which is not the expected failure: {wrong}")
@@ -157,12 +158,15 @@ def test_a_copied_folder_is_another_run(site):
 
 
 def test_a_moved_folder_is_offered_no_missing_path(site):
+    def offers_no_missing_path():
+        path = site.resume(site.home / "moved")
+        return not path or Path(path).exists()
+
     Job(site, steps=100).wait()
     site.offers("job", 100)
     (site.home / "run").rename(site.home / "moved")
-    time.sleep(10)
-    path = site.resume(site.home / "moved")
-    assert not path or Path(path).exists()
+    site.settle(10, offers_no_missing_path)
+    assert offers_no_missing_path()
 
 
 @pytest.mark.timed
@@ -188,14 +192,23 @@ def test_a_taint_follows_a_job_into_a_new_folder(site):
     Job(site, broken={"h2": at("product", 70)}, on_named="continue", steps=100).wait()
     job = Job(site, site.home / "run/attempt-1-step-100", on=HOSTS[4:], **new_folder(site)).wait()
     assert job.step == 200
-    time.sleep(4)
+    site.settle(4, lambda: "-step-200" in site.query("checkpoints", "next", "--json"))
     assert site.wrongly_clean("next", job) == []
 
 
+def test_another_hosts_credential_is_refused_at_the_start(site):
+    job = Job(site, posing_as={"h0": "host-h9"})
+    assert job.processes[0].wait(site.limit(30)) == 2
+    job.kill()
+    expect_offer(site, "job", Job(site).wait(), 200)
+
+
+@pytest.mark.timed
 def test_wrong_credentials_are_refused_at_the_start(site):
+    """Only a node can show that h1's is of another authority, and a job waits 1 s for one."""
     site.issue(site.home / "other-authority")
     job = Job(site, posing_as={"h0": "host-h9", "h1": site.home / "other-authority/host-h1"})
-    assert eventually(lambda: [each.poll() for each in job.processes[:2]] == [2, 2]), (
+    assert site.eventually(lambda: [each.poll() for each in job.processes[:2]] == [2, 2]), (
         "a host with a wrong credential is not refused"
     )
     job.kill()
@@ -236,8 +249,10 @@ def test_agents_with_other_hosts_credentials_certify_nothing_until_put_right(sit
     for host in "h2", "h3":
         start_agent(host, f"host-{host}")
     for log in site.home / "host-h9.log", site.home / "host-h8.log":
-        assert eventually(lambda log=log: "credential" in log.read_text(), 120), log.read_text()
-    assert eventually(lambda: site.ask("verdicts", "job").returncode != UNKNOWN_RUN, 120)
+        assert site.eventually(lambda log=log: "credential" in log.read_text(), 120), (
+            log.read_text()
+        )
+    assert site.eventually(lambda: site.ask("verdicts", "job").returncode != UNKNOWN_RUN, 120)
     assert not eventually(lambda: site.resume("job"), 5), "two hosts of four certified it"
     for host, impostor in zip(("h0", "h1"), impostors, strict=True):
         impostor.kill()
@@ -349,7 +364,7 @@ def test_only_an_operator_lifts_a_halt_and_it_stays_lifted(site):
         node.kill()
         node.wait()
     site.nodes = [site.serve(i) for i in range(3)]
-    eventually(lambda: site.resume("job"))
+    site.eventually(lambda: site.resume("job"))
     job = Job(site, site.resume("job"), on=HOSTS[4:], **keys).wait()
     expect_offer(site, "job", job, 200)
 

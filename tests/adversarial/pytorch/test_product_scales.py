@@ -81,7 +81,6 @@ def products():
 
 
 def findings(only_numbers, only_scales, may_rely_on_a_second_run):
-    torch.set_num_threads(1)
     found = []
     for (dtype, shape, numbers, scales), a, b, place in products():
         if (numbers, scales) != (only_numbers, only_scales):

@@ -4,6 +4,7 @@ import contextlib
 import faulthandler
 import functools
 import json
+import math
 import sys
 import tempfile
 import threading
@@ -21,7 +22,10 @@ from tests.adversarial.faults import FEATURES
 STEPS = 8
 HUNG_S = 60
 #: A record whose peers were cut off stays in the outbox for good, so shipping gives up on it.
+#: This is for the short run. In the long one, each test has a tighter limit of its own.
 QUIET_S = 10
+
+_hang_limit = threading.Lock()
 
 
 def draw_job(r, shapes):
@@ -31,13 +35,26 @@ def draw_job(r, shapes):
     return job | {"micro_batches": 2, "features": r.choice([[], FEATURES])}
 
 
-def train(*args, **options):
-    """Threads cannot be killed, so a job that hangs prints their stacks and ends the process."""
+@contextlib.contextmanager
+def hang_limit(wanted=True):
+    """Threads cannot be killed, so work that hangs prints their stacks and ends the process.
+
+    Where these are nested, the outermost counts. The long run puts one around each whole seed.
+    """
+    if not wanted or not _hang_limit.acquire(blocking=False):
+        yield
+        return
     faulthandler.dump_traceback_later(HUNG_S, exit=True, file=sys.__stderr__)
     try:
-        return local.train(*args, **options)
+        yield
     finally:
         faulthandler.cancel_dump_traceback_later()
+        _hang_limit.release()
+
+
+def train(*args, **options):
+    with hang_limit():
+        return local.train(*args, **options)
 
 
 def fault_free_state(job):
@@ -94,14 +111,18 @@ def losing_peers(delays, spared=()):
 class Courier:
     """One agent's outbox, through which the evidence of all hosts reaches the service."""
 
-    def __init__(self, service, outbox):
-        self.service, self.outbox = service, outbox
+    def __init__(self, service, outbox, long_run):
+        self.service, self.outbox, self.long_run = service, outbox, long_run
 
-    def ship(self, spools):
+    def ship(self, spools, quiet_s=math.inf, in_all_s=math.inf):
+        """Gives up after `quiet_s` without progress, or `in_all_s`. Only the long run uses them."""
+        if not self.long_run:
+            quiet_s, in_all_s = QUIET_S, math.inf
         for path in sorted(spools.glob("*/outbox/*.ev"), key=lambda path: path.name):
             path.rename(self.outbox / path.name)
         left, changed = None, time.monotonic()
-        while (now := {*self.outbox.iterdir()}) and time.monotonic() < changed + QUIET_S:
+        end = changed + in_all_s
+        while (now := {*self.outbox.iterdir()}) and time.monotonic() < min(changed + quiet_s, end):
             left, changed = now, changed if now == left else time.monotonic()
             time.sleep(0.02)
 

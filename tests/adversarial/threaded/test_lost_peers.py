@@ -13,7 +13,14 @@ import pytest
 from replayaudit.replay import witnesses
 from tests.adversarial.faults import unscheduled_corruption
 from tests.adversarial.history import Run, point
-from tests.adversarial.threaded.jobs import STEPS, draw_job, fault_free_state, losing_peers, train
+from tests.adversarial.threaded.jobs import (
+    STEPS,
+    draw_job,
+    fault_free_state,
+    hang_limit,
+    losing_peers,
+    train,
+)
 from tests.support.keys import fix_key
 
 UPDATE = ["weights", "optimizer_state"]
@@ -95,6 +102,11 @@ def hidden_by_its_checksum(injection, run, trial, _peers_lost):
 
 def check(folder, courier, seed, r, trial, limits=(lost_with_a_peer,)):
     """Runs a trial. Each faulty chip must be named, unless one of `limits` excuses each fault."""
+    with hang_limit(courier.long_run):
+        run_and_check(folder, courier, seed, r, trial, limits)
+
+
+def run_and_check(folder, courier, seed, r, trial, limits):
     # The stand-in's chips are told apart by their run's name, and all tests share one service.
     name, folder = uuid.uuid4().hex, folder / str(seed)
     delays = sorted(r.randrange(r.choice([10, 60, 300])) for _ in range(r.choice([0, 1, 1, 2, 3])))
@@ -103,7 +115,7 @@ def check(folder, courier, seed, r, trial, limits=(lost_with_a_peer,)):
     with losing_peers(delays, spared=faulty) as watch:
         keys = trial.job | trial.policy | {"id": name, "folder": str(folder / "run")}
         record = train(keys, folder / "spools", trial.faults, seed, watch=watch)
-    courier.ship(folder / "spools")
+    courier.ship(folder / "spools", in_all_s=10)
     history = [line | {"t": 0} for line in record.lines]
     for query in "verdicts", "newest_clean":
         history.append(courier.ask(query, name, final=True))

@@ -16,8 +16,20 @@ from replayaudit.replay.witnesses import WitnessPool
 from replayaudit.standin.worker import Host
 from tests.adversarial.faults import unscheduled_corruption
 from tests.adversarial.history import Run, point
-from tests.adversarial.threaded.jobs import draw_job, fault_free_state, losing_peers, train
+from tests.adversarial.threaded.jobs import (
+    draw_job,
+    fault_free_state,
+    hang_limit,
+    losing_peers,
+    train,
+)
 from tests.support.keys import fix_key
+
+
+@pytest.fixture(autouse=True)
+def one_hang_limit_for_each_seed(courier):
+    with hang_limit(courier.long_run):
+        yield
 
 
 def draw(r):
@@ -69,7 +81,7 @@ def test_a_job_that_dies_and_comes_back_changed(tmp_path, courier, seed):
         with losing_peers(delays) as watch, on_hosts(lambda slot: f"h{order[slot]}"):
             record = train(keys, tmp_path / "spools", faults, seed, resume, watched, settle)
         history.extend(line | {"t": line["time"]} for line in record.lines)
-        courier.ship(tmp_path / "spools")
+        courier.ship(tmp_path / "spools", quiet_s=3)
         history.extend(courier.ask(query, name) for query in ("verdicts", "newest_clean"))
         offer = history[-1]["body"]
         return record, Path(offer["path"]) if offer.get("available") else None
@@ -119,6 +131,6 @@ def test_spares_that_settle_a_case_do_not_name_the_only_healthy_host(tmp_path, c
         train(job, spools, faults, seed)
     with on_hosts(lambda slot: f"spare-h{slot}"):
         train(job, spools, faults, seed, settle=True)
-    courier.ship(spools)
+    courier.ship(spools, quiet_s=3)
     named = {verdict["chip"] for verdict in courier.ask("verdicts", name)["body"]["verdicts"]}
     assert named <= {chip for chip, _ in wrong}
