@@ -47,7 +47,7 @@ machines under faults. The jobs always went on, though at least six waits ended 
 | Training across machines | e0b1078 | 56 | 35 | 134,396 | 36 | 1,069 |
 | Drawn exact trials, on two more machines | e0b1078 | 675 | 134 | 84,189 | 184 | 8,900 |
 
-The virtual machines took 5.6 core-hours. They have not been run again since the fixes, and only 20 drawn trials have.
+The virtual machines took 5.6 core-hours. All of this was [repeated after the fixes](#the-repeat-on-the-final-code).
 
 ## What it found
 
@@ -76,3 +76,38 @@ Each was corrected once its cause was known, and nobody else has checked the cor
 - Its last check matched the word "lost" in a run's name.
 - Cases that need a tainted run made 6, and then 12, flips, which can all fall in an unchecked attention call. Under the screen they now make 45.
 - Cases that need a fault to hide from the screen now try up to six places, and fail if none hides.
+
+## The repeat on the final code
+
+Another reviewer, who had written neither the product nor the harnesses, ran this check and [that of the speed work](independent-review-of-the-speed-work.md)
+again at e62732b. **There was no wrong `clean` and no lost data, but a healthy chip was named.**
+
+| | jobs | faults of nodes | questions | verdicts | `clean` checkpoints compared |
+|---|---|---|---|---|---|
+| One machine: all 214 scripted cases, and 60 drawn trials | 337 | 159 | 76,362 | 109 | 1,345 |
+| Training across 8 virtual machines | 58 | 36 | 135,257 | 36 | 1,119 |
+| Drawn exact trials, on a ninth | 448 | 83 | 53,340 | 121 | 5,878 |
+| Kernel faults: 83 in int8 products, 35 in compiled kernels, 129 in other operators, and 223 flips at rest | 124 | 116 | 25,600 | 96 | 418 |
+
+The virtual machines took 5.3 core-hours. As before, some waits there ended only when the harness killed a worker after 45 s, up to eight on one host.
+
+**The healthy chip.** A record had a checksum in the spool, but none between the agent and the service. The proxy that damages evidence flipped a bit in the chip's name
+in a faulty host's own claim, and the ledger got a second verdict, for a chip that does not exist. An aimed flip of one bit then had a healthy chip's name, or its serial,
+named in 4 jobs of 4. The verdict's host stayed the faulty one. Another 65 aimed flips, in case files and other fields, did no harm. The connection had no TLS. This was open at e62732b.
+
+The ten earlier findings did not recur. Five healthy jobs with the kernel that reads past its input all stopped, said why, and named nobody.
+Every job with a fault in a kernel named its chip. Of 55 jobs with flips at rest, 35 ended on the fault-free weights and 20 stopped, four of those naming nobody.
+Of 18,193 flips in the exact job's own arrays none was missed: 8,927 raised an alarm, 8,992 were harmless, and 274 crashed or hung.
+Eight healthy jobs had the same bits as unaudited ones, and two restarts with the ranks moved stayed `clean`.
+
+Two scripted cases failed without breaking a promise, and were neither changed nor run again:
+
+- In a `Trainer` job that was started twice, all six flips fell in an attention call that the screen skips. The resume point was `screened`, with other weights.
+- A case that needs a fault to hide from the screen, and then runs `verify` in a new folder, had its fault caught in all six tries. So it tested nothing.
+
+The screen also missed flips in attention products in three other jobs, and repeating flips in two. None of these was graded above `screened`.
+
+The harness was made stricter in two ways, which nobody else has checked. Where one rank has other settings on purpose, only that rank's are now left out of the comparison.
+And three cases hide a fault in a screened stretch between two with a peer, in int8 and in floating point; nothing after it became `clean`.
+
+Not tried: TLS, GPUs, a rate of 1 in 5,000, and PyTorch jobs across machines.
