@@ -8,7 +8,7 @@ end. That call is described once, and the description is kept for as long as the
 the tiles in the forward and backward passes.
 
 Figures are from one core of a Xeon (Sapphire Rapids) with other jobs running, unless they say otherwise. Differences under 10 ms at width 4,096 are
-noise. [Measurements](../docs/measurements.md#overhead) has the whole job's.
+noise. [Measurements](../docs/measurements.md#small-steps-and-release-02) has the whole job's.
 
 ## Where the time went
 
@@ -80,6 +80,14 @@ that a later batch convicts. Its chip is then not named in that step. Nobody is 
 
 One thing did change in that mode. An activation or error that turned into *another integer* between its writing and its last use used to fail the claim at
 once. Now it changes the fingerprint, like any other error there, and waits for a replay. With the self-check it fails at once, as before.
+
+## On an idle machine
+
+On 32 EPYC cores, 24 workers lose 75% at the default size, against 171% at 8223030. At width 512 they lose 23% against 23% with 16 rows, and **12% against 9%** with 1,024.
+One process on the Xeon had promised a gain there. **We tuned on one processor again.** We did not run the commit just before this round, so we cannot say whether the single pass lost on EPYC
+or only failed to pay for the checks that were added after 8223030.
+
+We also lost the headline. We planned for steps of 5 to 9 s, and ran four rounds at once. None ended within 860 s, and we saw that only after three tries. Run one round first.
 
 ## Why not 2%
 
