@@ -210,7 +210,7 @@ ledger-faults:
 
 # Attacks on the promises; see tests/README.md. CI makes the short run.
 # For a part: make test-adversarial ONLY=threaded ARGS='--seeds 501-600'
-ADVERSARIAL = OPENBLAS_NUM_THREADS=1 $(UNSHARE) .venv/bin/pytest -q -rsx -n $(or $(JOBS),$$(( ($$(nproc) + 2) / 3 ))) \
+ADVERSARIAL = OPENBLAS_NUM_THREADS=1 OMP_WAIT_POLICY=PASSIVE $(UNSHARE) .venv/bin/pytest -q -rsx -n $(or $(JOBS),$$(( ($$(nproc) + 2) / 3 ))) \
 	--dist worksteal tests/adversarial/$(ONLY) $(ARGS)
 .PHONY: test-adversarial adversarial-long
 test-adversarial: torch

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -273,6 +274,7 @@ func (s *shipper) fill(request *api.SubmitRequest) (batch []*record, bytes int) 
 			_, body, ok := s.spool.read(r.name)
 			if r.done = !ok; ok {
 				batch, request.Records, bytes = append(batch, r), append(request.Records, body), bytes+len(body)
+				request.Checksums = append(request.Checksums, crc32.ChecksumIEEE(body))
 			}
 		}
 	}

@@ -143,6 +143,10 @@ type SubmitRequest struct {
 	SetAside uint32 `protobuf:"varint,5,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// The `named_version` of the last response that had feedback.
 	NamedVersion string `protobuf:"bytes,6,opt,name=named_version,json=namedVersion,proto3" json:"named_version,omitempty"`
+	// The CRC-32 (IEEE) of each record. One flipped bit could put a healthy chip's name on a wrong
+	// result, so if any differs the answer is `unavailable`, and the agent sends them all again.
+	// Agents before 0.2 leave it empty.
+	Checksums []uint32 `protobuf:"fixed32,7,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
 	// From the run's records. Without it the answer is `permission_denied`.
 	Membership *pb.Membership `protobuf:"bytes,40,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The name in the caller's credential. Clients leave it empty: the node that takes the call sets
@@ -222,6 +226,13 @@ func (x *SubmitRequest) GetNamedVersion() string {
 		return x.NamedVersion
 	}
 	return ""
+}
+
+func (x *SubmitRequest) GetChecksums() []uint32 {
+	if x != nil {
+		return x.Checksums
+	}
+	return nil
 }
 
 func (x *SubmitRequest) GetMembership() *pb.Membership {
@@ -3752,14 +3763,15 @@ var File_replayaudit_api_proto protoreflect.FileDescriptor
 
 const file_replayaudit_api_proto_rawDesc = "" +
 	"\n" +
-	"\x15replayaudit/api.proto\x12\x0freplayaudit.api\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\x1a\x18replayaudit/ledger.proto\"\x96\x02\n" +
+	"\x15replayaudit/api.proto\x12\x0freplayaudit.api\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\x1a\x18replayaudit/ledger.proto\"\xb4\x02\n" +
 	"\rSubmitRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\fR\arecords\x12\x14\n" +
 	"\x05agent\x18\x03 \x01(\tR\x05agent\x124\n" +
 	"\achecked\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\achecked\x12\x1b\n" +
 	"\tset_aside\x18\x05 \x01(\rR\bsetAside\x12#\n" +
-	"\rnamed_version\x18\x06 \x01(\tR\fnamedVersion\x127\n" +
+	"\rnamed_version\x18\x06 \x01(\tR\fnamedVersion\x12\x1c\n" +
+	"\tchecksums\x18\a \x03(\aR\tchecksums\x127\n" +
 	"\n" +
 	"membership\x18( \x01(\v2\x17.replayaudit.MembershipR\n" +
 	"membership\x12\x12\n" +

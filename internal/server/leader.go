@@ -62,7 +62,7 @@ func (s *server) setLeader(peer ledger.Peer) {
 // Submit implements the API. It checks the caller, and then judges the evidence here or forwards it to the
 // leader, retrying through an election.
 func (s *server) Submit(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
-	if err := cmp.Or(s.checkMember(request), checkSender(ctx, request), s.mustBeCaughtUp()); err != nil {
+	if err := cmp.Or(checkIntact(request), s.checkMember(request), checkSender(ctx, request), s.mustBeCaughtUp()); err != nil {
 		return nil, err
 	}
 	caller, _ := credential.Caller(ctx)

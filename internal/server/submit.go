@@ -1,9 +1,12 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"slices"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -38,7 +41,7 @@ func (s *server) submitHere(ctx context.Context, request *api.SubmitRequest) (*a
 	if len(request.Records) > api.MaxRecords || len(request.Agent) > maxAgentNameBytes {
 		return nil, invalid(fmt.Errorf("send at most %d records, and an agent's name of at most %d bytes", api.MaxRecords, maxAgentNameBytes))
 	}
-	if err := s.mustBeCaughtUp(); err != nil {
+	if err := cmp.Or(checkIntact(request), s.mustBeCaughtUp()); err != nil {
 		return nil, err
 	}
 	l := s.leader.Load()
@@ -212,4 +215,14 @@ func (r *run) noteSetAside(agent string, count uint32) {
 	if delete(r.setAside, agent); count > 0 && len(r.setAside) < maxAgentsSetAside {
 		r.setAside[agent] = count
 	}
+}
+
+// checkIntact makes the sender try again if a record was damaged on its way. Both the node that takes
+// a call and the one that it is forwarded to check that.
+func checkIntact(request *api.SubmitRequest) error {
+	intact := func(record []byte, checksum uint32) bool { return crc32.ChecksumIEEE(record) == checksum }
+	if len(request.Checksums) > 0 && !slices.EqualFunc(request.Records, request.Checksums, intact) {
+		return unavailable("a record was damaged on its way from agent %.256q", request.Agent)
+	}
+	return nil
 }

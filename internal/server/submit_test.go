@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"net/http"
 	"reflect"
 	"strings"
@@ -31,6 +32,21 @@ func TestARecordIsHeldUntilItsCertificateIsInTheLedger(t *testing.T) {
 			t.Fatalf("with three reports: %v, %v", got, n.newest(pb.Grade_clean))
 		}
 	}
+}
+
+func TestARecordThatWasDamagedOnItsWayIsNotJudged(t *testing.T) {
+	n := alone(t)
+	request := submission(t, fixture.Inquest("run", 1, 2)[0])
+	request.Checksums = []uint32{crc32.ChecksumIEEE(request.Records[0])}
+	for i := range request.Records[0] {
+		request.Records[0][i] ^= 1
+		if _, err := n.Submit(t.Context(), request); connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Fatalf("with byte %d damaged: %v", i, err)
+		}
+		request.Records[0][i] ^= 1
+	}
+	_, err := n.Submit(t.Context(), request)
+	fixture.Must(t, err)
 }
 
 func TestBadRecordsAreRejectedOneByOne(t *testing.T) {
