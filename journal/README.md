@@ -41,7 +41,7 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [What `verify` may hold against a chip](what-verify-may-hold-against-a-chip.md) |
 | | [Following every value to an output](following-every-value.md) |
 | | [What the whole PyTorch audit costs](the-whole-pytorch-audit.md) |
-| | [A peer that redoes every call](a-peer-that-redoes-every-call.md) |
+| | [A peer that redoes every call](a-peer-that-redoes-every-call.md), and [making it cheaper](making-the-peer-cheap.md) |
 | **Proof** | [Simulating the judge](simulating-the-judge.md) |
 | | [Staging faults without root](staging-faults-without-root.md) |
 | | [How `make chaos` gets to a thousand faults](chaos.md) |

@@ -54,8 +54,6 @@ bits from its buckets, so step 1 can be repaired. The price is that collectives 
 
 ## Left
 
-- A damaged message names nobody. The stand-in's relays would fit the ordered exchange.
 - The tape is played once for each half of a step, so a step's products are all held at once. Playing it in pieces needs
   back pressure that cannot deadlock against a collective.
-- Both chips fingerprint every input and output, and the peer copies whatever a call writes in place, in case of a hearing.
-  [docs/int8.md](../docs/int8.md) has the cost.
+- The cost is far over its limit; see [Making the peer cheaper](making-the-peer-cheap.md). [docs/int8.md](../docs/int8.md) has the cost.

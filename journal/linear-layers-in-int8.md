@@ -32,7 +32,7 @@ Two things were left out:
 The plain recipe ended +0.30%, +1.23% and -0.82% from bfloat16, so one pair missed the limit of 1%. We guessed that any change of
 arithmetic would scatter so. Wrong: float32 stayed within 0.2% of bfloat16. We then tried one remedy, a Hadamard rotation of
 16 features, which gave -0.07%, +0.58% and -0.67%. It is an option and not the default, because its cost is unmeasured,
-and because three pairs are too few to show that it is better. More seeds and a wider model come next.
+and because three pairs are too few to show that it is better. [Three more seeds, and its cost](making-the-peer-cheap.md#rotation), came later.
 
 ## What failed
 
@@ -58,5 +58,5 @@ check has a secret key. All else still is: a forger who matched a message's fing
 One run of the benchmark showed the audited job's memory falling from 12.5 to 4.9 GB for no reason. A job on two hosts had stopped
 getting a peer by default, so we had timed the screen. The benchmark now asks for the peer.
 
-With the peer, at width 4,096, the audit still triples a step. The products' check is now the smallest part of that. The next gains are
+With the peer, at width 4,096, the audit then still tripled a step. The products' check was the smallest part of that. [The next gains](making-the-peer-cheap.md) seemed to be
 to overlap the ordered sums with the backward pass, and to stop zeroing, fingerprinting and copying buffers that a compiled kernel overwrites whole.
