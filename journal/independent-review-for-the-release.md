@@ -111,3 +111,8 @@ The harness was made stricter in two ways, which nobody else has checked. Where 
 And three cases hide a fault in a screened stretch between two with a peer, in int8 and in floating point; nothing after it became `clean`.
 
 Not tried: TLS, GPUs, a rate of 1 in 5,000, and PyTorch jobs across machines.
+
+**After the fix.** Commit 56d94eb has the service check each record's CRC, and another independent review repeated the check on it: the 4 aimed flips and the 4 cases of damaged evidence named only the faulty chip.
+The default set's scripted cases and 6 of its 60 drawn trials (119 jobs, 70 faults of nodes, 25,332 questions, 710 `clean` checkpoints compared) gave no wrong `clean` and named no healthy chip, though the `Trainer` job that is started twice failed as before, with a `screened` resume point of other weights.
+Two gaps are open without TLS: of all 3,256 one-bit flips of one request none got an altered record judged, but 6 changed the run's name, which the CRC leaves out, so that intact records were rejected (an agent sets those aside for good); and the response has no checksum, so from reading the code a flip in its feedback could let retention delete the certified checkpoint.
+The other 54 drawn trials, the scripted cases outside the default set, separate machines and TLS were not run.
