@@ -312,10 +312,28 @@ def test_an_auditor_that_always_errs_alike_is_not_taken_for_a_mixed_fleet(tmp_pa
     assert job.named == [("h2w0", 1)]
 
 
+#: Only a replay on another chip can see it.
+ALIKE_FROM_STEP_1 = fault("h1w0", 1, during="both", on_recompute="identical", **LOWEST)
+
+
 def test_a_chip_that_errs_alike_from_step_1_is_named_on_three_hosts(tmp_path, service):
+    job = Job(tmp_path, service, "ddp", replay_share=1)
+    assert (job.train(ALIKE_FROM_STEP_1).codes, job.named) == ({STOPPED}, [("h1w0", 1)])
+
+
+@pytest.mark.parametrize(("key", "is_sampled"), [(0, False), (1, True), (2, True)])
+def test_the_usual_sample_names_such_a_chip_if_it_meets_the_fault(
+    tmp_path, service, key, is_sampled
+):
+    """It takes one call in eight, and so misses this fault for about one key in twelve."""
     job = Job(tmp_path, service, "ddp")
-    wrong = fault("h1w0", 1, during="both", on_recompute="identical", **LOWEST)
-    assert (job.train(wrong).codes, job.named) == ({STOPPED}, [("h1w0", 1)])
+    fix_key(tmp_path / "run", key)
+    record = job.train(ALIKE_FROM_STEP_1)
+    if is_sampled:
+        assert (record.codes, job.named) == ({STOPPED}, [("h1w0", 1)])
+    else:
+        assert all(line["during"] == "train" for line in record.of("injected"))
+        assert job.named == [] and set(job.grades.values()) == {"screened"}
 
 
 def test_wrong_prints_in_every_step_spoil_nothing(tmp_path, service):
