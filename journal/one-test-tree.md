@@ -91,3 +91,9 @@ operations and `make test` that fail CI for a chip that goes unnamed.
 **A wrong guess.** One seed of `misreads` failed after the move, and we blamed the fixed key. It was the new harness: all tests
 now share a service, two families both called a run `run-3`, and the stand-in's chips get their serials from that name. So
 chips that one test had got named were no witnesses in the other.
+
+## A test that failed by chance
+
+`test_a_chip_that_errs_alike_from_step_1…` failed once in a fresh clone. It needs step 1's sample, of one call in eight, to meet a fault that only a replay can see,
+and 2 of 24 keys miss it. The screen does not promise that, so the test was wrong. It now samples every call. An independent check found that looser, so a second test keeps the usual
+sample, with three keys whose outcomes are pinned. We also tried one fixed key for all such jobs, and took that back on the same check's advice: it would end their variety.
