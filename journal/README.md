@@ -17,6 +17,7 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [Telling a link's ends apart](telling-a-links-ends-apart.md) |
 | | [Cases that outlive their job](cases-that-outlive-their-job.md) |
 | **The service** | [From the spool to a verdict](spool-to-verdict.md) |
+| | [A checksum on every call](a-checksum-on-every-call.md) |
 | | [A judge that any node can take over](a-judge-that-any-node-can-take-over.md) |
 | | [No node trusts its disk](no-node-trusts-its-disk.md) |
 | | [Are the files still there?](are-the-files-still-there.md) |

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
@@ -309,11 +308,9 @@ func (s *shipper) saveFeedback(feedback *pb.Feedback, namedVersion string) {
 	if namedVersion != "" && namedVersion == s.namedVersion {
 		feedback.Named = s.feedback.Named
 	}
-	if !proto.Equal(feedback, s.feedback) {
-		if err := s.spool.writeFeedback(s.run, feedback); err != nil {
-			s.Log.Warn("cannot write feedback", "run", s.run, "error", err)
-			return
-		}
+	if err := s.spool.writeFeedback(s.run, feedback); err != nil {
+		s.Log.Warn("cannot write feedback", "run", s.run, "error", err)
+		return
 	}
 	s.feedback, s.namedVersion = feedback, namedVersion
 }

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -209,14 +210,21 @@ func (s *spool) readMembership(run string) *pb.Membership {
 	return m
 }
 
-// writeFeedback replaces a run's feedback file atomically. It does not sync, because after a power cut the
-// agent fetches the feedback again.
+// writeFeedback replaces a run's feedback file atomically, if it is outdated or damaged. It does not sync,
+// because after a power cut the agent fetches the feedback again.
+//
+// The file is JSON. Its first line holds the CRC-32 of the rest, under a key that older workers ignore.
 func (s *spool) writeFeedback(run string, feedback *pb.Feedback) error {
-	data, err := api.JSON(feedback)
+	object, err := api.JSON(feedback)
 	if err != nil {
 		return err
 	}
+	fields := object[len("{"):]
+	data := fmt.Appendf(nil, "{\"crc32\": %d,\n%s", crc32.ChecksumIEEE(fields), fields)
 	path := filepath.Join(s.runs, run)
+	if old, _ := os.ReadFile(path + ".json"); bytes.Equal(old, data) {
+		return nil
+	}
 	if err := os.WriteFile(path+".tmp", data, 0o666); err != nil {
 		return err
 	}

@@ -145,7 +145,7 @@ type SubmitRequest struct {
 	NamedVersion string `protobuf:"bytes,6,opt,name=named_version,json=namedVersion,proto3" json:"named_version,omitempty"`
 	// The CRC-32 (IEEE) of each record. One flipped bit could put a healthy chip's name on a wrong
 	// result, so if any differs the answer is `unavailable`, and the agent sends them all again.
-	// Agents before 0.2 leave it empty.
+	// Agents before 0.2 leave it empty. The whole call has a checksum too, but not with 0.2 at either end.
 	Checksums []uint32 `protobuf:"fixed32,7,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
 	// From the run's records. Without it the answer is `permission_denied`.
 	Membership *pb.Membership `protobuf:"bytes,40,opt,name=membership,proto3" json:"membership,omitempty"`

@@ -19,6 +19,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/checksum"
 	"github.com/replayaudit/replayaudit/internal/credential"
 )
 
@@ -38,8 +39,22 @@ func NodeAs(own *credential.Credential, address string) apiconnect.AuditClient {
 		MaxIdleConnsPerHost: 64,
 		IdleConnTimeout:     time.Minute,
 	}
-	return connected{apiconnect.NewAuditClient(&http.Client{Transport: transport}, own.URL(address),
-		connect.WithAcceptCompression("gzip", nil, nil)), transport}
+	return connected{apiconnect.NewAuditClient(&http.Client{Transport: checksum.Transport{Transport: transport}}, own.URL(address),
+		connect.WithAcceptCompression("gzip", nil, nil), connect.WithInterceptors(connect.UnaryInterceptorFunc(retryDamaged))), transport}
+}
+
+// retryDamaged repeats a call once if it reached the node and brought no answer from the service. A flipped
+// bit need not show as a wrong checksum: it may also make the message invalid HTTP.
+func retryDamaged(call connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := call(ctx, request)
+		failure, ok := errors.AsType[*net.OpError](err)
+		unreachable := ok && failure.Op == "dial"
+		if err == nil || connect.IsWireError(err) || unreachable || ctx.Err() != nil {
+			return response, err
+		}
+		return call(ctx, request)
+	}
 }
 
 // Client is a client of all the service's nodes; use it through Call. It is safe for concurrent use.

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/replayaudit/replayaudit/internal/checksum"
 	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 	"github.com/replayaudit/replayaudit/internal/version"
 )
@@ -69,7 +70,8 @@ func Open(ctx context.Context, cfg Config) (*Ledger, error) {
 	}
 	l.routePeerPort()
 	server := &http.Server{
-		Handler: cfg.Credential.Require(peerRoles, l.mux), ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
+		Handler:           cfg.Credential.Require(peerRoles, checksum.Handler(l.mux, maxPeerRequestBytes)),
+		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
 		ConnState: cfg.Credential.Track, ErrorLog: slog.NewLogLogger(cfg.Log.Handler(), slog.LevelDebug),
 	}
 	if cfg.PeerListen != "" {

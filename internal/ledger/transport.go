@@ -6,12 +6,16 @@ import (
 	"strings"
 	"time"
 
+	"github.com/replayaudit/replayaudit/internal/checksum"
 	"github.com/replayaudit/replayaudit/internal/credential"
 	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 )
 
 // FromHeader names the node that sent a request to a peer port.
 const FromHeader = "X-Replayaudit-From"
+
+// maxPeerRequestBytes is more than any call that a node forwards. It does not apply to raft's messages.
+const maxPeerRequestBytes = 16 << 20
 
 // peerNet is how nodes reach each other. Raft, admission and forwarding all take their URL scheme and HTTP
 // client from here.
@@ -49,7 +53,7 @@ func (n peerNet) client(from string) (*http.Client, error) {
 	return &http.Client{Transport: fromTransport{from, t}}, nil
 }
 
-// fromTransport adds FromHeader to every request.
+// fromTransport adds FromHeader and a checksum to every request.
 type fromTransport struct {
 	from string
 	*http.Transport
@@ -58,7 +62,7 @@ type fromTransport struct {
 func (s fromTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
 	r.Header.Set(FromHeader, s.from)
-	return s.Transport.RoundTrip(r)
+	return checksum.Transport{Transport: s.Transport}.RoundTrip(r)
 }
 
 // Handle serves pattern (as in http.ServeMux) on the peer port. Paths under /ledger/ and /raft are taken.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/api"
 	"github.com/replayaudit/replayaudit/internal/api/apiconnect"
+	"github.com/replayaudit/replayaudit/internal/checksum"
 	"github.com/replayaudit/replayaudit/internal/credential"
 	"github.com/replayaudit/replayaudit/internal/dashboard"
 	"github.com/replayaudit/replayaudit/internal/hook"
@@ -95,7 +96,7 @@ func Serve(ctx context.Context, listener net.Listener, l *ledger.Ledger, config 
 	mux.Handle("/ledger/", l.AdminHandler())
 	connections := newConnections()
 	web := &http.Server{
-		Handler: s.Credential.Require(rolesFor, mux), Protocols: new(http.Protocols), MaxHeaderBytes: 64 << 10,
+		Handler: s.Credential.Require(rolesFor, checksum.Handler(mux, api.MaxMessageBytes)), Protocols: new(http.Protocols), MaxHeaderBytes: 64 << 10,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, WriteTimeout: time.Minute, IdleTimeout: 2 * time.Minute,
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			s.Credential.Track(conn, state)

@@ -19,6 +19,7 @@ from replayaudit.evidence_pb2 import (
     Work,
 )
 from replayaudit.record import checkpoint, spool
+from tests.exact.test_audit import Run
 
 
 def records(folder):
@@ -142,3 +143,17 @@ def test_training_does_not_wait_while_a_large_checkpoint_is_deleted(tmp_path, mo
     assert old.exists() and not (old / checkpoint.MANIFEST).exists()
     pruned.set()
     assert deleted.wait(30) and not old.exists() and new.exists()
+
+
+def test_no_flipped_bit_changes_the_feedback_that_an_agent_left(tmp_path, service):
+    run = Run(tmp_path, id="feedback")
+    service.catch_up(run.spools)
+    path = next(run.spools.glob("*/runs/*.json"))
+    mine, intact = spool.Spool(path.parents[1], path.stem, Chip(), "host:1"), path.read_bytes()
+    feedback = mine.feedback()
+    assert feedback.attempt == 1
+    for bit in range(8 * len(intact)):
+        damaged = bytearray(intact)
+        damaged[bit // 8] ^= 1 << bit % 8
+        path.write_bytes(damaged)
+        assert mine.feedback() in (feedback, Feedback())

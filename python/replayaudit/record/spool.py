@@ -156,10 +156,17 @@ class Spool:
             self._retry()
 
     def feedback(self) -> Feedback:
-        """What the agent last got from the service, such as named chips. It may be old or empty."""
+        """What the agent last got from the service, such as named chips. It may be old or empty.
+
+        A damaged file counts as empty until the agent's next call, when it is written again.
+        """
         try:
-            text = (self._folder / "runs" / f"{self._run}.json").read_text()
-            return json_format.Parse(text, Feedback(), ignore_unknown_fields=True)
+            raw = (self._folder / "runs" / f"{self._run}.json").read_bytes()
+            first_line, _, rest = raw.partition(b"\n")
+            # Older agents write one line, with no checksum.
+            if rest and first_line != b'{"crc32": %d,' % zlib.crc32(rest):
+                return Feedback()
+            return json_format.Parse(raw, Feedback(), ignore_unknown_fields=True)
         except (OSError, ValueError, json_format.ParseError):
             return Feedback()
 
