@@ -118,12 +118,12 @@ campaign: all
 bitflips: all
 	.venv/bin/python -m tests.bitflip $(ARGS)
 
-# A few minutes of `campaign`, `bitflips` and `clean-campaign`, with fixed seeds. CI runs this.
+# A few minutes of `campaign`, `bitflips` and `pytorch-campaign`, with fixed seeds. CI runs this.
 .PHONY: short-campaign
 short-campaign: torch
 	.venv/bin/python bench/campaign.py --injections 480 --at-rest 160 --healthy-worker-steps 16000 --processes 4
 	.venv/bin/python -m tests.bitflip --flips 500 --lanes 2 --seed 2
-	.venv/bin/python bench/screen/clean_campaign.py --jobs 2 --steps 20 --models ddp fsdp
+	.venv/bin/python bench/screen/campaign.py --jobs 2 --steps 20 --models ddp fsdp
 
 # Damages every buffer of a small model, in every bit, at every moment. About 6 minutes on 8 cores.
 .PHONY: sweep
@@ -172,20 +172,11 @@ pytorch-overhead: torch
 framework-overhead: torch .venv-frameworks/.installed
 	PYTHONPATH=$(CURDIR)/.venv-frameworks .venv/bin/python bench/frameworks.py $(ARGS)
 
-# What an int8 job that earns clean costs, and whether it learns; see docs/int8.md.
-# The first needs about 100 GB, and the second half an hour on 6 cores. Each takes ARGS=--help.
-.PHONY: int8-overhead int8-learning
-int8-overhead: torch
-	.venv/bin/python bench/screen/int8_overhead.py $(ARGS)
-
-int8-learning: torch
-	.venv/bin/python bench/screen/int8_learning.py $(ARGS)
-
-# 10,000 injections in small Llamas that earn clean; see docs/clean.md. Hours on 8 cores.
+# A fault in every step of small Llamas. Hours on 8 cores.
 # For less: ARGS='--minutes 10'. For bit flips from another process (Linux only): ARGS='--injector outside'
-.PHONY: clean-campaign
-clean-campaign: torch
-	.venv/bin/python bench/screen/clean_campaign.py $(ARGS)
+.PHONY: pytorch-campaign
+pytorch-campaign: torch
+	.venv/bin/python bench/screen/campaign.py $(ARGS)
 
 # The judge under seeded faults. A failure prints the command that replays it.
 SCHEDULES ?= 100000

@@ -16,8 +16,6 @@ nav:
       - Trainer and other frameworks: docs/frameworks.md
       - Your own PyTorch loop: docs/pytorch.md
       - examples/README.md
-      - Clean while training: docs/clean.md
-      - Int8 layers: docs/int8.md
       - docs/adapters.md
       - A trainer without PyTorch: docs/integration.md
   - Operate:

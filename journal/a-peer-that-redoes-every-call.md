@@ -2,7 +2,7 @@
 
 **Problem.** A real model got `clean` only by running everything again afterwards. A shadow on the same chip cannot
 give it, since a chip can repeat its error. So another host has to redo the work while the job runs, and must not
-faithfully reproduce a value that was damaged before it got there. [docs/clean.md](../docs/clean.md) has the result.
+faithfully reproduce a value that was damaged before it got there. `docs/clean.md` at 9d861bf has the result.
 
 ## Run the neighbour's step, or play its tape?
 
@@ -56,4 +56,4 @@ bits from its buckets, so step 1 can be repaired. The price is that collectives 
 
 - The tape is played once for each half of a step, so a step's products are all held at once. Playing it in pieces needs
   back pressure that cannot deadlock against a collective.
-- The cost is far over its limit; see [Making the peer cheaper](making-the-peer-cheap.md). [docs/int8.md](../docs/int8.md) has the cost.
+- The cost is far over its limit; see [Making the peer cheaper](making-the-peer-cheap.md). `docs/int8.md` at 9d861bf has the cost.

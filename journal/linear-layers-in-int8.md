@@ -1,7 +1,7 @@
 # Linear layers in int8
 
 **The problem.** A peer can certify a step cheaply only if it need not multiply again, and only integer products can be
-checked exactly. So an unmodified model needs integer linear layers. [docs/int8.md](../docs/int8.md) has the recipe and the tables.
+checked exactly. So an unmodified model needs integer linear layers. `docs/int8.md` at 9d861bf has the recipe and the tables.
 
 ## Why not torchao's
 

@@ -5,7 +5,7 @@
 
 **Result.** The median step fell from 25.9 to 20.0 s, against 8.7 s unaudited, and the best from 22.0 to 14.4 s. That is still a miss.
 It is also only for DDP: the few runs under FSDP2, which did not take turns, showed no gain.
-[docs/int8.md](../docs/int8.md#what-it-costs) has the parts. The machine was shared and overloaded, so the single figures below show only what is large.
+`docs/int8.md` at 9d861bf has the parts. The machine was shared and overloaded, so the single figures below show only what is large.
 
 ## The floor
 

@@ -16,7 +16,7 @@ import torch.distributed as dist
 
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.standin import llama, llama_float8
-from replayaudit.torch import Audit, int8
+from replayaudit.torch import Audit
 
 MODELS, MODES = ["dense", "moe", "float8"], ["eager", "compiled"]
 
@@ -52,15 +52,13 @@ def record(options, **results):
 
 class Job:
     def __init__(self, options, model="dense", wrap=lambda model: model):
-        self.options, self._in_int8 = options, model == "int8"
+        self.options = options
         torch.use_deterministic_algorithms(True)
         dtype, experts = getattr(torch, options.dtype), llama.EXPERTS * (model == "moe")
         whole = llama.model(options.width, options.layers, dtype, options.seed, experts).train()
         self.layers = whole.model.layers
         if model == "float8":
             llama_float8.convert(self.layers)
-        elif model == "int8":
-            int8.convert(whole, rotate=getattr(options, "rotate", False))
         self.model = wrap(whole)
         rate, fused = 0.25 / options.width, options.fused or None
         self.optimizer = torch.optim.AdamW(self.model.parameters(), rate, fused=fused)
@@ -84,8 +82,6 @@ class Job:
         """Each rank stands for a host. Only checkpoint 0 is written."""
         host = f"h{dist.get_rank()}"
         keys |= {"screen": self.options.level} if self.options.level else {}
-        if self._in_int8:  # With only two hosts a job gets no peer unless it asks.
-            keys |= {"peer": "other host"}
         keys |= {"chip": Chip(host=host, name=host, serial=host), "spool": folder / host}
         keys |= {"run": "bench", "folder": folder / "run", "checkpoint_every": 10**9}
         return Audit(self.model, self.optimizer, **keys)

@@ -8,7 +8,6 @@ import importlib
 import os
 import sys
 from pathlib import Path
-from types import ModuleType
 
 VARIABLE = "OLD_ENGINE"
 
@@ -20,7 +19,7 @@ def install(checkout):
     library.__path__.append(str(Path(__file__).resolve().parents[2] / "python/replayaudit"))
     sys.modules["replayaudit.replay.sampling"] = importlib.import_module("replayaudit.sampling")
     engine = importlib.import_module("replayaudit.torch")
-    engine.int8, audit = ModuleType("int8"), engine.Audit
+    audit = engine.Audit
 
     def renamed(*args, inner_mode=None, **keys):
         return audit(*args, **keys, **({"beneath": inner_mode} if inner_mode else {}))

@@ -39,7 +39,7 @@ class Step(NamedTuple):
 
 
 def add_arguments(parser):
-    parser.add_argument("--model", default="dense", choices=[*MODELS, "int8"])
+    parser.add_argument("--model", default="dense", choices=MODELS)
     parser.add_argument("--micro-batches", type=int, default=1)
 
 

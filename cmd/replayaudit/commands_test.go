@@ -58,19 +58,6 @@ func TestWhatAnOperatorSees(t *testing.T) {
 	}
 }
 
-func TestACleanGradeFromAPeerInTheSameHostAlwaysSaysSo(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1)
-	reports := fixture.Reports("run", 10, pb.Grade_clean, fixture.Checkpoint(t, c.dir, 10))
-	reports[0].GetReport().Lineage.PeerShadow = &pb.PeerShadow{SameHost: true} // The reports share their lineage.
-	c.write(reports...)
-	c.drain()
-	for _, query := range []string{"resume run", "status run"} {
-		await(t, query+c.service, "step-10")
-		expect(t, query+c.service, 0, "clean, by a peer in the same host")
-	}
-}
-
 func TestTheNextLeaderFinishesACertificate(t *testing.T) {
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
 		t.Run(signal.String(), func(t *testing.T) {

@@ -82,7 +82,6 @@ type graded interface {
 	GetGrade() pb.Grade
 	GetMissChance() float64
 	GetScreening() *pb.Screening
-	GetPeerShadow() *pb.PeerShadow
 }
 
 // explainGrade gives a checkpoint's grade, and what that grade could have missed.
@@ -95,8 +94,6 @@ func explainGrade(c graded) string {
 			100*s.Coverage, 100*s.Arithmetic, s.Tolerance)
 	case c.GetGrade() == pb.Grade_screened:
 		return "screened, so errors within the checks' tolerance would have gone unseen"
-	case c.GetGrade() == pb.Grade_clean && c.GetPeerShadow().GetSameHost():
-		return "clean, by a peer in the same host, so a fault of a whole host could have gone unseen"
 	}
 	return c.GetGrade().String()
 }

@@ -654,9 +654,7 @@ type NewestCleanResponse struct {
 	Screening *pb.Screening `protobuf:"bytes,13,opt,name=screening,proto3" json:"screening,omitempty"`
 	// A checkpoint of an older attempt that is further on than this one, and was certified after it.
 	// That happens when two jobs train in one folder. Its files were not looked at.
-	Rival *CheckpointStatus `protobuf:"bytes,20,opt,name=rival,proto3" json:"rival,omitempty"`
-	// For `clean`, if a peer shadow earned it.
-	PeerShadow    *pb.PeerShadow `protobuf:"bytes,30,opt,name=peer_shadow,json=peerShadow,proto3" json:"peer_shadow,omitempty"`
+	Rival         *CheckpointStatus `protobuf:"bytes,20,opt,name=rival,proto3" json:"rival,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -789,13 +787,6 @@ func (x *NewestCleanResponse) GetRival() *CheckpointStatus {
 	return nil
 }
 
-func (x *NewestCleanResponse) GetPeerShadow() *pb.PeerShadow {
-	if x != nil {
-		return x.PeerShadow
-	}
-	return nil
-}
-
 type CheckpointStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -812,9 +803,8 @@ type CheckpointStatus struct {
 	// When it was graded, by the clock of the node that wrote that. Not set in a Watch.
 	Time *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=time,proto3" json:"time,omitempty"`
 	// Where its attempt began. Absent if that was at step 0.
-	ResumedFrom *pb.Point      `protobuf:"bytes,11,opt,name=resumed_from,json=resumedFrom,proto3" json:"resumed_from,omitempty"`
-	Screening   *pb.Screening  `protobuf:"bytes,12,opt,name=screening,proto3" json:"screening,omitempty"`
-	PeerShadow  *pb.PeerShadow `protobuf:"bytes,30,opt,name=peer_shadow,json=peerShadow,proto3" json:"peer_shadow,omitempty"`
+	ResumedFrom *pb.Point     `protobuf:"bytes,11,opt,name=resumed_from,json=resumedFrom,proto3" json:"resumed_from,omitempty"`
+	Screening   *pb.Screening `protobuf:"bytes,12,opt,name=screening,proto3" json:"screening,omitempty"`
 	// Evidence against it came after its certificate, so it is no longer offered. `problem` says what.
 	Disputed bool `protobuf:"varint,13,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	// Its folder is gone, and a newer checkpoint of at least its grade is usable. That is what retention does.
@@ -933,13 +923,6 @@ func (x *CheckpointStatus) GetResumedFrom() *pb.Point {
 func (x *CheckpointStatus) GetScreening() *pb.Screening {
 	if x != nil {
 		return x.Screening
-	}
-	return nil
-}
-
-func (x *CheckpointStatus) GetPeerShadow() *pb.PeerShadow {
-	if x != nil {
-		return x.PeerShadow
 	}
 	return nil
 }
@@ -3804,7 +3787,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x06accept\x18\x02 \x01(\x0e2\x12.replayaudit.GradeR\x06accept\x12\x1d\n" +
 	"\n" +
 	"with_files\x18\x03 \x01(\bR\twithFiles\x126\n" +
-	"\bunusable\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\bunusable\"\xbf\x04\n" +
+	"\bunusable\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\bunusable\"\x8b\x04\n" +
 	"\x13NewestCleanResponse\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -3821,9 +3804,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x05files\x18\v \x03(\v2\x11.replayaudit.FileR\x05files\x12.\n" +
 	"\x04time\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x124\n" +
 	"\tscreening\x18\r \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x127\n" +
-	"\x05rival\x18\x14 \x01(\v2!.replayaudit.api.CheckpointStatusR\x05rival\x128\n" +
-	"\vpeer_shadow\x18\x1e \x01(\v2\x17.replayaudit.PeerShadowR\n" +
-	"peerShadow\"\x92\x04\n" +
+	"\x05rival\x18\x14 \x01(\v2!.replayaudit.api.CheckpointStatusR\x05rivalJ\x04\b\x1e\x10\x1f\"\xde\x03\n" +
 	"\x10CheckpointStatus\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -3838,11 +3819,9 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x04time\x18\n" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x125\n" +
 	"\fresumed_from\x18\v \x01(\v2\x12.replayaudit.PointR\vresumedFrom\x124\n" +
-	"\tscreening\x18\f \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x128\n" +
-	"\vpeer_shadow\x18\x1e \x01(\v2\x17.replayaudit.PeerShadowR\n" +
-	"peerShadow\x12\x1a\n" +
+	"\tscreening\x18\f \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x12\x1a\n" +
 	"\bdisputed\x18\r \x01(\bR\bdisputed\x12\x18\n" +
-	"\aremoved\x18\x0e \x01(\bR\aremoved\"_\n" +
+	"\aremoved\x18\x0e \x01(\bR\aremovedJ\x04\b\x1e\x10\x1f\"_\n" +
 	"\x0fVerdictsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
@@ -4159,13 +4138,12 @@ var file_replayaudit_api_proto_goTypes = []any{
 	(*pb.File)(nil),               // 53: replayaudit.File
 	(*timestamppb.Timestamp)(nil), // 54: google.protobuf.Timestamp
 	(*pb.Screening)(nil),          // 55: replayaudit.Screening
-	(*pb.PeerShadow)(nil),         // 56: replayaudit.PeerShadow
-	(*pb.Point)(nil),              // 57: replayaudit.Point
-	(*pb.Work)(nil),               // 58: replayaudit.Work
-	(pb.Claim_Checks)(0),          // 59: replayaudit.Claim.Checks
-	(*pb.Claim)(nil),              // 60: replayaudit.Claim
-	(*pb.Activity)(nil),           // 61: replayaudit.Activity
-	(*pb.Chip)(nil),               // 62: replayaudit.Chip
+	(*pb.Point)(nil),              // 56: replayaudit.Point
+	(*pb.Work)(nil),               // 57: replayaudit.Work
+	(pb.Claim_Checks)(0),          // 58: replayaudit.Claim.Checks
+	(*pb.Claim)(nil),              // 59: replayaudit.Claim
+	(*pb.Activity)(nil),           // 60: replayaudit.Activity
+	(*pb.Chip)(nil),               // 61: replayaudit.Chip
 }
 var file_replayaudit_api_proto_depIdxs = []int32{
 	7,  // 0: replayaudit.api.SubmitRequest.checked:type_name -> replayaudit.api.FileCheck
@@ -4182,93 +4160,91 @@ var file_replayaudit_api_proto_depIdxs = []int32{
 	54, // 11: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
 	55, // 12: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
 	10, // 13: replayaudit.api.NewestCleanResponse.rival:type_name -> replayaudit.api.CheckpointStatus
-	56, // 14: replayaudit.api.NewestCleanResponse.peer_shadow:type_name -> replayaudit.PeerShadow
-	52, // 15: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
-	54, // 16: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
-	57, // 17: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
-	55, // 18: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
-	56, // 19: replayaudit.api.CheckpointStatus.peer_shadow:type_name -> replayaudit.PeerShadow
-	13, // 20: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
-	14, // 21: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
-	58, // 22: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
-	59, // 23: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
-	54, // 24: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
-	10, // 25: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
-	13, // 26: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
-	28, // 27: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
-	21, // 28: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
-	1,  // 29: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
-	54, // 30: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
-	13, // 31: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
-	28, // 32: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
-	22, // 33: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
-	58, // 34: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
-	54, // 35: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
-	13, // 36: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
-	60, // 37: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
-	54, // 38: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
-	54, // 39: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
-	54, // 40: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
-	33, // 41: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
-	54, // 42: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
-	61, // 43: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
-	41, // 44: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
-	44, // 45: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
-	45, // 46: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
-	10, // 47: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
-	10, // 48: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
-	46, // 49: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
-	46, // 50: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
-	30, // 51: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
-	57, // 52: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
-	10, // 53: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
-	52, // 54: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
-	10, // 55: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
-	61, // 56: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
-	58, // 57: replayaudit.api.Case.work:type_name -> replayaudit.Work
-	62, // 58: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
-	13, // 59: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
-	10, // 60: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	46, // 61: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
-	10, // 62: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
-	61, // 63: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
-	2,  // 64: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
-	8,  // 65: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
-	11, // 66: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
-	15, // 67: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
-	17, // 68: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
-	19, // 69: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
-	23, // 70: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
-	25, // 71: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
-	27, // 72: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
-	29, // 73: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
-	37, // 74: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
-	31, // 75: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
-	34, // 76: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
-	39, // 77: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
-	42, // 78: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
-	47, // 79: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
-	5,  // 80: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
-	9,  // 81: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
-	12, // 82: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
-	16, // 83: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
-	18, // 84: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
-	20, // 85: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
-	24, // 86: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
-	26, // 87: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
-	18, // 88: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
-	30, // 89: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
-	38, // 90: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
-	32, // 91: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
-	35, // 92: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
-	40, // 93: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
-	43, // 94: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
-	48, // 95: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
-	80, // [80:96] is the sub-list for method output_type
-	64, // [64:80] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	52, // 14: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
+	54, // 15: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
+	56, // 16: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
+	55, // 17: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
+	13, // 18: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
+	14, // 19: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
+	57, // 20: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
+	58, // 21: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
+	54, // 22: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
+	10, // 23: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
+	13, // 24: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
+	28, // 25: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
+	21, // 26: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
+	1,  // 27: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
+	54, // 28: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
+	13, // 29: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
+	28, // 30: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
+	22, // 31: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
+	57, // 32: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
+	54, // 33: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
+	13, // 34: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
+	59, // 35: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
+	54, // 36: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
+	54, // 37: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
+	54, // 38: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
+	33, // 39: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
+	54, // 40: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
+	60, // 41: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
+	41, // 42: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
+	44, // 43: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
+	45, // 44: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
+	10, // 45: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
+	10, // 46: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
+	46, // 47: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
+	46, // 48: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
+	30, // 49: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
+	56, // 50: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
+	10, // 51: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
+	52, // 52: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
+	10, // 53: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
+	60, // 54: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
+	57, // 55: replayaudit.api.Case.work:type_name -> replayaudit.Work
+	61, // 56: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
+	13, // 57: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
+	10, // 58: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	46, // 59: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
+	10, // 60: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
+	60, // 61: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
+	2,  // 62: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
+	8,  // 63: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
+	11, // 64: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
+	15, // 65: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
+	17, // 66: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
+	19, // 67: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
+	23, // 68: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
+	25, // 69: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
+	27, // 70: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
+	29, // 71: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
+	37, // 72: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
+	31, // 73: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
+	34, // 74: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
+	39, // 75: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
+	42, // 76: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
+	47, // 77: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
+	5,  // 78: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
+	9,  // 79: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
+	12, // 80: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
+	16, // 81: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
+	18, // 82: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
+	20, // 83: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
+	24, // 84: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
+	26, // 85: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
+	18, // 86: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
+	30, // 87: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
+	38, // 88: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
+	32, // 89: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
+	35, // 90: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
+	40, // 91: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
+	43, // 92: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
+	48, // 93: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
+	78, // [78:94] is the sub-list for method output_type
+	62, // [62:78] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_api_proto_init() }

@@ -125,8 +125,6 @@ func (j *Judge) draft(r *pb.Report, d digest, senders []string) *pb.Certificate 
 		c.MissChance = 1 - l.ReplayShare
 	case pb.Grade_screened:
 		c.Screening = l.Screening
-	case pb.Grade_clean:
-		c.PeerShadow = l.PeerShadow
 	}
 	c.Reason = whyNotCertifiable(r)
 	// Without this rule, one member of a new run could pose as a single-host job and have any path certified.

@@ -143,7 +143,7 @@ func validateReport(r *pb.Report) error {
 	case len(l.Ancestors) > maxAncestors:
 		return fmt.Errorf("a lineage may list at most %d ancestors", maxAncestors)
 	}
-	if err := checkLength("a lineage's state and digest", l.State, l.Digest, l.PeerShadow.GetGivenState()); err != nil || r.Checkpoint == nil {
+	if err := checkLength("a lineage's state and digest", l.State, l.Digest); err != nil || r.Checkpoint == nil {
 		return err
 	}
 	return validateCheckpoint(r.Checkpoint)

@@ -972,9 +972,7 @@ type Lineage struct {
 	// Inquests keep failing because no two replays agree.
 	NotDeterministic bool `protobuf:"varint,10,opt,name=not_deterministic,json=notDeterministic,proto3" json:"not_deterministic,omitempty"`
 	// Set once a checkpoint holds a step that was screened.
-	Screening *Screening `protobuf:"bytes,11,opt,name=screening,proto3" json:"screening,omitempty"`
-	// Set if steps of it were verified by a peer shadow.
-	PeerShadow    *PeerShadow `protobuf:"bytes,20,opt,name=peer_shadow,json=peerShadow,proto3" json:"peer_shadow,omitempty"`
+	Screening     *Screening `protobuf:"bytes,11,opt,name=screening,proto3" json:"screening,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1086,68 +1084,6 @@ func (x *Lineage) GetScreening() *Screening {
 	return nil
 }
 
-func (x *Lineage) GetPeerShadow() *PeerShadow {
-	if x != nil {
-		return x.PeerShadow
-	}
-	return nil
-}
-
-// PeerShadow says what a PyTorch job's `clean` rests on: another chip redid each of its calls.
-type PeerShadow struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// For some steps that chip was in the same host, so a fault of a whole host could have passed.
-	SameHost bool `protobuf:"varint,1,opt,name=same_host,json=sameHost,proto3" json:"same_host,omitempty"`
-	// The fingerprint of the state at step 0. Like the data, that state is taken as given.
-	GivenState    string `protobuf:"bytes,2,opt,name=given_state,json=givenState,proto3" json:"given_state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PeerShadow) Reset() {
-	*x = PeerShadow{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PeerShadow) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PeerShadow) ProtoMessage() {}
-
-func (x *PeerShadow) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PeerShadow.ProtoReflect.Descriptor instead.
-func (*PeerShadow) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *PeerShadow) GetSameHost() bool {
-	if x != nil {
-		return x.SameHost
-	}
-	return false
-}
-
-func (x *PeerShadow) GetGivenState() string {
-	if x != nil {
-		return x.GivenState
-	}
-	return ""
-}
-
 // Screening is what the floating-point checks of the gradients measured: the worst of any chip,
 // between any two checkpoints of a lineage.
 type Screening struct {
@@ -1164,7 +1100,7 @@ type Screening struct {
 
 func (x *Screening) Reset() {
 	*x = Screening{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[10]
+	mi := &file_replayaudit_evidence_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1112,7 @@ func (x *Screening) String() string {
 func (*Screening) ProtoMessage() {}
 
 func (x *Screening) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[10]
+	mi := &file_replayaudit_evidence_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1125,7 @@ func (x *Screening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Screening.ProtoReflect.Descriptor instead.
 func (*Screening) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{10}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Screening) GetCoverage() float64 {
@@ -1225,7 +1161,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[11]
+	mi := &file_replayaudit_evidence_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1173,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[11]
+	mi := &file_replayaudit_evidence_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1186,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{11}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Point) GetAttempt() uint32 {
@@ -1280,7 +1216,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[12]
+	mi := &file_replayaudit_evidence_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1228,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[12]
+	mi := &file_replayaudit_evidence_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1241,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{12}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Checkpoint) GetPath() string {
@@ -1347,7 +1283,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[13]
+	mi := &file_replayaudit_evidence_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1295,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[13]
+	mi := &file_replayaudit_evidence_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1308,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{13}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *File) GetName() string {
@@ -1435,7 +1371,7 @@ type Feedback struct {
 
 func (x *Feedback) Reset() {
 	*x = Feedback{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[14]
+	mi := &file_replayaudit_evidence_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1383,7 @@ func (x *Feedback) String() string {
 func (*Feedback) ProtoMessage() {}
 
 func (x *Feedback) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[14]
+	mi := &file_replayaudit_evidence_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1396,7 @@ func (x *Feedback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feedback.ProtoReflect.Descriptor instead.
 func (*Feedback) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{14}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Feedback) GetPinned() []string {
@@ -1574,7 +1510,7 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x05 \x01(\v2\x17.replayaudit.CheckpointR\n" +
 	"checkpoint\x12\x14\n" +
-	"\x05ended\x18\x14 \x01(\bR\x05ended\"\xd0\x03\n" +
+	"\x05ended\x18\x14 \x01(\bR\x05ended\"\x9c\x03\n" +
 	"\aLineage\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +
@@ -1587,14 +1523,7 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\tconvicted\x18\t \x03(\tR\tconvicted\x12+\n" +
 	"\x11not_deterministic\x18\n" +
 	" \x01(\bR\x10notDeterministic\x124\n" +
-	"\tscreening\x18\v \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x128\n" +
-	"\vpeer_shadow\x18\x14 \x01(\v2\x17.replayaudit.PeerShadowR\n" +
-	"peerShadow\"J\n" +
-	"\n" +
-	"PeerShadow\x12\x1b\n" +
-	"\tsame_host\x18\x01 \x01(\bR\bsameHost\x12\x1f\n" +
-	"\vgiven_state\x18\x02 \x01(\tR\n" +
-	"givenState\"e\n" +
+	"\tscreening\x18\v \x01(\v2\x16.replayaudit.ScreeningR\tscreeningJ\x04\b\x14\x10\x15\"e\n" +
 	"\tScreening\x12\x1a\n" +
 	"\bcoverage\x18\x01 \x01(\x01R\bcoverage\x12\x1c\n" +
 	"\ttolerance\x18\x02 \x01(\x01R\ttolerance\x12\x1e\n" +
@@ -1644,7 +1573,7 @@ func file_replayaudit_evidence_proto_rawDescGZIP() []byte {
 }
 
 var file_replayaudit_evidence_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_replayaudit_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_replayaudit_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_replayaudit_evidence_proto_goTypes = []any{
 	(Grade)(0),         // 0: replayaudit.Grade
 	(Work_Kind)(0),     // 1: replayaudit.Work.Kind
@@ -1658,12 +1587,11 @@ var file_replayaudit_evidence_proto_goTypes = []any{
 	(*Link)(nil),       // 9: replayaudit.Link
 	(*Report)(nil),     // 10: replayaudit.Report
 	(*Lineage)(nil),    // 11: replayaudit.Lineage
-	(*PeerShadow)(nil), // 12: replayaudit.PeerShadow
-	(*Screening)(nil),  // 13: replayaudit.Screening
-	(*Point)(nil),      // 14: replayaudit.Point
-	(*Checkpoint)(nil), // 15: replayaudit.Checkpoint
-	(*File)(nil),       // 16: replayaudit.File
-	(*Feedback)(nil),   // 17: replayaudit.Feedback
+	(*Screening)(nil),  // 12: replayaudit.Screening
+	(*Point)(nil),      // 13: replayaudit.Point
+	(*Checkpoint)(nil), // 14: replayaudit.Checkpoint
+	(*File)(nil),       // 15: replayaudit.File
+	(*Feedback)(nil),   // 16: replayaudit.Feedback
 }
 var file_replayaudit_evidence_proto_depIdxs = []int32{
 	5,  // 0: replayaudit.Evidence.sender:type_name -> replayaudit.Chip
@@ -1679,25 +1607,24 @@ var file_replayaudit_evidence_proto_depIdxs = []int32{
 	7,  // 10: replayaudit.CaseFile.claims:type_name -> replayaudit.Claim
 	5,  // 11: replayaudit.CaseFile.suspects:type_name -> replayaudit.Chip
 	9,  // 12: replayaudit.CaseFile.links:type_name -> replayaudit.Link
-	14, // 13: replayaudit.Link.at:type_name -> replayaudit.Point
+	13, // 13: replayaudit.Link.at:type_name -> replayaudit.Point
 	5,  // 14: replayaudit.Link.sender:type_name -> replayaudit.Chip
 	5,  // 15: replayaudit.Link.receiver:type_name -> replayaudit.Chip
-	14, // 16: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
-	14, // 17: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
+	13, // 16: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
+	13, // 17: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
 	11, // 18: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
-	15, // 19: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
+	14, // 19: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
 	0,  // 20: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
-	14, // 21: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
-	14, // 22: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
-	13, // 23: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
-	12, // 24: replayaudit.Lineage.peer_shadow:type_name -> replayaudit.PeerShadow
-	16, // 25: replayaudit.Checkpoint.files:type_name -> replayaudit.File
-	14, // 26: replayaudit.Feedback.certified:type_name -> replayaudit.Point
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	13, // 21: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
+	13, // 22: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
+	12, // 23: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
+	15, // 24: replayaudit.Checkpoint.files:type_name -> replayaudit.File
+	13, // 25: replayaudit.Feedback.certified:type_name -> replayaudit.Point
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_evidence_proto_init() }
@@ -1716,7 +1643,7 @@ func file_replayaudit_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_evidence_proto_rawDesc), len(file_replayaudit_evidence_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -865,9 +865,7 @@ type Certificate struct {
 	Reason string                 `protobuf:"bytes,18,opt,name=reason,proto3" json:"reason,omitempty"`
 	Time   *timestamppb.Timestamp `protobuf:"bytes,19,opt,name=time,proto3" json:"time,omitempty"`
 	// For `screened`, unless no step led to it.
-	Screening *Screening `protobuf:"bytes,20,opt,name=screening,proto3" json:"screening,omitempty"`
-	// For `clean`, if a peer shadow earned it.
-	PeerShadow    *PeerShadow `protobuf:"bytes,30,opt,name=peer_shadow,json=peerShadow,proto3" json:"peer_shadow,omitempty"`
+	Screening     *Screening `protobuf:"bytes,20,opt,name=screening,proto3" json:"screening,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1038,13 +1036,6 @@ func (x *Certificate) GetTime() *timestamppb.Timestamp {
 func (x *Certificate) GetScreening() *Screening {
 	if x != nil {
 		return x.Screening
-	}
-	return nil
-}
-
-func (x *Certificate) GetPeerShadow() *PeerShadow {
-	if x != nil {
-		return x.PeerShadow
 	}
 	return nil
 }
@@ -1611,7 +1602,7 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\n" +
 	"unresolved\x10\x03\"2\n" +
 	"\aSummary\x12'\n" +
-	"\x05cases\x18\x01 \x03(\v2\x11.replayaudit.CaseR\x05cases\"\xc2\x05\n" +
+	"\x05cases\x18\x01 \x03(\v2\x11.replayaudit.CaseR\x05cases\"\x8e\x05\n" +
 	"\vCertificate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x18\n" +
@@ -1635,9 +1626,7 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"missChance\x12\x16\n" +
 	"\x06reason\x18\x12 \x01(\tR\x06reason\x12.\n" +
 	"\x04time\x18\x13 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x124\n" +
-	"\tscreening\x18\x14 \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x128\n" +
-	"\vpeer_shadow\x18\x1e \x01(\v2\x17.replayaudit.PeerShadowR\n" +
-	"peerShadow\"L\n" +
+	"\tscreening\x18\x14 \x01(\v2\x16.replayaudit.ScreeningR\tscreeningJ\x04\b\x1e\x10\x1f\"L\n" +
 	"\x05Taint\x12/\n" +
 	"\tfirst_bad\x18\x01 \x01(\v2\x12.replayaudit.PointR\bfirstBad\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\"\xa3\x01\n" +
@@ -1720,7 +1709,6 @@ var file_replayaudit_ledger_proto_goTypes = []any{
 	(Grade)(0),                    // 22: replayaudit.Grade
 	(*File)(nil),                  // 23: replayaudit.File
 	(*Screening)(nil),             // 24: replayaudit.Screening
-	(*PeerShadow)(nil),            // 25: replayaudit.PeerShadow
 }
 var file_replayaudit_ledger_proto_depIdxs = []int32{
 	16, // 0: replayaudit.Entry.time:type_name -> google.protobuf.Timestamp
@@ -1755,21 +1743,20 @@ var file_replayaudit_ledger_proto_depIdxs = []int32{
 	22, // 29: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
 	16, // 30: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
 	24, // 31: replayaudit.Certificate.screening:type_name -> replayaudit.Screening
-	25, // 32: replayaudit.Certificate.peer_shadow:type_name -> replayaudit.PeerShadow
-	19, // 33: replayaudit.Taint.first_bad:type_name -> replayaudit.Point
-	22, // 34: replayaudit.Dispute.grade:type_name -> replayaudit.Grade
-	1,  // 35: replayaudit.Activity.state:type_name -> replayaudit.Activity.State
-	16, // 36: replayaudit.Activity.since:type_name -> google.protobuf.Timestamp
-	19, // 37: replayaudit.Overwrite.by:type_name -> replayaudit.Point
-	17, // 38: replayaudit.Halt.claims:type_name -> replayaudit.Claim
-	16, // 39: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
-	19, // 40: replayaudit.HaltLifted.after:type_name -> replayaudit.Point
-	16, // 41: replayaudit.HaltLifted.time:type_name -> google.protobuf.Timestamp
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	19, // 32: replayaudit.Taint.first_bad:type_name -> replayaudit.Point
+	22, // 33: replayaudit.Dispute.grade:type_name -> replayaudit.Grade
+	1,  // 34: replayaudit.Activity.state:type_name -> replayaudit.Activity.State
+	16, // 35: replayaudit.Activity.since:type_name -> google.protobuf.Timestamp
+	19, // 36: replayaudit.Overwrite.by:type_name -> replayaudit.Point
+	17, // 37: replayaudit.Halt.claims:type_name -> replayaudit.Claim
+	16, // 38: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
+	19, // 39: replayaudit.HaltLifted.after:type_name -> replayaudit.Point
+	16, // 40: replayaudit.HaltLifted.time:type_name -> google.protobuf.Timestamp
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_ledger_proto_init() }

@@ -61,7 +61,7 @@ func (r *run) newest(ctx context.Context, accept pb.Grade, unusable map[string]e
 		if err == nil || response.Path == "" {
 			response.Attempt, response.Step, response.Grade, response.Path = c.Attempt, c.Step, c.Grade, c.Path
 			response.State, response.MissChance, response.Screening, response.Time = c.State, c.MissChance, c.Screening, c.Time
-			response.PeerShadow, response.Files = c.PeerShadow, folder.GetFiles()
+			response.Files = folder.GetFiles()
 		}
 		if response.Available = err == nil; response.Available {
 			response.Rival = r.rivalOf(c)

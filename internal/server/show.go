@@ -31,7 +31,7 @@ func showVerdict(v *pb.Verdict, time *timestamppb.Timestamp) *api.Verdict {
 func showCheckpoint(c *pb.Certificate, problem error) *api.CheckpointStatus {
 	shown := &api.CheckpointStatus{
 		Attempt: c.Attempt, Step: c.Step, Grade: c.Grade, Path: c.Path, State: c.State, Rescue: c.Rescue,
-		MissChance: c.MissChance, Screening: c.Screening, PeerShadow: c.PeerShadow, Problem: c.Reason, Time: c.Time,
+		MissChance: c.MissChance, Screening: c.Screening, Problem: c.Reason, Time: c.Time,
 	}
 	if n := len(c.Ancestors); n > 0 {
 		shown.ResumedFrom = c.Ancestors[n-1]

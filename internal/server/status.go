@@ -168,7 +168,7 @@ func (r *run) addBestResume(ctx context.Context, status *api.RunStatus) {
 		if status.Lost, status.Rival = c.Lost, c.Rival; c.Available {
 			status.Resume = &api.CheckpointStatus{
 				Attempt: c.Attempt, Step: c.Step, Grade: c.Grade, Path: c.Path, Available: true, State: c.State, MissChance: c.MissChance,
-				Screening: c.Screening, PeerShadow: c.PeerShadow, Time: c.Time,
+				Screening: c.Screening, Time: c.Time,
 			}
 			return
 		}

@@ -173,7 +173,7 @@ class Report(_message.Message):
     def __init__(self, lineage: _Optional[_Union[Lineage, _Mapping]] = ..., hosts: _Optional[int] = ..., chips: _Optional[int] = ..., chips_counted: _Optional[int] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., ended: _Optional[bool] = ...) -> None: ...
 
 class Lineage(_message.Message):
-    __slots__ = ("attempt", "step", "state", "digest", "grade", "ancestors", "first_bad", "replay_share", "convicted", "not_deterministic", "screening", "peer_shadow")
+    __slots__ = ("attempt", "step", "state", "digest", "grade", "ancestors", "first_bad", "replay_share", "convicted", "not_deterministic", "screening")
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     STEP_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
@@ -185,7 +185,6 @@ class Lineage(_message.Message):
     CONVICTED_FIELD_NUMBER: _ClassVar[int]
     NOT_DETERMINISTIC_FIELD_NUMBER: _ClassVar[int]
     SCREENING_FIELD_NUMBER: _ClassVar[int]
-    PEER_SHADOW_FIELD_NUMBER: _ClassVar[int]
     attempt: int
     step: int
     state: str
@@ -197,16 +196,7 @@ class Lineage(_message.Message):
     convicted: _containers.RepeatedScalarFieldContainer[str]
     not_deterministic: bool
     screening: Screening
-    peer_shadow: PeerShadow
-    def __init__(self, attempt: _Optional[int] = ..., step: _Optional[int] = ..., state: _Optional[str] = ..., digest: _Optional[str] = ..., grade: _Optional[_Union[Grade, str]] = ..., ancestors: _Optional[_Iterable[_Union[Point, _Mapping]]] = ..., first_bad: _Optional[_Union[Point, _Mapping]] = ..., replay_share: _Optional[float] = ..., convicted: _Optional[_Iterable[str]] = ..., not_deterministic: _Optional[bool] = ..., screening: _Optional[_Union[Screening, _Mapping]] = ..., peer_shadow: _Optional[_Union[PeerShadow, _Mapping]] = ...) -> None: ...
-
-class PeerShadow(_message.Message):
-    __slots__ = ("same_host", "given_state")
-    SAME_HOST_FIELD_NUMBER: _ClassVar[int]
-    GIVEN_STATE_FIELD_NUMBER: _ClassVar[int]
-    same_host: bool
-    given_state: str
-    def __init__(self, same_host: _Optional[bool] = ..., given_state: _Optional[str] = ...) -> None: ...
+    def __init__(self, attempt: _Optional[int] = ..., step: _Optional[int] = ..., state: _Optional[str] = ..., digest: _Optional[str] = ..., grade: _Optional[_Union[Grade, str]] = ..., ancestors: _Optional[_Iterable[_Union[Point, _Mapping]]] = ..., first_bad: _Optional[_Union[Point, _Mapping]] = ..., replay_share: _Optional[float] = ..., convicted: _Optional[_Iterable[str]] = ..., not_deterministic: _Optional[bool] = ..., screening: _Optional[_Union[Screening, _Mapping]] = ...) -> None: ...
 
 class Screening(_message.Message):
     __slots__ = ("coverage", "tolerance", "arithmetic")

@@ -11,7 +11,6 @@ def pytest_addoption(parser):
         help="use the long ranges of seeds, and add the slow tests and those with time limits",
     )
     group.addoption("--seeds", metavar="FIRST-LAST", help="use these seeds in every seeded test")
-    group.addoption("--peer", action="store_true", help="give each PyTorch case a peer")
 
 
 def pytest_configure(config):

@@ -23,7 +23,6 @@ PUBLIC_MODULES = [
     "replayaudit.exact",
     "replayaudit.torch",
     "replayaudit.torch.adapters",
-    "replayaudit.torch.int8",
 ]
 #: Classes that only the audit makes, or of which users need only these methods.
 PARTLY_PUBLIC = {"RunFolder": {"key", "secret"}, "TorchSettings": set(), "Coverage": {"describe"}}
@@ -74,7 +73,7 @@ def omissions(thing: Any) -> list[str]:
 
 def test_public_calls_describe_their_arguments_results_and_errors():
     found = {each.__qualname__: omissions(each) for each in public_objects()}
-    assert {"Audit.steps", "Job.update", "Settings", "convert", "install"} <= found.keys()
+    assert {"Audit.steps", "Job.update", "Settings", "install"} <= found.keys()
     assert {name: missing for name, missing in found.items() if missing} == {}
 
 

@@ -4,7 +4,6 @@ import contextlib
 import socket
 import threading
 
-import numpy as np
 import pytest
 
 from replayaudit import PeerLostError
@@ -99,35 +98,3 @@ def test_a_stranger_gets_nothing(side_channels):
     with pytest.raises(PeerLostError):
         stranger.fetch(1, "key")
     stranger.close()
-
-
-@pytest.mark.parametrize("signed", [True, False])
-def test_bulk_arrives_whole_over_several_streams(side_channels, signed):
-    posted = np.arange(3 * side_channel.MIN_STREAM_BYTES + 1, dtype=np.int32)
-    side_channels[1].post("bulk", posted)
-    for streams in 1, 5:
-        side_channels[0].fetch_into(1, "bulk", found := np.zeros_like(posted), streams, signed)
-        assert np.array_equal(found, posted)
-    with pytest.raises(PeerLostError, match="another size"):
-        side_channels[0].fetch_into(1, "key", found, 5, signed)
-    assert side_channels[0].fetch(1, "key") == VALUE
-
-
-def test_bulk_whose_header_is_damaged_is_fetched_again(side_channels, monkeypatch):
-    length, damaged = len(VALUE).to_bytes(8, "little"), []
-
-    def once(data):
-        if length in data and not damaged:
-            damaged.append(data := data.replace(length, bytes(8)))
-        return data
-
-    wiretap(monkeypatch, once)
-    side_channels[0].fetch_into(1, "key", found := np.zeros(len(VALUE), np.uint8), signed=False)
-    assert damaged
-    assert found.tobytes() == VALUE
-
-
-def test_forged_bulk_is_never_believed(side_channels, monkeypatch):
-    wiretap(monkeypatch, lambda data: data.replace(VALUE, b"a trick"))
-    with pytest.raises(PeerLostError):
-        side_channels[0].fetch_into(1, "key", np.zeros(len(VALUE), np.uint8))

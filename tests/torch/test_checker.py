@@ -10,7 +10,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils.checkpoint import checkpoint
 
 from replayaudit.standin import llama
-from replayaudit.torch.check import adam, memory
+from replayaudit.torch.check import memory
 from replayaudit.torch.check.calls import Kind, operator_of
 from replayaudit.torch.check.checker import Checker, Plan
 from replayaudit.torch.check.levels import level_of
@@ -237,8 +237,7 @@ def test_the_lowest_bit_of_a_large_result_is_caught(work, monkeypatch):
 
 
 def updated(optimizer, fault=None):
-    """Steps an optimizer as an audited update does, where Adam makes one call for each weight."""
-    adam.install()
+    """Steps an optimizer as an audited update does."""
     checker = Checker(level_of("full"), torch.device("cpu"))
     log, checker.guarded = checker.begin(Plan(waits=True)), None
     with fault or Fault(), checker:
@@ -248,15 +247,15 @@ def updated(optimizer, fault=None):
 
 @pytest.mark.parametrize("dtype", DTYPES)
 @pytest.mark.parametrize(
-    ("kind", "settings", "by_weight"),
+    ("kind", "settings"),
     [
-        (torch.optim.AdamW, {}, True),
-        (torch.optim.Adam, {"weight_decay": 0.1, "maximize": True}, True),
-        (torch.optim.AdamW, {"amsgrad": True}, False),
-        (torch.optim.AdamW, {"lr": torch.tensor(0.01)}, False),
+        (torch.optim.AdamW, {}),
+        (torch.optim.Adam, {"weight_decay": 0.1, "maximize": True}),
+        (torch.optim.AdamW, {"amsgrad": True}),
+        (torch.optim.AdamW, {"lr": torch.tensor(0.01)}),
     ],
 )
-def test_adam_keeps_its_bits(kind, settings, by_weight, dtype):
+def test_adam_keeps_its_bits(kind, settings, dtype):
     torch.set_num_threads(1 if settings else 3)  # The largest weight is cut into parts for each.
     weights = [random(*shape, dtype=dtype) for shape in ([3072, 544], [7, 3], [1])]
     plain, audited = (kind([w.clone() for w in weights], **settings) for _ in range(2))
@@ -265,8 +264,7 @@ def test_adam_keeps_its_bits(kind, settings, by_weight, dtype):
         for place, (a, b) in enumerate(pairs):  # One weight misses a step, so its count differs.
             a.grad = b.grad = None if place == step == 1 else torch.randn_like(a)
         plain.step()
-        log = updated(audited)
-        assert (log.alarms, "adam" in log.kernels()) == ([], by_weight)
+        assert not updated(audited).alarms
     for a, b in pairs:
         assert torch.equal(a, b) and b._version
         assert all(torch.equal(plain.state[a][k], v) for k, v in audited.state[b].items())
@@ -284,16 +282,3 @@ def test_the_lowest_bit_of_any_value_inside_adam_is_caught_and_can_be_replayed()
         replayed = witness.replay(alarm.evidence).entry
         assert replayed.work == alarm.work
         assert replayed.result() in {alarm.result, alarm.other_result}
-
-
-def test_a_wrong_count_in_adams_stand_in_does_not_reach_the_weight(monkeypatch):
-    weights = [torch.ones(8), torch.ones(8)]
-    plain, audited = (torch.optim.AdamW([each]) for each in weights)
-    for weight, optimizer in zip(weights, (plain, audited), strict=True):
-        weight.grad = torch.arange(8.0)
-        optimizer.step()
-    plain.step()
-    right = torch.tensor
-    monkeypatch.setattr(torch, "tensor", lambda count, **how: right(count + 0.5, **how))
-    assert not updated(audited).alarms
-    assert torch.equal(*weights)

@@ -9,7 +9,7 @@ import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from replayaudit.torch.check import products
-from replayaudit.torch.check.products import check_only, multiply, native, sums
+from replayaudit.torch.check.products import multiply, native, sums
 
 aten = torch.ops.aten
 BF16, F16, F32, F8 = torch.bfloat16, torch.float16, torch.float32, torch.float8_e4m3fn
@@ -244,20 +244,14 @@ def test_calls_without_a_checksum_are_left_to_the_caller():
 @pytest.mark.parametrize("layout", ["rows", "columns", "gaps"])
 def test_integer_products_are_checked_exactly(layout):
     a, b = (matrix(*shape, dtype=torch.int8, layout=layout) for shape in ((M, K), (K, N)))
-    args = a.random_(-128, 128), b.random_(-128, 128)
-    result = (a.long() @ b.long()).int()
+    result = (a.random_(-128, 128).long() @ b.random_(-128, 128).long()).int()
     key = torch.randint(-(1 << 62), 1 << 62, (K,))
     assert torch.equal(native.project(a, key), products.plain.project(a, key))
-    assert check_only(aten._int_mm.default, args, {}, result)
-    assert not check_only(aten._int_mm.default, args, {}, result[1:])
     for bit in range(32):
-        wrong = result.clone()
-        flip(wrong, (bit, slice(3, 3 + 1 + bit % 2)), bit)
-        assert not check_only(aten._int_mm.default, args, {}, wrong)
-    product = multiply(aten._int_mm.default, (a.contiguous(), b.contiguous()), {}, wide=False)
-    assert not product.check()[0]
-    flip(product.result, (0, 0), 0)
-    assert product.check()[0]
+        product = multiply(aten._int_mm.default, (a.contiguous(), b.contiguous()), {}, wide=False)
+        assert torch.equal(product.result, result) and not product.check()[0]
+        flip(product.result, (bit, slice(3, 3 + 1 + bit % 2)), bit)
+        assert product.check()[0]
 
 
 @pytest.mark.parametrize("isa", native._WORK)

@@ -30,14 +30,9 @@ def test_each_split_gives_the_gradient_of_data_parallelism():
         {"parallel": "ddp", "micro_batches": 1},
         {"parallel": "fsdp+tp", "micro_batches": 2},
         {"parallel": "ddp", "micro_batches": 1, "arithmetic": "float8"},
-        {"parallel": "fsdp+tp", "micro_batches": 2, "arithmetic": "int8"},
-        {"model": "moe", "parallel": "ep", "micro_batches": 1, "arithmetic": "int8"},
     ]
-    moe, ep, dense, fsdp_tp, float8, *int8 = on_ranks(RANKS, gradient_norms, cases)[0]
+    moe, ep, dense, fsdp_tp, float8 = on_ranks(RANKS, gradient_norms, cases)[0]
     assert ep == pytest.approx(moe, 1e-4)
     assert fsdp_tp == pytest.approx(dense, 1e-4)
     assert float8 == pytest.approx(dense, 0.2)
     assert float8 != pytest.approx(dense, 1e-4)
-    for found, right in zip(int8, (dense, moe), strict=True):
-        assert found == pytest.approx(right, 0.05)
-        assert found != pytest.approx(right, 1e-4)

@@ -80,7 +80,6 @@ export function resume(run) {
     h("h2", "Resume point"),
     h(`p.headline.${clean ? "good" : "warn"}`, `${clean ? "✔" : "⚠"} Step ${number(c.step)} is ${clean ? "" : "only "}${c.grade}`),
     h("p", `Attempt ${c.attempt}. `, c.grade === "sampled" && `A corrupted micro-batch had a ${(100 * c.miss_chance).toPrecision(3)}% chance of going unseen. `,
-      c.peer_shadow?.same_host && "A peer in the same host verified it, so a fault of a whole host could have gone unseen. ",
       c.screening && `${(100 * c.screening.coverage).toFixed(1)}% of values and ${(100 * (c.screening.arithmetic ?? 0)).toFixed(1)}% of the arithmetic were checked, and matrix products to a relative error of ${+c.screening.tolerance.toPrecision(2)}. `,
       h("code", c.path)),
     command(`replayaudit resume ${quote(run.run)}${clean ? "" : ` --accept ${c.grade}`}`),

@@ -31,7 +31,6 @@ type Run struct {
 	Arithmetic      string       `toml:"arithmetic" json:"arithmetic"`
 	Compile         bool         `toml:"compile" json:"compile"`
 	Level           string       `toml:"level" json:"level,omitempty"`
-	Peer            string       `toml:"peer" json:"peer,omitempty"`
 	Exchange        string       `toml:"exchange" json:"exchange"`
 	Audit           string       `toml:"audit" json:"audit"`
 	ReplayShare     *float64     `toml:"replay_share" json:"replay_share,omitempty"`
@@ -52,10 +51,7 @@ type Run struct {
 // Exact reports whether every step is verified bit for bit, so that all four promises hold in full.
 func (r Run) Exact() bool {
 	replaysAll := r.ReplayShare != nil && *r.ReplayShare == 1
-	if r.Workload == "llama" {
-		return r.Audit == "full" && (r.Arithmetic == "int8" && r.Hosts >= 3 && r.Parallel != "pp" || r.Peer != "")
-	}
-	return r.Audit == "full" || r.Audit == "replay" && replaysAll
+	return r.Workload != "llama" && (r.Audit == "full" || r.Audit == "replay" && replaysAll)
 }
 
 // UsesTorch reports whether the workers meet in torch.distributed, where a lost one cannot rejoin.
@@ -169,16 +165,13 @@ func (r *Run) check(p *problems) {
 	p.oneOf("dtype", r.Dtype, "float32", "bfloat16", "float16")
 	p.oneOf("parallel", r.Parallel, "ddp", "fsdp", "hsdp", "tp", "pp", "fsdp+tp", "ep")
 	p.oneOf("model", r.Model, "dense", "moe")
-	p.oneOf("arithmetic", r.Arithmetic, "float", "float8", "int8")
+	p.oneOf("arithmetic", r.Arithmetic, "float", "float8")
 	if r.Level != "" {
 		p.oneOf("level", r.Level, "light", "products", "standard", "full")
 	}
-	if r.Peer != "" {
-		p.oneOf("peer", r.Peer, "other host", "same host")
-	}
 	p.require(r.Parallel != "ep" || r.Model == "moe", "parallel = \"ep\" spreads experts, so it needs model = \"moe\"")
-	p.require(r.Workload == "llama" || !r.Compile && r.Model == "dense" && r.Arithmetic == "float" && r.Level == "" && r.Peer == "",
-		"compile, model, arithmetic, level and peer go only with workload = \"llama\"")
+	p.require(r.Workload == "llama" || !r.Compile && r.Model == "dense" && r.Arithmetic == "float" && r.Level == "",
+		"compile, model, arithmetic and level go only with workload = \"llama\"")
 	p.oneOf("exchange", r.Exchange, "sockets", "torch")
 	p.oneOf("audit", r.Audit, "off", "replay", "full")
 	p.oneOf("accept", r.Accept, "clean", "screened", "sampled")

@@ -11,12 +11,10 @@ import hmac
 import os
 import socket
 import struct
-import sys
 
 Address = tuple[str, int]
 
 _NONCE_BYTES = 32
-_WAKE_BYTES = 1 << 20
 _HEADER = struct.Struct("<8s32s32s")  # the length, its tag, and the message's tag
 _NUMBER = struct.Struct("<Q")
 
@@ -58,38 +56,6 @@ class Connection:
         message = self._read(*_NUMBER.unpack(length))
         self._verify(message, tag)
         return message
-
-    def receive_into(self, buffer: memoryview) -> None:
-        length, length_tag, tag = _HEADER.unpack(self._read(_HEADER.size))
-        self._verify(length, length_tag)
-        self._fill(buffer, length)
-        self._verify(buffer, tag)
-
-    def send_unsigned(self, message: memoryview) -> None:
-        """Authenticates only the length. It is for bulk data that the receiver checks itself."""
-        self.send(_NUMBER.pack(len(message)))
-        self._peer.sendall(message)
-
-    def receive_unsigned(self, buffer: memoryview) -> None:
-        self._fill(buffer, self.receive())
-
-    def _fill(self, buffer: memoryview, length: bytes) -> None:
-        if length != _NUMBER.pack(len(buffer)):
-            raise ConnectionError("the message has another size than its buffer")
-        if len(buffer) > 2 * _WAKE_BYTES and sys.platform == "linux":
-            # Waking for each packet would cost a quarter of the processor time of a transfer.
-            self._peer.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, _WAKE_BYTES)
-            buffer = self._read_into(buffer, leaving_bytes=_WAKE_BYTES)
-            self._peer.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
-        self._read_into(buffer, leaving_bytes=0)
-
-    def _read_into(self, buffer: memoryview, leaving_bytes: int) -> memoryview:
-        """Returns the end of the buffer that is still to be filled."""
-        while len(buffer) > leaving_bytes:
-            if not (arrived_bytes := self._peer.recv_into(buffer)):
-                raise ConnectionResetError("the other rank closed the connection")
-            buffer = buffer[arrived_bytes:]
-        return buffer
 
     def _verify(self, data: bytes | memoryview, tag: bytes) -> None:
         if not hmac.compare_digest(tag, _tag(self._receive_key, self._received, data)):

@@ -13,8 +13,6 @@ import struct
 import sys
 import threading
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from itertools import pairwise
 
 from replayaudit.digest import raw_bytes
 from replayaudit.group.connection import Address, BadMessageError, Connection
@@ -25,10 +23,8 @@ FAN_OUT = 8
 MAX_CONNECTIONS = 64
 #: How many times in all to ask for a reply that arrives damaged.
 MAX_TRIES = 3
-#: A large value is fetched over several connections at once, if each gets at least this much.
-MIN_STREAM_BYTES = 1 << 20
 
-_REQUEST = struct.Struct("<96sqq?")  # key, first byte, end or -1, whether to sign the reply
+_REQUEST = struct.Struct("<96sqq")  # key, first byte, end or -1
 _IP_BIND_ADDRESS_NO_PORT = 24
 
 Post = bytes | Array | Callable[[], bytes | Array]
@@ -48,7 +44,7 @@ class SideChannel:
         self._changed = threading.Condition()
         self._closed = False
         self._served: set[socket.socket] = set()
-        self._dialled: dict[tuple[int, int], tuple[socket.socket, Connection]] = {}
+        self._dialled: dict[int, tuple[socket.socket, Connection]] = {}
         self._rounds = 0
         self._listener = socket.create_server((listen_host, 0), backlog=1024)
         self.address: Address = self._listener.getsockname()[:2]
@@ -91,7 +87,7 @@ class SideChannel:
     def fetch(self, rank: int, key: str, start: int = 0, stop: int = -1) -> bytes:
         """Waits until `rank` has posted `key`, and returns those bytes of it."""
         try:
-            request = _REQUEST.pack(key.encode(), start, stop, True)
+            request = _REQUEST.pack(key.encode(), start, stop)
             for _ in range(MAX_TRIES - 1):
                 try:
                     return self._ask(rank, request)
@@ -101,34 +97,6 @@ class SideChannel:
         except OSError as error:
             raise PeerLostError(f"rank {rank} did not send {key}: {error}") from error
 
-    def fetch_into(
-        self, rank: int, key: str, into: Array, streams: int = 1, signed: bool = True
-    ) -> None:
-        """Like `fetch`, for large values: the bytes go straight into a contiguous array.
-
-        Authenticating bytes costs more than moving them. Pass `signed=False` only if the caller has
-        a check of its own that a forger could not pass.
-        """
-        buffer = raw_bytes(into)
-        count = max(1, min(streams, MAX_CONNECTIONS, len(buffer) // MIN_STREAM_BYTES))
-        cuts = [len(buffer) * stream // count for stream in range(count + 1)]
-        receive = Connection.receive_into if signed else Connection.receive_unsigned
-        try:
-            connections = [self._connection(rank, stream) for stream in range(count)]
-            for connection, (start, stop) in zip(connections, pairwise(cuts), strict=True):
-                connection.send(_REQUEST.pack(key.encode(), start, stop, signed))
-            first, *parts = (buffer[start:stop] for start, stop in pairwise(cuts))
-            with ThreadPoolExecutor(count) as pool:
-                others = pool.map(receive, connections[1:], parts)
-                receive(connections[0], first)
-                list(others)
-        except OSError as error:
-            for stream in range(count):
-                self._hang_up(rank, stream)
-            if not isinstance(error, BadMessageError):
-                raise PeerLostError(f"rank {rank} did not send {key}: {error}") from error
-            buffer[:] = self.fetch(rank, key)
-
     def ask_children(self, key: str) -> list[bytes]:
         """Fetches `key` from all children at once. Any thread may call it."""
         try:
@@ -136,7 +104,7 @@ class SideChannel:
                 connections = []
                 for peer, connection in map(self._connect, self._children):
                     stack.enter_context(peer)
-                    connection.send(_REQUEST.pack(key.encode(), 0, -1, True))
+                    connection.send(_REQUEST.pack(key.encode(), 0, -1))
                     connections.append(connection)
                 return [connection.receive() for connection in connections]
         except OSError as error:
@@ -184,19 +152,19 @@ class SideChannel:
         connection.send(request)
         return connection.receive()
 
-    def _connection(self, rank: int, stream: int = 0) -> Connection:
+    def _connection(self, rank: int) -> Connection:
         """Reuses an open connection if there is one.
 
         The least recently used is closed at the limit.
         """
-        known = self._dialled.pop((rank, stream), None)
+        known = self._dialled.pop(rank, None)
         if len(self._dialled) >= MAX_CONNECTIONS:
-            self._hang_up(*next(iter(self._dialled)))
-        self._dialled[rank, stream] = _, connection = known or self._connect(rank)
+            self._hang_up(next(iter(self._dialled)))
+        self._dialled[rank] = _, connection = known or self._connect(rank)
         return connection
 
-    def _hang_up(self, rank: int, stream: int = 0) -> None:
-        if known := self._dialled.pop((rank, stream), None):
+    def _hang_up(self, rank: int) -> None:
+        if known := self._dialled.pop(rank, None):
             known[0].close()
 
     def _connect(self, rank: int) -> tuple[socket.socket, Connection]:
@@ -221,11 +189,10 @@ class SideChannel:
             peer.settimeout(self._deadline_s)
             connection = Connection(peer, self._secret, self.address, dialled=False)
             while not self._closed:
-                key, start, stop, signed = _REQUEST.unpack(connection.receive())
+                key, start, stop = _REQUEST.unpack(connection.receive())
                 peer.settimeout(None)
                 value = self._await(key.rstrip(b"\0").decode(errors="replace"))
-                send = connection.send if signed else connection.send_unsigned
-                send(value[start:] if stop < 0 else value[start:stop])
+                connection.send(value[start:] if stop < 0 else value[start:stop])
         with self._changed:
             self._served.discard(peer)
 

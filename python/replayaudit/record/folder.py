@@ -182,19 +182,6 @@ class RunFolder:
                 return list(CaseFile.FromString(raw[16:]).links)
         return []
 
-    def keep_traced_until_step(self, step: int) -> None:
-        """Saves for how long a PyTorch job traces its messages; see torch/peer/relays.py."""
-        try:
-            write_file(self.path / "traced-until-step", b"%d" % step)
-        except OSError as error:
-            log.warning("a restart will forget that a message was damaged: %s", error)
-
-    def traced_until_step(self) -> int:
-        """0 if the file is missing or damaged, which costs one more fault before a naming."""
-        with contextlib.suppress(OSError, ValueError):
-            return int((self.path / "traced-until-step").read_bytes())
-        return 0
-
     def checkpoint_path(self, attempt: int, step: int) -> Path:
         return self.path / f"attempt-{attempt}-step-{step}"
 

@@ -23,7 +23,7 @@ _CHOICES = {
     "dtype": ("float32", "bfloat16", "float16"),
     "parallel": ("ddp", "fsdp", "hsdp", "tp", "pp", "fsdp+tp", "ep"),
     "model": ("dense", "moe"),
-    "arithmetic": ("float", "float8", "int8"),
+    "arithmetic": ("float", "float8"),
     "exchange": ("sockets", "torch"),
     "retention": ("honour_pin", "newest"),
     "on_named": ("continue", "repair", "replace_and_resume"),
@@ -65,7 +65,6 @@ class Config:
     arithmetic: str = "float"
     compile: bool = False
     level: str | None = None  #: of the self-check; None leaves it to the library
-    peer: str | None = None  #: where a peer shadow runs; None leaves it to the library
     exchange: str = "sockets"
     audit: str = "full"
     replay_share: float | None = None  #: None leaves it to the library
@@ -139,11 +138,6 @@ class Config:
     @property
     def uses_torch(self) -> bool:
         return self.workload == "llama" or self.exchange == "torch"
-
-    @property
-    def orders_sums(self) -> bool:
-        """Whether a Llama sums over ranks as the peer shadow does, audited or not."""
-        return self.arithmetic == "int8" or bool(self.peer)
 
     @property
     def rows_per_step(self) -> int:

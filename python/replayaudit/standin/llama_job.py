@@ -16,7 +16,6 @@ from torch.nn.parallel import DistributedDataParallel
 from replayaudit.standin import llama, llama_float8
 from replayaudit.standin.config import Config
 from replayaudit.standin.llama_parallel import Stage, split_experts, split_tensors
-from replayaudit.torch import int8
 
 MAX_LENGTH = 512
 #: What each anomaly multiplies the loss by. A step whose loss overflows is skipped.
@@ -33,8 +32,6 @@ class LlamaJob:
         whole: Any = llama.model(config.width, layers, dtype, config.model_seed % 2**63, experts)
         if config.arithmetic == "float8":
             llama_float8.convert(whole.model.layers)
-        elif config.arithmetic == "int8":
-            int8.convert(whole)
         for layer in whole.model.layers:
             layer.self_attn.attention_dropout = 0.1 * ("dropout" in config.features)
             if config.compile:  # With fixed shapes, a resumed job gets the same kernels and bits.
@@ -69,8 +66,7 @@ class LlamaJob:
         if parallel == "tp":
             split_tensors(whole, mesh)
         else:
-            in_int8 = config.arithmetic == "int8"
-            experts = split_experts(whole, mesh, in_int8) if parallel == "ep" else None
+            experts = split_experts(whole, mesh) if parallel == "ep" else None
             for module in (*whole.model.layers, whole):
                 fully_shard(module, mesh=mesh, ignored_params=experts)
         return whole  # type: ignore[no-any-return]

@@ -10,8 +10,6 @@ from torch.distributed.tensor import Replicate, Shard, distribute_tensor
 from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
 from torch.nn import functional
 
-from replayaudit.torch import int8
-
 
 def split_tensors(model: Any, mesh: DeviceMesh) -> None:
     """Splits the linear layers. Experts are not `nn.Linear`, so every chip keeps them whole."""
@@ -28,19 +26,19 @@ def split_tensors(model: Any, mesh: DeviceMesh) -> None:
         parallelize_module(layer, mesh, plan)
 
 
-def split_experts(model: Any, mesh: DeviceMesh, in_int8: bool) -> set[nn.Parameter]:
+def split_experts(model: Any, mesh: DeviceMesh) -> set[nn.Parameter]:
     """Returns the experts' weights, which FSDP2 must leave alone."""
     for layer in model.model.layers:
-        layer.mlp.experts = _SpreadExperts(layer.mlp.experts, mesh, in_int8)
+        layer.mlp.experts = _SpreadExperts(layer.mlp.experts, mesh)
     return {weight for layer in model.model.layers for weight in layer.mlp.experts.parameters()}
 
 
 class _SpreadExperts(nn.Module):
     """Each rank holds some experts. Tokens travel to them, and back, by all-to-all."""
 
-    def __init__(self, experts: Any, mesh: DeviceMesh, in_int8: bool) -> None:
+    def __init__(self, experts: Any, mesh: DeviceMesh) -> None:
         super().__init__()
-        self._mesh, self._count, self._in_int8 = mesh, experts.num_experts, in_int8
+        self._mesh, self._count = mesh, experts.num_experts
         self.gate_up_proj, self.down_proj = (
             nn.Parameter(distribute_tensor(whole.detach(), mesh, [Shard(0)], src_data_rank=None))
             for whole in (experts.gate_up_proj, experts.down_proj)
@@ -71,8 +69,6 @@ class _SpreadExperts(nn.Module):
         mine = weight.to_local()
         # An expert sums the gradients of all ranks' tokens, where FSDP2 takes their mean.
         mine.register_hook(lambda gradient: gradient / self._mesh.size())
-        if self._in_int8:
-            return int8.grouped_linear(tokens, mine, counts.tolist())
         ends = counts.cumsum(0, dtype=torch.int32)
         return functional.grouped_mm(tokens, mine.transpose(1, 2), offs=ends)
 

@@ -20,7 +20,7 @@ from replayaudit.standin.torch_buffers import MESSAGES, FaultyMessages, audit_ta
 from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.standin.torch_memory import bits, tensors_in
 from replayaudit.standin.worker import FINISHED, PEER_LOST, STOPPED, BaseWorker, Host, Line
-from replayaudit.torch import Audit, OrderedSums
+from replayaudit.torch import Audit
 from replayaudit.torch.checkpoint.state import State
 
 
@@ -63,9 +63,6 @@ class LlamaWorker(BaseWorker):
             options = {**vars(self.settings()), "resume": self.host.resume}
             options |= {"check_data": False}  # A drill may roll back to other data on purpose.
             options |= {"screen": config.level} if config.level else {}
-            options |= {"peer": config.peer} if config.peer and config.audit == "full" else {}
-            options |= {"peer": None} if config.parallel == "pp" and not config.peer else {}
-            options |= {"ordered_sums": config.orders_sums}
             options |= {"screen": None} if config.audit == "replay" else {}
             trainer = Audit(
                 job.model,
@@ -106,8 +103,6 @@ class LlamaWorker(BaseWorker):
                 stack.enter_context(FaultyMessages(self._injector))
             for table in audit_tables() if "checker" in self._outputs else ():
                 self._injector.strike("checker", table)
-            if self.config.audit == "off" and self.config.orders_sums:
-                stack.enter_context(OrderedSums())  # type: ignore[no-untyped-call]
             yield
 
 

@@ -19,14 +19,12 @@ from torch.distributed.distributed_c10d import _resolve_process_group
 from replayaudit.job import Array
 from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.standin.torch_memory import tensors_in
-from replayaudit.standin.torch_work import LocalMode, labelled
+from replayaudit.standin.torch_work import LocalMode
 from replayaudit.torch.group import GlooGroup
 
 #: All that this knows of the audit's insides: where it hashes, where its keys and tables are.
 HASHING_KERNELS = "replayaudit.torch.check.fingerprint._native"
 TABLES_PACKAGE = "replayaudit.torch"
-#: And where a chip adds up its slice of an ordered sum.
-ORDERED_SUM = "replayaudit.torch.check.ordered.add_up"
 
 MESSAGES = {"grad_after_evidence", "reduction_sum", "sent", "received"}
 
@@ -69,10 +67,6 @@ def faulty_audit(injector: TorchInjector, outputs: Collection[object]) -> Iterat
         "tally": ("replayaudit.torch.group.GlooGroup.tally", tally),
         "evidence": (HASHING_KERNELS, SimpleNamespace(scan=scan)),
         "checkpoint": ("torch.save", save),
-        "reduction_sum": (
-            ORDERED_SUM,
-            labelled("reduction_sum")(pkgutil.resolve_name(ORDERED_SUM)),
-        ),
     }
     with contextlib.ExitStack() as stack:
         for output in patches.keys() & set(outputs):

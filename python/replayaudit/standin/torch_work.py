@@ -162,7 +162,7 @@ def _numbers(values: Sequence[Any]) -> list[Any]:
 
 def _values(written: list[Tensor], product: bool = False) -> list[Tensor]:
     """Leaves out indices and masks. A wrong one crashes the job, which is not silent."""
-    return [t for t in written if product or t.is_floating_point() or t.dtype == torch.int8]
+    return [t for t in written if product or t.is_floating_point()]
 
 
 def _backward() -> bool:

@@ -11,7 +11,6 @@ can replay a call without having the model or the data. To read the code:
 3. check/: the self-check, which sees every call that the job makes.
 4. recovery.py and replay/: what happens when a check fails.
 5. checkpoint/: finding the job's state, saving it, and loading it.
-6. peer/ and int8.py: a costlier mode, in which another host verifies every call.
 
 settings.py, preflight.py and group.py set the audit up. estimate/ predicts its cost.
 """
@@ -19,7 +18,6 @@ settings.py, preflight.py and group.py set the audit up. estimate/ predicts its 
 from replayaudit.manager import StoppedError
 from replayaudit.torch.audit import Audit
 from replayaudit.torch.check.levels import Coverage, Level
-from replayaudit.torch.check.ordered import OrderedSums
 from replayaudit.torch.checkpoint.state import Variables
 from replayaudit.torch.framework import Framework, FrameworkAudit
 from replayaudit.torch.preflight import SetupError
@@ -32,7 +30,6 @@ __all__ = [
     "Framework",
     "FrameworkAudit",
     "Level",
-    "OrderedSums",
     "SetupError",
     "StepAudit",
     "StoppedError",

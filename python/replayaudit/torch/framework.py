@@ -98,7 +98,6 @@ class FrameworkAudit(StepAudit):
             `observer` and `inner_mode` of `StepAudit`.
 
     Raises:
-        SetupError: If `peer` is set, which only `Audit` supports.
         ValueError: If a setting is invalid, or differs between ranks.
     """
 
@@ -111,15 +110,9 @@ class FrameworkAudit(StepAudit):
         #: The newest checkpoint that was read back intact and is not tainted.
         self._good: Path | None = None
         self._written: tuple[Path, int] | None = None
-        options.setdefault("peer", None)
         if type(framework).rescue is Framework.rescue:
             options["rescue"] = False
         super().__init__(device, folder=folder, **options)
-        # A peer cannot verify the small state in a framework's checkpoint, such as a scheduler's,
-        # so such a checkpoint could not be `clean`.
-        if not self.failure:
-            peer = "`clean` needs the audit's own checkpoints, and so replayaudit.torch.Audit"
-            self.refuse(peer * bool(self._settings.peer))
 
     def refuse(self, reason: str) -> None:
         """Lets an adapter reject a job that it cannot audit. All ranks must call it together.

@@ -209,15 +209,11 @@ class RecoveringStepper(Stepper):
         without_evidence += ["too many of its calls failed"] * (phase.log.alarm_count > len(alarms))
         inquest.suspect(SCRIPT_MAY_HAVE_WRITTEN if exposed else next(iter(without_evidence), ""))
         if "exchange" in phase.reasons:
-            self._examine_exchange(inquest, phase)
+            inquest.blame_exchange(phase.exchanges)
         # In step 1 the script is far likelier to be at fault than a chip, and stopping is free.
         if phase.step == 1 and (inquest.anyone(exposed) or inquest.set_up_in_doubt):
             raise preflight.SetupError(inquest.note)
         return inquest.close()
-
-    def _examine_exchange(self, inquest: CallInquest, phase: Phase) -> None:
-        """For a phase in which a collective gave a wrong result."""
-        inquest.blame_exchange(phase.exchanges)
 
     def _respond(self, finding: Finding, repairable: bool) -> None:
         """Lets the manager act on a finding, and warns of convicted chips if the job goes on."""

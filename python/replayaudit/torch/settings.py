@@ -28,13 +28,6 @@ class TorchSettings(Settings):
     Attributes:
         screen: How much the self-check covers: "light", "products", "standard", "full", or a
             `Level`. With None, only sampled replays are left. See docs/screen.md.
-        peer: Has a second chip verify every call, which replaces the screen and earns the grade
-            `clean`. It says where that chip is: "other host" or "same host". None turns it off. By
-            default it is "other host" for a model with int8 layers on at least three hosts, and
-            otherwise off. See docs/clean.md.
-        ordered_sums: Replaces all-reduce and reduce-scatter with sums in a fixed order, so that a
-            wrong sum can be traced to one chip. It changes their rounding, as `OrderedSums` does
-            for an unaudited job. A `peer` implies it.
         resume: Where to start. "recommended" asks the service for a checkpoint if the run has begun
             before, a path gives one, and None starts at step 0.
         accept: The lowest grade that a recommended checkpoint may have: "clean", "screened" or
@@ -57,8 +50,6 @@ class TorchSettings(Settings):
     """
 
     screen: str | Level | None = DEFAULT_LEVEL
-    peer: str | None = "default"
-    ordered_sums: bool = False
     resume: str | Path | None = "recommended"
     accept: str = "best"
     report_only: bool = False
@@ -67,11 +58,6 @@ class TorchSettings(Settings):
     max_sample_bytes: int = 512 << 20
     max_spare_bytes: int = 384 << 20
     verify: str = field(default_factory=lambda: os.environ.get("REPLAYAUDIT_VERIFY", ""))
-
-    def __post_init__(self) -> None:
-        super().__post_init__()
-        if self.peer not in ("default", "other host", "same host", None):
-            raise ValueError(f"peer {self.peer!r}: give 'other host', 'same host' or None")
 
     @property
     def has_service(self) -> bool:

@@ -29,7 +29,7 @@ from replayaudit.manager import Manager
 from replayaudit.replay.inquest import reasons_in
 from replayaudit.replay.sampling import MAX_WINDOW_STEPS, Sampling
 from replayaudit.torch import preflight
-from replayaudit.torch.check import adam, memory
+from replayaudit.torch.check import memory
 from replayaudit.torch.check.calls import is_plain
 from replayaudit.torch.check.checker import Checker, Plan
 from replayaudit.torch.check.collectives import Exchanges
@@ -49,7 +49,6 @@ from replayaudit.torch.checkpoint import saving
 from replayaudit.torch.checkpoint.state import State, resolved
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay.batch import Batch
-from replayaudit.torch.replay.disputes import CallInquest
 from replayaudit.torch.replay.replicas import Replicas
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.step_log import Entry, StepLog
@@ -74,15 +73,13 @@ class Phase:
     dispute: Claim | None = None
     #: The problems that the tally showed, as keys of `inquest.REASONS`. The same on every rank.
     reasons: Sequence[str] = ()
-    #: With a peer: the inquest that was begun before the tally, and is still open.
-    early_inquest: CallInquest | None = None
 
 
 class Stepper(ABC):
     """Runs healthy steps. `RecoveringStepper` adds what happens when a tally fails.
 
     Every rank makes the same calls, in the same order, with the checker on the stack of dispatch
-    modes. `PeerStepper` and `Verifier` override parts of it.
+    modes. `Verifier` overrides parts of it.
     """
 
     def __init__(
@@ -93,13 +90,11 @@ class Stepper(ABC):
         level: Level,
         inner_mode: InnerMode,
         step_log: StepLog,
-        checker: Checker | None = None,
     ) -> None:
         self.world, self.step_log, self._state, self._settings = world, step_log, state, settings
-        self.checker = checker or Checker(level, state.device)
-        self.checker.ordered_sums = settings.ordered_sums or bool(settings.peer)
+        self.checker = Checker(level, state.device)
         #: Whether the bits of DDP's sums depend on its buckets, which change after its first step.
-        self._buckets_matter = preflight.uses_ddp(state) and not self.checker.ordered_sums
+        self._buckets_matter = preflight.uses_ddp(state)
         self._witness, self._inner_mode = Witness(world, self.checker, inner_mode), inner_mode
         self._replicas = Replicas(world, state)
         left_open = [] if settings.verify else rendezvous.open_claims(world)
@@ -407,15 +402,11 @@ class Stepper(ABC):
             fields[f"{name} uncovered"] = bool(phase.log.coverage.shortfall())
         if update:
             fields["update replicas"] = self._replicas.vote(self.state_fingerprints)
-            for name, number in (
-                ("calls", update.log.voted_digest()),
-                ("ways", adam.ran(update.log)),
-            ):
-                fields[name] = self._replicas.vote_on(number) * self._replicas.can_vote
+            calls = update.log.voted_digest()
+            fields["calls"] = self._replicas.vote_on(calls) * self._replicas.can_vote
             fields["update diverged"] = self._diverged(update.step)
         sums, state = self._count(fields)
-        # If only some replicas could run Adam weight by weight, then only their states compare.
-        if update and sums["calls"] and not sums["ways"]:
+        if update and sums["calls"]:
             sums["update replicas"] = True
         if sums["misuse"]:
             refuse(world, self._misuse)

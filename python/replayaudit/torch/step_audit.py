@@ -11,7 +11,6 @@ import logging
 import sys
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from dataclasses import replace
 from pathlib import Path
 from typing import Any, ClassVar, ParamSpec, TypeVar
 
@@ -32,13 +31,11 @@ from replayaudit.record import reporting
 from replayaudit.record.folder import RunFolder
 from replayaudit.record.spool import Spool
 from replayaudit.torch import preflight
-from replayaudit.torch.check import adam, compiled
-from replayaudit.torch.check.levels import NO_CHECKS, Coverage, level_of
+from replayaudit.torch.check import compiled
+from replayaudit.torch.check.levels import Coverage, level_of
 from replayaudit.torch.checkpoint import buckets, restart
 from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.group import GlooGroup
-from replayaudit.torch.int8 import Int8Linear
-from replayaudit.torch.peer.step import PeerStepper
 from replayaudit.torch.recovery import RecoveringStepper
 from replayaudit.torch.replay import step_log
 from replayaudit.torch.replay.step_log import StepLog
@@ -312,16 +309,12 @@ class StepAudit:
         world, models = self._world, as_list(model)
         optimizers = list(optimizer) if isinstance(optimizer, Sequence) else [optimizer]
         self._state = state = State(models, optimizers, extra or {})
-        self._settings = _with_default_peer(self._settings, world, models)
-        if self._settings.peer:
-            world.lineage.grade, self._level = Grade.clean, NO_CHECKS
         preflight.refuse(world, preflight.unsupported(state))
         preflight.refuse(world, preflight.conflicting_weights(world, state))
         # Memory that an operator leaves unwritten is fingerprinted too, so it must be the same on
         # every chip.
         torch.utils.deterministic.fill_uninitialized_memory = True  # type: ignore[attr-defined]
         compiled.install()
-        adam.install()
         setup = preflight.environment(state.device) | {"the level": repr(self._level)}
         first = json.loads(
             world.side_channel.all_reduce(json.dumps(setup).encode() * (world.rank == 0))
@@ -344,9 +337,7 @@ class StepAudit:
         if self._proof:
             self._stepper = Verifier(*parts, since, self._proof)
         else:
-            self._stepper = (PeerStepper if self._settings.peer else RecoveringStepper)(
-                *parts, since
-            )
+            self._stepper = RecoveringStepper(*parts, since)
         self._position = restart.DataPosition(world, self._settings, checkpoint)
         with self._stepper.checker:
             self._stepper.tally_state()
@@ -444,7 +435,7 @@ class StepAudit:
         self._finished = True
         if not self._proof:
             reporting.report_end(self._world)
-        if self.report and self._world.rank == 0 and not self._settings.peer:
+        if self.report and self._world.rank == 0:
             log.warning("replayaudit: in the last step, the screen %s", self.report.describe())
         self._world.leave()
         with contextlib.suppress(PeerLostError):
@@ -484,21 +475,6 @@ def _form_world(group: GlooGroup, chip: Chip, settings: TorchSettings, observer:
     )
     lineage = Lineage(grade=Grade.screened if settings.screen else Grade.sampled)
     return rendezvous.form_world(group, side_channel, spool, chip, settings, observer, lineage)[0]
-
-
-def _with_default_peer(
-    settings: TorchSettings, world: World, models: Sequence[nn.Module]
-) -> TorchSettings:
-    """Resolves `peer="default"`. All ranks call it.
-
-    A peer is on by default only for int8 models, whose products it can check without redoing them.
-    """
-    if settings.peer != "default":
-        return settings
-    mine = any(isinstance(each, Int8Linear) for model in models for each in model.modules())
-    exact = bool(world.side_channel.all_reduce(b"y" * mine, max))
-    peer = "other host" if exact and settings.screen and world.roster.host_count > 2 else None
-    return replace(settings, peer=peer, ordered_sums=settings.ordered_sums or exact)
 
 
 def _program(models: Sequence[nn.Module]) -> dict[str, str]:

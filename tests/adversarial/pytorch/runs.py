@@ -68,19 +68,15 @@ def rank_main(job, rank, root, start, hosts, options):
 class Run:
     """One run of one job, through all its starts."""
 
-    def __init__(self, name, job, service, root, seed, peer):
+    def __init__(self, name, job, service, root, seed):
         self.name, self.job, self.service, self.root = name, job, service, root
         self.seed, self.starts, self.keys_drawn = seed, 0, 0
-        self.peer = {"peer": "other host"} if peer else {}
         #: Set by a case whose draws kept it from what it tests. It is then played with others.
         self.missed_its_aim = False
         self._draw_key()
 
     def unaudited(self):
-        if not (self.peer or self.job.options.get("peer")):
-            return self._start("h", None)
-        with self.anew():  # A peer orders the sums, so only another such run has the same bits.
-            return self._start("h", {"inner_mode": lambda *_: contextlib.nullcontext()})
+        return self._start("h", None)
 
     def train(self, hosts="h", resume=None):
         return self._start(hosts, {"resume": resume and self.root / "run" / resume})
@@ -129,7 +125,7 @@ class Run:
     def _start(self, hosts, options):
         """Returns how each rank ended."""
         self.starts += 1
-        options = options and self.peer | options | {"run": self.name, "folder": self.root / "run"}
+        options = options and options | {"run": self.name, "folder": self.root / "run"}
         rest = self.root, self.starts, hosts, options
         ranks = [
             FORK.Process(target=rank_main, args=(self.job, rank, *rest))

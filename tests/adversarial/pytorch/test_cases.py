@@ -1,8 +1,4 @@
-"""PyTorch jobs that no drill can describe, judged by a real service. They are in cases/.
-
-With --peer they are played with a peer on another host. Most cases then expect the wrong grade or
-repair, so only a healthy chip named, a spoilt checkpoint on offer, a hang or a crash fails them.
-"""
+"""PyTorch jobs that no drill can describe, judged by a real service. They are in cases/."""
 
 import pytest
 import torch
@@ -12,23 +8,19 @@ from tests.adversarial.pytorch.isolation import isolated
 from tests.adversarial.pytorch.runs import Run, serving
 
 MAX_DRAWS = 12
-UNSAFE = "is healthy", "is spoilt", "crashed", "other weights", "is clean"
 
 
-def play(name, folder, seed, peer):
+def play(name, folder, seed):
     """Returns the promises that broke, and a record of what happened."""
     torch.optim.SGD([torch.zeros(1)])  # its imports are slow, so do them before the forks
     for draw in range(MAX_DRAWS):
         job, root = CASES[name](), folder / f"draw-{draw}"
         # A service of its own, as a chip that is named in one run is no witness in another.
         with serving(folder) as service:
-            run = Run(name, job, service, root, seed, peer)
+            run = Run(name, job, service, root, seed)
             broken = list(job.check(run))
             run.note(f"named {run.named()}; {run.grades()}")
         record = (root / "record.txt").read_text()
-        if peer:
-            unsafe = [each for each in broken if any(word in each for word in UNSAFE)]
-            return unsafe + ["it hangs"] * ("hangs" in record), record
         if broken or not run.missed_its_aim:
             return broken, record
     return ["no draw reached what the case tests"], record
@@ -37,5 +29,5 @@ def play(name, folder, seed, peer):
 @pytest.mark.seeds(short="0", long="0")
 @pytest.mark.parametrize("name", sorted(CASES))
 def test_case(request, tmp_path, name, seed):
-    broken, record = isolated(play, name, tmp_path, seed, request.config.option.peer)
+    broken, record = isolated(play, name, tmp_path, seed)
     assert not broken, f"{broken}\n{record}"

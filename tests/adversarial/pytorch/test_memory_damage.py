@@ -37,7 +37,7 @@ from torch.optim.optimizer import register_optimizer_step_post_hook
 from torch.utils._pytree import tree_flatten_with_path, tree_leaves
 
 from replayaudit import launch
-from replayaudit.torch import Audit, int8
+from replayaudit.torch import Audit
 from tests.adversarial.pytorch.isolation import FORK, isolated
 from tests.support.service import BINARY
 
@@ -56,11 +56,11 @@ DAMAGE = {
 @dataclass(frozen=True)
 class Campaign:
     folder: Path
-    #: By default, jobs with a peer. Each says whether it has shards, int8 layers, and an average of
-    #: its scores in `extra`. Otherwise each is a script in examples/, with its arguments.
-    jobs: tuple = tuple(itertools.product((False, True), repeat=3))
+    #: Each says whether it has shards, and an average of its scores in `extra`. Without `own_loop`
+    #: each is a script in examples/, with its arguments.
+    jobs: tuple = tuple(itertools.product((False, True), repeat=2))
     ranks: int = 4
-    grade: str = "clean"
+    own_loop: bool = True
     #: The chance of another strike soon after each, and so during the replays too.
     again: float = 0
 
@@ -88,8 +88,6 @@ def storages(state):
     for each in found:
         if each.replayaudit_tracking and each.replayaudit_tracking.spare is not None:
             kinds[each.replayaudit_tracking.spare] = "spare"
-    for mirror in (each for each in alive if type(each).__name__ == "Mirror"):
-        kinds |= dict.fromkeys(mirror._storages.values(), "mirror")
     for kind, tensors in held.items():
         kinds |= {getattr(each, "_local_tensor", each).untyped_storage(): kind for each in tensors}
     by_kind = defaultdict(list)
@@ -149,19 +147,17 @@ def launch_script(campaign, job, options, strike):
 
 def train(campaign, job, options, strike):
     watch(campaign, strike)
-    shards, integers, averages = job
+    shards, averages = job
     torch.manual_seed(0)
     layers = nn.Linear(64, 64), nn.BatchNorm1d(64), nn.GELU(), nn.Dropout(0.1), nn.Linear(64, 64)
     model = nn.Sequential(*layers)
-    if integers:
-        int8.convert(model)
     model = fully_shard(model) if shards else DistributedDataParallel(model)
     optimizer = torch.optim.AdamW(model.parameters(), 0.01)
     torch.manual_seed(dist.get_rank())
     average = nn.Module()
     average.register_buffer("scores", torch.zeros(64))
     extra = {"average": average} if averages else {}
-    audit = Audit(model, optimizer, peer="other host", extra=extra, **options)
+    audit = Audit(model, optimizer, extra=extra, **options)
 
     @audit.gradient
     def gradient(seed):  # A batch is taken as given, so it is drawn under the audit.
@@ -196,9 +192,7 @@ def rank_main(campaign, root, start, rank, host, *rest):
     store = dist.FileStore(str(root / f"{start}.store"), campaign.ranks)
     dist.init_process_group("gloo", store=store, rank=rank, world_size=campaign.ranks)
     try:
-        ending = (train if campaign.grade == "clean" else launch_script)(
-            campaign, *rest
-        ) or "finished"
+        ending = (train if campaign.own_loop else launch_script)(campaign, *rest) or "finished"
     except Exception as error:
         traceback.print_exc()
         ending = f"{type(error).__name__}: {error}"
@@ -222,7 +216,7 @@ def play(campaign, name, job, seed=None):
     root, draws = campaign.folder / name, random.Random(seed)
     root.mkdir()
     options = {"run": name, "folder": root / "run", "on_error": draws.choice(["stop", "repair"])}
-    if campaign.grade == "clean":  # A rescue checkpoint may be of any step.
+    if campaign.own_loop:  # A rescue checkpoint may be of any step.
         options["checkpoint_every"] = 1 if seed is None else draws.choice([1, 2])
     victim, (near, far) = draws.randrange(campaign.ranks), FORK.Pipe()
     hosts = [f"{name}-h{rank}" for rank in range(campaign.ranks)]
@@ -316,32 +310,26 @@ def broken_promises(campaign, record):
                 fresh = later["sent"] > earlier["t"] and not later["body"].get("stale")
                 if fresh and not {each["id"] for each in said} <= {each["id"] for each in now}:
                     yield f"{run}: a verdict was lost"
-        clean = {}
+        screened = set()
         for line in sorted(lines["Checkpoints"] + lines["NewestClean"], key=lambda each: each["t"]):
             for each in line["body"].get("checkpoints", [line["body"]]):
-                if each.get("grade") == campaign.grade:
-                    clean.setdefault(each["path"], line["t"])
-                elif (
-                    campaign.grade == "clean"
-                    and clean.get(each.get("path"), 1e99) < line["sent"]
-                    and not line["body"].get("stale")
-                ):
-                    yield f"{run}: `clean` was withdrawn from {each['path']}"
+                if each.get("grade") in ("screened", "clean"):
+                    screened.add(each["path"])
         sound = f"sound-{campaign.jobs.index(tuple(ends[0]['job']))}"
         if ends[-1]["said"] != by_run[sound]["end"][-1]["said"]:
             yield f"{run}: it did not end as the fault-free run did: {ends[-1]['said']}"
-        for path in clean if campaign.grade == "clean" else ():
+        for path in screened if campaign.own_loop else ():
             step = path.rsplit("-", 1)[1]
             if state_of(campaign, path) != state_of(
                 campaign, campaign.folder / sound / f"run/attempt-1-step-{step}"
             ):
-                yield f"{run}: {path} is clean, and differs from the fault-free run's"
-        last = f"-{STEPS}" if campaign.grade == "clean" else "12"
-        if not any(path.removesuffix(".ckpt").endswith(last) for path in clean):
-            yield f"{run}: its last checkpoint is not {campaign.grade}"
+                yield f"{run}: {path} is screened, and differs from the fault-free run's"
+        last = f"-{STEPS}" if campaign.own_loop else "12"
+        if not any(path.removesuffix(".ckpt").endswith(last) for path in screened):
+            yield f"{run}: its last checkpoint is not screened"
         if len(ends) > 1 and not guilty:
             yield f"{run}: it stopped without a fault: {ends[0]['said']}"
-        outcomes[f"{campaign.grade} checkpoints"] += len(clean)
+        outcomes["screened checkpoints"] += len(screened)
         for strike in lines["strike"][:1]:
             outcome = "named" if named else "stopped, unnamed" if len(ends) > 1 else "harmless"
             outcomes[f"{strike['what']}: {outcome}"] += 1
@@ -410,7 +398,7 @@ def conduct(campaign, seeds):
 @pytest.mark.timed
 @pytest.mark.seeds(short="1-8", long="1-24")
 @pytest.mark.parametrize("again", [0, 0.9])
-def test_jobs_with_a_peer(tmp_path, seeds, again):
+def test_jobs_with_their_own_loop(tmp_path, seeds, again):
     assert isolated(conduct, Campaign(tmp_path, again=again), seeds) == []
 
 
@@ -418,5 +406,5 @@ def test_jobs_with_a_peer(tmp_path, seeds, again):
 @pytest.mark.seeds(short="1-2", long="1-6")
 def test_a_stock_script_under_the_launcher(tmp_path, seeds):
     """It writes over its checkpoints, so its weights and moments at the end are compared."""
-    campaign = Campaign(tmp_path, jobs=(("trainer.py",),), ranks=3, grade="screened")
+    campaign = Campaign(tmp_path, jobs=(("trainer.py",),), ranks=3, own_loop=False)
     assert isolated(conduct, campaign, seeds) == []

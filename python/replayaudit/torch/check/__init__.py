@@ -10,8 +10,8 @@ decide who was wrong. docs/screen.md has the method. To read the code:
 3. fingerprint.py and memory.py: fingerprints, and tracking them for each storage.
 4. log.py and evidence.py: the record of a step's calls, and a call packed up for a replay.
 5. products/: checksums of matrix products.
-6. collectives.py, sums.py and ordered.py: checks of what ranks send to each other.
+6. collectives.py and sums.py: checks of what ranks send to each other.
 7. compiled.py: reaching the kernels of `torch.compile`.
 
-adam.py, copying.py and splitting.py only make checks cheaper. kernels.py has the GPU's kernels.
+copying.py and splitting.py only make checks cheaper. kernels.py has the GPU's kernels.
 """

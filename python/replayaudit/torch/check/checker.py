@@ -17,7 +17,7 @@ from torch._C._dynamo.eval_frame import _FrameAction, _FrameExecStrategy, set_co
 from torch.utils._python_dispatch import TorchDispatchMode, _pop_mode, _push_mode
 from torch.utils._pytree import tree_map_only
 
-from replayaudit.torch.check import calls, memory, ordered, products, splitting
+from replayaudit.torch.check import calls, memory, products, splitting
 from replayaudit.torch.check.calls import CHECK_TENSOR, READ, Call, Kind, Operator
 from replayaudit.torch.check.collectives import Exchanges, count_begun
 from replayaudit.torch.check.evidence import Evidence
@@ -107,8 +107,6 @@ class Checker(TorchDispatchMode):
     """The dispatch mode. It lies beneath DTensor, and so sees only this chip's own tensors."""
 
     supports_higher_order_operators = True
-    #: Whether large pointwise calls are made in parts; see splitting.py.
-    splits_pointwise = True
 
     @classmethod
     def ignore_compile_internals(cls) -> bool:
@@ -123,8 +121,6 @@ class Checker(TorchDispatchMode):
         self.level, self.device, self.memory = level, device, MemoryTracker(level.memory)
         #: Between steps, only calls that write these storages are checked. None checks all.
         self.guarded: Collection[int] | None = ()
-        #: Replace each sum over ranks with copies and ordinary calls.
-        self.ordered_sums = False
         #: The host's time in checks so far: that in `_checked`, less the job's own run of the call.
         self.own_s = self._job_s = 0.0
         #: What a compiled graph has allocated since its last call, by the id of its storage.
@@ -145,11 +141,6 @@ class Checker(TorchDispatchMode):
     def follows_values(self) -> bool:
         """Whether every tensor is being tracked right now."""
         return self.guarded is None and self.level.memory and not self._paused
-
-    @property
-    def is_updating(self) -> bool:
-        """Whether a step's update is being checked, which is when its plan waits for each call."""
-        return self.follows_values and self.plan.waits
 
     @property
     def switches_changed(self) -> bool:
@@ -191,7 +182,7 @@ class Checker(TorchDispatchMode):
                 self.take_new_buffer(kwargs["out"], [*args, *kwargs.values()])
             self.zero_new_buffers()
         if kind is _COMPUTATION:
-            if operator.pointwise and self.follows_values and self.splits_pointwise:
+            if operator.pointwise and self.follows_values:
                 return splitting.run_pointwise(self.call, operator, args, kwargs)
             if operator.for_each and self.follows_values:
                 return splitting.run_for_each(self.call, operator, args, kwargs)
@@ -200,9 +191,6 @@ class Checker(TorchDispatchMode):
             with self:
                 return func._op_dk(calls.key_of_parts(func), *args, **kwargs)
         if kind is Kind.COLLECTIVE:
-            if self.ordered_sums and (collective := ordered.sum_in(func, args, kwargs)):
-                with self, self.exchanges.ordered_sum():
-                    return ordered.run(func, collective)
             return self.exchanges.run(func, args, kwargs)
         if kind is Kind.ALLOCATION:
             return self._allocated(func(*args, **kwargs))
@@ -248,7 +236,6 @@ class Checker(TorchDispatchMode):
             with unwatched():
                 storage = tensor.untyped_storage()
                 bytes_of(storage, 0, storage.nbytes()).zero_()
-            self.zeroed(tensor)
 
     def take_new_buffer(self, output: Any, arguments: Sequence[Any]) -> bool:
         """Whether an argument is all of a new buffer, and no other argument lies in that buffer.
@@ -263,9 +250,6 @@ class Checker(TorchDispatchMode):
             return False
         del self.new_buffers[id(view.storage)]
         return True
-
-    def zeroed(self, tensor: Tensor) -> None:
-        """Is told of memory that was allocated without an operator, and now holds zeros."""
 
     def replay(self, evidence: Evidence, surround: int | None = None) -> Replay:
         """Runs another chip's call as its first run was, but only once. See `Evidence.rebuild`."""

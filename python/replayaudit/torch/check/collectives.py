@@ -10,7 +10,7 @@ import contextlib
 import ctypes
 import threading
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any
 
 import torch
@@ -21,7 +21,6 @@ from torch.distributed.distributed_c10d import _resolve_process_group, _world
 from torch.utils._pytree import tree_map_only
 
 from replayaudit.digest import draw
-from replayaudit.job import Transfer
 from replayaudit.torch.check import memory
 from replayaudit.torch.check.calls import Call
 from replayaudit.torch.check.fingerprint import (
@@ -150,18 +149,6 @@ class Exchanges:
         self.misuse = ""
         #: Messages sent, less messages received. Over all ranks it must come to 0.
         self.unanswered = 0
-        #: Whether the collectives that are being made are the parts of an ordered sum.
-        self.in_ordered_sum = False
-        #: The messages that were traced; see peer/relays.py.
-        self.transfers: list[Transfer] = []
-
-    @contextlib.contextmanager
-    def ordered_sum(self) -> Iterator[None]:
-        self.in_ordered_sum = True
-        try:
-            yield
-        finally:
-            self.in_ordered_sum = False
 
     @property
     def count(self) -> int:
@@ -177,7 +164,7 @@ class Exchanges:
             self._complete_those_using(map(View, tensors))
             return result
         self._complete_those_using(map(View, tensors))
-        if checker.guarded is None and not moves_values(func):
+        if checker.guarded is None and name not in _OPERATORS:
             self.misuse = f"replayaudit cannot follow {func}; see docs/pytorch.md"
         if checker.guarded is not None or self.misuse:
             # Between steps, what it writes was computed by no checked call.
@@ -395,19 +382,6 @@ def _route(call: Collective, sender: int, receiver: int) -> int:
     return int(1 + sender * call.size + receiver)
 
 
-def wait_for(call: Collective, result: Any) -> None:
-    """For a collective that returned `result`, and that the script may wait for again."""
-    if call.functional:
-        for tensor in tensors_in(result):
-            torch.ops._c10d_functional.wait_tensor(tensor)
-    elif work := _work_in(result):
-        work.wait()
-
-
-def moves_values(func: OpOverload) -> bool:
-    return func._opname in _OPERATORS
-
-
 def count_begun() -> int:
     """Counts this rank's collectives, even those inside a custom operator, which no mode sees."""
     total = 0
@@ -445,11 +419,7 @@ def _release_threads_after(work: Any) -> None:
 
 def _already_done(result: Any) -> Any:
     """Waiting for gloo's reduce-scatter again would copy its result into place again."""
-    done = finished_work([])
-    return (*result[:-1], done) if isinstance(result, tuple) else done
-
-
-def finished_work(results: list[Tensor]) -> Any:
     future: Any = torch.futures.Future()
-    future.set_result(results)
-    return torch._C._distributed_c10d._create_work_from_future(future).boxed()
+    future.set_result([])
+    done = torch._C._distributed_c10d._create_work_from_future(future).boxed()
+    return (*result[:-1], done) if isinstance(result, tuple) else done

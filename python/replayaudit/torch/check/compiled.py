@@ -52,10 +52,6 @@ def kernel_from(source: list[Any]) -> Operator:
     return _kernels[_name_of(source)]
 
 
-def kernel_named(name: str, source: list[Any]) -> Operator:
-    return _kernels.get(name) or kernel_from(source)
-
-
 def _wrapping_kernels(run_graph: Any) -> Any:
     @functools.wraps(run_graph)
     def call(graph: Any, inputs: Any) -> Any:

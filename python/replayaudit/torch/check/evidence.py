@@ -8,12 +8,11 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from replayaudit.torch.check import adam, compiled, memory
+from replayaudit.torch.check import compiled, memory
 from replayaudit.torch.check.calls import CHECK_TENSOR, Call, Operator, operator_of
 from replayaudit.torch.check.fingerprint import bytes_of, host_bytes, unwatched
 from replayaudit.torch.check.memory import View
 
-_OUR_OPERATORS = {each.name: each for each in (CHECK_TENSOR, adam.ADAM)}
 #: More than any vector, and a multiple of any alignment.
 _MARGIN_BYTES = 512
 
@@ -110,8 +109,8 @@ class Evidence:
 def operator_named(name: str | list[Any]) -> Operator:
     if isinstance(name, list):
         return compiled.kernel_from(name)
-    if name in _OUR_OPERATORS:
-        return _OUR_OPERATORS[name]
+    if name == CHECK_TENSOR.name:
+        return CHECK_TENSOR
     namespace, operator, overload = name.split(".")
     return operator_of(getattr(getattr(getattr(torch.ops, namespace), operator), overload))
 

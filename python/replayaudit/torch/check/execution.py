@@ -29,7 +29,6 @@ from replayaudit.torch.check.fingerprint import (
     packed,
     resolve,
     tensors_in,
-    unpack,
     unwatched,
 )
 from replayaudit.torch.check.log import Entry
@@ -177,16 +176,6 @@ class Execution:
         versions = zip(self.call.views, self._versions, _versions_of(self.call), strict=True)
         for view, before, now in versions:
             view.tracked.exposed |= before != now
-
-    def replace_outputs(self, values: bytes) -> None:
-        """Puts a witness's outputs in place of its own."""
-        unpack(values, [view.tensor for view in self.made])
-        self.entry.outputs, self.entry.shadow, self.entry.failed = (
-            self._fingerprint_made(),
-            None,
-            [],
-        )
-        resolve(self.entry.outputs)
 
     def take_fingerprints_again(self) -> int | None:
         """After a failed check, tests whether only a fingerprint was wrong, and not a value.

@@ -14,7 +14,6 @@ from pathlib import Path
 from typing import Any
 
 import cffi
-import numpy as np
 import torch
 from torch import Tensor
 from torch.distributed.tensor import DTensor
@@ -183,15 +182,6 @@ def host_bytes(tensor: Tensor) -> memoryview:
     if not tensor.numel():
         return memoryview(b"")
     return memoryview((ctypes.c_ubyte * tensor.nbytes).from_address(_address(tensor))).cast("B")
-
-
-def host_array(tensor: Tensor) -> Any:
-    """The bytes of a contiguous tensor as a NumPy array, which on a CPU is the same memory."""
-    with unwatched():
-        tensor = tensor.cpu()
-    raw: Any = (ctypes.c_ubyte * tensor.nbytes).from_address(_address(tensor))
-    raw.owner = tensor
-    return np.frombuffer(raw, np.uint8)
 
 
 def packed(tensors: list[Tensor]) -> bytes:

@@ -18,7 +18,6 @@ import functools
 import mmap
 import sys
 import threading
-import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
@@ -51,10 +50,6 @@ _inside_an_operator = functools.partial(
     torch._C._dispatch_tls_is_dispatch_key_excluded, torch._C.DispatchKey.PythonTLSSnapshot
 )
 _madvise = ctypes.CDLL(None).madvise
-
-
-#: Storages whose addresses the script has, so that another storage may lie in their memory.
-exposed_storages = weakref.WeakSet[torch.UntypedStorage]()
 
 
 class TrackedStorage:
@@ -439,7 +434,6 @@ def _marking_exposed(give_pointer: Any) -> Any:
         tracked = track(storage)
         if not caller.startswith(_NEVER_WRITE):
             tracked.exposed |= not tracked.armed
-            exposed_storages.add(storage)
         elif tracked.armed:
             with unwatched():
                 whole = bytes_of(storage, 0, storage.nbytes())

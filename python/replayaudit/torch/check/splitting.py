@@ -5,7 +5,7 @@ the copies stay small, and on a CPU all passes but the first find their data in 
 """
 
 import functools
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import torch
@@ -78,17 +78,6 @@ def run_pointwise(
             named = {name: _part(each, start, length) for name, each in kwargs.items()}
         run(operator, part, named)
     return first if 0 in operator.roles else next(kwargs[n] for n in kwargs if n in operator.roles)
-
-
-def parts_of(tensors: list[Tensor]) -> Iterable[Sequence[Tensor]] | None:
-    """Cuts the tensors of a pointwise call alike. None if they are large and cannot be cut."""
-    first, most_bytes = tensors[0], 2 * torch.get_num_threads() * BYTES_PER_THREAD
-    if first.nbytes <= max(most_bytes, 4 * BYTES_PER_THREAD):
-        return [tensors]
-    if not (length := _part_length(first, tensors)):
-        return None
-    with unwatched():
-        return zip(*(each.detach().view(-1).split(length) for each in tensors), strict=True)
 
 
 def _part_length(first: Tensor, tensors: list[Tensor]) -> int:

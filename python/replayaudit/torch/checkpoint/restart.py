@@ -74,8 +74,7 @@ def _acceptable(settings: TorchSettings, last: StepLog) -> tuple[str, ...]:
     if settings.accept != "best":
         return (settings.accept,)
     best = Grade.screened if settings.screen else Grade.sampled
-    same_checks = last.setup.get("the level") == repr(level_of(settings.screen))
-    if same_checks or (settings.peer and last.lineage.HasField("peer_shadow")):
+    if last.setup.get("the level") == repr(level_of(settings.screen)):
         best = last.lineage.grade
     return _GRADES[_GRADES.index(Grade.Name(best)) :]
 

@@ -66,7 +66,6 @@ def save(
     small_state: dict[str, Any],
     path: Path,
     rescue: bool,
-    small_state_is_intact: Callable[[], bool] = lambda: True,
 ) -> bool:
     """Writes a checkpoint, reads it back, and reports it to the service. All ranks call it.
 
@@ -75,9 +74,7 @@ def save(
     or cannot be written, the checkpoint is tainted and training can go on.
     """
     plan, tensors, faithful = _plan(world, state, state_fingerprints, small_state)
-    # Ask whether `small_state` is intact only after its last use, which is being pickled and
-    # fingerprinted above. Otherwise it could change between the check and the use.
-    manifest = _write(world, path, plan, tensors, faithful and small_state_is_intact())
+    manifest = _write(world, path, plan, tensors, faithful)
     files = _read_back(world, state.device, path, plan, manifest)
     world.notify("checkpoint", step=world.lineage.step, path=str(path), rescue=rescue)
     if world.rank == 0 and (wrong := [file.name for file in files if not file.matches]):
@@ -113,13 +110,6 @@ def load(world: World, state: State, path: Path) -> tuple[Lineage, str]:
     """
     damage = _find_damage(world, path)
     return (world.lineage, damage) if damage else _load(world, state, path)
-
-
-def saved_small_state(path: Path, rank: int, device: torch.device) -> dict[str, Any]:
-    """Another rank's `State.small_state()` in a checkpoint. Empty if it cannot be read."""
-    with contextlib.suppress(*_UNREADABLE):
-        return dict(_unpack(_read_small_state(path, rank), device)[0])
-    return {}
 
 
 def _read_small_state(path: Path, rank: int) -> bytes:

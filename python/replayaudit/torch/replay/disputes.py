@@ -76,16 +76,6 @@ class CallInquest(Inquest):
     def collect(self, mine: Claim | None) -> list[Claim]:
         return self._witness_pool.collect([mine] if mine else [])
 
-    def take_over(self, earlier: "CallInquest | None") -> None:
-        """Adds the results of an earlier inquest into the same step, which was left open."""
-        if earlier:
-            self.decided += earlier.decided
-            self._suspects += earlier._suspects
-            self._possible_suspects += earlier._possible_suspects
-            self.finding.spoiled |= earlier.finding.spoiled
-            self.set_up_in_doubt |= earlier.set_up_in_doubt
-            self.note = self.note or earlier.note
-
     def examine_alarms(self, alarms: Sequence[RecordedCall]) -> None:
         """Has witnesses replay this chip's failed calls, of those whose inputs were kept."""
         claims = []
@@ -251,23 +241,6 @@ class CallInquest(Inquest):
                 if own and own.outputs:
                     unpack(values, own.outputs)
                     right[_number(case.work)] = own
-        return right
-
-    def corrections(
-        self, decided: Sequence[tuple[CaseFile, Ruling]], mine: Claim | None
-    ) -> bytes | None:
-        """If `mine` is a replay that was the only wrong result, fetches the right outputs."""
-        world, right = self._world, None
-        for case, ruling in decided:
-            if not ruling.complete or ruling.spoils_training:
-                continue
-            source = world.roster.rank_of[ruling.right[-1].chip.serial]
-            key = f"correction/{case.work.rank}/{case.work.inputs}"
-            if world.rank == source:
-                replay = self._witness.replay(case.work)
-                world.side_channel.post(key, packed(replay.outputs) if replay else b"")
-            if mine in ruling.convicted:
-                right = world.side_channel.fetch(source, key)
         return right
 
     def close(self) -> Finding:

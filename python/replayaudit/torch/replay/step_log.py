@@ -13,7 +13,7 @@ from typing import Any
 
 from google.protobuf import json_format
 
-from replayaudit.evidence_pb2 import Chip, Grade, Lineage
+from replayaudit.evidence_pb2 import Chip, Lineage
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint
 from replayaudit.record.files import write_file
@@ -125,8 +125,6 @@ def unproved(folder: Path, name: str, rank: int) -> Iterator[tuple[str, StepLog]
 
 def advice(world: World, run: str, newest: str, convicted: dict[str, Chip]) -> str:
     """Tells the operator which checkpoints a convicted chip worked on, and how to prove them."""
-    if world.lineage.grade == Grade.clean:
-        return "Its earlier work was verified on other chips, so no checkpoint is affected."
     touched: list[str] = []
     since_touch: list[str] = []
     try:

@@ -30,7 +30,7 @@ from replayaudit.torch.check.products.terms import (
     terms_of,
 )
 
-__all__ = ["OPERATORS", "Product", "arithmetic", "check_only", "is_exact", "multiply"]
+__all__ = ["OPERATORS", "Product", "arithmetic", "multiply"]
 
 #: Up to this inner size, no sum of an int8 product overflows 32 bits.
 _LONGEST_EXACT = 1 << 16
@@ -104,25 +104,6 @@ def multiply(
         return None
     on_device = _on_cpu if terms.a.is_cpu else _on_device
     return on_device(func, args, kwargs, terms, method == "sums", guard)
-
-
-def is_exact(func: Any, args: Sequence[Any]) -> bool:
-    """Whether `check_only` can check this call."""
-    known = func in OPERATORS and OPERATORS[func][0] is aten._int_mm
-    return known and args[0].shape[1] <= _LONGEST_EXACT
-
-
-def check_only(func: Any, args: Sequence[Any], kwargs: dict[str, Any], result: Tensor) -> bool:
-    """Whether `result` is right for this `_int_mm`, whichever chip computed it.
-
-    Every call draws its own key. One wrong element never passes, and any wrong result passes with
-    a probability of at most 2^-32.
-    """
-    a, b = args
-    if not is_exact(func, args):
-        raise ValueError(f"only _int_mm, up to an inner size of {_LONGEST_EXACT}, checks exactly")
-    fits = result.shape == (len(a), b.shape[1]) and result.dtype == torch.int32
-    return fits and not _inexact(a, b, result)
 
 
 def _settings() -> tuple[object, ...]:

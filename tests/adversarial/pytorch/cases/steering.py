@@ -1,10 +1,8 @@
-"""With a peer on another host, an error that reaches the weights must not end up `clean`."""
+"""Errors outside the gradient that steer the next steps. `verify` must not prove what follows."""
 
 import copy
-from typing import ClassVar
 
 import torch
-from torch import nn
 from torch.distributed.fsdp import fully_shard
 
 from .job import Job, innocents, rot
@@ -13,7 +11,6 @@ from .job import Job, innocents, rot
 class LossRotsBeforeItIsRead(Job):
     """After the update, the script sets the next rate by the loss. No replica has its shard."""
 
-    options: ClassVar = {"peer": "other host"}
     sound = True
 
     def wrap(self, layers):
@@ -39,7 +36,9 @@ class LossRotsBeforeItIsRead(Job):
             return
         if run.train() == plain:
             yield "the flip changed nothing, so this case is wrong"
-        if run.grades().get("attempt-1-step-6") == "clean":
+        if "attempt-1-step-6" in run.grades():
+            run.verify("attempt-1-step-6")
+        if any(grade == "clean" and "step-6" in name for name, grade in run.grades().items()):
             yield "a corruption is clean"
         yield from innocents(run, "h2")
 
@@ -169,29 +168,6 @@ class EvaluationSetsAWeightInTheLoss(EvaluationSteersAScheduledRate):
         if self.due():
             rot(losses, 22)
         return Job.batch(self) * losses.mean() if self.step > 1 else Job.batch(self)
-
-
-class BufferRotsBeforeAnUpdateThatIsRepaired(LossRotsBeforeItIsRead):
-    """A rank's running variance changes while its peer plays the last gradient."""
-
-    options: ClassVar = {"peer": "other host", "on_error": "repair"}
-    wrap, gradient, update = Job.wrap, Job.gradient, Job.update
-
-    def layers(self):
-        return nn.Sequential(nn.Linear(16, 16), nn.BatchNorm1d(16), nn.Linear(16, 4))
-
-    def fault(self, step, during):
-        if not self.sound and (self.host, step, during) == ("h0", 6, "replay"):
-            self.sound = True
-            rot(self.model.module[1].running_var, 23)
-
-    def check(self, run):
-        plain, self.sound = run.unaudited(), False
-        if run.train() != plain and "clean" in [
-            grade for name, grade in run.grades().items() if name.endswith("-6")
-        ]:
-            yield "a corruption is clean"
-        yield from innocents(run, "h0")
 
 
 class MemoryGoesByWayOfDLPack(MemoryGoesByWayOfNumPy):

@@ -1,9 +1,10 @@
-"""`make clean-campaign`: many faults in small Llamas that earn `clean`, judged by a real service.
+"""`make pytorch-campaign`: many faults in small Llamas, judged by a real service.
 
 One chip or one whole host is faulty, in every step of a job that repairs (`many`, and `outside`,
-which flips bits from another process), or once (`rare`). A job that stops or crashes is resumed
-where the service says. Every checkpoint that the service calls clean is compared with a fault-free
-job's, and the job must end on the state of an unaudited one. It exits with 1 if a promise broke.
+which flips bits from another process). A job that stops or crashes is resumed where the service
+says. It exits with 1 if a healthy chip is named or crashes, if a job never finishes, or if any
+checkpoint is called clean, which only `verify` can earn. The faults include those that the screen
+cannot see, so it only counts the screened checkpoints that differ from a fault-free job's.
 """
 
 import argparse
@@ -33,20 +34,18 @@ from tests.bitflip.torch_storages import live_storages
 CHECKPOINT_EVERY, PATIENCE_S, MAX_LAUNCHES = 2, 90, 70
 SMALL = {"workload": "llama", "layers": 1, "micro_batches": 1, "width": 32, "rows": 16}
 SMALL |= {"hosts": 3, "workers_per_host": 1, "max_steps_per_s": 1e6}
-SMALL |= {"on_named": "repair", "checkpoint_keep": 0, "arithmetic": "int8"}
+SMALL |= {"on_named": "repair", "checkpoint_keep": 0}
 MODELS: dict[str, Json] = {
     "ddp": {"parallel": "ddp"},
     "fsdp": {"parallel": "fsdp", "dtype": "bfloat16", "features": ["grad_clip"]},
     "moe": {"parallel": "ddp", "model": "moe", "features": ["dropout", "uneven_batches"]},
     "compiled": {"parallel": "fsdp", "compile": True},
-    "float": {"parallel": "ddp", "arithmetic": "float", "peer": "other host", "dtype": "bfloat16"},
+    "bfloat16": {"parallel": "ddp", "dtype": "bfloat16"},
     "hosts": {"parallel": "ddp", "workers_per_host": 2},
 }
 OUTPUTS = ["any"] * 6 + ["input", "activation", "nonlinearity", "weight_grad", "bias_grad"]
 OUTPUTS += ["grad_after_evidence", "reduction_sum", "reduced_grad", "optimizer_state", "weights"]
 OUTPUTS += ["sent", "received", "evidence", "tally"]
-#: Faults in these change nothing that training goes on with.
-HARMLESS = ("evidence", "tally")
 
 
 def state_digest(checkpoint: str) -> str:
@@ -73,7 +72,7 @@ def hosts_of(keys: Json) -> list[str]:
 def fault_free(model: str, steps: int) -> tuple[dict[int, str], str]:
     """Each step's state from an audited job, which must end on the state of an unaudited one."""
     states, ends = {}, set()
-    with tempfile.TemporaryDirectory(prefix="clean-") as folder, contextlib.chdir(folder):
+    with tempfile.TemporaryDirectory(prefix="campaign-") as folder, contextlib.chdir(folder):
         for audit, every in ("off", steps), ("full", 1):
             keys = (
                 SMALL | MODELS[model] | {"audit": audit, "steps": steps, "checkpoint_every": every}
@@ -107,15 +106,8 @@ def draw_faults(draws: random.Random, chips: list[str], steps: int) -> Iterator[
         }
 
 
-def draw_rare_fault(draws: random.Random, chips: list[str], steps: int) -> Iterator[Json]:
-    """A lowest bit at 1 step in 5,000, which the chip gets wrong again whenever it is asked."""
-    output = draws.choice(["any", "any", "activation", "weight_grad", "reduction_sum"])
-    when = {"onset": draws.randint(1, steps - 1), "every": 5000, "on_recompute": "identical"}
-    yield {"id": "rare", "chips": chips[:1], "output": output, "bits": [0], **when}
-
-
 #: Who makes the faults. The outside injector needs no plan.
-INJECTORS = {"many": draw_faults, "rare": draw_rare_fault, "outside": lambda *_: iter(())}
+INJECTORS = {"many": draw_faults, "outside": lambda *_: iter(())}
 
 
 class Trial:
@@ -128,7 +120,6 @@ class Trial:
         )
         self.keys = SMALL | MODELS[model] | {"id": f"{model}-{seed}", "folder": f"{folder}/run"}
         self.keys |= {"checkpoint_every": CHECKPOINT_EVERY, "steps": steps}
-        self.keys |= {"on_named": "replace_and_resume"} if injector == "rare" else {}
         host = self.draws.choice(hosts_of(self.keys))
         self.faulty = [f"{host}w{chip}" for chip in range(self.keys["workers_per_host"])]
         self.faults = list(INJECTORS[injector](self.draws, self.faulty, steps))
@@ -166,16 +157,14 @@ class Trial:
 
     def check(self, service: Service, states: dict[int, str], end: str) -> None:
         if self.of("finished") and self.of("finished")[0]["sha256"] != end:
-            self.broken.append("it ended on another state than the unaudited job")
-        if not self._resume_point(service).endswith(f"step-{self.steps}"):
-            self.broken.append("its last checkpoint is not clean")
+            self.counts["jobs that ended on another state than the unaudited one"] += 1
         listed = service.ask("Checkpoints", run=self.keys["id"], page_size=1000)["checkpoints"]
-        for each in (each for each in listed if each.get("grade") == "clean"):
-            self.counts["clean checkpoints compared"] += 1
-            if state_digest(each["path"]) != states[each.get("step", 0)]:
+        for each in listed:
+            if each.get("grade") == "clean":
                 self.broken.append(f"WRONG CLEAN: {each['path']}")
-            elif hit := self._corruption_before(each["attempt"], each.get("step", 0)):
-                self.broken.append(f"MISSED: {hit} came before {each['path']}")
+            elif each.get("grade") == "screened":
+                right = state_digest(each["path"]) == states[each.get("step", 0)]
+                self.counts[f"screened checkpoints that are {'right' if right else 'spoilt'}"] += 1
         verdicts = service.ask("Verdicts", run=self.keys["id"]).get("verdicts", [])
         named = {each["chip"] for each in verdicts}
         said = re.findall(
@@ -191,10 +180,6 @@ class Trial:
             self.broken.append(f"HEALTHY CHIP NAMED: {healthy}")
         if convictions and not named:
             self.broken.append("the service named nobody")
-        if self.injector == "rare":
-            first = [(hit["chip"], hit["step"]) for hit in self.of("injected")[:1]]
-            if not first or [(v["chip"], v["step"]) for v in verdicts] != first:
-                self.broken.append(f"not named the first time: {first}")
         self.counts["jobs"] += 1
         self.counts["alarms"] += len(self.of("alarm"))
         self._count_injections()
@@ -219,30 +204,18 @@ class Trial:
                 f"  {kind}, {'heard by witnesses' if witnessed else 'with no hearing'}"
             ] += 1
 
-    def _corruption_before(self, attempt: int | None, step: int) -> Json | None:
-        parents = {a["attempt"]: (a["from_attempt"], a["from_step"]) for a in self.of("attempt")}
-        hits = [h for h in self.of("injected") if h["during"] == "train"]
-        while attempt is not None:
-            for hit in hits:
-                if (
-                    hit["attempt"] == attempt
-                    and hit["step"] <= step
-                    and hit["output"] not in HARMLESS
-                ):
-                    return hit
-            attempt, step = parents[attempt]
-        return None
-
     def _resume_point(self, service: Service) -> str:
-        """The newest clean checkpoint, once the service has caught up."""
+        """The newest screened checkpoint, once the service has caught up."""
         wait_for(lambda: not list(self.folder.glob("spool-*/outbox/*.ev")), 10)
-        return str(service.ask("NewestClean", run=self.keys["id"]).get("path", ""))
+        return str(
+            service.ask("NewestClean", run=self.keys["id"], accept="screened").get("path", "")
+        )
 
 
 def trial(
     seed: str, model: str, injector: str, reference: tuple[dict[int, str], str]
 ) -> tuple[Counter[str], list[str]]:
-    folder = Path(tempfile.mkdtemp(prefix="clean-"))
+    folder = Path(tempfile.mkdtemp(prefix="campaign-"))
     job = Trial(seed, model, injector, max(reference[0]), folder)
     with contextlib.closing(Service(folder)) as service:
         job.train(service)
