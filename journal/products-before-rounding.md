@@ -50,3 +50,19 @@ vector, and a burst of errors falls into different checksums.
 
 We aimed at 1.2% for a 70B layer. The check takes 1.3%, and writing float32 costs the kernel up to 3% more, which we had not counted on.
 All of this was timed in processor seconds on a machine with five times as many busy threads as cores, so it should be measured again on an idle one.
+
+## When the probe was wrong
+
+An independent review had two healthy chips named in a mixture of experts, on Zen 5. PyTorch leaves oneDNN out for products of
+up to 4,096 multiplications, and the probe passed 34 of 232 such shapes that it should not have: with so few terms, all of a size, its
+sums were exact in any order. The job then ran our kernel, the second run of a small product ran PyTorch's, and the two results
+counted as a chip that contradicts itself. A false alarm in float16 had the same cause. With K = 1 our kernel gave -0 where
+PyTorch's gave +0, and the probe compared values and not bits.
+
+A better probe alone would have mended the case and left the class. So the second run now goes through `multiply` too, as a
+witness's always did, and a test forces the probe to pass a wrong kernel. For the job's bits, a product with a side under 16 keeps PyTorch's
+kernel, and the probe's terms span 2²⁴ in size, cancel in a random order, and include zeros and denormals.
+`test_processor_paths.py` compares bits under five settings of oneDNN's, PyTorch's and our instruction sets.
+
+"Whatever stage two cannot judge is run twice" was also too easy. It missed a huge error that repeats, in 32 of the 48 kinds of
+numbers in `test_product_scales.py`, and we had excused those. Such products now get a checksum in float64 first, with the worst-case bound.

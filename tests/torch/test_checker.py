@@ -10,7 +10,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils.checkpoint import checkpoint
 
 from replayaudit.standin import llama
-from replayaudit.torch.check import memory
+from replayaudit.torch.check import memory, products
 from replayaudit.torch.check.calls import Kind, operator_of
 from replayaudit.torch.check.checker import Checker, Plan
 from replayaudit.torch.check.levels import level_of
@@ -282,3 +282,17 @@ def test_the_lowest_bit_of_any_value_inside_adam_is_caught_and_can_be_replayed()
         replayed = witness.replay(alarm.evidence).entry
         assert replayed.work == alarm.work
         assert replayed.result() in {alarm.result, alarm.other_result}
+
+
+def test_a_kernel_that_the_probe_passed_wrongly_raises_no_alarm(monkeypatch):
+    def backwards(a, b, out):
+        torch.mm(a.float().flip(1), b.float().flip(0), out=out)
+
+    monkeypatch.setattr(products.sums.onednn, "matmul", backwards)
+    monkeypatch.setattr(products.sums, "keeps_bits", lambda *_: True)
+    monkeypatch.setattr(products, "_methods", {})
+    a, b = random(32, 256), random(256, 112)
+    a[:, 128:], b[128:] = -a[:, :128].flip(1), b[:128].flip(0)
+    results = []
+    assert not alarms(lambda: results.append(a @ b))
+    assert not torch.equal(results[0], a @ b)

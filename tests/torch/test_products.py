@@ -123,8 +123,7 @@ def test_a_product_keeps_its_bits_and_a_fault_is_caught(name, dtype, path):
 @pytest.mark.parametrize("right", ["rows", "columns", "gaps"])
 @pytest.mark.parametrize("isa", native._WORK)
 def test_every_layout_on_every_instruction_set(left, right, isa, monkeypatch):
-    monkeypatch.setattr(native, "_FOLD", native._WORK[isa][0])
-    monkeypatch.setattr(native, "_CHECK", native._WORK[isa][1])
+    monkeypatch.setattr(native, "sound_isa", lambda: isa)
     func, args, kwargs = call("mm", BF16, left, right)
     assert torch.equal(multiply(func, args, kwargs, wide=False).result, func(*args))
     assert not multiply(func, args, kwargs, wide=True).check()[0]
@@ -218,6 +217,14 @@ def test_a_kernel_that_adds_in_another_order_is_not_used_unasked(monkeypatch):
     assert multiply(*call("mm"), wide=True).tolerance < 1e-4
 
 
+def test_kernels_that_fail_their_self_test_are_not_used(monkeypatch):
+    *slower, fastest = native._WORK
+    assert all(map(native._passes_self_test, native._WORK))
+    monkeypatch.delenv("REPLAYAUDIT_ISA", raising=False)
+    monkeypatch.setitem(native._WORK[fastest], "check", native._WORK[fastest]["fold"])
+    assert native.sound_isa.__wrapped__() == [fastest, *slower][-1]
+
+
 def test_rows_in_no_group_are_zero():
     func, (a, b, ends), kwargs = call("grouped rows")
     torch.full((200, N), 7, dtype=BF16)  # leaves its values for the next allocation
@@ -257,7 +264,7 @@ def test_integer_products_are_checked_exactly(layout):
 @pytest.mark.parametrize("isa", native._WORK)
 @pytest.mark.parametrize("dtype", [torch.int8, torch.int32])
 def test_projections_are_exact_at_every_edge(dtype, isa, monkeypatch):
-    monkeypatch.setattr(native, "_PROJECT", native._WORK[isa][-1])
+    monkeypatch.setattr(native, "sound_isa", lambda: isa)
     for rows, inner in itertools.product([0, 1, 3, 65, 4200], [0, 1, 7, 33, 64, 200]):
         part = torch.randint(-(1 << 31), 1 << 31, (rows + 2, inner + 3)).to(dtype)[2:, 3:]
         for each in part, part.T:

@@ -1,8 +1,4 @@
-"""Checksums of odd numbers: no alarm without a fault, and one for a large fault.
-
-Where no checksum can judge the numbers, the product must be run again, which sees a one-off fault
-but not one that is in every run. `is_beyond_checksums` says where that is allowed.
-"""
+"""Checksums of odd numbers: no alarm without a fault, and one for a large fault."""
 
 import itertools
 import random
@@ -24,9 +20,8 @@ NUMBERS = {
     "sparse": lambda *shape: torch.randn(shape) * (torch.rand(shape) < 0.01),
     "one outlier row": lambda *shape: torch.randn(shape).index_fill(0, torch.tensor(3), 3e3),
 }
-#: Of the two operands. With these, all squares leave the range of float32.
-EXTREME = [(1e-25, 1), (1e-20, 1e-20), (1e22, 1e-22), (1e10, 1e10)]
-SCALES = [(1, 1), (1e-12, 1e-12), *EXTREME]
+#: Of the two operands. Squares of the extremes leave the range of float32.
+SCALES = [(1, 1), (1e-12, 1e-12), (1e-25, 1), (1e-20, 1e-20), (1e22, 1e-22), (1e10, 1e10)]
 #: Here only the squares of outliers overflow.
 NEAR_THE_LIMIT = [(1e16, 1e-16), (1e-16, 1e16)]
 
@@ -80,7 +75,7 @@ def products():
         yield kind, a, b, (random.randrange(rows), random.randrange(columns))
 
 
-def findings(only_numbers, only_scales, may_rely_on_a_second_run):
+def findings(only_numbers, only_scales):
     found = []
     for (dtype, shape, numbers, scales), a, b, place in products():
         if (numbers, scales) != (only_numbers, only_scales):
@@ -89,7 +84,7 @@ def findings(only_numbers, only_scales, may_rely_on_a_second_run):
         seen, runs = alarms(torch.mm, a, b, place=place, value=large), runs_of(a, b)
         if alarms(torch.mm, a, b):
             found.append(f"{shape} {dtype}: a false alarm")
-        if not seen and not (runs > 1 and may_rely_on_a_second_run):
+        if not seen:
             found.append(f"{shape} {dtype}: missed {large:.2g} in every run")
         for run in range(1, runs + 1):
             if is_missed(a, b, run, place, large):
@@ -97,17 +92,7 @@ def findings(only_numbers, only_scales, may_rely_on_a_second_run):
     return found
 
 
-def is_beyond_checksums(numbers, scales):
-    squares_overflow = scales in NEAR_THE_LIMIT and numbers in ("heavy tails", "one outlier row")
-    return numbers == "alike" or scales in EXTREME or squares_overflow
-
-
 @pytest.mark.parametrize("scales", SCALES + NEAR_THE_LIMIT, ids=str)
 @pytest.mark.parametrize("numbers", NUMBERS)
 def test_only_faults_raise_alarms(numbers, scales):
-    assert isolated(findings, numbers, scales, is_beyond_checksums(numbers, scales)) == []
-
-
-@pytest.mark.xfail(strict=True, reason="a product that no checksum can judge is only run again")
-def test_a_fault_in_every_run_is_seen_though_all_operands_are_alike():
-    assert isolated(findings, "alike", (1, 1), False) == []
+    assert isolated(findings, numbers, scales) == []

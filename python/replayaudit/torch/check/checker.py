@@ -9,6 +9,7 @@ import random
 import time
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import Any
 
 import torch
@@ -340,7 +341,7 @@ class Checker(TorchDispatchMode):
                 execution.prepare(shadowed or operator.product, as_evidence)
 
         collectives = None if operator.own else count_begun()
-        product, began_s = None, time.perf_counter()
+        product, run_again, began_s = None, operator.run, time.perf_counter()
         repair = plan.repairs.get(execution.work_as_found()) if plan.repairs else None
         if operator.product and level.products and not repair:
             product = products.multiply(
@@ -354,6 +355,8 @@ class Checker(TorchDispatchMode):
             # A checksum sees an error that repeats. A second run sees any other, down to the lowest
             # bit.
             shadowed = product is None or (arithmetic < SMALL_PRODUCT and not level.wide)
+            if product:  # Another kernel might round differently.
+                run_again = partial(_multiply_again, operator, level)
         if repair:
             with unwatched():
                 result, shadowed = repair.stand_in_for(call), False
@@ -376,7 +379,7 @@ class Checker(TorchDispatchMode):
         if product:
             entry.failed.append(product.check()[0])
             log.tolerances.append(product.tolerance)
-        if shadowed and not replaying and not execution.run_shadow():
+        if shadowed and not replaying and not execution.run_shadow(run_again):
             return self._give_up(call, outputs, result)
 
         with unwatched():
@@ -457,6 +460,11 @@ class Checker(TorchDispatchMode):
 
     def _has_usual_kernels(self) -> bool:
         return not (self.switches_changed or calls.kernels_replaced())
+
+
+def _multiply_again(operator: Operator, level: Level, *args: Any, **kwargs: Any) -> Any:
+    product = products.multiply(operator.func, args, kwargs, wide=level.wide, sums=level.sums)
+    return product.result if product else operator.run(*args, **kwargs)
 
 
 def _arithmetic(call: Call) -> int:

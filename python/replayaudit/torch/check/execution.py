@@ -12,6 +12,7 @@ A layer makes hundreds of calls, so the usual path through here avoids comprehen
 """
 
 import time
+from collections.abc import Callable
 from dataclasses import replace
 from operator import attrgetter
 from typing import Any
@@ -124,21 +125,21 @@ class Execution:
         with unwatched():
             self.fingerprint_outputs(result, [result])
 
-    def run_shadow(self) -> bool:
+    def run_shadow(self, run: Callable[..., Any]) -> bool:
         """Returns False if the runs drew other numbers, as when another thread draws in between."""
         call, args, kwargs, tensors = self.call, self.call.args, self.call.kwargs, self.inputs
         if self.changing and copying.expected_outputs(call) == self.entry.outputs:
             self.entry.shadow = list(self.entry.outputs)
             return True
         large = len(self.made) == 1 and self.made[0].last >= memory.HUGE_FROM_BYTES
-        if large and not self.changing and self._agrees_in_scratch():
+        if large and run is call.operator.run and not self.changing and self._agrees_in_scratch():
             return True
         if self.changing:
             with unwatched():
                 tensors = self._shadow_inputs or self._copies(self._views_of_inputs())
             args, kwargs = call.with_tensors(tensors)
         if self.random_state is None:
-            result, after = call.operator.run(*args, **kwargs), None
+            result, after = run(*args, **kwargs), None
         else:
             result, after = calls.run_from(self.random_state, call, args, kwargs)
         self.shadow_outputs = call.outputs(result, tensors)

@@ -82,6 +82,13 @@ __attribute__((target("avx2"))) DEFINE_HASH(hash_avx2, 32, MULTIPLY_AVX2)
 __attribute__((target("avx512f,avx512dq"))) DEFINE_HASH(hash_avx512, 64, MULTIPLY_AVX512)
 #endif
 
+// All instruction sets must give one result, so a faster one is used only if it does so here.
+static void use_if_sound(block_function *faster) {
+    const uint8_t *bytes = (const uint8_t *)keys;
+    if (faster(bytes, sizeof keys) == hash_plain(bytes, sizeof keys) && faster(bytes + 1, 777) == hash_plain(bytes + 1, 777))
+        hash_block = faster;
+}
+
 // Takes the OpenMP functions that PyTorch has loaded, to run on its own threads. They may be null.
 void prepare(uintptr_t gomp_parallel, uintptr_t get_thread_num, uintptr_t get_num_threads) {
     parallel = (parallel_function *)gomp_parallel;
@@ -93,9 +100,9 @@ void prepare(uintptr_t gomp_parallel, uintptr_t get_thread_num, uintptr_t get_nu
     hash_block = hash_plain;
 #ifdef __x86_64__
     if (cpu_instruction_set() >= ISA_AVX2)
-        hash_block = hash_avx2;
+        use_if_sound(hash_avx2);
     if (cpu_instruction_set() >= ISA_AVX512)
-        hash_block = hash_avx512;
+        use_if_sound(hash_avx512);
 #endif
 }
 

@@ -74,7 +74,11 @@ def multiply(
     less tightly.
 
     Values that a checksum cannot judge, such as NaN, show only once the product is done. It then
-    returns None too, and may have written `out`, but never an input.
+    returns None too, unless the result is plainly impossible. It may have written `out`, but never
+    an input.
+
+    The kernel that runs depends only on the arguments. Two kernels may round differently, so a run
+    that is to be compared with this one must come through here too, with the same options.
 
     `guard` may be called with the result before its checksum is taken. The caller then watches it
     for changes, which saves `check` a pass over it.
@@ -154,12 +158,12 @@ def _on_cpu(
         for top, panel, part in sums.panels(terms, result):
             unrounded = native.buffer("sums", part.shape)
             sums.unrounded(func, args, panel, unrounded)
-            checked.append(native.Checksums(panel, unrounded, part, top))
+            checked.append(_checksums(panel, unrounded, part, top))
     else:
         result = func(*args, **kwargs)
         if guard:
             guard(result)
-        checked = [native.Checksums(terms, result, result)]
+        checked = [_checksums(terms, result, result)]
     unguarded = checked if wide or not guard else []
     wrong = undecided = evidence = 0
     for each in checked:
@@ -172,6 +176,14 @@ def _on_cpu(
         return int(wrong > 0 or any(map(native.Checksums.changed, unguarded))), evidence
 
     return Product(result, check, checked[0].tolerance)
+
+
+def _checksums(terms: Terms, sums: Tensor, result: Tensor, top: int = 0) -> native.Checksums:
+    found = native.Checksums(terms, sums, result, top)
+    if found.undecided and not found.wrong:
+        with _unwatched():
+            found.wrong = plain.is_impossible(terms, sums)
+    return found
 
 
 def _on_device(

@@ -10,10 +10,11 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor
 
-from replayaudit.exact.kernels import INSTRUCTION_SETS
+from replayaudit.exact.kernels import INSTRUCTION_SETS, instruction_set
 from replayaudit.torch.check.products.terms import Terms
 
 UNIT = 2.0**-24
@@ -25,10 +26,9 @@ MOST_KEPT = 1 << 25
 library = ctypes.CDLL(str(Path(__file__).with_name("libchecksums.so")))
 library.run.argtypes = library.matmul.argtypes = [ctypes.c_void_p] * 4
 _WORK = {
-    name: [library[f"{work}_{name}"] for work in ("fold", "check", "hash", "project")]
+    name: {work: library[f"{work}_{name}"] for work in ("fold", "check", "hash", "project")}
     for name in INSTRUCTION_SETS
 }
-_FOLD, _CHECK, _HASH, _PROJECT = _WORK[INSTRUCTION_SETS[-1]]
 #: GOMP_parallel of the OpenMP that PyTorch has loaded. Without one, checks take a single thread.
 _PARALLEL = getattr(ctypes.CDLL(torch._C.__file__), "GOMP_parallel", None)
 
@@ -50,14 +50,17 @@ class Checksums:
     A large product may come in panels of rows, in order. They share the checksums of `b`.
     """
 
-    def __init__(self, terms: Terms, sums: Tensor, result: Tensor, first_row: int = 0) -> None:
+    def __init__(
+        self, terms: Terms, sums: Tensor, result: Tensor, first_row: int = 0, isa: str = ""
+    ) -> None:
+        self._isa = isa or sound_isa()
         a, b, _, bias, alpha, beta, row_scales, column_scales = terms
         shape, inner = sums.shape, a.shape[-1]
         width, size, limit = _sizes(shape, inner, sums.dtype)
         scratch = buffer("checksums", (size,))
         rest = width, first_row, _address(scratch), alpha, beta, ROUNDING[sums.dtype], limit
         work = job((result, sums, a, b, bias, row_scales, column_scales), shape, inner, *rest)
-        _run(work, None if first_row and size <= MOST_KEPT else _FOLD, _CHECK)
+        _run(work, self._isa, "" if first_row and size <= MOST_KEPT else "fold", "check")
         self._work, self._result = work, result
         #: `undecided` means that the values are too odd for a checksum to judge.
         self.wrong, self.undecided, self.evidence, self._stored = work[:4]
@@ -66,8 +69,33 @@ class Checksums:
     def changed(self) -> bool:
         """Whether the result is no longer what was checked."""
         self._work[_STORED], self._work[_RESULT] = 0, _address(self._result)
-        _run(self._work, None, _HASH)
+        _run(self._work, self._isa, "", "hash")
         return bool(self._work[_STORED] != self._stored)
+
+
+@functools.cache
+def sound_isa() -> str:
+    """The fastest instruction set whose kernels pass a self-test on this processor."""
+    allowed = INSTRUCTION_SETS[1 : INSTRUCTION_SETS.index(instruction_set()) + 1]
+    with torch._C._DisableTorchDispatch():
+        return next(filter(_passes_self_test, reversed(allowed)), INSTRUCTION_SETS[0])
+
+
+def _passes_self_test(isa: str) -> bool:
+    """Right sums must pass and be rounded rightly, and a wrong one must fail, in either layout."""
+    draw = np.random.default_rng(0).integers
+    left, right = draw(-99, 99, (41, 75)), draw(-99, 99, (75, 107))
+    for order in np.ascontiguousarray, np.asfortranarray:
+        a, b = (torch.from_numpy(order(each)).bfloat16() for each in (left, right))
+        sums = torch.from_numpy(left @ right).float()
+        terms, result = Terms(a, b, a.dtype), empty(sums.shape, a.dtype)
+        found = Checksums(terms, sums, result, isa=isa)
+        if found.wrong or found.undecided or not torch.equal(result, sums.bfloat16()):
+            return False
+        sums[-1, -1] += 1000
+        if not Checksums(terms, sums, result, isa=isa).wrong:
+            return False
+    return True
 
 
 def project(matrix: Tensor, key: Tensor) -> Tensor:
@@ -77,7 +105,8 @@ def project(matrix: Tensor, key: Tensor) -> Tensor:
     band = 64 if matrix.stride(1) == 1 else min(2048, 1 + rows // torch.get_num_threads())
     key_bytes = torch.constant_pad_nd(key.view(torch.uint8).view(-1, 8).T, (0, -inner % 64))
     key_bytes = key_bytes.contiguous()
-    _run(job((image, None, matrix, key, key_bytes), (rows, 1), inner, band), None, _PROJECT)
+    work = job((image, None, matrix, key, key_bytes), (rows, 1), inner, band)
+    _run(work, sound_isa(), "", "project")
     return image
 
 
@@ -161,5 +190,5 @@ def _table(dtype: torch.dtype) -> Tensor:
         return patterns.to(torch.int16 if dtype.itemsize == 2 else torch.int8).view(dtype).float()
 
 
-def _run(work: Any, first: Any, second: Any) -> None:
-    library.run(work, first, second, _PARALLEL, torch.get_num_threads())
+def _run(work: Any, isa: str, first: str, second: str) -> None:
+    library.run(work, _WORK[isa].get(first), _WORK[isa][second], _PARALLEL, torch.get_num_threads())

@@ -20,12 +20,9 @@ def check(terms: Terms, sums: Tensor, result: Tensor) -> tuple[Tensor, Tensor, T
     """Whether `sums` or their rounding in `result` are wrong, the evidence, and the tolerance."""
     inner, columns = terms.b.shape[-2:]
     width = checksums_in(columns)
-    place = _mixed(torch.arange(1, columns + 1, device=sums.device))
-    weights = (1 + (place & 0xFF).float() / 1024) * ((place >> 8 & 1) * 2 - 1)
 
     def fold(matrix: Tensor) -> tuple[Tensor, Tensor]:
-        tiles = torch.nn.functional.pad(matrix.float() * weights, (0, -columns % width))
-        tiles = torch.unflatten(tiles, -1, (-1, width))
+        tiles = _weighted_tiles(matrix.float())
         return tiles.sum(-2).double(), tiles.square().sum(-2).double() + _TINY * columns
 
     a, b = terms.a.double() * terms.alpha, terms.b.float()
@@ -48,11 +45,43 @@ def check(terms: Terms, sums: Tensor, result: Tensor) -> tuple[Tensor, Tensor, T
     limit = size * relative_limit(terms, sums) + flushed
     may_overflow = ~(reach_squared.sqrt() < min(torch.finfo(sums.dtype).max, 1e19))
     fails = ~((found - expected).abs() <= limit) & ~(may_overflow & ~(found + limit).isfinite())
-    wrong, evidence = fails.any(), place[0] * 0
+    wrong, evidence = fails.any(), fails.new_zeros((), dtype=torch.int64)
     if result is not sums:
         rounded = bits(sums.to(result.dtype)) != bits(result)
         wrong, evidence = wrong | rounded.any(), _digest(sums)
     return wrong.long(), evidence, (limit * (columns / width / squares).sqrt()).nanmedian()
+
+
+def is_impossible(terms: Terms, sums: Tensor) -> bool:
+    """Whether no order of additions could have given `sums`.
+
+    This is for values that the usual limits cannot judge. It works in float64, where nothing
+    overflows or vanishes, and allows for the worst case, so it sees only large errors.
+    """
+    inner, a, b = terms.a.shape[-1], terms.a.double(), terms.b.double()
+    flushed = _TINY * (inner + a.abs().sum(-1, keepdim=True) + b.abs().sum(-2).amax())
+    a, flushed = a * terms.alpha, flushed * (2 + abs(terms.alpha))
+    if terms.row_scales is not None and terms.column_scales is not None:
+        a, b = a * terms.row_scales, b * terms.column_scales
+    b = _weighted_tiles(b)
+    expected, reach = a @ b.sum(-2), a.abs() @ b.abs().sum(-2)
+    if terms.bias is not None:
+        bias = _weighted_tiles(terms.bias.expand(sums.shape).double() * terms.beta)
+        expected, reach = expected + bias.sum(-2), reach + bias.abs().sum(-2)
+    flushed += 2.0**-24 * (sums.dtype == torch.float16)
+    limit = 2 * (((inner + 4) * UNIT + ROUNDING[sums.dtype]) * reach + flushed * b.shape[-2])
+    found = _weighted_tiles(sums.double()).sum(-2)
+    may_overflow = ~(reach + limit < torch.finfo(sums.dtype).max)
+    return not (((found - expected).abs() <= limit) | may_overflow).all()
+
+
+def _weighted_tiles(matrix: Tensor) -> Tensor:
+    """Splits the last side in two, so that a sum over the first of them gives the checksums."""
+    columns = matrix.shape[-1]
+    place, width = _mixed(torch.arange(1, columns + 1, device=matrix.device)), checksums_in(columns)
+    weights = (1 + (place & 0xFF).float() / 1024) * ((place >> 8 & 1) * 2 - 1)
+    tiles = torch.nn.functional.pad(matrix * weights, (0, -columns % width))
+    return torch.unflatten(tiles, -1, (-1, width))
 
 
 def project(matrix: Tensor, key: Tensor) -> Tensor:

@@ -11,6 +11,9 @@ from replayaudit.torch.check.products.terms import OPERATORS, Terms, aten, terms
 
 #: The probe repeats so many rows and columns. A prime lines up with no kernel's blocks.
 _PERIOD = 67
+#: A product with a shorter side keeps PyTorch's kernel. Libraries have many special cases for thin
+#: products, and those have too few sums for a probe to tell two kernels apart.
+_SHORTEST_SIDE = 16
 
 
 def _product(a: Tensor, b: Tensor, dtype: torch.dtype, *, out: Tensor) -> Tensor:
@@ -73,7 +76,10 @@ def keeps_bits(func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Te
 
     Kernels choose their order of additions by shape, layout and threads, and not by the values. So
     this tries the same call on fixed values, and every healthy chip of one kind decides alike.
+    A wrong yes could change the job's rounding, but never accuse a chip: see `multiply`.
     """
+    if min(*terms.a.shape[-2:], terms.b.shape[-1]) < _SHORTEST_SIDE:
+        return False
     if terms.alpha != 1 or terms.beta not in (0, 1):
         return False  # A fused multiply-add would change too few results for a probe to see.
     if 0 in (*terms.a.stride()[-2:], *terms.b.stride()[-2:]):
@@ -83,18 +89,25 @@ def keeps_bits(func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Te
 
 
 def _probe(func: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> bool:
-    """Half of these sums cancel, which leaves only rounding errors, and those show the order."""
+    """Most of these sums cancel, which leaves only rounding errors, and those show the order.
+
+    Their terms differ so much in size that nearly every addition rounds.
+    """
     first, generator = OPERATORS[func][1], torch.Generator().manual_seed(0)
 
     def draw(*shape: int) -> Tensor:
-        sizes = 2.0 ** torch.randint(-2, 6, shape, generator=generator, device="cpu")
+        sizes = 2.0 ** torch.randint(-6, 7, shape, generator=generator, device="cpu")
         return torch.randn(shape, generator=generator, device="cpu") * sizes
 
     inner = args[first].shape[-1]
-    a, b, half = draw(_PERIOD, inner), draw(inner, _PERIOD), inner // 2
-    a[:, half:] = 0
-    a[:, inner - half :] = -a[:, :half].flip(1)
-    b[inner - half :, ::2] = b[:half, ::2].flip(0)
+    a, b = draw(_PERIOD, inner), draw(inner, _PERIOD)
+    order = torch.randperm(inner, generator=generator, device="cpu")
+    ones, twins = order[: inner // 2], order[inner // 2 :][: inner // 2]
+    a[:, order[2 * len(ones) :]] = 0
+    a[:, twins], b[twins, 8:] = -a[:, ones], b[ones, 8:]
+    # Kernels also differ on the sign of a zero, and on whether they flush denormal operands.
+    a[3], b[:, 3] = -0.0, b[:, 3].abs()
+    a[5] = a[5].sign() * torch.finfo(args[first].dtype).tiny / 2
     others = draw(_PERIOD, _PERIOD).relu() + draw(_PERIOD, _PERIOD) / 1024  # large and small
     patterns = {first: a, first + 1: b}
     args = [
@@ -108,7 +121,10 @@ def _probe(func: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> bool:
     for _, panel, part in panels(terms, own):
         sums = torch.empty_like(part, dtype=torch.float32, memory_format=torch.contiguous_format)
         unrounded(func, args, panel, sums)
-        if not torch.equal(sums.to(own.dtype), part):
+        differ = sums.to(own.dtype).view(torch.int16) != part.view(torch.int16)
+        # With a denormal sum, `multiply` gives way to PyTorch's kernel anyway.
+        odd = sums[differ].abs()
+        if not ((odd > 0) & (odd < torch.finfo(torch.float32).tiny)).all():
             return False
     return True
 
