@@ -47,6 +47,7 @@ func listCheckpoints(ctx context.Context, q *query, run string, limit uint32) (*
 			return nil, err
 		}
 		all.Checkpoints, all.Stale = append(all.Checkpoints, page.Checkpoints...), all.Stale || page.Stale
+		all.Doubtful = page.Doubtful
 		if all.NextPageToken = page.NextPageToken; all.NextPageToken == "" {
 			break
 		}
@@ -67,7 +68,9 @@ func printCheckpoints(out io.Writer, all *api.CheckpointsResponse) {
 			usable = "removed"
 		} else if c.Available {
 			usable = "yes"
-			if c.Grade != pb.Grade_clean {
+			if c.Doubt != "" {
+				note = "doubtful: " + c.Doubt
+			} else if c.Grade != pb.Grade_clean {
 				note = explainGrade(c)
 			} else if c.Rescue {
 				note = "saved on an alarm"
@@ -79,4 +82,5 @@ func printCheckpoints(out io.Writer, all *api.CheckpointsResponse) {
 	if all.NextPageToken != "" {
 		fmt.Fprintln(out, "There are older ones; raise --limit to see them.")
 	}
+	printDoubtful(out, all.Doubtful)
 }

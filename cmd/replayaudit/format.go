@@ -3,10 +3,13 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/replayaudit/replayaudit/internal/api"
 )
 
 // describeStep formats any message that has an attempt and a step.
@@ -23,6 +26,26 @@ func count(n int, noun string) string {
 		noun += "s"
 	}
 	return fmt.Sprint(n, " ", noun)
+}
+
+// describeDoubtful says which checkpoints are in doubt, and how to prove them.
+func describeDoubtful(d *api.Doubtful) string {
+	which, fate := describeStep(d.Newest), "still offered"
+	if d.Checkpoints > 1 {
+		which = describeStep(d.Oldest) + " to " + which
+	}
+	if d.Withdrawn > 0 {
+		fate = fmt.Sprintf("%d withdrawn, since a sample found what the checks had missed", d.Withdrawn)
+	}
+	return fmt.Sprintf("DOUBTFUL: %s (%s), %s. Of the newest: %s.\n    A PyTorch job can prove its steps on other machines: %s",
+		count(int(d.Checkpoints), "unproved checkpoint"), which, fate, d.Newest.Doubt, d.VerifyCommand)
+}
+
+// printDoubtful does nothing if no checkpoint is doubtful.
+func printDoubtful(out io.Writer, d *api.Doubtful) {
+	if d != nil {
+		fmt.Fprintf(out, "\n%s\n", describeDoubtful(d))
+	}
 }
 
 func date(t *timestamppb.Timestamp) string { return t.AsTime().Format(time.RFC3339) }

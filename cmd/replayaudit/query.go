@@ -74,7 +74,8 @@ type query struct {
 // first argument is a RUN given as a folder, it resolves that to the run's name before calling run, and
 // starts the run's embedded service if it has one.
 func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args []string) error) {
-	q, service := &query{}, serviceFlag(cmd)
+	q, addresses := &query{}, serviceAddresses(cmd)
+	cmd.Flag("service").Usage += ", or the folder of a run that has its own"
 	takesRun := strings.Contains(cmd.Use, "RUN")
 	if cmd.Long += exitCodesHelp; takesRun {
 		cmd.Long += runHelp
@@ -82,10 +83,8 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 	cmd.Flags().BoolVar(&q.json, "json", false, "print the API's JSON")
 	cmd.Flags().DurationVar(&q.timeout, "timeout", 5*time.Second, "how long to wait for an answer that is up to date")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		if q.service, err = service(); err != nil {
-			return err
-		}
 		q.out, q.err = cmd.OutOrStdout(), cmd.ErrOrStderr()
+		service := addresses()
 		noService := !cmd.Flags().Changed("service") && os.Getenv("REPLAYAUDIT_SERVICE") == ""
 		if takesRun && len(args) > 0 {
 			// With a framework, the run is known by its output folder, and the audit's own folder is inside
@@ -96,18 +95,25 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 				args[0] = inside + "/"
 			}
 		}
-		if takesRun && len(args) > 0 && strings.Contains(args[0], "/") {
-			if noService && embedded.Exists(args[0]) {
-				slog.SetLogLoggerLevel(slog.LevelError)
-				address, stop, err := embedded.Reach(cmd.Context(), args[0], slog.Default())
-				if err != nil {
-					return exitError{exitUnreachable, fmt.Errorf("the run's own service did not start: %w", err)}
-				}
-				defer stop()
-				if q.service, err = client.NewAs(nil, address); err != nil {
-					return err
-				}
+		byFolder := takesRun && len(args) > 0 && strings.Contains(args[0], "/")
+		if byFolder && noService && embedded.Exists(args[0]) {
+			service = args[0]
+		}
+		if strings.Contains(service, "/") && embedded.Exists(service) {
+			slog.SetLogLoggerLevel(slog.LevelError)
+			address, stop, err := embedded.Reach(cmd.Context(), service, slog.Default())
+			if err != nil {
+				return exitError{exitUnreachable, fmt.Errorf("the run's own service did not start: %w", err)}
 			}
+			defer stop()
+			q.service, err = client.NewAs(nil, address)
+			if err != nil {
+				return err
+			}
+		} else if q.service, err = client.NewAs(ownCredential, service); err != nil {
+			return err
+		}
+		if byFolder {
 			q.folder = args[0]
 			if args[0], err = q.runIn(cmd.Context(), args[0]); err != nil {
 				return err

@@ -44,11 +44,17 @@ Exit codes:
 		for _, lost := range answer.Lost {
 			fmt.Fprintf(q.err, "The %s checkpoint at %s cannot be used: %s (%s).\n", lost.Grade, describeStep(lost), lost.Problem, lost.Path)
 		}
+		if answer.Doubtful != nil {
+			fmt.Fprintln(q.err, describeDoubtful(answer.Doubtful))
+		}
 		if !answer.Available {
 			fmt.Fprintf(q.err, "Nothing to resume from: %s. 'replayaudit checkpoints %s' lists them all.\n", answer.Problem, args[0])
 			return q.print(answer, func() {}, findingIf(true))
 		}
 		fmt.Fprintf(q.err, "Resume from %s: %s.\n", describeStep(answer), explainGrade(answer))
+		if answer.Doubt != "" {
+			fmt.Fprintf(q.err, "It is doubtful: %s.\n", answer.Doubt)
+		}
 		if answer.Rival != nil {
 			fmt.Fprintf(q.err, "But %s.\n", explainRival(answer.Rival))
 		}

@@ -28,8 +28,9 @@ func init() {
 
 Exit codes:
   0  nothing needs attention
-  1  a node is down or not ready; or a run is silent; has a named chip that is not repaired, an
-     unresolved case, a bad step or a disputed certificate; has a full spool; or has lost its newest checkpoint`,
+  1  a node is down or not ready; or a run is silent; has or trains on a named chip that is not
+     repaired; has an unresolved case, a bad step, a disputed certificate or a full spool; or its newest
+     checkpoint is lost or withdrawn`,
 		Example: "  replayaudit status --service n0:7300,n1:7300,n2:7300",
 		Args:    cobra.MaximumNArgs(1),
 	}, func(ctx context.Context, q *query, args []string) error {
@@ -86,6 +87,9 @@ func printStatus(out io.Writer, status *api.StatusResponse, folder string) {
 		if len(r.Open) > 0 {
 			fmt.Fprintf(out, "  waiting for evidence in %s, the newest at %s\n", count(len(r.Open), "case"), describeStep(r.Open[0].Work))
 		}
+		if d := r.Doubtful; d != nil && !d.Newest.Withdrawn {
+			fmt.Fprintln(out, " ", describeDoubtful(d))
+		}
 		for _, lifted := range r.LiftedHalts {
 			fmt.Fprintln(out, " ", describeLiftedHalt(lifted))
 		}
@@ -111,6 +115,16 @@ func troubles(r *api.RunStatus, run string) (lines []string) {
 		say(true, "DISPUTED: the %s checkpoint at %s is no longer offered: %s", c.Grade, describeStep(c), c.Problem)
 	}
 	say(int(r.Disputes) > min(len(r.Disputed), casesShown), "%s disputed in all; see 'replayaudit checkpoints %s'", count(int(r.Disputes), "certificate"), run)
+	if r.Doubtful.GetNewest().GetWithdrawn() {
+		say(true, "%s", describeDoubtful(r.Doubtful))
+	}
+	if n := len(r.TrainingOnNamed); n > 0 {
+		var names []string
+		for _, chip := range r.TrainingOnNamed[:min(n, 16)] {
+			names = append(names, chip.Name)
+		}
+		say(true, "TRAINING ON NAMED CHIPS: attempt %d was told to go on with %s", r.Attempt, strings.Join(names, ", "))
+	}
 	if r.Rival != nil {
 		say(true, "%s", explainRival(r.Rival))
 	}

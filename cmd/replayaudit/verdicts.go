@@ -33,7 +33,7 @@ Exit codes:
 		if err != nil {
 			return err
 		}
-		return q.print(all, func() { printVerdicts(q.out, all.Verdicts) }, findingIf(len(all.Verdicts) > 0))
+		return q.print(all, func() { printVerdicts(q.out, all.Verdicts); printDoubtful(q.out, all.Doubtful) }, findingIf(len(all.Verdicts) > 0))
 	})
 }
 

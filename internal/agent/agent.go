@@ -16,6 +16,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -91,6 +92,9 @@ func Run(ctx context.Context, config Config) error {
 	id := fmt.Sprintf("%s/%08x", host, crc32.ChecksumIEEE([]byte(config.Spool)))
 	a := &agent{Config: config, id: id, spool: spool, shippers: map[string]*shipper{}}
 	a.noteTrouble("")
+	if !config.Shared { // If this fails, a job that has no addresses of its own goes by the feedback alone.
+		_ = os.WriteFile(filepath.Join(config.Spool, serviceFile), []byte(strings.Join(config.Service.Addresses(), ",")), 0o666)
+	}
 	defer a.running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

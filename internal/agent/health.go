@@ -10,6 +10,8 @@ import (
 
 const (
 	lockFile = "agent.lock"
+	// serviceFile has the service's addresses, so that a starting job can ask whether its chips are named.
+	serviceFile = "agent.service"
 	// errorFile says why the agent's calls fail, for as long as they do.
 	errorFile = "agent.error"
 	// successorFile says that another agent is waiting for the lock.

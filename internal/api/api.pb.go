@@ -127,7 +127,7 @@ func (x MachineHistory_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MachineHistory_State.Descriptor instead.
 func (MachineHistory_State) EnumDescriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{19, 0}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type SubmitRequest struct {
@@ -654,7 +654,11 @@ type NewestCleanResponse struct {
 	Screening *pb.Screening `protobuf:"bytes,13,opt,name=screening,proto3" json:"screening,omitempty"`
 	// A checkpoint of an older attempt that is further on than this one, and was certified after it.
 	// That happens when two jobs train in one folder. Its files were not looked at.
-	Rival         *CheckpointStatus `protobuf:"bytes,20,opt,name=rival,proto3" json:"rival,omitempty"`
+	Rival *CheckpointStatus `protobuf:"bytes,20,opt,name=rival,proto3" json:"rival,omitempty"`
+	// As in CheckpointStatus.
+	Doubt string `protobuf:"bytes,60,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// All of the run's doubtful checkpoints, if it has any.
+	Doubtful      *Doubtful `protobuf:"bytes,61,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,6 +791,20 @@ func (x *NewestCleanResponse) GetRival() *CheckpointStatus {
 	return nil
 }
 
+func (x *NewestCleanResponse) GetDoubt() string {
+	if x != nil {
+		return x.Doubt
+	}
+	return ""
+}
+
+func (x *NewestCleanResponse) GetDoubtful() *Doubtful {
+	if x != nil {
+		return x.Doubtful
+	}
+	return nil
+}
+
 type CheckpointStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -808,7 +826,11 @@ type CheckpointStatus struct {
 	// Evidence against it came after its certificate, so it is no longer offered. `problem` says what.
 	Disputed bool `protobuf:"varint,13,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	// Its folder is gone, and a newer checkpoint of at least its grade is usable. That is what retention does.
-	Removed       bool `protobuf:"varint,14,opt,name=removed,proto3" json:"removed,omitempty"`
+	Removed bool `protobuf:"varint,14,opt,name=removed,proto3" json:"removed,omitempty"`
+	// Why it is doubtful, if it is. See Doubtful. Not set in a Watch.
+	Doubt string `protobuf:"bytes,60,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	// It is so doubtful that it is not offered until `verify` has proved it. Not set in a Watch.
+	Withdrawn     bool `protobuf:"varint,61,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -941,6 +963,101 @@ func (x *CheckpointStatus) GetRemoved() bool {
 	return false
 }
 
+func (x *CheckpointStatus) GetDoubt() string {
+	if x != nil {
+		return x.Doubt
+	}
+	return ""
+}
+
+func (x *CheckpointStatus) GetWithdrawn() bool {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return false
+}
+
+// Doubtful sums up the screened and sampled checkpoints that hold unproved steps of a named chip. They
+// are still offered, unless a sample found an error that the checks had missed: that withdraws all
+// since the chip's last passed sample, even if the chip is only a suspect.
+type Doubtful struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoints uint32                 `protobuf:"varint,1,opt,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	// How many of those are withdrawn.
+	Withdrawn uint32            `protobuf:"varint,2,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	Oldest    *CheckpointStatus `protobuf:"bytes,3,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	Newest    *CheckpointStatus `protobuf:"bytes,4,opt,name=newest,proto3" json:"newest,omitempty"`
+	// Proves the steps that make `newest` doubtful. It ends in a placeholder for the job's own command.
+	VerifyCommand string `protobuf:"bytes,5,opt,name=verify_command,json=verifyCommand,proto3" json:"verify_command,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Doubtful) Reset() {
+	*x = Doubtful{}
+	mi := &file_replayaudit_api_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Doubtful) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Doubtful) ProtoMessage() {}
+
+func (x *Doubtful) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_api_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Doubtful.ProtoReflect.Descriptor instead.
+func (*Doubtful) Descriptor() ([]byte, []int) {
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Doubtful) GetCheckpoints() uint32 {
+	if x != nil {
+		return x.Checkpoints
+	}
+	return 0
+}
+
+func (x *Doubtful) GetWithdrawn() uint32 {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return 0
+}
+
+func (x *Doubtful) GetOldest() *CheckpointStatus {
+	if x != nil {
+		return x.Oldest
+	}
+	return nil
+}
+
+func (x *Doubtful) GetNewest() *CheckpointStatus {
+	if x != nil {
+		return x.Newest
+	}
+	return nil
+}
+
+func (x *Doubtful) GetVerifyCommand() string {
+	if x != nil {
+		return x.VerifyCommand
+	}
+	return ""
+}
+
 type VerdictsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -953,7 +1070,7 @@ type VerdictsRequest struct {
 
 func (x *VerdictsRequest) Reset() {
 	*x = VerdictsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[9]
+	mi := &file_replayaudit_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1082,7 @@ func (x *VerdictsRequest) String() string {
 func (*VerdictsRequest) ProtoMessage() {}
 
 func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[9]
+	mi := &file_replayaudit_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1095,7 @@ func (x *VerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsRequest.ProtoReflect.Descriptor instead.
 func (*VerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{9}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VerdictsRequest) GetRun() string {
@@ -1008,13 +1125,15 @@ type VerdictsResponse struct {
 	Verdicts []*Verdict             `protobuf:"bytes,2,rep,name=verdicts,proto3" json:"verdicts,omitempty"`
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// The checkpoints that the run's namings have made doubtful, if any. Only on the first page.
+	Doubtful      *Doubtful `protobuf:"bytes,60,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VerdictsResponse) Reset() {
 	*x = VerdictsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[10]
+	mi := &file_replayaudit_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1145,7 @@ func (x *VerdictsResponse) String() string {
 func (*VerdictsResponse) ProtoMessage() {}
 
 func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[10]
+	mi := &file_replayaudit_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1158,7 @@ func (x *VerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictsResponse.ProtoReflect.Descriptor instead.
 func (*VerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{10}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VerdictsResponse) GetStale() bool {
@@ -1061,6 +1180,13 @@ func (x *VerdictsResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *VerdictsResponse) GetDoubtful() *Doubtful {
+	if x != nil {
+		return x.Doubtful
+	}
+	return nil
 }
 
 // Verdict names a chip.
@@ -1093,7 +1219,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_replayaudit_api_proto_msgTypes[11]
+	mi := &file_replayaudit_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1231,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[11]
+	mi := &file_replayaudit_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1244,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{11}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Verdict) GetId() string {
@@ -1237,7 +1363,7 @@ type Witness struct {
 
 func (x *Witness) Reset() {
 	*x = Witness{}
-	mi := &file_replayaudit_api_proto_msgTypes[12]
+	mi := &file_replayaudit_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1375,7 @@ func (x *Witness) String() string {
 func (*Witness) ProtoMessage() {}
 
 func (x *Witness) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[12]
+	mi := &file_replayaudit_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1388,7 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Witness.ProtoReflect.Descriptor instead.
 func (*Witness) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{12}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Witness) GetHost() string {
@@ -1298,7 +1424,7 @@ type CheckpointsRequest struct {
 
 func (x *CheckpointsRequest) Reset() {
 	*x = CheckpointsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[13]
+	mi := &file_replayaudit_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1436,7 @@ func (x *CheckpointsRequest) String() string {
 func (*CheckpointsRequest) ProtoMessage() {}
 
 func (x *CheckpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[13]
+	mi := &file_replayaudit_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1449,7 @@ func (x *CheckpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointsRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{13}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckpointsRequest) GetRun() string {
@@ -1352,13 +1478,14 @@ type CheckpointsResponse struct {
 	Stale         bool                   `protobuf:"varint,1,opt,name=stale,proto3" json:"stale,omitempty"`
 	Checkpoints   []*CheckpointStatus    `protobuf:"bytes,2,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	Doubtful      *Doubtful              `protobuf:"bytes,60,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckpointsResponse) Reset() {
 	*x = CheckpointsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[14]
+	mi := &file_replayaudit_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1497,7 @@ func (x *CheckpointsResponse) String() string {
 func (*CheckpointsResponse) ProtoMessage() {}
 
 func (x *CheckpointsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[14]
+	mi := &file_replayaudit_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1510,7 @@ func (x *CheckpointsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointsResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{14}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckpointsResponse) GetStale() bool {
@@ -1407,6 +1534,13 @@ func (x *CheckpointsResponse) GetNextPageToken() string {
 	return ""
 }
 
+func (x *CheckpointsResponse) GetDoubtful() *Doubtful {
+	if x != nil {
+		return x.Doubtful
+	}
+	return nil
+}
+
 type MachineRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A host's name, a chip's name, or a chip's serial.
@@ -1419,7 +1553,7 @@ type MachineRequest struct {
 
 func (x *MachineRequest) Reset() {
 	*x = MachineRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[15]
+	mi := &file_replayaudit_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1565,7 @@ func (x *MachineRequest) String() string {
 func (*MachineRequest) ProtoMessage() {}
 
 func (x *MachineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[15]
+	mi := &file_replayaudit_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1578,7 @@ func (x *MachineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineRequest.ProtoReflect.Descriptor instead.
 func (*MachineRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{15}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MachineRequest) GetMachine() string {
@@ -1479,7 +1613,7 @@ type MachineResponse struct {
 
 func (x *MachineResponse) Reset() {
 	*x = MachineResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[16]
+	mi := &file_replayaudit_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1625,7 @@ func (x *MachineResponse) String() string {
 func (*MachineResponse) ProtoMessage() {}
 
 func (x *MachineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[16]
+	mi := &file_replayaudit_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1638,7 @@ func (x *MachineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineResponse.ProtoReflect.Descriptor instead.
 func (*MachineResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{16}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MachineResponse) GetStale() bool {
@@ -1552,7 +1686,7 @@ type MachinesRequest struct {
 
 func (x *MachinesRequest) Reset() {
 	*x = MachinesRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[17]
+	mi := &file_replayaudit_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1698,7 @@ func (x *MachinesRequest) String() string {
 func (*MachinesRequest) ProtoMessage() {}
 
 func (x *MachinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[17]
+	mi := &file_replayaudit_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1711,7 @@ func (x *MachinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachinesRequest.ProtoReflect.Descriptor instead.
 func (*MachinesRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{17}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MachinesRequest) GetHost() string {
@@ -1599,7 +1733,7 @@ type MachinesResponse struct {
 
 func (x *MachinesResponse) Reset() {
 	*x = MachinesResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[18]
+	mi := &file_replayaudit_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1745,7 @@ func (x *MachinesResponse) String() string {
 func (*MachinesResponse) ProtoMessage() {}
 
 func (x *MachinesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[18]
+	mi := &file_replayaudit_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1758,7 @@ func (x *MachinesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachinesResponse.ProtoReflect.Descriptor instead.
 func (*MachinesResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{18}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MachinesResponse) GetStale() bool {
@@ -1663,7 +1797,7 @@ type MachineHistory struct {
 
 func (x *MachineHistory) Reset() {
 	*x = MachineHistory{}
-	mi := &file_replayaudit_api_proto_msgTypes[19]
+	mi := &file_replayaudit_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1809,7 @@ func (x *MachineHistory) String() string {
 func (*MachineHistory) ProtoMessage() {}
 
 func (x *MachineHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[19]
+	mi := &file_replayaudit_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1822,7 @@ func (x *MachineHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineHistory.ProtoReflect.Descriptor instead.
 func (*MachineHistory) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{19}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MachineHistory) GetHost() string {
@@ -1748,7 +1882,7 @@ type Suspicion struct {
 
 func (x *Suspicion) Reset() {
 	*x = Suspicion{}
-	mi := &file_replayaudit_api_proto_msgTypes[20]
+	mi := &file_replayaudit_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1894,7 @@ func (x *Suspicion) String() string {
 func (*Suspicion) ProtoMessage() {}
 
 func (x *Suspicion) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[20]
+	mi := &file_replayaudit_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1907,7 @@ func (x *Suspicion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspicion.ProtoReflect.Descriptor instead.
 func (*Suspicion) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{20}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Suspicion) GetRun() string {
@@ -1820,7 +1954,7 @@ type VerdictRequest struct {
 
 func (x *VerdictRequest) Reset() {
 	*x = VerdictRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[21]
+	mi := &file_replayaudit_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1966,7 @@ func (x *VerdictRequest) String() string {
 func (*VerdictRequest) ProtoMessage() {}
 
 func (x *VerdictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[21]
+	mi := &file_replayaudit_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +1979,7 @@ func (x *VerdictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictRequest.ProtoReflect.Descriptor instead.
 func (*VerdictRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{21}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *VerdictRequest) GetId() string {
@@ -1862,14 +1996,16 @@ type VerdictResponse struct {
 	// The chip's own, the witnesses', then others of the case.
 	Claims []*pb.Claim `protobuf:"bytes,3,rep,name=claims,proto3" json:"claims,omitempty"`
 	// The run's folder.
-	Folder        string `protobuf:"bytes,4,opt,name=folder,proto3" json:"folder,omitempty"`
+	Folder string `protobuf:"bytes,4,opt,name=folder,proto3" json:"folder,omitempty"`
+	// As in VerdictsResponse.
+	Doubtful      *Doubtful `protobuf:"bytes,60,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VerdictResponse) Reset() {
 	*x = VerdictResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[22]
+	mi := &file_replayaudit_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +2017,7 @@ func (x *VerdictResponse) String() string {
 func (*VerdictResponse) ProtoMessage() {}
 
 func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[22]
+	mi := &file_replayaudit_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +2030,7 @@ func (x *VerdictResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerdictResponse.ProtoReflect.Descriptor instead.
 func (*VerdictResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{22}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *VerdictResponse) GetStale() bool {
@@ -1925,6 +2061,13 @@ func (x *VerdictResponse) GetFolder() string {
 	return ""
 }
 
+func (x *VerdictResponse) GetDoubtful() *Doubtful {
+	if x != nil {
+		return x.Doubtful
+	}
+	return nil
+}
+
 type HelloRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1933,7 +2076,7 @@ type HelloRequest struct {
 
 func (x *HelloRequest) Reset() {
 	*x = HelloRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[23]
+	mi := &file_replayaudit_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2088,7 @@ func (x *HelloRequest) String() string {
 func (*HelloRequest) ProtoMessage() {}
 
 func (x *HelloRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[23]
+	mi := &file_replayaudit_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2101,7 @@ func (x *HelloRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloRequest.ProtoReflect.Descriptor instead.
 func (*HelloRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{23}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{24}
 }
 
 type HelloResponse struct {
@@ -1975,7 +2118,7 @@ type HelloResponse struct {
 
 func (x *HelloResponse) Reset() {
 	*x = HelloResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[24]
+	mi := &file_replayaudit_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1987,7 +2130,7 @@ func (x *HelloResponse) String() string {
 func (*HelloResponse) ProtoMessage() {}
 
 func (x *HelloResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[24]
+	mi := &file_replayaudit_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2000,7 +2143,7 @@ func (x *HelloResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloResponse.ProtoReflect.Descriptor instead.
 func (*HelloResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{24}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HelloResponse) GetNode() string {
@@ -2046,7 +2189,7 @@ type RepairRequest struct {
 
 func (x *RepairRequest) Reset() {
 	*x = RepairRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[25]
+	mi := &file_replayaudit_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2201,7 @@ func (x *RepairRequest) String() string {
 func (*RepairRequest) ProtoMessage() {}
 
 func (x *RepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[25]
+	mi := &file_replayaudit_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2214,7 @@ func (x *RepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
 func (*RepairRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{25}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RepairRequest) GetMachine() string {
@@ -2110,7 +2253,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_replayaudit_api_proto_msgTypes[26]
+	mi := &file_replayaudit_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2265,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[26]
+	mi := &file_replayaudit_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2278,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{26}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Repair) GetMachine() string {
@@ -2186,7 +2329,7 @@ type LiftHaltRequest struct {
 
 func (x *LiftHaltRequest) Reset() {
 	*x = LiftHaltRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[27]
+	mi := &file_replayaudit_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2341,7 @@ func (x *LiftHaltRequest) String() string {
 func (*LiftHaltRequest) ProtoMessage() {}
 
 func (x *LiftHaltRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[27]
+	mi := &file_replayaudit_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2354,7 @@ func (x *LiftHaltRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftHaltRequest.ProtoReflect.Descriptor instead.
 func (*LiftHaltRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{27}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LiftHaltRequest) GetRun() string {
@@ -2250,7 +2393,7 @@ type LiftedHalt struct {
 
 func (x *LiftedHalt) Reset() {
 	*x = LiftedHalt{}
-	mi := &file_replayaudit_api_proto_msgTypes[28]
+	mi := &file_replayaudit_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2405,7 @@ func (x *LiftedHalt) String() string {
 func (*LiftedHalt) ProtoMessage() {}
 
 func (x *LiftedHalt) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[28]
+	mi := &file_replayaudit_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2418,7 @@ func (x *LiftedHalt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LiftedHalt.ProtoReflect.Descriptor instead.
 func (*LiftedHalt) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{28}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LiftedHalt) GetHalt() string {
@@ -2327,7 +2470,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[29]
+	mi := &file_replayaudit_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2482,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[29]
+	mi := &file_replayaudit_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2495,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{29}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RevokeRequest) GetHolder() string {
@@ -2386,7 +2529,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[30]
+	mi := &file_replayaudit_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2398,7 +2541,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[30]
+	mi := &file_replayaudit_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2554,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{30}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RevokeResponse) GetUnconfirmed() []string {
@@ -2436,7 +2579,7 @@ type Revocation struct {
 
 func (x *Revocation) Reset() {
 	*x = Revocation{}
-	mi := &file_replayaudit_api_proto_msgTypes[31]
+	mi := &file_replayaudit_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2591,7 @@ func (x *Revocation) String() string {
 func (*Revocation) ProtoMessage() {}
 
 func (x *Revocation) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[31]
+	mi := &file_replayaudit_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2604,7 @@ func (x *Revocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
 func (*Revocation) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{31}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Revocation) GetHolder() string {
@@ -2507,7 +2650,7 @@ type RevocationsRequest struct {
 
 func (x *RevocationsRequest) Reset() {
 	*x = RevocationsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[32]
+	mi := &file_replayaudit_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2662,7 @@ func (x *RevocationsRequest) String() string {
 func (*RevocationsRequest) ProtoMessage() {}
 
 func (x *RevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[32]
+	mi := &file_replayaudit_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2675,7 @@ func (x *RevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationsRequest.ProtoReflect.Descriptor instead.
 func (*RevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{32}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{33}
 }
 
 type RevocationsResponse struct {
@@ -2545,7 +2688,7 @@ type RevocationsResponse struct {
 
 func (x *RevocationsResponse) Reset() {
 	*x = RevocationsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[33]
+	mi := &file_replayaudit_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2557,7 +2700,7 @@ func (x *RevocationsResponse) String() string {
 func (*RevocationsResponse) ProtoMessage() {}
 
 func (x *RevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[33]
+	mi := &file_replayaudit_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2570,7 +2713,7 @@ func (x *RevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationsResponse.ProtoReflect.Descriptor instead.
 func (*RevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{33}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RevocationsResponse) GetStale() bool {
@@ -2600,7 +2743,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_replayaudit_api_proto_msgTypes[34]
+	mi := &file_replayaudit_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2755,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[34]
+	mi := &file_replayaudit_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2768,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{34}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Delivery) GetVerdict() string {
@@ -2665,7 +2808,7 @@ type EndRequest struct {
 
 func (x *EndRequest) Reset() {
 	*x = EndRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[35]
+	mi := &file_replayaudit_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2820,7 @@ func (x *EndRequest) String() string {
 func (*EndRequest) ProtoMessage() {}
 
 func (x *EndRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[35]
+	mi := &file_replayaudit_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2833,7 @@ func (x *EndRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRequest.ProtoReflect.Descriptor instead.
 func (*EndRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{35}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *EndRequest) GetRun() string {
@@ -2711,7 +2854,7 @@ type EndResponse struct {
 
 func (x *EndResponse) Reset() {
 	*x = EndResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[36]
+	mi := &file_replayaudit_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2866,7 @@ func (x *EndResponse) String() string {
 func (*EndResponse) ProtoMessage() {}
 
 func (x *EndResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[36]
+	mi := &file_replayaudit_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2879,7 @@ func (x *EndResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndResponse.ProtoReflect.Descriptor instead.
 func (*EndResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{36}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *EndResponse) GetStale() bool {
@@ -2766,7 +2909,7 @@ type HostsRequest struct {
 
 func (x *HostsRequest) Reset() {
 	*x = HostsRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[37]
+	mi := &file_replayaudit_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +2921,7 @@ func (x *HostsRequest) String() string {
 func (*HostsRequest) ProtoMessage() {}
 
 func (x *HostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[37]
+	mi := &file_replayaudit_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +2934,7 @@ func (x *HostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostsRequest.ProtoReflect.Descriptor instead.
 func (*HostsRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{37}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HostsRequest) GetRun() string {
@@ -2828,7 +2971,7 @@ type HostsResponse struct {
 
 func (x *HostsResponse) Reset() {
 	*x = HostsResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[38]
+	mi := &file_replayaudit_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2840,7 +2983,7 @@ func (x *HostsResponse) String() string {
 func (*HostsResponse) ProtoMessage() {}
 
 func (x *HostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[38]
+	mi := &file_replayaudit_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2853,7 +2996,7 @@ func (x *HostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostsResponse.ProtoReflect.Descriptor instead.
 func (*HostsResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{38}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HostsResponse) GetStale() bool {
@@ -2895,7 +3038,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_replayaudit_api_proto_msgTypes[39]
+	mi := &file_replayaudit_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +3050,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[39]
+	mi := &file_replayaudit_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +3063,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{39}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Host) GetName() string {
@@ -2984,7 +3127,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[40]
+	mi := &file_replayaudit_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3139,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[40]
+	mi := &file_replayaudit_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3152,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{40}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StatusRequest) GetRun() string {
@@ -3046,7 +3189,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[41]
+	mi := &file_replayaudit_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3058,7 +3201,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[41]
+	mi := &file_replayaudit_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3071,7 +3214,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{41}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StatusResponse) GetStale() bool {
@@ -3144,7 +3287,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_replayaudit_api_proto_msgTypes[42]
+	mi := &file_replayaudit_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3156,7 +3299,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[42]
+	mi := &file_replayaudit_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3169,7 +3312,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{42}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Member) GetName() string {
@@ -3249,14 +3392,17 @@ type RunStatus struct {
 	Disputed []*CheckpointStatus `protobuf:"bytes,30,rep,name=disputed,proto3" json:"disputed,omitempty"`
 	Disputes uint32              `protobuf:"varint,31,opt,name=disputes,proto3" json:"disputes,omitempty"`
 	// Whether the run is training, silent or ended.
-	Activity      *pb.Activity `protobuf:"bytes,32,opt,name=activity,proto3" json:"activity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Activity *pb.Activity `protobuf:"bytes,32,opt,name=activity,proto3" json:"activity,omitempty"`
+	Doubtful *Doubtful    `protobuf:"bytes,60,opt,name=doubtful,proto3" json:"doubtful,omitempty"`
+	// The chips that the newest attempt trains on, though they are named in some run and not repaired.
+	TrainingOnNamed []*pb.Chip `protobuf:"bytes,61,rep,name=training_on_named,json=trainingOnNamed,proto3" json:"training_on_named,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RunStatus) Reset() {
 	*x = RunStatus{}
-	mi := &file_replayaudit_api_proto_msgTypes[43]
+	mi := &file_replayaudit_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3414,7 @@ func (x *RunStatus) String() string {
 func (*RunStatus) ProtoMessage() {}
 
 func (x *RunStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[43]
+	mi := &file_replayaudit_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3427,7 @@ func (x *RunStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunStatus.ProtoReflect.Descriptor instead.
 func (*RunStatus) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{43}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RunStatus) GetRun() string {
@@ -3473,6 +3619,20 @@ func (x *RunStatus) GetActivity() *pb.Activity {
 	return nil
 }
 
+func (x *RunStatus) GetDoubtful() *Doubtful {
+	if x != nil {
+		return x.Doubtful
+	}
+	return nil
+}
+
+func (x *RunStatus) GetTrainingOnNamed() []*pb.Chip {
+	if x != nil {
+		return x.TrainingOnNamed
+	}
+	return nil
+}
+
 type Case struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Work     *pb.Work               `protobuf:"bytes,1,opt,name=work,proto3" json:"work,omitempty"`
@@ -3486,7 +3646,7 @@ type Case struct {
 
 func (x *Case) Reset() {
 	*x = Case{}
-	mi := &file_replayaudit_api_proto_msgTypes[44]
+	mi := &file_replayaudit_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3498,7 +3658,7 @@ func (x *Case) String() string {
 func (*Case) ProtoMessage() {}
 
 func (x *Case) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[44]
+	mi := &file_replayaudit_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3511,7 +3671,7 @@ func (x *Case) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Case.ProtoReflect.Descriptor instead.
 func (*Case) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{44}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Case) GetWork() *pb.Work {
@@ -3553,7 +3713,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_replayaudit_api_proto_msgTypes[45]
+	mi := &file_replayaudit_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3565,7 +3725,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[45]
+	mi := &file_replayaudit_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3578,7 +3738,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{45}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *WatchRequest) GetRun() string {
@@ -3614,7 +3774,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_replayaudit_api_proto_msgTypes[46]
+	mi := &file_replayaudit_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3626,7 +3786,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_api_proto_msgTypes[46]
+	mi := &file_replayaudit_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3639,7 +3799,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_replayaudit_api_proto_rawDescGZIP(), []int{46}
+	return file_replayaudit_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *WatchResponse) GetCursor() uint32 {
@@ -3787,7 +3947,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x06accept\x18\x02 \x01(\x0e2\x12.replayaudit.GradeR\x06accept\x12\x1d\n" +
 	"\n" +
 	"with_files\x18\x03 \x01(\bR\twithFiles\x126\n" +
-	"\bunusable\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\bunusable\"\x8b\x04\n" +
+	"\bunusable\x18\x04 \x03(\v2\x1a.replayaudit.api.FileCheckR\bunusable\"\xd8\x04\n" +
 	"\x13NewestCleanResponse\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -3804,7 +3964,9 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x05files\x18\v \x03(\v2\x11.replayaudit.FileR\x05files\x12.\n" +
 	"\x04time\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x124\n" +
 	"\tscreening\x18\r \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x127\n" +
-	"\x05rival\x18\x14 \x01(\v2!.replayaudit.api.CheckpointStatusR\x05rivalJ\x04\b\x1e\x10\x1f\"\xde\x03\n" +
+	"\x05rival\x18\x14 \x01(\v2!.replayaudit.api.CheckpointStatusR\x05rival\x12\x14\n" +
+	"\x05doubt\x18< \x01(\tR\x05doubt\x125\n" +
+	"\bdoubtful\x18= \x01(\v2\x19.replayaudit.api.DoubtfulR\bdoubtfulJ\x04\b\x1e\x10\x1f\"\x92\x04\n" +
 	"\x10CheckpointStatus\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12(\n" +
@@ -3821,16 +3983,25 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\fresumed_from\x18\v \x01(\v2\x12.replayaudit.PointR\vresumedFrom\x124\n" +
 	"\tscreening\x18\f \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x12\x1a\n" +
 	"\bdisputed\x18\r \x01(\bR\bdisputed\x12\x18\n" +
-	"\aremoved\x18\x0e \x01(\bR\aremovedJ\x04\b\x1e\x10\x1f\"_\n" +
+	"\aremoved\x18\x0e \x01(\bR\aremoved\x12\x14\n" +
+	"\x05doubt\x18< \x01(\tR\x05doubt\x12\x1c\n" +
+	"\twithdrawn\x18= \x01(\bR\twithdrawnJ\x04\b\x1e\x10\x1f\"\xe7\x01\n" +
+	"\bDoubtful\x12 \n" +
+	"\vcheckpoints\x18\x01 \x01(\rR\vcheckpoints\x12\x1c\n" +
+	"\twithdrawn\x18\x02 \x01(\rR\twithdrawn\x129\n" +
+	"\x06oldest\x18\x03 \x01(\v2!.replayaudit.api.CheckpointStatusR\x06oldest\x129\n" +
+	"\x06newest\x18\x04 \x01(\v2!.replayaudit.api.CheckpointStatusR\x06newest\x12%\n" +
+	"\x0everify_command\x18\x05 \x01(\tR\rverifyCommand\"_\n" +
 	"\x0fVerdictsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"\x86\x01\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\xbd\x01\n" +
 	"\x10VerdictsResponse\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x124\n" +
 	"\bverdicts\x18\x02 \x03(\v2\x18.replayaudit.api.VerdictR\bverdicts\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"\xcd\x03\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x125\n" +
+	"\bdoubtful\x18< \x01(\v2\x19.replayaudit.api.DoubtfulR\bdoubtful\"\xcd\x03\n" +
 	"\aVerdict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x12\n" +
@@ -3856,11 +4027,12 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"\x98\x01\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\xcf\x01\n" +
 	"\x13CheckpointsResponse\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x12C\n" +
 	"\vcheckpoints\x18\x02 \x03(\v2!.replayaudit.api.CheckpointStatusR\vcheckpoints\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\"<\n" +
+	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x125\n" +
+	"\bdoubtful\x18< \x01(\v2\x19.replayaudit.api.DoubtfulR\bdoubtful\"<\n" +
 	"\x0eMachineRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\"\xbc\x01\n" +
@@ -3896,12 +4068,13 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x05hosts\x18\x04 \x01(\rR\x05hosts\x12.\n" +
 	"\x04time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\" \n" +
 	"\x0eVerdictRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x9f\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xd6\x01\n" +
 	"\x0fVerdictResponse\x12\x14\n" +
 	"\x05stale\x18\x01 \x01(\bR\x05stale\x122\n" +
 	"\averdict\x18\x02 \x01(\v2\x18.replayaudit.api.VerdictR\averdict\x12*\n" +
 	"\x06claims\x18\x03 \x03(\v2\x12.replayaudit.ClaimR\x06claims\x12\x16\n" +
-	"\x06folder\x18\x04 \x01(\tR\x06folder\"\x0e\n" +
+	"\x06folder\x18\x04 \x01(\tR\x06folder\x125\n" +
+	"\bdoubtful\x18< \x01(\v2\x19.replayaudit.api.DoubtfulR\bdoubtful\"\x0e\n" +
 	"\fHelloRequest\"\x80\x01\n" +
 	"\rHelloResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
@@ -3990,7 +4163,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x18\n" +
-	"\arelease\x18\x04 \x01(\tR\arelease\"\xf1\a\n" +
+	"\arelease\x18\x04 \x01(\tR\arelease\"\xe7\b\n" +
 	"\tRunStatus\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
 	"\tfull_name\x18( \x01(\tR\bfullName\x12\x16\n" +
@@ -4024,7 +4197,9 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\freplay_share\x18\x11 \x01(\x01R\vreplayShare\x12=\n" +
 	"\bdisputed\x18\x1e \x03(\v2!.replayaudit.api.CheckpointStatusR\bdisputed\x12\x1a\n" +
 	"\bdisputes\x18\x1f \x01(\rR\bdisputes\x121\n" +
-	"\bactivity\x18  \x01(\v2\x15.replayaudit.ActivityR\bactivity\"\x97\x01\n" +
+	"\bactivity\x18  \x01(\v2\x15.replayaudit.ActivityR\bactivity\x125\n" +
+	"\bdoubtful\x18< \x01(\v2\x19.replayaudit.api.DoubtfulR\bdoubtful\x12=\n" +
+	"\x11training_on_named\x18= \x03(\v2\x11.replayaudit.ChipR\x0ftrainingOnNamed\"\x97\x01\n" +
 	"\x04Case\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12-\n" +
@@ -4080,7 +4255,7 @@ func file_replayaudit_api_proto_rawDescGZIP() []byte {
 }
 
 var file_replayaudit_api_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_replayaudit_api_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_replayaudit_api_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_replayaudit_api_proto_goTypes = []any{
 	(Receipt_Outcome)(0),          // 0: replayaudit.api.Receipt.Outcome
 	(MachineHistory_State)(0),     // 1: replayaudit.api.MachineHistory.State
@@ -4093,158 +4268,167 @@ var file_replayaudit_api_proto_goTypes = []any{
 	(*NewestCleanRequest)(nil),    // 8: replayaudit.api.NewestCleanRequest
 	(*NewestCleanResponse)(nil),   // 9: replayaudit.api.NewestCleanResponse
 	(*CheckpointStatus)(nil),      // 10: replayaudit.api.CheckpointStatus
-	(*VerdictsRequest)(nil),       // 11: replayaudit.api.VerdictsRequest
-	(*VerdictsResponse)(nil),      // 12: replayaudit.api.VerdictsResponse
-	(*Verdict)(nil),               // 13: replayaudit.api.Verdict
-	(*Witness)(nil),               // 14: replayaudit.api.Witness
-	(*CheckpointsRequest)(nil),    // 15: replayaudit.api.CheckpointsRequest
-	(*CheckpointsResponse)(nil),   // 16: replayaudit.api.CheckpointsResponse
-	(*MachineRequest)(nil),        // 17: replayaudit.api.MachineRequest
-	(*MachineResponse)(nil),       // 18: replayaudit.api.MachineResponse
-	(*MachinesRequest)(nil),       // 19: replayaudit.api.MachinesRequest
-	(*MachinesResponse)(nil),      // 20: replayaudit.api.MachinesResponse
-	(*MachineHistory)(nil),        // 21: replayaudit.api.MachineHistory
-	(*Suspicion)(nil),             // 22: replayaudit.api.Suspicion
-	(*VerdictRequest)(nil),        // 23: replayaudit.api.VerdictRequest
-	(*VerdictResponse)(nil),       // 24: replayaudit.api.VerdictResponse
-	(*HelloRequest)(nil),          // 25: replayaudit.api.HelloRequest
-	(*HelloResponse)(nil),         // 26: replayaudit.api.HelloResponse
-	(*RepairRequest)(nil),         // 27: replayaudit.api.RepairRequest
-	(*Repair)(nil),                // 28: replayaudit.api.Repair
-	(*LiftHaltRequest)(nil),       // 29: replayaudit.api.LiftHaltRequest
-	(*LiftedHalt)(nil),            // 30: replayaudit.api.LiftedHalt
-	(*RevokeRequest)(nil),         // 31: replayaudit.api.RevokeRequest
-	(*RevokeResponse)(nil),        // 32: replayaudit.api.RevokeResponse
-	(*Revocation)(nil),            // 33: replayaudit.api.Revocation
-	(*RevocationsRequest)(nil),    // 34: replayaudit.api.RevocationsRequest
-	(*RevocationsResponse)(nil),   // 35: replayaudit.api.RevocationsResponse
-	(*Delivery)(nil),              // 36: replayaudit.api.Delivery
-	(*EndRequest)(nil),            // 37: replayaudit.api.EndRequest
-	(*EndResponse)(nil),           // 38: replayaudit.api.EndResponse
-	(*HostsRequest)(nil),          // 39: replayaudit.api.HostsRequest
-	(*HostsResponse)(nil),         // 40: replayaudit.api.HostsResponse
-	(*Host)(nil),                  // 41: replayaudit.api.Host
-	(*StatusRequest)(nil),         // 42: replayaudit.api.StatusRequest
-	(*StatusResponse)(nil),        // 43: replayaudit.api.StatusResponse
-	(*Member)(nil),                // 44: replayaudit.api.Member
-	(*RunStatus)(nil),             // 45: replayaudit.api.RunStatus
-	(*Case)(nil),                  // 46: replayaudit.api.Case
-	(*WatchRequest)(nil),          // 47: replayaudit.api.WatchRequest
-	(*WatchResponse)(nil),         // 48: replayaudit.api.WatchResponse
-	(*pb.Membership)(nil),         // 49: replayaudit.Membership
-	(*pb.Feedback)(nil),           // 50: replayaudit.Feedback
-	(*pb.Checkpoint)(nil),         // 51: replayaudit.Checkpoint
-	(pb.Grade)(0),                 // 52: replayaudit.Grade
-	(*pb.File)(nil),               // 53: replayaudit.File
-	(*timestamppb.Timestamp)(nil), // 54: google.protobuf.Timestamp
-	(*pb.Screening)(nil),          // 55: replayaudit.Screening
-	(*pb.Point)(nil),              // 56: replayaudit.Point
-	(*pb.Work)(nil),               // 57: replayaudit.Work
-	(pb.Claim_Checks)(0),          // 58: replayaudit.Claim.Checks
-	(*pb.Claim)(nil),              // 59: replayaudit.Claim
-	(*pb.Activity)(nil),           // 60: replayaudit.Activity
-	(*pb.Chip)(nil),               // 61: replayaudit.Chip
+	(*Doubtful)(nil),              // 11: replayaudit.api.Doubtful
+	(*VerdictsRequest)(nil),       // 12: replayaudit.api.VerdictsRequest
+	(*VerdictsResponse)(nil),      // 13: replayaudit.api.VerdictsResponse
+	(*Verdict)(nil),               // 14: replayaudit.api.Verdict
+	(*Witness)(nil),               // 15: replayaudit.api.Witness
+	(*CheckpointsRequest)(nil),    // 16: replayaudit.api.CheckpointsRequest
+	(*CheckpointsResponse)(nil),   // 17: replayaudit.api.CheckpointsResponse
+	(*MachineRequest)(nil),        // 18: replayaudit.api.MachineRequest
+	(*MachineResponse)(nil),       // 19: replayaudit.api.MachineResponse
+	(*MachinesRequest)(nil),       // 20: replayaudit.api.MachinesRequest
+	(*MachinesResponse)(nil),      // 21: replayaudit.api.MachinesResponse
+	(*MachineHistory)(nil),        // 22: replayaudit.api.MachineHistory
+	(*Suspicion)(nil),             // 23: replayaudit.api.Suspicion
+	(*VerdictRequest)(nil),        // 24: replayaudit.api.VerdictRequest
+	(*VerdictResponse)(nil),       // 25: replayaudit.api.VerdictResponse
+	(*HelloRequest)(nil),          // 26: replayaudit.api.HelloRequest
+	(*HelloResponse)(nil),         // 27: replayaudit.api.HelloResponse
+	(*RepairRequest)(nil),         // 28: replayaudit.api.RepairRequest
+	(*Repair)(nil),                // 29: replayaudit.api.Repair
+	(*LiftHaltRequest)(nil),       // 30: replayaudit.api.LiftHaltRequest
+	(*LiftedHalt)(nil),            // 31: replayaudit.api.LiftedHalt
+	(*RevokeRequest)(nil),         // 32: replayaudit.api.RevokeRequest
+	(*RevokeResponse)(nil),        // 33: replayaudit.api.RevokeResponse
+	(*Revocation)(nil),            // 34: replayaudit.api.Revocation
+	(*RevocationsRequest)(nil),    // 35: replayaudit.api.RevocationsRequest
+	(*RevocationsResponse)(nil),   // 36: replayaudit.api.RevocationsResponse
+	(*Delivery)(nil),              // 37: replayaudit.api.Delivery
+	(*EndRequest)(nil),            // 38: replayaudit.api.EndRequest
+	(*EndResponse)(nil),           // 39: replayaudit.api.EndResponse
+	(*HostsRequest)(nil),          // 40: replayaudit.api.HostsRequest
+	(*HostsResponse)(nil),         // 41: replayaudit.api.HostsResponse
+	(*Host)(nil),                  // 42: replayaudit.api.Host
+	(*StatusRequest)(nil),         // 43: replayaudit.api.StatusRequest
+	(*StatusResponse)(nil),        // 44: replayaudit.api.StatusResponse
+	(*Member)(nil),                // 45: replayaudit.api.Member
+	(*RunStatus)(nil),             // 46: replayaudit.api.RunStatus
+	(*Case)(nil),                  // 47: replayaudit.api.Case
+	(*WatchRequest)(nil),          // 48: replayaudit.api.WatchRequest
+	(*WatchResponse)(nil),         // 49: replayaudit.api.WatchResponse
+	(*pb.Membership)(nil),         // 50: replayaudit.Membership
+	(*pb.Feedback)(nil),           // 51: replayaudit.Feedback
+	(*pb.Checkpoint)(nil),         // 52: replayaudit.Checkpoint
+	(pb.Grade)(0),                 // 53: replayaudit.Grade
+	(*pb.File)(nil),               // 54: replayaudit.File
+	(*timestamppb.Timestamp)(nil), // 55: google.protobuf.Timestamp
+	(*pb.Screening)(nil),          // 56: replayaudit.Screening
+	(*pb.Point)(nil),              // 57: replayaudit.Point
+	(*pb.Work)(nil),               // 58: replayaudit.Work
+	(pb.Claim_Checks)(0),          // 59: replayaudit.Claim.Checks
+	(*pb.Claim)(nil),              // 60: replayaudit.Claim
+	(*pb.Activity)(nil),           // 61: replayaudit.Activity
+	(*pb.Chip)(nil),               // 62: replayaudit.Chip
 }
 var file_replayaudit_api_proto_depIdxs = []int32{
 	7,  // 0: replayaudit.api.SubmitRequest.checked:type_name -> replayaudit.api.FileCheck
-	49, // 1: replayaudit.api.SubmitRequest.membership:type_name -> replayaudit.Membership
+	50, // 1: replayaudit.api.SubmitRequest.membership:type_name -> replayaudit.Membership
 	6,  // 2: replayaudit.api.SubmitResponse.receipts:type_name -> replayaudit.api.Receipt
-	50, // 3: replayaudit.api.SubmitResponse.feedback:type_name -> replayaudit.Feedback
-	51, // 4: replayaudit.api.SubmitResponse.check:type_name -> replayaudit.Checkpoint
+	51, // 3: replayaudit.api.SubmitResponse.feedback:type_name -> replayaudit.Feedback
+	52, // 4: replayaudit.api.SubmitResponse.check:type_name -> replayaudit.Checkpoint
 	0,  // 5: replayaudit.api.Receipt.outcome:type_name -> replayaudit.api.Receipt.Outcome
-	52, // 6: replayaudit.api.NewestCleanRequest.accept:type_name -> replayaudit.Grade
+	53, // 6: replayaudit.api.NewestCleanRequest.accept:type_name -> replayaudit.Grade
 	7,  // 7: replayaudit.api.NewestCleanRequest.unusable:type_name -> replayaudit.api.FileCheck
-	52, // 8: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
+	53, // 8: replayaudit.api.NewestCleanResponse.grade:type_name -> replayaudit.Grade
 	10, // 9: replayaudit.api.NewestCleanResponse.lost:type_name -> replayaudit.api.CheckpointStatus
-	53, // 10: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
-	54, // 11: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
-	55, // 12: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
+	54, // 10: replayaudit.api.NewestCleanResponse.files:type_name -> replayaudit.File
+	55, // 11: replayaudit.api.NewestCleanResponse.time:type_name -> google.protobuf.Timestamp
+	56, // 12: replayaudit.api.NewestCleanResponse.screening:type_name -> replayaudit.Screening
 	10, // 13: replayaudit.api.NewestCleanResponse.rival:type_name -> replayaudit.api.CheckpointStatus
-	52, // 14: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
-	54, // 15: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
-	56, // 16: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
-	55, // 17: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
-	13, // 18: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
-	14, // 19: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
-	57, // 20: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
-	58, // 21: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
-	54, // 22: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
-	10, // 23: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
-	13, // 24: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
-	28, // 25: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
-	21, // 26: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
-	1,  // 27: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
-	54, // 28: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
-	13, // 29: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
-	28, // 30: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
-	22, // 31: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
-	57, // 32: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
-	54, // 33: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
-	13, // 34: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
-	59, // 35: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
-	54, // 36: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
-	54, // 37: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
-	54, // 38: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
-	33, // 39: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
-	54, // 40: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
-	60, // 41: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
-	41, // 42: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
-	44, // 43: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
-	45, // 44: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
-	10, // 45: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
-	10, // 46: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
-	46, // 47: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
-	46, // 48: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
-	30, // 49: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
-	56, // 50: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
-	10, // 51: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
-	52, // 52: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
-	10, // 53: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
-	60, // 54: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
-	57, // 55: replayaudit.api.Case.work:type_name -> replayaudit.Work
-	61, // 56: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
-	13, // 57: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
-	10, // 58: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
-	46, // 59: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
-	10, // 60: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
-	60, // 61: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
-	2,  // 62: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
-	8,  // 63: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
-	11, // 64: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
-	15, // 65: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
-	17, // 66: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
-	19, // 67: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
-	23, // 68: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
-	25, // 69: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
-	27, // 70: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
-	29, // 71: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
-	37, // 72: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
-	31, // 73: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
-	34, // 74: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
-	39, // 75: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
-	42, // 76: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
-	47, // 77: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
-	5,  // 78: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
-	9,  // 79: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
-	12, // 80: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
-	16, // 81: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
-	18, // 82: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
-	20, // 83: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
-	24, // 84: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
-	26, // 85: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
-	18, // 86: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
-	30, // 87: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
-	38, // 88: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
-	32, // 89: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
-	35, // 90: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
-	40, // 91: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
-	43, // 92: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
-	48, // 93: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
-	78, // [78:94] is the sub-list for method output_type
-	62, // [62:78] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	11, // 14: replayaudit.api.NewestCleanResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	53, // 15: replayaudit.api.CheckpointStatus.grade:type_name -> replayaudit.Grade
+	55, // 16: replayaudit.api.CheckpointStatus.time:type_name -> google.protobuf.Timestamp
+	57, // 17: replayaudit.api.CheckpointStatus.resumed_from:type_name -> replayaudit.Point
+	56, // 18: replayaudit.api.CheckpointStatus.screening:type_name -> replayaudit.Screening
+	10, // 19: replayaudit.api.Doubtful.oldest:type_name -> replayaudit.api.CheckpointStatus
+	10, // 20: replayaudit.api.Doubtful.newest:type_name -> replayaudit.api.CheckpointStatus
+	14, // 21: replayaudit.api.VerdictsResponse.verdicts:type_name -> replayaudit.api.Verdict
+	11, // 22: replayaudit.api.VerdictsResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	15, // 23: replayaudit.api.Verdict.witnesses:type_name -> replayaudit.api.Witness
+	58, // 24: replayaudit.api.Verdict.work:type_name -> replayaudit.Work
+	59, // 25: replayaudit.api.Verdict.checks:type_name -> replayaudit.Claim.Checks
+	55, // 26: replayaudit.api.Verdict.time:type_name -> google.protobuf.Timestamp
+	10, // 27: replayaudit.api.CheckpointsResponse.checkpoints:type_name -> replayaudit.api.CheckpointStatus
+	11, // 28: replayaudit.api.CheckpointsResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	14, // 29: replayaudit.api.MachineResponse.verdicts:type_name -> replayaudit.api.Verdict
+	29, // 30: replayaudit.api.MachineResponse.repairs:type_name -> replayaudit.api.Repair
+	22, // 31: replayaudit.api.MachinesResponse.machines:type_name -> replayaudit.api.MachineHistory
+	1,  // 32: replayaudit.api.MachineHistory.state:type_name -> replayaudit.api.MachineHistory.State
+	55, // 33: replayaudit.api.MachineHistory.since:type_name -> google.protobuf.Timestamp
+	14, // 34: replayaudit.api.MachineHistory.verdicts:type_name -> replayaudit.api.Verdict
+	29, // 35: replayaudit.api.MachineHistory.repairs:type_name -> replayaudit.api.Repair
+	23, // 36: replayaudit.api.MachineHistory.suspicions:type_name -> replayaudit.api.Suspicion
+	58, // 37: replayaudit.api.Suspicion.work:type_name -> replayaudit.Work
+	55, // 38: replayaudit.api.Suspicion.time:type_name -> google.protobuf.Timestamp
+	14, // 39: replayaudit.api.VerdictResponse.verdict:type_name -> replayaudit.api.Verdict
+	60, // 40: replayaudit.api.VerdictResponse.claims:type_name -> replayaudit.Claim
+	11, // 41: replayaudit.api.VerdictResponse.doubtful:type_name -> replayaudit.api.Doubtful
+	55, // 42: replayaudit.api.Repair.time:type_name -> google.protobuf.Timestamp
+	55, // 43: replayaudit.api.LiftedHalt.time:type_name -> google.protobuf.Timestamp
+	55, // 44: replayaudit.api.Revocation.time:type_name -> google.protobuf.Timestamp
+	34, // 45: replayaudit.api.RevocationsResponse.revocations:type_name -> replayaudit.api.Revocation
+	55, // 46: replayaudit.api.Delivery.time:type_name -> google.protobuf.Timestamp
+	61, // 47: replayaudit.api.EndResponse.activity:type_name -> replayaudit.Activity
+	42, // 48: replayaudit.api.HostsResponse.hosts:type_name -> replayaudit.api.Host
+	45, // 49: replayaudit.api.StatusResponse.members:type_name -> replayaudit.api.Member
+	46, // 50: replayaudit.api.StatusResponse.runs:type_name -> replayaudit.api.RunStatus
+	10, // 51: replayaudit.api.RunStatus.resume:type_name -> replayaudit.api.CheckpointStatus
+	10, // 52: replayaudit.api.RunStatus.rival:type_name -> replayaudit.api.CheckpointStatus
+	47, // 53: replayaudit.api.RunStatus.unresolved:type_name -> replayaudit.api.Case
+	47, // 54: replayaudit.api.RunStatus.open:type_name -> replayaudit.api.Case
+	31, // 55: replayaudit.api.RunStatus.lifted_halts:type_name -> replayaudit.api.LiftedHalt
+	57, // 56: replayaudit.api.RunStatus.first_bad:type_name -> replayaudit.Point
+	10, // 57: replayaudit.api.RunStatus.lost:type_name -> replayaudit.api.CheckpointStatus
+	53, // 58: replayaudit.api.RunStatus.grade:type_name -> replayaudit.Grade
+	10, // 59: replayaudit.api.RunStatus.disputed:type_name -> replayaudit.api.CheckpointStatus
+	61, // 60: replayaudit.api.RunStatus.activity:type_name -> replayaudit.Activity
+	11, // 61: replayaudit.api.RunStatus.doubtful:type_name -> replayaudit.api.Doubtful
+	62, // 62: replayaudit.api.RunStatus.training_on_named:type_name -> replayaudit.Chip
+	58, // 63: replayaudit.api.Case.work:type_name -> replayaudit.Work
+	62, // 64: replayaudit.api.Case.suspects:type_name -> replayaudit.Chip
+	14, // 65: replayaudit.api.WatchResponse.verdict:type_name -> replayaudit.api.Verdict
+	10, // 66: replayaudit.api.WatchResponse.checkpoint:type_name -> replayaudit.api.CheckpointStatus
+	47, // 67: replayaudit.api.WatchResponse.unresolved:type_name -> replayaudit.api.Case
+	10, // 68: replayaudit.api.WatchResponse.disputed:type_name -> replayaudit.api.CheckpointStatus
+	61, // 69: replayaudit.api.WatchResponse.activity:type_name -> replayaudit.Activity
+	2,  // 70: replayaudit.api.Audit.Submit:input_type -> replayaudit.api.SubmitRequest
+	8,  // 71: replayaudit.api.Audit.NewestClean:input_type -> replayaudit.api.NewestCleanRequest
+	12, // 72: replayaudit.api.Audit.Verdicts:input_type -> replayaudit.api.VerdictsRequest
+	16, // 73: replayaudit.api.Audit.Checkpoints:input_type -> replayaudit.api.CheckpointsRequest
+	18, // 74: replayaudit.api.Audit.Machine:input_type -> replayaudit.api.MachineRequest
+	20, // 75: replayaudit.api.Audit.Machines:input_type -> replayaudit.api.MachinesRequest
+	24, // 76: replayaudit.api.Audit.Verdict:input_type -> replayaudit.api.VerdictRequest
+	26, // 77: replayaudit.api.Audit.Hello:input_type -> replayaudit.api.HelloRequest
+	28, // 78: replayaudit.api.Audit.Repair:input_type -> replayaudit.api.RepairRequest
+	30, // 79: replayaudit.api.Audit.LiftHalt:input_type -> replayaudit.api.LiftHaltRequest
+	38, // 80: replayaudit.api.Audit.End:input_type -> replayaudit.api.EndRequest
+	32, // 81: replayaudit.api.Audit.Revoke:input_type -> replayaudit.api.RevokeRequest
+	35, // 82: replayaudit.api.Audit.Revocations:input_type -> replayaudit.api.RevocationsRequest
+	40, // 83: replayaudit.api.Audit.Hosts:input_type -> replayaudit.api.HostsRequest
+	43, // 84: replayaudit.api.Audit.Status:input_type -> replayaudit.api.StatusRequest
+	48, // 85: replayaudit.api.Audit.Watch:input_type -> replayaudit.api.WatchRequest
+	5,  // 86: replayaudit.api.Audit.Submit:output_type -> replayaudit.api.SubmitResponse
+	9,  // 87: replayaudit.api.Audit.NewestClean:output_type -> replayaudit.api.NewestCleanResponse
+	13, // 88: replayaudit.api.Audit.Verdicts:output_type -> replayaudit.api.VerdictsResponse
+	17, // 89: replayaudit.api.Audit.Checkpoints:output_type -> replayaudit.api.CheckpointsResponse
+	19, // 90: replayaudit.api.Audit.Machine:output_type -> replayaudit.api.MachineResponse
+	21, // 91: replayaudit.api.Audit.Machines:output_type -> replayaudit.api.MachinesResponse
+	25, // 92: replayaudit.api.Audit.Verdict:output_type -> replayaudit.api.VerdictResponse
+	27, // 93: replayaudit.api.Audit.Hello:output_type -> replayaudit.api.HelloResponse
+	19, // 94: replayaudit.api.Audit.Repair:output_type -> replayaudit.api.MachineResponse
+	31, // 95: replayaudit.api.Audit.LiftHalt:output_type -> replayaudit.api.LiftedHalt
+	39, // 96: replayaudit.api.Audit.End:output_type -> replayaudit.api.EndResponse
+	33, // 97: replayaudit.api.Audit.Revoke:output_type -> replayaudit.api.RevokeResponse
+	36, // 98: replayaudit.api.Audit.Revocations:output_type -> replayaudit.api.RevocationsResponse
+	41, // 99: replayaudit.api.Audit.Hosts:output_type -> replayaudit.api.HostsResponse
+	44, // 100: replayaudit.api.Audit.Status:output_type -> replayaudit.api.StatusResponse
+	49, // 101: replayaudit.api.Audit.Watch:output_type -> replayaudit.api.WatchResponse
+	86, // [86:102] is the sub-list for method output_type
+	70, // [70:86] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_api_proto_init() }
@@ -4252,7 +4436,7 @@ func file_replayaudit_api_proto_init() {
 	if File_replayaudit_api_proto != nil {
 		return
 	}
-	file_replayaudit_api_proto_msgTypes[46].OneofWrappers = []any{
+	file_replayaudit_api_proto_msgTypes[47].OneofWrappers = []any{
 		(*WatchResponse_Verdict)(nil),
 		(*WatchResponse_Checkpoint)(nil),
 		(*WatchResponse_Unresolved)(nil),
@@ -4265,7 +4449,7 @@ func file_replayaudit_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_api_proto_rawDesc), len(file_replayaudit_api_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -5,6 +5,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -182,6 +183,7 @@ func AllVerdicts(ctx context.Context, run string,
 			return nil, err
 		}
 		all.Verdicts, all.Stale = append(all.Verdicts, page.Verdicts...), page.Stale
+		all.Doubtful = cmp.Or(all.Doubtful, page.Doubtful)
 		if token = page.NextPageToken; token == "" {
 			return all, nil
 		}

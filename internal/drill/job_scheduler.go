@@ -90,6 +90,7 @@ func (j *job) run(ctx context.Context) (err error) {
 				j.mu.Unlock()
 			}
 			process.Sleep(ctx, 2*time.Second) // The service may not have seen the damage to a checkpoint yet.
+			j.replaceNamed(false)
 		case lost:
 			j.replaceNamed(false)
 		case stopped:

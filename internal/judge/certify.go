@@ -118,7 +118,10 @@ func (j *Judge) draft(r *pb.Report, d digest, senders []string) *pb.Certificate 
 		Path: r.Checkpoint.Path, Files: r.Checkpoint.Files, Rescue: r.Checkpoint.Rescue,
 		Grade: l.Grade, Earned: l.Grade, LineageDigest: l.Digest,
 		ReportDigest: hex.EncodeToString(d[:]), ReportedBy: slices.Clone(senders),
-		Hosts: r.Hosts, Chips: r.Chips,
+		Hosts: r.Hosts, Chips: r.Chips, Named: r.Named,
+	}
+	if l.Grade != pb.Grade_clean {
+		c.LastPassedSample = l.LastPassedSample
 	}
 	switch l.Grade {
 	case pb.Grade_sampled:

@@ -28,5 +28,6 @@
 //   - vote.go has the rules for naming a chip, and links.go those for damaged messages.
 //   - cases.go applies those rules and proposes the entries. verdict.go builds verdicts and checks stored ones.
 //   - certify.go grades checkpoints, and disputes.go withdraws them when evidence comes late.
+//   - doubts.go holds a faulty chip's earlier, unproved steps against the checkpoints that they led to.
 //   - case_index.go, checkpoint_index.go, halts.go and repairs.go hold what the ledger says so far.
 package judge

@@ -1,6 +1,8 @@
 package judge
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/replayaudit/replayaudit/internal/pb"
@@ -28,6 +30,7 @@ type Judge struct {
 	recordedUpTo point // the newest step in any entry
 	cases        caseIndex
 	checkpoints  checkpointIndex
+	doubts       doubts
 	halts        halts
 	facts        *pb.Facts
 
@@ -55,6 +58,7 @@ func New(run string, namedElsewhere func(serial string) bool) *Judge {
 		standing:       map[string]*namedChip{},
 		namedSerials:   map[string]bool{},
 		cases:          newCaseIndex(),
+		doubts:         newDoubts(),
 		corroboration:  corroboration{notDeterministic: newBoundedMap[uint32, string](maxAncestors)},
 		checkpoints:    checkpointIndex{byKey: map[checkpointKey]*Checkpoint{}},
 		inbox:          inbox{byWork: map[workKey]*bundle{}},
@@ -82,6 +86,7 @@ func (j *Judge) Submit(ev *pb.Evidence) error {
 
 func (j *Judge) take(ev *pb.Evidence) {
 	j.updateProgress(ev)
+	j.doubts.hold(ev.GetCaseFile())
 	switch {
 	case j.recorded(ev):
 	case ev.GetReport() != nil:
@@ -94,7 +99,7 @@ func (j *Judge) take(ev *pb.Evidence) {
 // Settled reports whether everything that follows from a valid record is in the ledger, so that its agent may
 // delete it. Otherwise the agent must send it again later.
 func (j *Judge) Settled(ev *pb.Evidence) bool {
-	return len(j.checkpoints.disputesDue) == 0 && j.recorded(ev)
+	return len(j.checkpoints.disputesDue) == 0 && j.recorded(ev) && !slices.ContainsFunc(ev.GetCaseFile().GetDoubts(), j.doubts.isNew)
 }
 
 // recorded reports whether a record would tell the ledger nothing new.
@@ -116,7 +121,7 @@ func (j *Judge) Propose() []*pb.Entry {
 	// Only the first stage that has entries is proposed. A later stage therefore always sees the earlier
 	// stages' entries applied, and never has to allow for entries that may not be appended.
 	stages := []func(*proposal){
-		j.proposeRepairs, j.proposeFacts, j.proposeCases, j.proposeEvictions,
+		j.proposeRepairs, j.proposeFacts, j.proposeDoubts, j.proposeCases, j.proposeEvictions,
 		j.proposeObjections, j.proposeDisputes, j.proposeCertificates, j.proposeOverwrites,
 	}
 	for _, stage := range stages {
@@ -132,6 +137,7 @@ func (j *Judge) Propose() []*pb.Entry {
 // whichever node proposed it.
 func (j *Judge) Apply(e *pb.Entry) {
 	j.applied++
+	defer j.applyToDoubts(e)
 	defer j.disputeDescendants(e)
 	j.corroboration.apply(e)
 	switch body := e.Body.(type) {

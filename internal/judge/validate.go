@@ -21,6 +21,7 @@ const (
 	maxTextBytes      = 4096
 	maxCaseFileClaims = 512
 	maxAncestors      = 64
+	maxNamedReported  = 64
 )
 
 func errOtherRun(got, want string) error {
@@ -121,7 +122,7 @@ func validateCaseFile(file *pb.CaseFile) error {
 			return fmt.Errorf("suspect: %w", err)
 		}
 	}
-	return validateLinks(file)
+	return errors.Join(validateLinks(file), validateDoubts(file))
 }
 
 func validateReport(r *pb.Report) error {
@@ -142,6 +143,13 @@ func validateReport(r *pb.Report) error {
 		return fmt.Errorf("a screen cannot check %v of the arithmetic", l.Screening.Arithmetic)
 	case len(l.Ancestors) > maxAncestors:
 		return fmt.Errorf("a lineage may list at most %d ancestors", maxAncestors)
+	case len(r.Named) > maxNamedReported:
+		return fmt.Errorf("a report may list at most %d named chips", maxNamedReported)
+	}
+	for _, chip := range r.Named {
+		if err := validateChip(chip); err != nil {
+			return fmt.Errorf("named: %w", err)
+		}
 	}
 	if err := checkLength("a lineage's state and digest", l.State, l.Digest); err != nil || r.Checkpoint == nil {
 		return err

@@ -19,6 +19,8 @@ type Checkpoint struct {
 	// Dispute describes the evidence against it that arrived after it was certified, if any. The certificate
 	// stands, but nobody should resume from it.
 	Dispute string
+	// Doubt is set if it holds unproved steps of a faulty chip.
+	Doubt Doubt
 	// Folder is its path and files. It is nil for all but the newest checkpoints of each grade; for the
 	// others, read entry number Seq of the run's stream. The certificate's own Files are kept only while it
 	// is pending.
@@ -35,7 +37,9 @@ type Progress struct {
 	Grade                       pb.Grade
 	FirstBad                    *pb.Point
 	ReplayShare                 float64
-	ancestors                   []*pb.Point
+	// Named are the named chips that the job says it trains on.
+	Named     []*pb.Chip
+	ancestors []*pb.Point
 }
 
 func (p Progress) point() point { return point{p.Attempt, p.Step} }
@@ -64,7 +68,7 @@ func (j *Judge) updateProgress(ev *pb.Evidence) {
 			h.Attempt, h.Step = l.Attempt, l.Step
 		}
 		if pointOf(l).compare(j.progress.point()) > 0 {
-			j.progress = Progress{l.Attempt, l.Step, r.Hosts, r.Chips, l.Grade, l.FirstBad, l.ReplayShare, l.Ancestors}
+			j.progress = Progress{l.Attempt, l.Step, r.Hosts, r.Chips, l.Grade, l.FirstBad, l.ReplayShare, r.Named, l.Ancestors}
 		}
 	}
 	j.hosts.put(h.Name, h)
@@ -91,12 +95,12 @@ func (j *Judge) Checkpoints() iter.Seq[Checkpoint] {
 	return j.selectCheckpoints(func(*Checkpoint) bool { return true })
 }
 
-// Resumable yields, newest first, the checkpoints of grade accept or better that are neither overwritten nor
-// disputed, leaving out the grades in except. The caller must still check that their files are intact.
+// Resumable yields, newest first, the checkpoints of grade accept or better that are not overwritten,
+// disputed or withdrawn, leaving out the grades in except. The caller must still check that their files are intact.
 func (j *Judge) Resumable(accept pb.Grade, except ...pb.Grade) iter.Seq[Checkpoint] {
 	accept = max(accept, pb.Grade_sampled)
 	return j.selectCheckpoints(func(c *Checkpoint) bool {
-		return c.Grade >= accept && !c.Overwritten && c.Dispute == "" && !slices.Contains(except, c.Grade)
+		return c.Grade >= accept && !c.Overwritten && c.Dispute == "" && !c.Doubt.Withdrawn && !slices.Contains(except, c.Grade)
 	})
 }
 
@@ -133,7 +137,7 @@ func (j *Judge) Facts() *pb.Facts { return j.facts }
 func (j *Judge) Progress() Progress {
 	if n := len(j.checkpoints.all); n > 0 {
 		if c := j.checkpoints.all[n-1]; pointOf(c).compare(j.progress.point()) > 0 {
-			return Progress{Attempt: c.Attempt, Step: c.Step, Hosts: c.Hosts, Chips: c.Chips, Grade: c.Earned, ancestors: c.Ancestors}
+			return Progress{Attempt: c.Attempt, Step: c.Step, Hosts: c.Hosts, Chips: c.Chips, Grade: c.Earned, Named: c.Named, ancestors: c.Ancestors}
 		}
 	}
 	return j.progress

@@ -595,8 +595,10 @@ type Claim struct {
 	// The step's summed gradient did not match the sum of the claimed results. A chip computes its
 	// `result` with keys in its own memory, so this one may be wrong although the output was right.
 	ResultUnconfirmed bool `protobuf:"varint,12,opt,name=result_unconfirmed,json=resultUnconfirmed,proto3" json:"result_unconfirmed,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only a sample put this work in dispute. No check had raised an alarm about it.
+	FoundBySample bool `protobuf:"varint,60,opt,name=found_by_sample,json=foundBySample,proto3" json:"found_by_sample,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Claim) Reset() {
@@ -678,6 +680,13 @@ func (x *Claim) GetResultUnconfirmed() bool {
 	return false
 }
 
+func (x *Claim) GetFoundBySample() bool {
+	if x != nil {
+		return x.FoundBySample
+	}
+	return false
+}
+
 // CaseFile holds every claim that the workers collected about one piece of disputed work. Several
 // hosts spool the same one, so that it survives the loss of any of them, and so that the judge can
 // require two matching copies.
@@ -691,7 +700,10 @@ type CaseFile struct {
 	Note string `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
 	// For a `message`: the link that damaged it, and then the other accused links that lead to or
 	// from either end, or to or from the far end of one of those.
-	Links         []*Link `protobuf:"bytes,15,rep,name=links,proto3" json:"links,omitempty"`
+	Links []*Link `protobuf:"bytes,15,rep,name=links,proto3" json:"links,omitempty"`
+	// One for each chip that the case convicts, or that a sample made a suspect. None in a job whose
+	// steps are all verified exactly.
+	Doubts        []*Doubt `protobuf:"bytes,60,rep,name=doubts,proto3" json:"doubts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -761,6 +773,86 @@ func (x *CaseFile) GetLinks() []*Link {
 	return nil
 }
 
+func (x *CaseFile) GetDoubts() []*Doubt {
+	if x != nil {
+		return x.Doubts
+	}
+	return nil
+}
+
+// Doubt says which earlier steps a chip may have got wrong without any check noticing.
+type Doubt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Chip  *Chip                  `protobuf:"bytes,1,opt,name=chip,proto3" json:"chip,omitempty"`
+	// The step of the case.
+	At *Point `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`
+	// The first attempt that the chip took part in.
+	FirstAttempt uint32 `protobuf:"varint,3,opt,name=first_attempt,json=firstAttempt,proto3" json:"first_attempt,omitempty"`
+	// Set if a sample found what the checks missed: the chip's last passed sample before that. If it
+	// has passed none, step 0 of `first_attempt`.
+	LastPassedSample *Point `protobuf:"bytes,4,opt,name=last_passed_sample,json=lastPassedSample,proto3" json:"last_passed_sample,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Doubt) Reset() {
+	*x = Doubt{}
+	mi := &file_replayaudit_evidence_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Doubt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Doubt) ProtoMessage() {}
+
+func (x *Doubt) ProtoReflect() protoreflect.Message {
+	mi := &file_replayaudit_evidence_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
+func (*Doubt) Descriptor() ([]byte, []int) {
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Doubt) GetChip() *Chip {
+	if x != nil {
+		return x.Chip
+	}
+	return nil
+}
+
+func (x *Doubt) GetAt() *Point {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *Doubt) GetFirstAttempt() uint32 {
+	if x != nil {
+		return x.FirstAttempt
+	}
+	return 0
+}
+
+func (x *Doubt) GetLastPassedSample() *Point {
+	if x != nil {
+		return x.LastPassedSample
+	}
+	return nil
+}
+
 // Link records a message that left one chip as one thing and reached another as something else.
 type Link struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -780,7 +872,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[6]
+	mi := &file_replayaudit_evidence_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +884,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[6]
+	mi := &file_replayaudit_evidence_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +897,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{6}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Link) GetAt() *Point {
@@ -870,14 +962,16 @@ type Report struct {
 	// Set if a checkpoint of lineage's state closed the window.
 	Checkpoint *Checkpoint `protobuf:"bytes,5,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// The job has finished or stopped on purpose, so this attempt will send nothing more.
-	Ended         bool `protobuf:"varint,20,opt,name=ended,proto3" json:"ended,omitempty"`
+	Ended bool `protobuf:"varint,20,opt,name=ended,proto3" json:"ended,omitempty"`
+	// The named chips that the job trains on; at most 64.
+	Named         []*Chip `protobuf:"bytes,60,rep,name=named,proto3" json:"named,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[7]
+	mi := &file_replayaudit_evidence_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +983,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[7]
+	mi := &file_replayaudit_evidence_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +996,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{7}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Report) GetLineage() *Lineage {
@@ -947,6 +1041,13 @@ func (x *Report) GetEnded() bool {
 	return false
 }
 
+func (x *Report) GetNamed() []*Chip {
+	if x != nil {
+		return x.Named
+	}
+	return nil
+}
+
 // Lineage is a state and all that the tallies showed on the way to it. It is cumulative, so the
 // newest report replaces every older one. Every tally compares it across all workers.
 type Lineage struct {
@@ -972,14 +1073,16 @@ type Lineage struct {
 	// Inquests keep failing because no two replays agree.
 	NotDeterministic bool `protobuf:"varint,10,opt,name=not_deterministic,json=notDeterministic,proto3" json:"not_deterministic,omitempty"`
 	// Set once a checkpoint holds a step that was screened.
-	Screening     *Screening `protobuf:"bytes,11,opt,name=screening,proto3" json:"screening,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Screening *Screening `protobuf:"bytes,11,opt,name=screening,proto3" json:"screening,omitempty"`
+	// The last step that was sampled, and in which no replay differed.
+	LastPassedSample *Point `protobuf:"bytes,60,opt,name=last_passed_sample,json=lastPassedSample,proto3" json:"last_passed_sample,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[8]
+	mi := &file_replayaudit_evidence_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1094,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[8]
+	mi := &file_replayaudit_evidence_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1107,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{8}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lineage) GetAttempt() uint32 {
@@ -1084,6 +1187,13 @@ func (x *Lineage) GetScreening() *Screening {
 	return nil
 }
 
+func (x *Lineage) GetLastPassedSample() *Point {
+	if x != nil {
+		return x.LastPassedSample
+	}
+	return nil
+}
+
 // Screening is what the floating-point checks of the gradients measured: the worst of any chip,
 // between any two checkpoints of a lineage.
 type Screening struct {
@@ -1100,7 +1210,7 @@ type Screening struct {
 
 func (x *Screening) Reset() {
 	*x = Screening{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[9]
+	mi := &file_replayaudit_evidence_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1222,7 @@ func (x *Screening) String() string {
 func (*Screening) ProtoMessage() {}
 
 func (x *Screening) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[9]
+	mi := &file_replayaudit_evidence_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1235,7 @@ func (x *Screening) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Screening.ProtoReflect.Descriptor instead.
 func (*Screening) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{9}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Screening) GetCoverage() float64 {
@@ -1161,7 +1271,7 @@ type Point struct {
 
 func (x *Point) Reset() {
 	*x = Point{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[10]
+	mi := &file_replayaudit_evidence_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1283,7 @@ func (x *Point) String() string {
 func (*Point) ProtoMessage() {}
 
 func (x *Point) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[10]
+	mi := &file_replayaudit_evidence_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1296,7 @@ func (x *Point) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Point.ProtoReflect.Descriptor instead.
 func (*Point) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{10}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Point) GetAttempt() uint32 {
@@ -1216,7 +1326,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[11]
+	mi := &file_replayaudit_evidence_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1228,7 +1338,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[11]
+	mi := &file_replayaudit_evidence_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1241,7 +1351,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{11}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Checkpoint) GetPath() string {
@@ -1283,7 +1393,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[12]
+	mi := &file_replayaudit_evidence_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1405,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[12]
+	mi := &file_replayaudit_evidence_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1418,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{12}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *File) GetName() string {
@@ -1356,9 +1466,10 @@ func (x *File) GetMatches() bool {
 // Feedback is what an agent leaves for a run's workers, as JSON in SPOOL/runs/RUN.json.
 type Feedback struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Folders that retention must keep: the newest usable checkpoint of each certified grade.
+	// Folders that retention must keep: the newest usable checkpoint of each certified grade, and the
+	// one that would take its place if the next sample failed.
 	Pinned []string `protobuf:"bytes,1,rep,name=pinned,proto3" json:"pinned,omitempty"`
-	// The newest usable certified checkpoint. Any newer one may still become the resume point.
+	// The newest certified checkpoint that is usable or withdrawn. Any newer one may still become the resume point.
 	Certified *Point `protobuf:"bytes,2,opt,name=certified,proto3" json:"certified,omitempty"`
 	// Serials of named chips, which cannot be witnesses.
 	Named []string `protobuf:"bytes,3,rep,name=named,proto3" json:"named,omitempty"`
@@ -1371,7 +1482,7 @@ type Feedback struct {
 
 func (x *Feedback) Reset() {
 	*x = Feedback{}
-	mi := &file_replayaudit_evidence_proto_msgTypes[13]
+	mi := &file_replayaudit_evidence_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1494,7 @@ func (x *Feedback) String() string {
 func (*Feedback) ProtoMessage() {}
 
 func (x *Feedback) ProtoReflect() protoreflect.Message {
-	mi := &file_replayaudit_evidence_proto_msgTypes[13]
+	mi := &file_replayaudit_evidence_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1507,7 @@ func (x *Feedback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Feedback.ProtoReflect.Descriptor instead.
 func (*Feedback) Descriptor() ([]byte, []int) {
-	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{13}
+	return file_replayaudit_evidence_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Feedback) GetPinned() []string {
@@ -1472,7 +1583,7 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\n" +
 	"\x06update\x10\x05\x12\f\n" +
 	"\bexchange\x10\x06\x12\v\n" +
-	"\amessage\x10\x0f\"\xd0\x02\n" +
+	"\amessage\x10\x0f\"\xf8\x02\n" +
 	"\x05Claim\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x12%\n" +
 	"\x04chip\x18\x02 \x01(\v2\x11.replayaudit.ChipR\x04chip\x12\x16\n" +
@@ -1480,20 +1591,27 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\vfingerprint\x18\x04 \x01(\tR\vfingerprint\x12\x16\n" +
 	"\x06result\x18\x05 \x01(\tR\x06result\x121\n" +
 	"\x06checks\x18\x06 \x01(\x0e2\x19.replayaudit.Claim.ChecksR\x06checks\x12-\n" +
-	"\x12result_unconfirmed\x18\f \x01(\bR\x11resultUnconfirmed\"E\n" +
+	"\x12result_unconfirmed\x18\f \x01(\bR\x11resultUnconfirmed\x12&\n" +
+	"\x0ffound_by_sample\x18< \x01(\bR\rfoundBySample\"E\n" +
 	"\x06Checks\x12\r\n" +
 	"\tunchecked\x10\x00\x12\n" +
 	"\n" +
 	"\x06passed\x10\x01\x12\x14\n" +
 	"\x10within_tolerance\x10\x02\x12\n" +
 	"\n" +
-	"\x06failed\x10\x03\"\xc9\x01\n" +
+	"\x06failed\x10\x03\"\xf5\x01\n" +
 	"\bCaseFile\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x12*\n" +
 	"\x06claims\x18\x02 \x03(\v2\x12.replayaudit.ClaimR\x06claims\x12-\n" +
 	"\bsuspects\x18\x03 \x03(\v2\x11.replayaudit.ChipR\bsuspects\x12\x12\n" +
 	"\x04note\x18\x04 \x01(\tR\x04note\x12'\n" +
-	"\x05links\x18\x0f \x03(\v2\x11.replayaudit.LinkR\x05links\"\xa8\x02\n" +
+	"\x05links\x18\x0f \x03(\v2\x11.replayaudit.LinkR\x05links\x12*\n" +
+	"\x06doubts\x18< \x03(\v2\x12.replayaudit.DoubtR\x06doubts\"\xb9\x01\n" +
+	"\x05Doubt\x12%\n" +
+	"\x04chip\x18\x01 \x01(\v2\x11.replayaudit.ChipR\x04chip\x12\"\n" +
+	"\x02at\x18\x02 \x01(\v2\x12.replayaudit.PointR\x02at\x12#\n" +
+	"\rfirst_attempt\x18\x03 \x01(\rR\ffirstAttempt\x12@\n" +
+	"\x12last_passed_sample\x18\x04 \x01(\v2\x12.replayaudit.PointR\x10lastPassedSample\"\xa8\x02\n" +
 	"\x04Link\x12\"\n" +
 	"\x02at\x18\x01 \x01(\v2\x12.replayaudit.PointR\x02at\x12)\n" +
 	"\x06sender\x18\x02 \x01(\v2\x11.replayaudit.ChipR\x06sender\x12-\n" +
@@ -1501,7 +1619,7 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x04sent\x18\x04 \x01(\tR\x04sent\x12\x18\n" +
 	"\aarrived\x18\x05 \x01(\tR\aarrived\x12;\n" +
 	"\x0freceiver_chosen\x18\x06 \x01(\v2\x12.replayaudit.PointR\x0ereceiverChosen\x127\n" +
-	"\rsender_chosen\x18\a \x01(\v2\x12.replayaudit.PointR\fsenderChosen\"\xd8\x01\n" +
+	"\rsender_chosen\x18\a \x01(\v2\x12.replayaudit.PointR\fsenderChosen\"\x81\x02\n" +
 	"\x06Report\x12.\n" +
 	"\alineage\x18\x01 \x01(\v2\x14.replayaudit.LineageR\alineage\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12\x14\n" +
@@ -1510,7 +1628,8 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\x05 \x01(\v2\x17.replayaudit.CheckpointR\n" +
 	"checkpoint\x12\x14\n" +
-	"\x05ended\x18\x14 \x01(\bR\x05ended\"\x9c\x03\n" +
+	"\x05ended\x18\x14 \x01(\bR\x05ended\x12'\n" +
+	"\x05named\x18< \x03(\v2\x11.replayaudit.ChipR\x05named\"\xde\x03\n" +
 	"\aLineage\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +
@@ -1523,7 +1642,8 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\tconvicted\x18\t \x03(\tR\tconvicted\x12+\n" +
 	"\x11not_deterministic\x18\n" +
 	" \x01(\bR\x10notDeterministic\x124\n" +
-	"\tscreening\x18\v \x01(\v2\x16.replayaudit.ScreeningR\tscreeningJ\x04\b\x14\x10\x15\"e\n" +
+	"\tscreening\x18\v \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x12@\n" +
+	"\x12last_passed_sample\x18< \x01(\v2\x12.replayaudit.PointR\x10lastPassedSampleJ\x04\b\x14\x10\x15\"e\n" +
 	"\tScreening\x12\x1a\n" +
 	"\bcoverage\x18\x01 \x01(\x01R\bcoverage\x12\x1c\n" +
 	"\ttolerance\x18\x02 \x01(\x01R\ttolerance\x12\x1e\n" +
@@ -1573,7 +1693,7 @@ func file_replayaudit_evidence_proto_rawDescGZIP() []byte {
 }
 
 var file_replayaudit_evidence_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_replayaudit_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_replayaudit_evidence_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_replayaudit_evidence_proto_goTypes = []any{
 	(Grade)(0),         // 0: replayaudit.Grade
 	(Work_Kind)(0),     // 1: replayaudit.Work.Kind
@@ -1584,20 +1704,21 @@ var file_replayaudit_evidence_proto_goTypes = []any{
 	(*Work)(nil),       // 6: replayaudit.Work
 	(*Claim)(nil),      // 7: replayaudit.Claim
 	(*CaseFile)(nil),   // 8: replayaudit.CaseFile
-	(*Link)(nil),       // 9: replayaudit.Link
-	(*Report)(nil),     // 10: replayaudit.Report
-	(*Lineage)(nil),    // 11: replayaudit.Lineage
-	(*Screening)(nil),  // 12: replayaudit.Screening
-	(*Point)(nil),      // 13: replayaudit.Point
-	(*Checkpoint)(nil), // 14: replayaudit.Checkpoint
-	(*File)(nil),       // 15: replayaudit.File
-	(*Feedback)(nil),   // 16: replayaudit.Feedback
+	(*Doubt)(nil),      // 9: replayaudit.Doubt
+	(*Link)(nil),       // 10: replayaudit.Link
+	(*Report)(nil),     // 11: replayaudit.Report
+	(*Lineage)(nil),    // 12: replayaudit.Lineage
+	(*Screening)(nil),  // 13: replayaudit.Screening
+	(*Point)(nil),      // 14: replayaudit.Point
+	(*Checkpoint)(nil), // 15: replayaudit.Checkpoint
+	(*File)(nil),       // 16: replayaudit.File
+	(*Feedback)(nil),   // 17: replayaudit.Feedback
 }
 var file_replayaudit_evidence_proto_depIdxs = []int32{
 	5,  // 0: replayaudit.Evidence.sender:type_name -> replayaudit.Chip
 	7,  // 1: replayaudit.Evidence.claim:type_name -> replayaudit.Claim
 	8,  // 2: replayaudit.Evidence.case_file:type_name -> replayaudit.CaseFile
-	10, // 3: replayaudit.Evidence.report:type_name -> replayaudit.Report
+	11, // 3: replayaudit.Evidence.report:type_name -> replayaudit.Report
 	4,  // 4: replayaudit.Evidence.membership:type_name -> replayaudit.Membership
 	1,  // 5: replayaudit.Work.kind:type_name -> replayaudit.Work.Kind
 	6,  // 6: replayaudit.Claim.work:type_name -> replayaudit.Work
@@ -1606,25 +1727,31 @@ var file_replayaudit_evidence_proto_depIdxs = []int32{
 	6,  // 9: replayaudit.CaseFile.work:type_name -> replayaudit.Work
 	7,  // 10: replayaudit.CaseFile.claims:type_name -> replayaudit.Claim
 	5,  // 11: replayaudit.CaseFile.suspects:type_name -> replayaudit.Chip
-	9,  // 12: replayaudit.CaseFile.links:type_name -> replayaudit.Link
-	13, // 13: replayaudit.Link.at:type_name -> replayaudit.Point
-	5,  // 14: replayaudit.Link.sender:type_name -> replayaudit.Chip
-	5,  // 15: replayaudit.Link.receiver:type_name -> replayaudit.Chip
-	13, // 16: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
-	13, // 17: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
-	11, // 18: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
-	14, // 19: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
-	0,  // 20: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
-	13, // 21: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
-	13, // 22: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
-	12, // 23: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
-	15, // 24: replayaudit.Checkpoint.files:type_name -> replayaudit.File
-	13, // 25: replayaudit.Feedback.certified:type_name -> replayaudit.Point
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	10, // 12: replayaudit.CaseFile.links:type_name -> replayaudit.Link
+	9,  // 13: replayaudit.CaseFile.doubts:type_name -> replayaudit.Doubt
+	5,  // 14: replayaudit.Doubt.chip:type_name -> replayaudit.Chip
+	14, // 15: replayaudit.Doubt.at:type_name -> replayaudit.Point
+	14, // 16: replayaudit.Doubt.last_passed_sample:type_name -> replayaudit.Point
+	14, // 17: replayaudit.Link.at:type_name -> replayaudit.Point
+	5,  // 18: replayaudit.Link.sender:type_name -> replayaudit.Chip
+	5,  // 19: replayaudit.Link.receiver:type_name -> replayaudit.Chip
+	14, // 20: replayaudit.Link.receiver_chosen:type_name -> replayaudit.Point
+	14, // 21: replayaudit.Link.sender_chosen:type_name -> replayaudit.Point
+	12, // 22: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
+	15, // 23: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
+	5,  // 24: replayaudit.Report.named:type_name -> replayaudit.Chip
+	0,  // 25: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
+	14, // 26: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
+	14, // 27: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
+	13, // 28: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
+	14, // 29: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
+	16, // 30: replayaudit.Checkpoint.files:type_name -> replayaudit.File
+	14, // 31: replayaudit.Feedback.certified:type_name -> replayaudit.Point
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_evidence_proto_init() }
@@ -1643,7 +1770,7 @@ func file_replayaudit_evidence_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replayaudit_evidence_proto_rawDesc), len(file_replayaudit_evidence_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -151,6 +151,7 @@ type Entry struct {
 	//	*Entry_Taint
 	//	*Entry_Dispute
 	//	*Entry_Activity
+	//	*Entry_Doubt
 	Body          isEntry_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -308,6 +309,15 @@ func (x *Entry) GetActivity() *Activity {
 	return nil
 }
 
+func (x *Entry) GetDoubt() *Doubt {
+	if x != nil {
+		if x, ok := x.Body.(*Entry_Doubt); ok {
+			return x.Doubt
+		}
+	}
+	return nil
+}
+
 type isEntry_Body interface {
 	isEntry_Body()
 }
@@ -361,6 +371,10 @@ type Entry_Activity struct {
 	Activity *Activity `protobuf:"bytes,22,opt,name=activity,proto3,oneof"`
 }
 
+type Entry_Doubt struct {
+	Doubt *Doubt `protobuf:"bytes,60,opt,name=doubt,proto3,oneof"`
+}
+
 func (*Entry_Verdict) isEntry_Body() {}
 
 func (*Entry_Case) isEntry_Body() {}
@@ -384,6 +398,8 @@ func (*Entry_Taint) isEntry_Body() {}
 func (*Entry_Dispute) isEntry_Body() {}
 
 func (*Entry_Activity) isEntry_Body() {}
+
+func (*Entry_Doubt) isEntry_Body() {}
 
 // Verdict names a chip. A run names it again only after a Repaired entry.
 type Verdict struct {
@@ -865,9 +881,12 @@ type Certificate struct {
 	Reason string                 `protobuf:"bytes,18,opt,name=reason,proto3" json:"reason,omitempty"`
 	Time   *timestamppb.Timestamp `protobuf:"bytes,19,opt,name=time,proto3" json:"time,omitempty"`
 	// For `screened`, unless no step led to it.
-	Screening     *Screening `protobuf:"bytes,20,opt,name=screening,proto3" json:"screening,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Screening *Screening `protobuf:"bytes,20,opt,name=screening,proto3" json:"screening,omitempty"`
+	// As in Lineage and Report.
+	LastPassedSample *Point  `protobuf:"bytes,60,opt,name=last_passed_sample,json=lastPassedSample,proto3" json:"last_passed_sample,omitempty"`
+	Named            []*Chip `protobuf:"bytes,61,rep,name=named,proto3" json:"named,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Certificate) Reset() {
@@ -1036,6 +1055,20 @@ func (x *Certificate) GetTime() *timestamppb.Timestamp {
 func (x *Certificate) GetScreening() *Screening {
 	if x != nil {
 		return x.Screening
+	}
+	return nil
+}
+
+func (x *Certificate) GetLastPassedSample() *Point {
+	if x != nil {
+		return x.LastPassedSample
+	}
+	return nil
+}
+
+func (x *Certificate) GetNamed() []*Chip {
+	if x != nil {
+		return x.Named
 	}
 	return nil
 }
@@ -1543,7 +1576,7 @@ var File_replayaudit_ledger_proto protoreflect.FileDescriptor
 
 const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x18replayaudit/ledger.proto\x12\vreplayaudit\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\x9b\x05\n" +
+	"\x18replayaudit/ledger.proto\x12\vreplayaudit\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1areplayaudit/evidence.proto\"\xc7\x05\n" +
 	"\x05Entry\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x120\n" +
 	"\averdict\x18\x02 \x01(\v2\x14.replayaudit.VerdictH\x00R\averdict\x12'\n" +
@@ -1558,7 +1591,8 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"haltLifted\x12*\n" +
 	"\x05taint\x18\x14 \x01(\v2\x12.replayaudit.TaintH\x00R\x05taint\x120\n" +
 	"\adispute\x18\x15 \x01(\v2\x14.replayaudit.DisputeH\x00R\adispute\x123\n" +
-	"\bactivity\x18\x16 \x01(\v2\x15.replayaudit.ActivityH\x00R\bactivityB\x06\n" +
+	"\bactivity\x18\x16 \x01(\v2\x15.replayaudit.ActivityH\x00R\bactivity\x12*\n" +
+	"\x05doubt\x18< \x01(\v2\x12.replayaudit.DoubtH\x00R\x05doubtB\x06\n" +
 	"\x04body\"\xa3\x03\n" +
 	"\aVerdict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
@@ -1602,7 +1636,7 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"\n" +
 	"unresolved\x10\x03\"2\n" +
 	"\aSummary\x12'\n" +
-	"\x05cases\x18\x01 \x03(\v2\x11.replayaudit.CaseR\x05cases\"\x8e\x05\n" +
+	"\x05cases\x18\x01 \x03(\v2\x11.replayaudit.CaseR\x05cases\"\xf9\x05\n" +
 	"\vCertificate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x18\n" +
@@ -1626,7 +1660,9 @@ const file_replayaudit_ledger_proto_rawDesc = "" +
 	"missChance\x12\x16\n" +
 	"\x06reason\x18\x12 \x01(\tR\x06reason\x12.\n" +
 	"\x04time\x18\x13 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x124\n" +
-	"\tscreening\x18\x14 \x01(\v2\x16.replayaudit.ScreeningR\tscreeningJ\x04\b\x1e\x10\x1f\"L\n" +
+	"\tscreening\x18\x14 \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x12@\n" +
+	"\x12last_passed_sample\x18< \x01(\v2\x12.replayaudit.PointR\x10lastPassedSample\x12'\n" +
+	"\x05named\x18= \x03(\v2\x11.replayaudit.ChipR\x05namedJ\x04\b\x1e\x10\x1f\"L\n" +
 	"\x05Taint\x12/\n" +
 	"\tfirst_bad\x18\x01 \x01(\v2\x12.replayaudit.PointR\bfirstBad\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\"\xa3\x01\n" +
@@ -1701,14 +1737,15 @@ var file_replayaudit_ledger_proto_goTypes = []any{
 	(*HaltLifted)(nil),            // 14: replayaudit.HaltLifted
 	(*Facts)(nil),                 // 15: replayaudit.Facts
 	(*timestamppb.Timestamp)(nil), // 16: google.protobuf.Timestamp
-	(*Claim)(nil),                 // 17: replayaudit.Claim
-	(*Link)(nil),                  // 18: replayaudit.Link
-	(*Point)(nil),                 // 19: replayaudit.Point
-	(*Work)(nil),                  // 20: replayaudit.Work
-	(*Chip)(nil),                  // 21: replayaudit.Chip
-	(Grade)(0),                    // 22: replayaudit.Grade
-	(*File)(nil),                  // 23: replayaudit.File
-	(*Screening)(nil),             // 24: replayaudit.Screening
+	(*Doubt)(nil),                 // 17: replayaudit.Doubt
+	(*Claim)(nil),                 // 18: replayaudit.Claim
+	(*Link)(nil),                  // 19: replayaudit.Link
+	(*Point)(nil),                 // 20: replayaudit.Point
+	(*Work)(nil),                  // 21: replayaudit.Work
+	(*Chip)(nil),                  // 22: replayaudit.Chip
+	(Grade)(0),                    // 23: replayaudit.Grade
+	(*File)(nil),                  // 24: replayaudit.File
+	(*Screening)(nil),             // 25: replayaudit.Screening
 }
 var file_replayaudit_ledger_proto_depIdxs = []int32{
 	16, // 0: replayaudit.Entry.time:type_name -> google.protobuf.Timestamp
@@ -1724,39 +1761,42 @@ var file_replayaudit_ledger_proto_depIdxs = []int32{
 	9,  // 10: replayaudit.Entry.taint:type_name -> replayaudit.Taint
 	10, // 11: replayaudit.Entry.dispute:type_name -> replayaudit.Dispute
 	11, // 12: replayaudit.Entry.activity:type_name -> replayaudit.Activity
-	5,  // 13: replayaudit.Verdict.witnesses:type_name -> replayaudit.Witness
-	17, // 14: replayaudit.Verdict.claims:type_name -> replayaudit.Claim
-	16, // 15: replayaudit.Verdict.time:type_name -> google.protobuf.Timestamp
-	18, // 16: replayaudit.Verdict.links:type_name -> replayaudit.Link
-	19, // 17: replayaudit.Repaired.after:type_name -> replayaudit.Point
-	20, // 18: replayaudit.Case.work:type_name -> replayaudit.Work
-	0,  // 19: replayaudit.Case.outcome:type_name -> replayaudit.Case.Outcome
-	17, // 20: replayaudit.Case.heard:type_name -> replayaudit.Claim
-	17, // 21: replayaudit.Case.unheard:type_name -> replayaudit.Claim
-	21, // 22: replayaudit.Case.suspects:type_name -> replayaudit.Chip
-	16, // 23: replayaudit.Case.time:type_name -> google.protobuf.Timestamp
-	18, // 24: replayaudit.Case.links:type_name -> replayaudit.Link
-	6,  // 25: replayaudit.Summary.cases:type_name -> replayaudit.Case
-	22, // 26: replayaudit.Certificate.grade:type_name -> replayaudit.Grade
-	23, // 27: replayaudit.Certificate.files:type_name -> replayaudit.File
-	19, // 28: replayaudit.Certificate.ancestors:type_name -> replayaudit.Point
-	22, // 29: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
-	16, // 30: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
-	24, // 31: replayaudit.Certificate.screening:type_name -> replayaudit.Screening
-	19, // 32: replayaudit.Taint.first_bad:type_name -> replayaudit.Point
-	22, // 33: replayaudit.Dispute.grade:type_name -> replayaudit.Grade
-	1,  // 34: replayaudit.Activity.state:type_name -> replayaudit.Activity.State
-	16, // 35: replayaudit.Activity.since:type_name -> google.protobuf.Timestamp
-	19, // 36: replayaudit.Overwrite.by:type_name -> replayaudit.Point
-	17, // 37: replayaudit.Halt.claims:type_name -> replayaudit.Claim
-	16, // 38: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
-	19, // 39: replayaudit.HaltLifted.after:type_name -> replayaudit.Point
-	16, // 40: replayaudit.HaltLifted.time:type_name -> google.protobuf.Timestamp
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	17, // 13: replayaudit.Entry.doubt:type_name -> replayaudit.Doubt
+	5,  // 14: replayaudit.Verdict.witnesses:type_name -> replayaudit.Witness
+	18, // 15: replayaudit.Verdict.claims:type_name -> replayaudit.Claim
+	16, // 16: replayaudit.Verdict.time:type_name -> google.protobuf.Timestamp
+	19, // 17: replayaudit.Verdict.links:type_name -> replayaudit.Link
+	20, // 18: replayaudit.Repaired.after:type_name -> replayaudit.Point
+	21, // 19: replayaudit.Case.work:type_name -> replayaudit.Work
+	0,  // 20: replayaudit.Case.outcome:type_name -> replayaudit.Case.Outcome
+	18, // 21: replayaudit.Case.heard:type_name -> replayaudit.Claim
+	18, // 22: replayaudit.Case.unheard:type_name -> replayaudit.Claim
+	22, // 23: replayaudit.Case.suspects:type_name -> replayaudit.Chip
+	16, // 24: replayaudit.Case.time:type_name -> google.protobuf.Timestamp
+	19, // 25: replayaudit.Case.links:type_name -> replayaudit.Link
+	6,  // 26: replayaudit.Summary.cases:type_name -> replayaudit.Case
+	23, // 27: replayaudit.Certificate.grade:type_name -> replayaudit.Grade
+	24, // 28: replayaudit.Certificate.files:type_name -> replayaudit.File
+	20, // 29: replayaudit.Certificate.ancestors:type_name -> replayaudit.Point
+	23, // 30: replayaudit.Certificate.earned:type_name -> replayaudit.Grade
+	16, // 31: replayaudit.Certificate.time:type_name -> google.protobuf.Timestamp
+	25, // 32: replayaudit.Certificate.screening:type_name -> replayaudit.Screening
+	20, // 33: replayaudit.Certificate.last_passed_sample:type_name -> replayaudit.Point
+	22, // 34: replayaudit.Certificate.named:type_name -> replayaudit.Chip
+	20, // 35: replayaudit.Taint.first_bad:type_name -> replayaudit.Point
+	23, // 36: replayaudit.Dispute.grade:type_name -> replayaudit.Grade
+	1,  // 37: replayaudit.Activity.state:type_name -> replayaudit.Activity.State
+	16, // 38: replayaudit.Activity.since:type_name -> google.protobuf.Timestamp
+	20, // 39: replayaudit.Overwrite.by:type_name -> replayaudit.Point
+	18, // 40: replayaudit.Halt.claims:type_name -> replayaudit.Claim
+	16, // 41: replayaudit.Halt.time:type_name -> google.protobuf.Timestamp
+	20, // 42: replayaudit.HaltLifted.after:type_name -> replayaudit.Point
+	16, // 43: replayaudit.HaltLifted.time:type_name -> google.protobuf.Timestamp
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_ledger_proto_init() }
@@ -1778,6 +1818,7 @@ func file_replayaudit_ledger_proto_init() {
 		(*Entry_Taint)(nil),
 		(*Entry_Dispute)(nil),
 		(*Entry_Activity)(nil),
+		(*Entry_Doubt)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

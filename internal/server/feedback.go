@@ -1,9 +1,8 @@
 // A pin is a checkpoint that the job's retention must not delete, because it is the resume point of its
-// grade. The leader checks the files, works out the pins, and sends them to agents as feedback.
+// grade, or would be if the next sample failed. The leader checks the files, works out the pins, and sends them to agents as feedback.
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -145,11 +144,13 @@ func (r *run) watched() (watched []judge.Checkpoint) {
 // addition to the one before it.
 func (r *run) pin(ctx context.Context) *pb.Feedback {
 	feedback, unfinished, enough := &pb.Feedback{}, map[pb.Grade]int{}, map[pb.Grade]bool{}
+	var newest judge.Checkpoint
 	for c := range r.resumable(pb.Grade_sampled, enough) {
 		switch err := r.files.check(ctx, c); {
 		case err == nil:
-			enough[c.Grade] = true
-			feedback.Certified = cmp.Or(feedback.Certified, &pb.Point{Attempt: c.Attempt, Step: c.Step})
+			if enough[c.Grade] = true; newest.Certificate == nil {
+				newest, feedback.Certified = c, &pb.Point{Attempt: c.Attempt, Step: c.Step}
+			}
 		case errors.Is(err, checkpoint.ErrUnfinished):
 			if unfinished[c.Grade]++; unfinished[c.Grade] == maxUnfinished {
 				enough[c.Grade] = true
@@ -159,5 +160,39 @@ func (r *run) pin(ctx context.Context) *pb.Feedback {
 		}
 		feedback.Pinned = append(feedback.Pinned, c.Path)
 	}
+	if newest.Certificate == nil {
+		return feedback
+	}
+	if newest.Grade != pb.Grade_clean {
+		for _, path := range r.fallbacks(ctx, newest.LastPassedSample) {
+			if !slices.Contains(feedback.Pinned, path) {
+				feedback.Pinned = append(feedback.Pinned, path)
+			}
+		}
+	}
+	// Retention keeps all that is newer than `certified`. A job that goes on after a withdrawal is offered
+	// nothing new, and would fill its disk.
+	r.entries.RLock()
+	defer r.entries.RUnlock()
+	if c := r.judge.Doubtful().Newest; c.Doubt.Withdrawn && !isAfter(newest, c) {
+		feedback.Certified = &pb.Point{Attempt: c.Attempt, Step: c.Step}
+	}
 	return feedback
+}
+
+// fallbacks returns the path of the newest usable checkpoint that no failure of the next sample could
+// withdraw, and those of any newer such checkpoints that are still being checked.
+func (r *run) fallbacks(ctx context.Context, lastPassedSample *pb.Point) (paths []string) {
+	for c := range r.resumable(pb.Grade_sampled, nil) {
+		if c.Step > 0 && c.Grade != pb.Grade_clean && isAfter(c, lastPassedSample) {
+			continue
+		}
+		err := r.files.check(ctx, c)
+		if err == nil || errors.Is(err, checkpoint.ErrUnfinished) {
+			if paths = append(paths, c.Path); err == nil || len(paths) == maxUnfinished {
+				break
+			}
+		}
+	}
+	return paths
 }

@@ -41,7 +41,7 @@ func (s *server) NewestClean(ctx context.Context, request *api.NewestCleanReques
 		return nil, err
 	}
 	response := r.newest(ctx, accept, unusable, request.WithFiles)
-	response.Stale = response.Stale || stale
+	response.Stale, response.Doubtful = response.Stale || stale, r.doubtful()
 	return response, nil
 }
 
@@ -60,6 +60,7 @@ func (r *run) newest(ctx context.Context, accept pb.Grade, unusable map[string]e
 		}
 		if err == nil || response.Path == "" {
 			response.Attempt, response.Step, response.Grade, response.Path = c.Attempt, c.Step, c.Grade, c.Path
+			response.Doubt = c.Doubt.Reason
 			response.State, response.MissChance, response.Screening, response.Time = c.State, c.MissChance, c.Screening, c.Time
 			response.Files = folder.GetFiles()
 		}
@@ -86,6 +87,9 @@ func (r *run) newest(ctx context.Context, accept pb.Grade, unusable map[string]e
 	r.entries.RLock()
 	if _, disputes := r.judge.Disputed(); disputes > 0 {
 		response.Problem += " and is not disputed"
+	}
+	if r.judge.Doubtful().Withdrawn > 0 {
+		response.Problem += " and is not withdrawn"
 	}
 	r.entries.RUnlock()
 	for c := range r.resumable(pb.Grade_sampled, nil) {
@@ -129,7 +133,9 @@ func (s *server) Verdicts(ctx context.Context, request *api.VerdictsRequest) (*a
 	if size := pageSize(request.PageSize, maxPageSize); len(verdicts) > size {
 		response.Verdicts, response.NextPageToken = verdicts[:size], strconv.Itoa(from+size)
 	}
-	response.Verdicts = s.machines.markRepaired(response.Verdicts)
+	if response.Verdicts = s.machines.markRepaired(response.Verdicts); from == 0 {
+		response.Doubtful = r.doubtful()
+	}
 	return response, nil
 }
 
@@ -142,13 +148,13 @@ func (s *server) Checkpoints(ctx context.Context, request *api.CheckpointsReques
 		return nil, err
 	}
 	page, next := r.pageOfCheckpoints(request.PageToken, pageSize(request.PageSize, checkpointPageSize))
-	response := &api.CheckpointsResponse{Stale: stale, NextPageToken: next}
+	response := &api.CheckpointsResponse{Stale: stale, NextPageToken: next, Doubtful: r.doubtful()}
 	ctx, cancel := context.WithTimeout(ctx, maxUnfinished*checkTimeout)
 	defer cancel()
 	watched := sync.OnceValue(r.watched)
 	newest := map[pb.Grade]*api.NewestCleanResponse{}
 	for _, c := range page {
-		status := showCheckpoint(c.Certificate, r.whyNotResume(ctx, c, watched))
+		status := showWithDoubt(c, r.whyNotResume(ctx, c, watched))
 		status.Available, status.Disputed = status.Problem == "", c.Dispute != ""
 		if status.Problem == checkpoint.ErrGone.Error() { // An agent's finding comes as text.
 			if newest[c.Grade] == nil {
@@ -188,6 +194,8 @@ func (r *run) whyNotResume(ctx context.Context, c judge.Checkpoint, watched func
 		return errors.New(c.Dispute)
 	case c.Overwritten:
 		return errors.New("another state was written to its folder")
+	case c.Doubt.Withdrawn:
+		return withdrawal(c)
 	}
 	if err := r.files.checkLocally(ctx, c); !errors.Is(err, checkpoint.ErrUnseen) {
 		return err

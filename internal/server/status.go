@@ -94,6 +94,7 @@ func (s *server) statusHere(ctx context.Context, request *api.StatusRequest) (*a
 		status.FullName, status.Folder = identity.Exact(r.name), r.describe().Folder
 		status.Run = cmp.Or(labels[r.name], status.FullName)
 		r.addBestResume(ctx, status)
+		status.Doubtful = r.doubtful()
 		response.Runs = append(response.Runs, status)
 	}
 	return response, nil
@@ -125,6 +126,11 @@ func (r *run) status(fleet *machines) *api.RunStatus {
 	}
 	if status.FirstBad != nil {
 		status.Grade = pb.Grade_tainted
+	}
+	for _, chip := range p.Named {
+		if len(fleet.hostsNamedWith(chip.Serial)) > 0 {
+			status.TrainingOnNamed = append(status.TrainingOnNamed, chip)
+		}
 	}
 	disputed, disputes := r.judge.Disputed()
 	status.Disputes = uint32(disputes)
@@ -168,7 +174,7 @@ func (r *run) addBestResume(ctx context.Context, status *api.RunStatus) {
 		if status.Lost, status.Rival = c.Lost, c.Rival; c.Available {
 			status.Resume = &api.CheckpointStatus{
 				Attempt: c.Attempt, Step: c.Step, Grade: c.Grade, Path: c.Path, Available: true, State: c.State, MissChance: c.MissChance,
-				Screening: c.Screening, Time: c.Time,
+				Screening: c.Screening, Time: c.Time, Doubt: c.Doubt,
 			}
 			return
 		}

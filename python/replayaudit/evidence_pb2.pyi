@@ -97,7 +97,7 @@ class Work(_message.Message):
     def __init__(self, attempt: _Optional[int] = ..., step: _Optional[int] = ..., kind: _Optional[_Union[Work.Kind, str]] = ..., rank: _Optional[int] = ..., part: _Optional[int] = ..., inputs: _Optional[str] = ...) -> None: ...
 
 class Claim(_message.Message):
-    __slots__ = ("work", "chip", "replay", "fingerprint", "result", "checks", "result_unconfirmed")
+    __slots__ = ("work", "chip", "replay", "fingerprint", "result", "checks", "result_unconfirmed", "found_by_sample")
     class Checks(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         unchecked: _ClassVar[Claim.Checks]
@@ -115,6 +115,7 @@ class Claim(_message.Message):
     RESULT_FIELD_NUMBER: _ClassVar[int]
     CHECKS_FIELD_NUMBER: _ClassVar[int]
     RESULT_UNCONFIRMED_FIELD_NUMBER: _ClassVar[int]
+    FOUND_BY_SAMPLE_FIELD_NUMBER: _ClassVar[int]
     work: Work
     chip: Chip
     replay: bool
@@ -122,21 +123,36 @@ class Claim(_message.Message):
     result: str
     checks: Claim.Checks
     result_unconfirmed: bool
-    def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., chip: _Optional[_Union[Chip, _Mapping]] = ..., replay: _Optional[bool] = ..., fingerprint: _Optional[str] = ..., result: _Optional[str] = ..., checks: _Optional[_Union[Claim.Checks, str]] = ..., result_unconfirmed: _Optional[bool] = ...) -> None: ...
+    found_by_sample: bool
+    def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., chip: _Optional[_Union[Chip, _Mapping]] = ..., replay: _Optional[bool] = ..., fingerprint: _Optional[str] = ..., result: _Optional[str] = ..., checks: _Optional[_Union[Claim.Checks, str]] = ..., result_unconfirmed: _Optional[bool] = ..., found_by_sample: _Optional[bool] = ...) -> None: ...
 
 class CaseFile(_message.Message):
-    __slots__ = ("work", "claims", "suspects", "note", "links")
+    __slots__ = ("work", "claims", "suspects", "note", "links", "doubts")
     WORK_FIELD_NUMBER: _ClassVar[int]
     CLAIMS_FIELD_NUMBER: _ClassVar[int]
     SUSPECTS_FIELD_NUMBER: _ClassVar[int]
     NOTE_FIELD_NUMBER: _ClassVar[int]
     LINKS_FIELD_NUMBER: _ClassVar[int]
+    DOUBTS_FIELD_NUMBER: _ClassVar[int]
     work: Work
     claims: _containers.RepeatedCompositeFieldContainer[Claim]
     suspects: _containers.RepeatedCompositeFieldContainer[Chip]
     note: str
     links: _containers.RepeatedCompositeFieldContainer[Link]
-    def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ..., suspects: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., note: _Optional[str] = ..., links: _Optional[_Iterable[_Union[Link, _Mapping]]] = ...) -> None: ...
+    doubts: _containers.RepeatedCompositeFieldContainer[Doubt]
+    def __init__(self, work: _Optional[_Union[Work, _Mapping]] = ..., claims: _Optional[_Iterable[_Union[Claim, _Mapping]]] = ..., suspects: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., note: _Optional[str] = ..., links: _Optional[_Iterable[_Union[Link, _Mapping]]] = ..., doubts: _Optional[_Iterable[_Union[Doubt, _Mapping]]] = ...) -> None: ...
+
+class Doubt(_message.Message):
+    __slots__ = ("chip", "at", "first_attempt", "last_passed_sample")
+    CHIP_FIELD_NUMBER: _ClassVar[int]
+    AT_FIELD_NUMBER: _ClassVar[int]
+    FIRST_ATTEMPT_FIELD_NUMBER: _ClassVar[int]
+    LAST_PASSED_SAMPLE_FIELD_NUMBER: _ClassVar[int]
+    chip: Chip
+    at: Point
+    first_attempt: int
+    last_passed_sample: Point
+    def __init__(self, chip: _Optional[_Union[Chip, _Mapping]] = ..., at: _Optional[_Union[Point, _Mapping]] = ..., first_attempt: _Optional[int] = ..., last_passed_sample: _Optional[_Union[Point, _Mapping]] = ...) -> None: ...
 
 class Link(_message.Message):
     __slots__ = ("at", "sender", "receiver", "sent", "arrived", "receiver_chosen", "sender_chosen")
@@ -157,23 +173,25 @@ class Link(_message.Message):
     def __init__(self, at: _Optional[_Union[Point, _Mapping]] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., receiver: _Optional[_Union[Chip, _Mapping]] = ..., sent: _Optional[str] = ..., arrived: _Optional[str] = ..., receiver_chosen: _Optional[_Union[Point, _Mapping]] = ..., sender_chosen: _Optional[_Union[Point, _Mapping]] = ...) -> None: ...
 
 class Report(_message.Message):
-    __slots__ = ("lineage", "hosts", "chips", "chips_counted", "checkpoint", "ended")
+    __slots__ = ("lineage", "hosts", "chips", "chips_counted", "checkpoint", "ended", "named")
     LINEAGE_FIELD_NUMBER: _ClassVar[int]
     HOSTS_FIELD_NUMBER: _ClassVar[int]
     CHIPS_FIELD_NUMBER: _ClassVar[int]
     CHIPS_COUNTED_FIELD_NUMBER: _ClassVar[int]
     CHECKPOINT_FIELD_NUMBER: _ClassVar[int]
     ENDED_FIELD_NUMBER: _ClassVar[int]
+    NAMED_FIELD_NUMBER: _ClassVar[int]
     lineage: Lineage
     hosts: int
     chips: int
     chips_counted: int
     checkpoint: Checkpoint
     ended: bool
-    def __init__(self, lineage: _Optional[_Union[Lineage, _Mapping]] = ..., hosts: _Optional[int] = ..., chips: _Optional[int] = ..., chips_counted: _Optional[int] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., ended: _Optional[bool] = ...) -> None: ...
+    named: _containers.RepeatedCompositeFieldContainer[Chip]
+    def __init__(self, lineage: _Optional[_Union[Lineage, _Mapping]] = ..., hosts: _Optional[int] = ..., chips: _Optional[int] = ..., chips_counted: _Optional[int] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., ended: _Optional[bool] = ..., named: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ...) -> None: ...
 
 class Lineage(_message.Message):
-    __slots__ = ("attempt", "step", "state", "digest", "grade", "ancestors", "first_bad", "replay_share", "convicted", "not_deterministic", "screening")
+    __slots__ = ("attempt", "step", "state", "digest", "grade", "ancestors", "first_bad", "replay_share", "convicted", "not_deterministic", "screening", "last_passed_sample")
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     STEP_FIELD_NUMBER: _ClassVar[int]
     STATE_FIELD_NUMBER: _ClassVar[int]
@@ -185,6 +203,7 @@ class Lineage(_message.Message):
     CONVICTED_FIELD_NUMBER: _ClassVar[int]
     NOT_DETERMINISTIC_FIELD_NUMBER: _ClassVar[int]
     SCREENING_FIELD_NUMBER: _ClassVar[int]
+    LAST_PASSED_SAMPLE_FIELD_NUMBER: _ClassVar[int]
     attempt: int
     step: int
     state: str
@@ -196,7 +215,8 @@ class Lineage(_message.Message):
     convicted: _containers.RepeatedScalarFieldContainer[str]
     not_deterministic: bool
     screening: Screening
-    def __init__(self, attempt: _Optional[int] = ..., step: _Optional[int] = ..., state: _Optional[str] = ..., digest: _Optional[str] = ..., grade: _Optional[_Union[Grade, str]] = ..., ancestors: _Optional[_Iterable[_Union[Point, _Mapping]]] = ..., first_bad: _Optional[_Union[Point, _Mapping]] = ..., replay_share: _Optional[float] = ..., convicted: _Optional[_Iterable[str]] = ..., not_deterministic: _Optional[bool] = ..., screening: _Optional[_Union[Screening, _Mapping]] = ...) -> None: ...
+    last_passed_sample: Point
+    def __init__(self, attempt: _Optional[int] = ..., step: _Optional[int] = ..., state: _Optional[str] = ..., digest: _Optional[str] = ..., grade: _Optional[_Union[Grade, str]] = ..., ancestors: _Optional[_Iterable[_Union[Point, _Mapping]]] = ..., first_bad: _Optional[_Union[Point, _Mapping]] = ..., replay_share: _Optional[float] = ..., convicted: _Optional[_Iterable[str]] = ..., not_deterministic: _Optional[bool] = ..., screening: _Optional[_Union[Screening, _Mapping]] = ..., last_passed_sample: _Optional[_Union[Point, _Mapping]] = ...) -> None: ...
 
 class Screening(_message.Message):
     __slots__ = ("coverage", "tolerance", "arithmetic")

@@ -7,10 +7,12 @@ checkpoints, delete old ones and report to the service.
 from collections.abc import Callable, Sequence
 
 from replayaudit.digest import draw
-from replayaudit.evidence_pb2 import Chip, Claim, Grade
+from replayaudit.evidence_pb2 import Chip, Claim, Grade, Point
+from replayaudit.group import admission
 from replayaudit.group.world import World
 from replayaudit.job import PeerLostError
 from replayaudit.record import reporting
+from replayaudit.replay.doubts import UNPROVED
 from replayaudit.replay.inquest import Finding
 from replayaudit.replay.sampling import MAX_WINDOW_STEPS
 from replayaudit.settings import Settings
@@ -28,7 +30,7 @@ Writer = Callable[[bool, Sequence[Chip]], bool]
 
 
 class StoppedError(RuntimeError):
-    """The audit found a wrong result, and stopped the job before training on it.
+    """The audit stopped the job before training on a wrong result, or any further on a named chip.
 
     It is raised on every rank. Restart the job without the faulty host, from the checkpoint that
     `replayaudit resume` gives.
@@ -64,16 +66,18 @@ class Manager:
         self._saved_step = world.lineage.step if saved else -1
         self._rescued_step = -MAX_WINDOW_STEPS
         self._chips_counted = self._unresolved_streak = self._paused_until_step = 0
+        self._heard_of_naming = False
 
     def tally_step(self, data: bytes, /, **fields: int) -> dict[str, int]:
         """Sums `fields` over all ranks. `data` identifies the step's data, if the job knows it."""
         # Ranks with another history or other data would get other right answers, and would accuse
         # each other's healthy chips. So check that all of them agree on both.
         tally, premises = self._world.tally, draw(self._world.lineage.SerializeToString(), data)
-        sums = tally.take(chips=1, premises=premises, **fields)
+        named = bool(self._world.newly_named)
+        sums = tally.take(chips=1, premises=premises, named=named, **fields)
         if not tally.unanimous(sums["premises"], premises):
             raise PeerLostError("the workers disagree about the run's history or this step's data")
-        self._chips_counted = sums["chips"]
+        self._chips_counted, self._heard_of_naming = sums["chips"], bool(sums["named"])
         return sums
 
     def take_open_claims(self) -> list[Claim]:
@@ -85,14 +89,24 @@ class Manager:
         """Whether to skip inquests. That happens only in a tainted job, with nothing to certify."""
         return self._world.step < self._paused_until_step
 
-    def replays_agreed(self) -> None:
-        """Notes that sampled replays matched, which shows that the job is deterministic."""
-        self._unresolved_streak = 0
+    def sample_passed(self) -> None:
+        """Notes that the step in progress was sampled, and that every chip's work was matched.
+
+        Call it before the step is committed. If a later sample fails, the checkpoints up to this
+        step are still offered.
+        """
+        world, lineage = self._world, self._world.lineage
+        self._unresolved_streak = 0  # The job is deterministic.
+        if lineage.grade in UNPROVED:
+            lineage.last_passed_sample.CopyFrom(Point(attempt=lineage.attempt, step=world.step))
+            if world.rank == 0:
+                world.folder.note_passed_sample(world.first_attempt, lineage.last_passed_sample)
 
     def respond(self, finding: Finding, repairable: bool) -> None:
         """Acts on a finding: saves a rescue checkpoint, and raises StoppedError if need be."""
         self._remember(finding)
-        present = not self._world.roster.rank_of.keys().isdisjoint(finding.convicted)
+        ranks = self._world.roster.rank_of
+        present = [chip for serial, chip in sorted(finding.convicted.items()) if serial in ranks]
         if not (finding.spoiled or present):
             return
         policy = self._settings.on_error
@@ -100,6 +114,7 @@ class Manager:
         self.rescue(last_chance=stop)
         if stop:
             raise StoppedError(finding)
+        admission.go_on_with(self._world, present)
 
     def rescue(self, accused: Sequence[Chip] = (), last_chance: bool = False) -> None:
         """Checkpoints the last finished step after an alarm, so that no good work is lost.
@@ -138,16 +153,32 @@ class Manager:
         return True
 
     def end_window(self) -> None:
-        """Reports progress to the service at the end of a window, unless a checkpoint just did."""
+        """Call it once in every step, after its tally.
+
+        At the end of a window it reports progress to the service, unless a checkpoint just did. It
+        raises StoppedError if the service has named one of the job's chips.
+        """
+        if self._heard_of_naming:
+            self._act_on_naming()
         step = self._world.lineage.step
         if step % MAX_WINDOW_STEPS == 0 and step != self._saved_step:
             reporting.report(self._world, self._chips_counted)
+
+    def _act_on_naming(self) -> None:
+        world, self._heard_of_naming = self._world, False
+        mine = "".join(f"{serial}\0" for serial in world.newly_named).encode()
+        serials, world.newly_named = world.side_channel.all_reduce(mine).decode().split("\0"), []
+        if refusal := admission.meet_named(world, self._settings, sorted(set(serials) - {""})):
+            self.rescue(last_chance=True)
+            raise StoppedError(Finding(unresolved=refusal))
 
     def _remember(self, finding: Finding) -> None:
         world, lineage = self._world, self._world.lineage
         world.named.update(finding.convicted)
         if finding.convicted:
             world.conviction_step = world.step
+            if world.rank == 0:
+                world.folder.note_convicted(finding.convicted)
         lineage.convicted.extend(sorted(finding.convicted.keys() - set(lineage.convicted)))
         del lineage.convicted[:-MAX_CONVICTED]
         self._unresolved_streak = self._unresolved_streak + 1 if finding.unresolved else 0

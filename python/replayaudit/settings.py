@@ -25,7 +25,8 @@ class Settings:
         on_error: What to do when a step is found to be wrong. "stop" raises `StoppedError` before
             the step is applied. "continue" applies it, and all later checkpoints are tainted.
             "repair" replaces the wrong result with the one that other hosts computed, and stops
-            only if it cannot.
+            only if it cannot. With "stop" the job also refuses to run on a chip that is named and
+            not repaired.
         checkpoint_every: The number of steps between checkpoints.
         checkpoint_keep: How many of the newest checkpoints to keep. 0 keeps all.
         honour_pin: Also keep older checkpoints that the service may recommend resuming from. With

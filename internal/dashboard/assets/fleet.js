@@ -1,7 +1,7 @@
 // The pages that span all runs: every named or suspect machine, one machine, and one verdict.
 
 import { at, command, count, date, h, hostLink, link, number, quote, runLink, verdictLink } from "./dom.js";
-import { evidence } from "./sections.js";
+import { doubtful, evidence } from "./sections.js";
 
 const STATES = { named: ["✖ Named", "bad"], suspect: ["⚠ Suspect", "warn"], repaired: ["✔ Repaired", "good"] };
 const EVENTS_IN_LIST = 3;
@@ -41,10 +41,10 @@ export function machine(host, { machines: [found] }) {
   ];
 }
 
-export function oneVerdict({ verdict: v }) {
+export function oneVerdict({ verdict: v, doubtful: checkpoints }) {
   return [
     h("h2", "Verdict"), h(`p.headline.${v.repaired ? "quiet" : "bad"}`, "✖ Host ", hostLink(v.host), " computed wrong numbers"),
-    h("p", `${date(v.time)}, in `, runLink(v.run), "."), evidence(v),
+    h("p", `${date(v.time)}, in `, runLink(v.run), "."), evidence(v), doubtful(checkpoints),
     h("p", "To send the evidence to the chip's vendor:"), command(`replayaudit export ${quote(v.id)}`),
   ];
 }

@@ -30,6 +30,8 @@ const silent = (run) => run.activity?.state === "silent";
 const warnings = (run) => [
   silent(run) && `Silent for ${age(run.activity.since)}: too few hosts are heard from to certify anything. Check the job and its agents.`,
   run.disputes > 0 && `${count(run.disputes, "certificate")} disputed, and no longer offered.`,
+  run.training_on_named.length > 0 && `Training on named chips: attempt ${run.attempt} was told to go on with ${some(run.training_on_named.map((chip) => chip.name), 6)}.`,
+  run.doubtful?.newest.withdrawn && `${count(run.doubtful.withdrawn, "checkpoint")} withdrawn: a sample found an error that the checks had missed.`,
   run.rival && `Two jobs may be training in this folder: ${at(run.rival)} is further on than the resume point, and was certified after it.`,
   run.halted && `Certified no more: ${run.halted}`,
   run.not_deterministic && "The job is not deterministic: replays disagree with each other, so nobody can be named.",
@@ -66,6 +68,13 @@ export function verdict(run, verdicts) {
   return [h("h2", "Verdict"), body, problems.map((text) => h("p.warn", `⚠ ${text}`))];
 }
 
+/** The checkpoints that hold unproved steps of a faulty chip, and the command that proves them. */
+export const doubtful = (d) => d && [
+  h("p.warn", `⚠ ${count(d.checkpoints, "unproved checkpoint")} doubtful, from ${at(d.oldest)} to ${at(d.newest)}. `,
+    d.withdrawn > 0 && `${number(d.withdrawn)} withdrawn. `, `Of the newest: ${d.newest.doubt}. A PyTorch job can prove its steps on other machines:`),
+  command(d.verify_command),
+];
+
 /** The checkpoint to resume from, and newer ones that cannot be used. */
 export function resume(run) {
   const c = run.resume;
@@ -73,17 +82,18 @@ export function resume(run) {
     .concat(run.disputed.slice(0, 1).map((d) => h("p.bad", `✖ The ${d.grade} checkpoint at ${at(d)} is disputed: ${d.problem}`)));
   if (!c) {
     return [h("h2", "Resume point"), lost.length ? h("p.headline.bad", "✖ No checkpoint is usable") : h("p.headline.warn", "○ No checkpoint is certified"),
-      lost, command(`replayaudit checkpoints ${quote(run.run)}`)];
+      lost, command(`replayaudit checkpoints ${quote(run.run)}`), doubtful(run.doubtful)];
   }
   const clean = c.grade === "clean";
   return [
     h("h2", "Resume point"),
-    h(`p.headline.${clean ? "good" : "warn"}`, `${clean ? "✔" : "⚠"} Step ${number(c.step)} is ${clean ? "" : "only "}${c.grade}`),
+    h(`p.headline.${clean ? "good" : "warn"}`, `${clean ? "✔" : "⚠"} Step ${number(c.step)} is ${clean ? "" : "only "}${c.grade}${c.doubt ? ", and doubtful" : ""}`),
     h("p", `Attempt ${c.attempt}. `, c.grade === "sampled" && `A corrupted micro-batch had a ${(100 * c.miss_chance).toPrecision(3)}% chance of going unseen. `,
       c.screening && `${(100 * c.screening.coverage).toFixed(1)}% of values and ${(100 * (c.screening.arithmetic ?? 0)).toFixed(1)}% of the arithmetic were checked, and matrix products to a relative error of ${+c.screening.tolerance.toPrecision(2)}. `,
       h("code", c.path)),
     command(`replayaudit resume ${quote(run.run)}${clean ? "" : ` --accept ${c.grade}`}`),
     lost,
+    doubtful(run.doubtful),
   ];
 }
 

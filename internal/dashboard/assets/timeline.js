@@ -6,7 +6,7 @@ import { at, date, h, number, svg } from "./dom.js";
 const WIDTH = 1200, LEFT = 96, RIGHT = 40, TOP = 34, ROW_HEIGHT = 72, MAX_ROWS = 6, MAX_FLAGS = 200;
 const LABEL_WIDTH = 130, DAY_MS = 86_400_000;
 
-const MARKS = { clean: ["●", "good"], screened: ["◆", "link"], sampled: ["▲", "link"], pending: ["○", "quiet"], tainted: ["✖", "bad"], disputed: ["⊘", "bad"] };
+const MARKS = { clean: ["●", "good"], screened: ["◆", "link"], sampled: ["▲", "link"], pending: ["○", "quiet"], tainted: ["✖", "bad"], disputed: ["⊘", "bad"], doubtful: ["◇", "warn"], withdrawn: ["⊖", "bad"] };
 
 /** About ten round step numbers between `from` and `to`, for the axis. */
 function ticks(from, to) {
@@ -36,10 +36,10 @@ export function timeline(run, checkpoints, verdicts) {
       shown(from) && svg("path", { class: "restart", d: `M${start} ${y(from.attempt)}V${y(attempt)}` }, svg("title", {}, `Restarted from ${at(from)}`)),
     ];
   });
-  const gone = (c) => (!c.available && !c.disputed && !["pending", "tainted"].includes(c.grade) ? " gone" : "");
-  const mark = (c) => MARKS[c.disputed ? "disputed" : c.grade];
+  const gone = (c) => (!c.available && !c.disputed && !c.withdrawn && !["pending", "tainted"].includes(c.grade) ? " gone" : "");
+  const mark = (c) => MARKS[c.disputed ? "disputed" : c.withdrawn ? "withdrawn" : c.doubt ? "doubtful" : c.grade];
   const marks = checkpoints.filter(shown).map((c) => text(x(c.step), y(c.attempt) + 5.5, `mark ${mark(c)[1]}${gone(c)}`, mark(c)[0],
-    `${c.grade}${c.rescue ? " rescue" : ""} checkpoint at ${at(c)}, ${date(c.time)}${c.problem && `: ${c.problem}`}`));
+    `${c.grade}${c.rescue ? " rescue" : ""} checkpoint at ${at(c)}, ${date(c.time)}${(c.problem || c.doubt) && `: ${c.problem || c.doubt}`}`));
   // Checkpoints come newest first. Each shows when it was graded, as far as there is room.
   const timed = [], today = checkpoints.every((c) => Date.now() - new Date(c.time) < DAY_MS / 2);
   for (const c of checkpoints.filter(shown)) {

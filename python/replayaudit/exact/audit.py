@@ -11,7 +11,7 @@ from replayaudit.evidence_pb2 import Chip, Claim, Grade, Lineage
 from replayaudit.exact import reopening
 from replayaudit.exact.stepping import Stepper
 from replayaudit.exact.world import ExactWorld, data_has_changed, share_state
-from replayaudit.group import rendezvous
+from replayaudit.group import admission, rendezvous
 from replayaudit.group.side_channel import SideChannel
 from replayaudit.group.world import Observer
 from replayaudit.job import Group, Job, PeerLostError
@@ -97,10 +97,11 @@ class Audit:
 
         Raises:
             PeerLostError: If a rank fails.
-            ValueError: If the ranks differ in their settings or their initial state, or none has an
-                intact state.
+            ValueError: If the ranks differ in their settings or their initial state, if none has an
+                intact state, or if a chip is named and `on_error` is "stop".
         """
         world, on_disk = self._form(group)
+        admission.admit(world, self._settings)
         new_data = on_disk and data_has_changed(world)
         open_claims = reopening.reopen_cases(
             world, self._settings, self._sampling, trains_next=True
@@ -140,19 +141,19 @@ class Audit:
         """Trains one step, and writes a checkpoint if one is due. Call it after `join`.
 
         Raises:
-            StoppedError: On every rank, if the step is wrong and was not applied. The audit has
-                then finished.
+            StoppedError: On every rank, if the step is wrong and was not applied, or if the service
+                has named one of the job's chips. The audit has then finished.
             PeerLostError: If a rank fails.
         """
         stepper = self._joined()
         try:
             stepper.step()
+            self._checkpoint_if_due()
+            stepper.manager.end_window()
         except StoppedError:
             with contextlib.suppress(PeerLostError):
                 self.finish()
             raise
-        self._checkpoint_if_due()
-        stepper.manager.end_window()
 
     def finish(self) -> None:
         """Tells the service that the job has ended, and disconnects. Call it after the last step.

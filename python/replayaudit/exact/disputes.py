@@ -151,6 +151,8 @@ class ExactInquest(Inquest):
             if gradient.whole.checks == Claim.failed:  # the check that failed may span the parts
                 own.checks = Claim.failed
             own.result_unconfirmed = not sum_is_right
+            # An error that exact checks passed halts the run instead.
+            own.found_by_sample = own.checks in (Claim.unchecked, Claim.within_tolerance)
             world.side_channel.post(f"claim/{world.step}/{part}", own.SerializeToString())
         for replay in sampled:
             raw = world.side_channel.fetch(

@@ -94,7 +94,7 @@ class Stepper:
         )
         if not reasons:
             if sampled:
-                self.manager.replays_agreed()
+                self.manager.sample_passed()
             self._commit(draft, grade)
             spent_s = audit_time.spent_s - self._spent_before_s
             world.spool.audit_share = spent_s / (perf_counter() - self._began_s)

@@ -124,7 +124,10 @@ def begin_attempt(world: World) -> None:
     if world.rank == 0:
         known = max(lineage.attempt, world.spool.feedback().attempt)
         number = str(world.folder.new_attempt(world.data_order, after=known)).encode()
+        if not world.first_attempt:
+            world.folder.note_launch(int(number), world.roster.rank_of)
     attempt = int(world.side_channel.all_reduce(number))
+    world.first_attempt = world.first_attempt or attempt
     before = lineage.attempt or None
     if before:
         lineage.ancestors.append(Point(attempt=before, step=lineage.step))

@@ -59,7 +59,7 @@ class Roster:
     def rank_of(self) -> dict[str, int]:
         """Each chip's rank by its serial.
 
-        It is built on first use, since only an inquest needs it.
+        It is built on first use, since a healthy job needs it only on rank 0.
         """
         return {each.split(b"\0", 2)[1].decode(): rank for rank, each in enumerate(self._greetings)}
 

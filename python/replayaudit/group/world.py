@@ -2,7 +2,7 @@
 
 import contextlib
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from replayaudit.digest import digest
@@ -38,6 +38,14 @@ class World:
     conviction_step: int = 0
     #: `Job.data_order`, for an exact job. The run's folder records it for each attempt.
     data_order: str = ""
+    #: The first attempt of these chips together, by which the run's folder knows their launch.
+    first_attempt: int = 0
+    #: The named chips that the job goes on with, as it was told to. The same on every rank.
+    trains_on: tuple[Chip, ...] = ()
+    #: The serials that this host's feedback listed at the start. Some may have been repaired.
+    old_feedback: set[str] = field(default_factory=set)
+    #: The serials of this job's chips that this rank has heard to be named since.
+    newly_named: list[str] = field(default_factory=list)
 
     @property
     def rank(self) -> int:

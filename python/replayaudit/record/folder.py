@@ -2,6 +2,8 @@
 
 attempt-A-step-S/   checkpoints
 attempts/           one file for each attempt, so that no number is used twice
+launches/           the chips of each start of the job, and the last sample that they passed
+convicted           the chips that the run's inquests have convicted
 open-claims/        disputed claims whose cases are not yet decided
 evidence/           the calls that chips were convicted for
 spools/             evidence that did not fit in a host's own spool
@@ -18,7 +20,8 @@ import re
 import shutil
 import statistics
 import threading
-from collections.abc import Sequence
+from collections.abc import Collection, Iterable, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import quote
 
@@ -33,6 +36,7 @@ from replayaudit.evidence_pb2 import (
     Lineage,
     Link,
     Membership,
+    Point,
     Work,
 )
 from replayaudit.record import formats
@@ -43,6 +47,18 @@ MAX_OPEN_CLAIMS = 1024
 _ID_DIGITS = 24
 
 log = logging.getLogger("replayaudit")
+
+
+@dataclass(frozen=True, slots=True)
+class Launch:
+    """One start of the job on a set of chips. It lasts until the next one's `first_attempt`."""
+
+    first_attempt: int
+    serials: bytes  #: each between two NULs; empty if the record is lost
+    last_passed_sample: tuple[int, int]  #: its attempt and step; (0, 0) if none is known
+
+    def may_have_had(self, serial: str) -> bool:
+        return not self.serials or f"\0{serial}\0".encode() in self.serials
 
 
 class RunFolder:
@@ -58,8 +74,8 @@ class RunFolder:
     def __init__(self, path: Path | str) -> None:
         self.path = Path(path).absolute()
         self._attempts, self._open = self.path / "attempts", self.path / "open-claims"
-        self._spools = self.path / "spools"
-        for each in (self._attempts, self._open, self._spools):
+        self._spools, self._launches = self.path / "spools", self.path / "launches"
+        for each in (self._attempts, self._open, self._spools, self._launches):
             each.mkdir(parents=True, exist_ok=True)
 
     def key(self) -> bytes:
@@ -121,6 +137,36 @@ class RunFolder:
         """Once a run has had several hosts, the service ignores any later job on just one."""
         return all(map(self._had_one_host, self._taken()))
 
+    def note_launch(self, first_attempt: int, serials: Iterable[str]) -> None:
+        _write_checked(self._launches / f"{first_attempt}.chips", _joined(serials))
+
+    def note_passed_sample(self, first_attempt: int, sample: Point) -> None:
+        """Without this record, a failed sample only withdraws more checkpoints."""
+        with contextlib.suppress(OSError):
+            _write_checked(self._launches / f"{first_attempt}.sample", sample.SerializeToString())
+
+    def launches(self, last_attempt: int, passed: Point) -> list[Launch]:
+        """The launches up to an attempt, oldest first. `passed` counts even without its record."""
+        firsts = sorted({1, *(int(path.stem) for path in self._launches.glob("*.chips"))})
+        launches = []
+        for first, following in zip(firsts, [*firsts[1:], last_attempt + 1], strict=True):
+            serials = _read_checked(self._launches / f"{first}.chips")
+            noted = Point.FromString(_read_checked(self._launches / f"{first}.sample"))
+            own = [p for p in (noted, passed) if serials and first <= p.attempt < following]
+            last = max(((p.attempt, p.step) for p in own), default=(0, 0))
+            launches.append(Launch(first, serials, last))
+        return [launch for launch in launches if launch.first_attempt <= last_attempt]
+
+    def convicted(self) -> set[str]:
+        """The serials of the chips that the run has convicted, unless known to be repaired."""
+        return set(filter(None, _read_checked(self.path / "convicted").decode().split("\0")))
+
+    def note_convicted(self, serials: Collection[str]) -> None:
+        self._set_convicted(self.convicted().union(serials))
+
+    def forget_convicted(self, serials: Collection[str]) -> None:
+        self._set_convicted(self.convicted().difference(serials))
+
     def note_training(self, attempt: int) -> None:
         """Lets the service see that a run goes on, even if none of its evidence gets through."""
         with contextlib.suppress(OSError):
@@ -168,19 +214,14 @@ class RunFolder:
 
     def keep_accused_links(self, links: Sequence[Link]) -> None:
         """Saves the links that damaged a message, so that a restart does not forget them."""
-        body = CaseFile(links=links).SerializeToString()
         try:
-            write_file(self.path / "accused-links", digest(body) + body)
+            _write_checked(self.path / "accused-links", CaseFile(links=links).SerializeToString())
         except OSError as error:
             log.warning("a restart will forget which links are accused: %s", error)
 
     def accused_links(self) -> list[Link]:
         """Empty if the file is damaged. A faulty chip is then named one fault later."""
-        with contextlib.suppress(OSError):
-            raw = (self.path / "accused-links").read_bytes()
-            if raw[:16] == digest(raw[16:]):
-                return list(CaseFile.FromString(raw[16:]).links)
-        return []
+        return list(CaseFile.FromString(_read_checked(self.path / "accused-links")).links)
 
     def checkpoint_path(self, attempt: int, step: int) -> Path:
         return self.path / f"attempt-{attempt}-step-{step}"
@@ -233,6 +274,13 @@ class RunFolder:
         others = ((a, step) for a, step in self.checkpoints() if step > 0 and a not in attempts)
         return [point for point in others if unrelated(self.checkpoint_path(*point))]
 
+    def _set_convicted(self, serials: set[str]) -> None:
+        try:
+            if serials != self.convicted():
+                _write_checked(self.path / "convicted", _joined(serials))
+        except OSError as error:
+            log.warning("only the service knows which chips a restart must avoid: %s", error)
+
     def _random_file(self, name: str, size_bytes: int, mode: int = 0o666) -> bytes:
         """Random bytes that stay with the folder, made by whoever asks first."""
         path = self.path / name
@@ -259,6 +307,23 @@ class RunFolder:
         """A claim of another format has another name, and so is never reopened."""
         name = digest(formats.CLAIMS, claim.SerializeToString(deterministic=True)).hex()
         return self._open / f"{claim.work.attempt:08d}-{name}.claim"
+
+
+def _joined(serials: Iterable[str]) -> bytes:
+    return "\0".join(["", *serials, ""]).encode()
+
+
+def _write_checked(path: Path, body: bytes) -> None:
+    write_file(path, digest(body) + body)
+
+
+def _read_checked(path: Path) -> bytes:
+    """Empty if the file is missing or damaged."""
+    with contextlib.suppress(OSError):
+        raw = path.read_bytes()
+        if raw[:16] == digest(raw[16:]):
+            return raw[16:]
+    return b""
 
 
 def _attempts_of(lineage: Lineage) -> set[int]:

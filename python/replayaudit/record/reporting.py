@@ -9,6 +9,7 @@ import time
 
 from replayaudit.digest import digest, draw
 from replayaudit.evidence_pb2 import Checkpoint, Report
+from replayaudit.group import admission
 from replayaudit.group.world import World
 from replayaudit.job import PeerLostError
 
@@ -16,6 +17,7 @@ HOSTS_TO_CERTIFY = 3
 #: The service calls a run silent unless it hears from three hosts within 20 s.
 HEARTBEAT_HOSTS = 8
 HEARTBEAT_S = 2.0
+MAX_NAMED_REPORTED = 64
 
 
 def report_checkpoint(world: World, saved: Checkpoint) -> None:
@@ -49,7 +51,8 @@ def _hosts_that_agree(world: World, mine: Report | None) -> list[str]:
 def start_heartbeat(world: World) -> None:
     """Has a few hosts report every few seconds, until the group breaks or the job ends.
 
-    A thread does it, so that a long step, checkpoint or evaluation does not look like silence.
+    A thread does it, so that a long step, checkpoint or evaluation does not look like silence. It
+    also looks in the service's feedback for chips of this job that have been named.
     """
 
     def beat() -> None:
@@ -58,6 +61,7 @@ def start_heartbeat(world: World) -> None:
             if world.side_channel.closed:
                 return
             report(world, chips_counted=0)
+            world.newly_named = admission.news_of_named(world)
 
     if world.rank == 0:
         world.folder.note_training(world.lineage.attempt)
@@ -93,4 +97,5 @@ def _report_of(world: World, chips_counted: int, saved: Checkpoint | None) -> Re
         chips=len(world.roster.chips),
         chips_counted=chips_counted,
         checkpoint=saved,
+        named=world.trains_on[:MAX_NAMED_REPORTED],
     )

@@ -170,6 +170,13 @@ class Spool:
         except (OSError, ValueError, json_format.ParseError):
             return Feedback()
 
+    def agents_service(self) -> str:
+        """The addresses that this spool's agent was last given, or "" if it has never had one."""
+        try:
+            return (self._folder / "agent.service").read_text()
+        except (OSError, ValueError):
+            return ""
+
     def ensure_agent(self) -> None:
         """Starts the host's agent unless one is running. If two start at once, one exits."""
         self._ensure_agent(self._folder)

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Grade, Work
 from replayaudit.group.world import World
+from replayaudit.replay.doubts import doubts_about
 from replayaudit.replay.links import AccusedLinks
 from replayaudit.replay.ruling import REPLICATED, Ruling, rule
 from replayaudit.replay.witnesses import WitnessPool, cases_of
@@ -81,6 +82,7 @@ class Inquest:
             ruling = rule([arrived, *case.claims], world.named)
             if arrived in ruling.convicted and ruling.right[0].fingerprint == link.sent:
                 finding.convicted[chip.serial] = chip
+                case.doubts.extend(doubts_about(world, case.work, [chip], by_sample=False))
         self._witness_pool.close(case)
 
     def _cases(self, mine: Iterable[Claim]) -> list[CaseFile]:
@@ -174,6 +176,9 @@ class Inquest:
             finding.witnesses_disagree |= disagree and world.roster.host_count > 2
             case.note = "no two replays agree" if disagree else "too few hosts to be witnesses"
             case.suspects.extend(claim.chip for claim in ruling.unproven[:MAX_SUSPECTS])
+        by_sample = any(claim.found_by_sample for claim in case.claims)
+        doubted = [claim.chip for claim in ruling.convicted + ruling.unproven * by_sample]
+        case.doubts.extend(doubts_about(world, work, doubted[:MAX_DISSENTERS], by_sample))
         self._witness_pool.close(case)
         if work.attempt != world.lineage.attempt:
             return  # a reopened case is about a step that never took effect
@@ -184,10 +189,12 @@ class Inquest:
         if self._witness_pool.overflowed:
             finding.unresolved = "too many chips raised an alarm to replay the work of all"
 
-    def _record_untraced(self, note: str, suspects: Sequence[Chip]) -> None:
+    def _record_untraced(
+        self, note: str, suspects: Sequence[Chip], by_sample: Sequence[Chip] = ()
+    ) -> None:
         """Records that the step is wrong, though no case shows why.
 
-        Without `suspects`, all chips are.
+        Without `suspects`, all chips are. `by_sample` are those that only a sample spoke against.
         """
         world = self._world
         self.finding.spoiled, self.finding.unresolved = True, note
@@ -195,7 +202,8 @@ class Inquest:
         suspects = (suspects or world.roster.chips)[:MAX_SUSPECTS]
         if len(suspects) == MAX_SUSPECTS < len(world.roster.chips):
             note += "; there may be more suspects than are listed"
-        self._witness_pool.close(CaseFile(work=work, suspects=suspects, note=note))
+        doubts = doubts_about(world, work, by_sample[:MAX_DISSENTERS], by_sample=True)
+        self._witness_pool.close(CaseFile(work=work, suspects=suspects, note=note, doubts=doubts))
 
 
 def reasons_in(signs: Mapping[str, object]) -> list[str]:

@@ -201,7 +201,7 @@ class RecoveringStepper(Stepper):
     def _resolve(self, inquest: CallInquest, phase: Phase, vote: Callable[[], None]) -> Finding:
         """Has a phase's samples and failed calls replayed, calls `vote`, and ends the inquest."""
         alarms = phase.log.alarms
-        inquest.examine_samples(phase.log.samples, phase.dispute)
+        inquest.examine_samples(phase.log, phase.dispute)
         inquest.examine_alarms(alarms)
         vote()
         exposed = any(alarm.exposed for alarm in alarms)

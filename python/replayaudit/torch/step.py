@@ -418,8 +418,6 @@ class Stepper(ABC):
                 self._witness.proven.update(each.operator.name for each in phase.log.samples)
             if phase.reasons:
                 Rehashing.enabled, self._rehash_until_step = True, world.step + MAX_WINDOW_STEPS
-            if phase.sampled and not phase.reasons:
-                self.manager.replays_agreed()
         if update:
             self._note_coverage(update, bool(sums["update uncovered"]))
             self._commit(update, state)
@@ -455,6 +453,8 @@ class Stepper(ABC):
             self._grade = Grade.tainted
         if update.reasons:
             state = self._count({})[1]  # A repair may have changed it.
+        if gradient.sampled and not (gradient.reasons or update.reasons):
+            self.manager.sample_passed()
         self._has_updated |= state != world.lineage.state
         world.advance(state, self._grade, state)
         phases = [

@@ -22,7 +22,7 @@ from replayaudit.digest import digest
 from replayaudit.doctor import check_set_up
 from replayaudit.embedded import EmbeddedService
 from replayaudit.evidence_pb2 import Chip, Grade, Lineage
-from replayaudit.group import rendezvous
+from replayaudit.group import admission, rendezvous
 from replayaudit.group.side_channel import SideChannel
 from replayaudit.group.world import Observer, World
 from replayaudit.job import PeerLostError
@@ -84,8 +84,8 @@ class StepAudit:
         failure: The error that ended the audit early, or None.
 
     Raises:
-        ValueError: If a setting is invalid, if the ranks differ in their settings, or if this host
-            could not send evidence to the service.
+        ValueError: If a setting is invalid, if the ranks differ in their settings, if this host
+            could not send evidence to the service, or if a chip is named and `on_error` is "stop".
     """
 
     #: The audits that this process has begun, and not finished.
@@ -119,6 +119,7 @@ class StepAudit:
             self._level = level_of(self._settings.screen)
             self._world = _form_world(group, chip, self._settings, observer)
             self._joined = True
+            admission.admit(self._world, self._settings)
             if group.rank == 0 and self._settings.embedded:
                 self._service = EmbeddedService(self._settings.folder)
             elif group.rank == 0 and not self._settings.service:
@@ -329,8 +330,6 @@ class StepAudit:
         """
         world, chip = self._world, self._world.chip
         world.named.update(world.lineage.convicted)
-        if chip.serial in world.named:
-            log.warning("%s has been named; replace its host", chip.name)
         parts = world, self._state, self._settings, self._level, self._inner_mode
         since = StepLog(checkpoint, world.lineage.state, chip, self._setup)
         self._stepper: Stepper

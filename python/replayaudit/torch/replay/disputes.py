@@ -57,6 +57,8 @@ class CallInquest(Inquest):
         self._recorded_calls: dict[str, RecordedCall] = {}
         #: Chips that did something wrong which no replay can show.
         self._suspects: list[Chip] = []
+        #: Those of them that only a sample spoke against.
+        self._sampled_suspects: list[Chip] = []
         #: Chips that become suspects only if nothing else explains the error.
         self._possible_suspects: list[Chip] = []
         #: The first explanation for the operator that any rank gave.
@@ -94,19 +96,20 @@ class CallInquest(Inquest):
                 announce_replay(self._world, work, [self._world.chip] * replay)
         self.resolve_claims(claims)
 
-    def examine_samples(self, samples: Sequence[RecordedCall], replay: Claim | None) -> None:
+    def examine_samples(self, log: Log, replay: Claim | None) -> None:
         """Opens a case for each sampled call whose replay differed.
 
-        `samples` are this chip's own. `replay` is this chip's replay of another's, if that
+        `log` is this chip's own. `replay` is this chip's replay of another's, if that
         differed.
         """
         world, claims = self._world, []
         if replay:
             announce_replay(world, replay.work, [world.roster.chips[replay.work.rank]])
         for against in self.collect(replay):
-            for sample in samples if against.work.rank == world.rank else ():
+            for sample in log.samples if against.work.rank == world.rank else ():
                 if self._witness.work(sample.work, self._step, world.rank) == against.work:
                     claims = [self._claim(sample), against]
+                    claims[0].found_by_sample = all(a.work != sample.work for a in log.alarms)
                     break
         self.resolve_claims(claims)
 
@@ -254,6 +257,8 @@ class CallInquest(Inquest):
         if 2 * len(convicted) > len(world.roster.chips):
             for case, _ in self.decided:
                 world.folder.close_claim(case.claims[0])
+                if any(claim.found_by_sample for claim in case.claims):
+                    self._sampled_suspects.append(case.claims[0].chip)
             self.decided, self.note = [], "most chips differ from replays; is the job repeatable?"
         for case, ruling in self.decided:
             self._record(case, ruling)
@@ -267,9 +272,9 @@ class CallInquest(Inquest):
                 self._witness.save_for_vendor(case.work, recorded, ruling.right[0])
         known = finding.convicted.keys() | set(world.lineage.convicted) if finding.spoiled else ()
         suspects = [chip for chip in self._suspects if chip.serial not in known]
-        if suspects or (self.note and not finding.spoiled):
+        if suspects or self._sampled_suspects or (self.note and not finding.spoiled):
             distinct = {chip.serial: chip for chip in suspects or self._possible_suspects}
-            self._record_untraced(self.note, list(distinct.values()))
+            self._record_untraced(self.note, list(distinct.values()), self._sampled_suspects)
         return finding
 
     def _claim(self, recorded: RecordedCall) -> Claim:
@@ -326,6 +331,8 @@ class CallInquest(Inquest):
         excused = self._gather(next(filter(None, map(excuse, mine)), ""))
         if excused:
             self._suspects += [claim.chip for claim in against]
+            if any(claim.found_by_sample for claim in case.claims):
+                self._sampled_suspects += [claim.chip for claim in against]
             self.set_up_in_doubt = True
         return not excused
 

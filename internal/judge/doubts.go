@@ -1,0 +1,259 @@
+package judge
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/replayaudit/replayaudit/internal/pb"
+)
+
+// A screened or sampled step may hold an error that no check saw. So a chip that is found to be faulty puts
+// its earlier steps in doubt, and with them every checkpoint that they led to:
+//
+//   - A naming makes all of those checkpoints doubtful. They are still offered.
+//   - If a sample found what the checks missed, those since the chip's last passed sample are withdrawn too.
+//
+// Unlike a dispute, a doubt ends once a clean checkpoint proves the steps.
+
+const (
+	maxSpans        = 1024
+	maxDoubtedChips = 1 << 17
+)
+
+// Doubt is what speaks against a checkpoint that is not proved. The zero value means nothing does.
+type Doubt struct {
+	Reason    string
+	Withdrawn bool
+	// through is the last step in doubt that led to the checkpoint.
+	through point
+}
+
+// span is all steps that follow `after` in time, up to the end of lastAttempt.
+type span struct {
+	after       point
+	lastAttempt uint32
+	reason      string
+}
+
+func (s span) covers(other span) bool {
+	return s.after.compare(other.after) <= 0 && s.lastAttempt >= other.lastAttempt
+}
+
+type spans []span
+
+func (all spans) cover(s span) bool {
+	return slices.ContainsFunc(all, func(other span) bool { return other.covers(s) })
+}
+
+// with adds a span. To stay bounded it joins the oldest two, which only widens the doubt.
+func (all spans) with(s span) spans {
+	if all.cover(s) {
+		return all
+	}
+	if all = append(slices.DeleteFunc(all, s.covers), s); len(all) > maxSpans {
+		all[1].after = slices.MinFunc([]point{all[0].after, all[1].after}, point.compare)
+		all[1].lastAttempt = max(all[0].lastAttempt, all[1].lastAttempt)
+		all = all[1:]
+	}
+	return all
+}
+
+// doubts is what the ledger says about steps that are in doubt, and about those that are proved.
+type doubts struct {
+	firstAttempt *boundedMap[chipKey, uint32]
+	// missed follows each chip's last passed sample, where the next one failed.
+	missed spans
+	// knowingly are the attempts that trained on a chip that was named already.
+	knowingly spans
+	// proved has each attempt's last step that led to a clean checkpoint.
+	proved *boundedMap[uint32, uint32]
+	// held are doubts from case files that the ledger does not have yet.
+	held []*pb.Doubt
+}
+
+func newDoubts() doubts {
+	return doubts{
+		firstAttempt: newBoundedMap[chipKey, uint32](maxDoubtedChips),
+		proved:       newBoundedMap[uint32, uint32](maxSpoiledAttempts),
+	}
+}
+
+func validateDoubts(file *pb.CaseFile) error {
+	if len(file.Doubts) > maxCaseFileClaims {
+		return fmt.Errorf("a case file may have at most %d doubts", maxCaseFileClaims)
+	}
+	for _, d := range file.Doubts {
+		at := pointOf(file.Work)
+		if pointOf(d.At) != at || d.FirstAttempt == 0 || d.FirstAttempt > at.attempt || pointOf(d.LastPassedSample).compare(at) > 0 {
+			return errors.New("a doubt must be about the steps that came before its case")
+		}
+		if err := validateChip(d.Chip); err != nil {
+			return fmt.Errorf("doubt: %w", err)
+		}
+	}
+	return nil
+}
+
+func missedSpan(d *pb.Doubt) span {
+	reason := fmt.Sprintf("%s worked on it after its last passed sample, and at %s a sample found an error that the checks had missed",
+		d.Chip.Name, pointOf(d.At))
+	return span{pointOf(d.LastPassedSample), d.At.GetAttempt(), reason}
+}
+
+func namedSpan(chip string, firstAttempt, lastAttempt uint32) span {
+	return span{point{firstAttempt, 0}, lastAttempt, chip + " worked on it, and is named"}
+}
+
+// isNew reports whether a doubt would tell the ledger anything.
+func (ds *doubts) isNew(d *pb.Doubt) bool {
+	first, known := ds.firstAttempt.get(keyOfChip(d.Chip))
+	return !known || d.FirstAttempt < first || d.LastPassedSample != nil && !ds.missed.cover(missedSpan(d))
+}
+
+// hold keeps a case file's new doubts. One host's word is enough, since it errs on the safe side. Those that
+// do not fit come again, because their record is not settled.
+func (ds *doubts) hold(file *pb.CaseFile) {
+	for _, d := range file.GetDoubts() {
+		if ds.isNew(d) && len(ds.held) < maxDoubtedChips {
+			ds.held = append(ds.held, d)
+		}
+	}
+}
+
+// proposeDoubts comes before the cases, so that whoever sees a verdict is no longer offered what it withdraws.
+func (j *Judge) proposeDoubts(p *proposal) {
+	ds, proposed := &j.doubts, map[chipKey]bool{}
+	ds.held = slices.DeleteFunc(ds.held, func(d *pb.Doubt) bool { return !ds.isNew(d) })
+	for _, d := range ds.held {
+		if chip := keyOfChip(d.Chip); !proposed[chip] { // Several hosts send the same case file.
+			proposed[chip] = true
+			p.add(&pb.Entry{Body: &pb.Entry_Doubt{Doubt: d}})
+		}
+	}
+}
+
+// applyToDoubts takes in any entry, after the rest of the judge has, and updates the checkpoints' Doubt.
+func (j *Judge) applyToDoubts(e *pb.Entry) {
+	ds, from := &j.doubts, point{}
+	switch d, c := e.GetDoubt(), e.GetCertificate(); {
+	case d != nil:
+		first, _ := ds.firstAttempt.get(keyOfChip(d.Chip))
+		ds.firstAttempt.put(keyOfChip(d.Chip), min(d.FirstAttempt, cmp.Or(first, math.MaxUint32)))
+		if d.LastPassedSample != nil {
+			ds.missed = ds.missed.with(missedSpan(d))
+		}
+	case c.GetGrade() == pb.Grade_clean:
+		for _, p := range ancestry(c) {
+			step, _ := ds.proved.get(p.attempt)
+			ds.proved.put(p.attempt, max(step, p.step))
+		}
+	case c != nil:
+		if from = pointOf(c); len(c.Named) > 0 {
+			from.step, ds.knowingly = 0, ds.knowingly.with(namedSpan(c.Named[0].Name, c.Attempt, c.Attempt))
+		}
+	case e.GetVerdict() == nil:
+		return
+	}
+	j.updateDoubts(from)
+}
+
+// updateDoubts works out the Doubt of every checkpoint at or after a point.
+func (j *Judge) updateDoubts(from point) {
+	ds, ix := &j.doubts, &j.checkpoints
+	if ix.ofGrade[pb.Grade_sampled]+ix.ofGrade[pb.Grade_screened] == 0 || len(j.verdicts)+len(ds.missed)+len(ds.knowingly) == 0 {
+		return
+	}
+	named := slices.Clone(ds.knowingly)
+	for _, v := range j.verdicts {
+		first, _ := ds.firstAttempt.get(chipKey{v.Host, v.Chip, v.Serial}) // Until it is known, every attempt counts.
+		named = named.with(namedSpan(v.Chip, first, v.Attempt))
+	}
+	for i, c := range ix.all {
+		if pointOf(c).compare(from) < 0 || c.Grade != pb.Grade_sampled && c.Grade != pb.Grade_screened {
+			continue
+		}
+		steps, inherited := ancestry(c), Doubt{}
+		if len(c.Ancestors) == maxAncestors {
+			// It may not list all that led to it. An earlier checkpoint stands for the rest, and all attempts
+			// between that one and the listed ones count too.
+			parent := parentOf(steps, ix.all[:i])
+			if inherited = parent.Doubt; parent.GetAttempt() < steps[0].attempt {
+				inherited = worse(inherited, ds.between(pointOf(parent), steps[0], named))
+			}
+		}
+		c.Doubt = worse(inherited, ds.about(steps, named))
+	}
+}
+
+// about returns the doubt about a state, given the last step of each attempt that led to it.
+func (ds *doubts) about(ancestry []point, named spans) (doubt Doubt) {
+	resumedAt := uint32(0)
+	for _, last := range ancestry {
+		proved, _ := ds.proved.get(last.attempt)
+		if first := max(resumedAt, proved); first < last.step {
+			doubt = worse(doubt, ds.between(point{last.attempt, first}, last, named))
+		}
+		resumedAt = last.step
+	}
+	return doubt
+}
+
+// between returns the doubt about the steps that follow `after` in time, up to last.
+func (ds *doubts) between(after, last point, named spans) Doubt {
+	overlaps := func(s span) bool { return s.after.compare(last) < 0 && after.attempt <= s.lastAttempt }
+	if i := slices.IndexFunc(ds.missed, overlaps); i >= 0 {
+		return Doubt{ds.missed[i].reason, true, last}
+	}
+	if i := slices.IndexFunc(named, overlaps); i >= 0 {
+		return Doubt{named[i].reason, false, last}
+	}
+	return Doubt{}
+}
+
+// worse combines the doubts about earlier and later steps of one state.
+func worse(earlier, later Doubt) Doubt {
+	if earlier.Withdrawn && !later.Withdrawn {
+		earlier.through = cmp.Or(later.through, earlier.through)
+		return earlier
+	}
+	return cmp.Or(later, earlier)
+}
+
+// parentOf returns the newest certified checkpoint in the listed ancestry. Failing that, it returns the
+// newest from before that ancestry, or an empty one.
+func parentOf(ancestry []point, earlier []*Checkpoint) *Checkpoint {
+	for _, c := range slices.Backward(earlier) {
+		ledTo := func(last point) bool { return c.Attempt == last.attempt && c.Step <= last.step }
+		if c.Grade >= pb.Grade_sampled && (c.Attempt < ancestry[0].attempt || slices.ContainsFunc(ancestry, ledTo)) {
+			return c
+		}
+	}
+	return &Checkpoint{}
+}
+
+// Doubtful sums up a run's doubtful checkpoints.
+type Doubtful struct {
+	Checkpoints, Withdrawn uint32
+	Oldest, Newest         Checkpoint
+	// ToProve is the oldest checkpoint whose proof would clear Newest.
+	ToProve Checkpoint
+}
+
+// Doubtful covers the checkpoints that would be offered but for a doubt, or are offered in spite of one.
+func (j *Judge) Doubtful() (sum Doubtful) {
+	for c := range j.selectCheckpoints(func(c *Checkpoint) bool { return c.Doubt.Reason != "" && !c.Overwritten && c.Dispute == "" }) {
+		if sum.Checkpoints++; sum.Checkpoints == 1 {
+			sum.Newest = c
+		}
+		if sum.Oldest = c; c.Doubt.Withdrawn {
+			sum.Withdrawn++
+		}
+		if c.Doubt.through == sum.Newest.Doubt.through {
+			sum.ToProve = c
+		}
+	}
+	return sum
+}

@@ -1,0 +1,54 @@
+package server
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/identity"
+	"github.com/replayaudit/replayaudit/internal/judge"
+)
+
+var plainWord = regexp.MustCompile(`^[\w@./-]+$`)
+
+// doubtful sums up the run's doubtful checkpoints, or returns nil if it has none.
+func (r *run) doubtful() *api.Doubtful {
+	r.entries.RLock()
+	sum := r.judge.Doubtful()
+	r.entries.RUnlock()
+	if sum.Checkpoints == 0 {
+		return nil
+	}
+	// The folder also leads to a run that has its own service.
+	run := cmp.Or(r.describe().Folder, identity.Exact(r.name))
+	return &api.Doubtful{
+		Checkpoints: sum.Checkpoints, Withdrawn: sum.Withdrawn,
+		Oldest: showWithDoubt(sum.Oldest, withdrawal(sum.Oldest)), Newest: showWithDoubt(sum.Newest, withdrawal(sum.Newest)),
+		VerifyCommand: fmt.Sprintf("replayaudit verify %s --checkpoint %s -- YOUR TORCHRUN COMMAND", shellWord(run), shellWord(sum.ToProve.Path)),
+	}
+}
+
+func showWithDoubt(c judge.Checkpoint, problem error) *api.CheckpointStatus {
+	shown := showCheckpoint(c.Certificate, problem)
+	shown.Doubt, shown.Withdrawn = c.Doubt.Reason, c.Doubt.Withdrawn
+	return shown
+}
+
+// withdrawal says why a checkpoint is withdrawn, or returns nil if it is not.
+func withdrawal(c judge.Checkpoint) error {
+	if !c.Doubt.Withdrawn {
+		return nil
+	}
+	return errors.New("withdrawn: " + c.Doubt.Reason)
+}
+
+// shellWord quotes a path that a worker chose, for a command that an operator will paste.
+func shellWord(text string) string {
+	if plainWord.MatchString(text) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+}

@@ -1,0 +1,116 @@
+"""Keeps a job off chips that are named and not repaired, unless the operator has chosen to go on.
+
+Rank 0 asks the service as the group forms, and waits for a moment at most. Without an answer the
+job goes by what it last knew, so a healthy job starts whether or not the service is up. A job that
+learns of a naming only later acts on it then.
+"""
+
+import contextlib
+import json
+import logging
+import os
+import subprocess
+from collections.abc import Collection, Sequence
+from typing import Any
+
+from replayaudit import embedded
+from replayaudit.doctor import COMMAND_TIMEOUT_S, NODES_TIMEOUT
+from replayaudit.evidence_pb2 import Chip
+from replayaudit.group.world import World
+from replayaudit.record.spool import find_command
+from replayaudit.settings import Settings
+
+#: The most named chips that a message lists.
+MAX_LISTED = 16
+
+log = logging.getLogger("replayaudit")
+
+
+def admit(world: World, settings: Settings) -> None:
+    """Raises ValueError on every rank if the job must not start. All ranks call it."""
+    world.old_feedback = set(world.spool.feedback().named)
+    mine = _look_up(world, settings) if world.rank == 0 else None
+    serials, remark = json.loads(
+        world.side_channel.all_reduce(json.dumps(mine).encode() if mine else b"")
+    )
+    if refusal := meet_named(world, settings, serials):
+        raise ValueError(refusal + remark)
+
+
+def news_of_named(world: World) -> list[str]:
+    """The serials of this job's chips that the service has named since it was admitted."""
+    known = world.old_feedback | {chip.serial for chip in world.trains_on}
+    return _in_job(world, set(world.spool.feedback().named) - known)
+
+
+def meet_named(world: World, settings: Settings, serials: Sequence[str]) -> str:
+    """Takes note of named chips in the job. Returns why it must not go on, or "" if it may."""
+    chips = [world.roster.chips[world.roster.rank_of[serial]] for serial in serials]
+    if not chips:
+        return ""
+    world.named.update(serials)
+    names = ", ".join(chip.name for chip in chips[:MAX_LISTED])
+    if settings.on_error != "stop":
+        go_on_with(world, chips)
+        if world.rank == 0:
+            log.warning("replayaudit: TRAINING ON NAMED CHIPS, as the job was told to: %s", names)
+        return ""
+    service = _own_service(settings) or settings.service
+    option = f" --service {service}" if service else ""
+    return (
+        f"this job will not train on a chip that is named and not repaired: {names}. Replace its "
+        f"host. Or, once it is repaired, run: replayaudit repair {chips[0].name}{option} --note "
+        '"what was done". To go on with it as it is, set on_error to "continue" or "repair" '
+        "(REPLAYAUDIT_ON_ERROR in a PyTorch job)"
+    )
+
+
+def go_on_with(world: World, chips: Sequence[Chip]) -> None:
+    """Has the job's reports say that it trains on these chips."""
+    by_serial = {chip.serial: chip for chip in (*world.trains_on, *chips)}
+    world.trains_on = tuple(by_serial.values())
+
+
+def _look_up(world: World, settings: Settings) -> tuple[list[str], str]:
+    """The serials of this job's named chips, and a remark if that may be out of date."""
+    own_service = _own_service(settings)
+    service = own_service or settings.service or world.spool.agents_service()
+    # `world.named` has what the hosts' agents last heard. Without a service, nothing could name a
+    # chip that the job has convicted, or record its repair.
+    known = _in_job(world, world.named | (world.folder.convicted() if service else set()))
+    # A job's own service has no other run, and takes a while to start.
+    if not (known if own_service else service):
+        return known, ""
+    answer = _ask(service)
+    verdicts = [v for each in answer.get("machines", ()) for v in each["verdicts"]]
+    # With TLS, another run's hosts may be hostile, and can give their chips any serial.
+    if verdicts and os.environ.get("REPLAYAUDIT_CREDENTIAL"):
+        hosts = {world.roster.chips[rank].host for rank in world.roster.reporters}
+        verdicts = [v for v in verdicts if v["host"] in hosts]
+    standing = {v["serial"] for v in verdicts if not v["repaired"]}
+    if answer.get("stale", True):
+        remark = ". The service did not confirm this, so a recent repair would not be known here"
+        return _in_job(world, standing.union(known)), remark
+    world.folder.forget_convicted({v["serial"] for v in verdicts} - standing)
+    return _in_job(world, standing), ""
+
+
+def _own_service(settings: Settings) -> str:
+    """The folder that leads to the job's embedded service, or "" if it has none."""
+    folder = settings.folder.absolute()
+    return str(folder) if embedded.spools_of(folder) in settings.spool.parents else ""
+
+
+def _ask(service: str) -> dict[str, Any]:
+    """The answer of `replayaudit machines`, which is empty if the service gave none."""
+    command = [find_command(), "machines", "--json", "--timeout", NODES_TIMEOUT]
+    with contextlib.suppress(OSError, ValueError, subprocess.TimeoutExpired):
+        done = subprocess.run(
+            [*command, "--service", service], capture_output=True, timeout=COMMAND_TIMEOUT_S
+        )
+        return dict(json.loads(done.stdout))
+    return {}
+
+
+def _in_job(world: World, serials: Collection[str]) -> list[str]:
+    return sorted(serial for serial in serials if serial in world.roster.rank_of)

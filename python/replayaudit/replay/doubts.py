@@ -1,0 +1,42 @@
+"""Works out which earlier steps a faulty chip may have got wrong without any check noticing.
+
+The service keeps no list of who took part in an attempt, so the job says it in the case file. The
+judge then shows the chip's unproved checkpoints as doubtful. If a sample found what the checks had
+missed, it also withdraws those since the chip's last passed sample.
+"""
+
+from collections.abc import Sequence
+
+from replayaudit.evidence_pb2 import CaseFile, Chip, Doubt, Grade, Point, Work
+from replayaudit.group.world import World
+
+#: The grades of steps that may hold an error which no check saw.
+UNPROVED = (Grade.sampled, Grade.screened)
+
+
+def doubts_about(world: World, work: Work, chips: Sequence[Chip], by_sample: bool) -> list[Doubt]:
+    """The doubts that a case about `work` casts on `chips`. All ranks call it, with the same."""
+    lineage = world.lineage
+    unproved = lineage.grade in UNPROVED or lineage.HasField("last_passed_sample")
+    if not (chips and (by_sample or unproved)):
+        return []
+    mine = _look_up(world, work, chips, by_sample) if world.rank == 0 else []
+    shared = world.side_channel.all_reduce(CaseFile(doubts=mine).SerializeToString())
+    return list(CaseFile.FromString(shared).doubts)
+
+
+def _look_up(world: World, work: Work, chips: Sequence[Chip], by_sample: bool) -> list[Doubt]:
+    at, doubts = (work.attempt, work.step), []
+    launches = world.folder.launches(work.attempt, world.lineage.last_passed_sample)
+    for chip in {chip.serial: chip for chip in chips}.values():
+        its = [launch for launch in launches if launch.may_have_had(chip.serial)]
+        first = its[0].first_attempt if its else work.attempt
+        doubt = Doubt(
+            chip=chip, at=Point(attempt=work.attempt, step=work.step), first_attempt=first
+        )
+        if by_sample:
+            passed = (each.last_passed_sample for each in its if each.last_passed_sample < at)
+            attempt, step = max([(first, 0), *passed])
+            doubt.last_passed_sample.CopyFrom(Point(attempt=attempt, step=step))
+        doubts.append(doubt)
+    return doubts
