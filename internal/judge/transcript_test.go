@@ -20,6 +20,7 @@ import (
 //	claims at=ATTEMPT/STEP [kind=]   each line is a claim that its own host sends:
 //	                                 CHIP trained|replayed FINGERPRINT[/RESULT] [CHECKS [unconfirmed]]
 //	case-file at= from=(HOST,…) [kind=] [suspects=] [note=]   the same lines, relayed by those hosts
+//	          [doubt=CHIP joined=ATTEMPT [passed=ATTEMPT/STEP]]   with a doubt about that chip
 //	link from= [replays=(CHIP[:FINGERPRINT],…)]   the case file of a message that left as SENT. Each line is a link:
 //	                                 SENDER RECEIVER ATTEMPT/STEP [sender|receiver ATTEMPT/STEP at which it was chosen as relay]
 //	suspects        the cases that status lists as unresolved
@@ -31,6 +32,7 @@ import (
 //	repair chip=    an operator answers every verdict against the chip
 //	lift-halt       an operator lifts the halt
 //	resume [accept=]
+//	doubtful        the checkpoints that are in doubt, and which to verify
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/transcripts", func(t *testing.T, path string) {
 		s := newSession(t)
@@ -102,7 +104,21 @@ func (s *session) play(t *testing.T, d *datadriven.TestData) string {
 		for _, name := range args["suspects"] {
 			h.Suspects = append(h.Suspects, chipNamed(name))
 		}
+		if d.HasArg("doubt") {
+			h.Doubts = []*pb.Doubt{{Chip: chipNamed(arg("doubt", "")), At: at, FirstAttempt: number(arg("joined", "1"))}}
+			if d.HasArg("passed") {
+				h.Doubts[0].LastPassedSample = parsePoint(arg("passed", ""))
+			}
+		}
 		entries = s.send(relayed(h, args["from"]...)...)
+	case "doubtful":
+		var out strings.Builder
+		for c := range s.judge.Checkpoints() {
+			if c.Doubt.Reason != "" {
+				fmt.Fprintln(&out, c.Path, map[bool]string{true: "withdrawn", false: "doubtful"}[c.Doubt.Withdrawn])
+			}
+		}
+		return out.String() + "verify " + cmp.Or(s.judge.Doubtful().ToProve.GetPath(), "nothing")
 	case "link":
 		entries = s.send(relayed(parseLinks(d.Input, args["replays"]), args["from"]...)...)
 		for _, v := range s.judge.Verdicts() {

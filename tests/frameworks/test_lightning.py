@@ -24,9 +24,9 @@ def outcome(output, endings, version=0):
 
 
 @pytest.fixture(scope="module")
-def unaudited(tmp_path_factory, service):
+def unaudited(tmp_path_factory):
     root = tmp_path_factory.mktemp("unaudited")
-    return outcome(root, Job(root, service, SCRIPT).train(root, audited=False))
+    return outcome(root, Job(root, None, SCRIPT).train(root, audited=False))
 
 
 def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(

@@ -56,8 +56,8 @@ def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(
 
 
 @pytest.fixture(scope="module")
-def unaudited(tmp_path_factory, service):
-    job = Megatron(tmp_path_factory.mktemp("unaudited"), service)
+def unaudited(tmp_path_factory):
+    job = Megatron(tmp_path_factory.mktemp("unaudited"), None)
     assert job.errors(audited=False) == {""}
     return job.outcome()
 

@@ -49,8 +49,8 @@ def outcome_unaudited(job, recipe=None):
 
 
 @pytest.fixture(scope="module")
-def unaudited(tmp_path_factory, service):
-    return outcome_unaudited(Titan(tmp_path_factory.mktemp("unaudited"), service))
+def unaudited(tmp_path_factory):
+    return outcome_unaudited(Titan(tmp_path_factory.mktemp("unaudited"), None))
 
 
 @pytest.fixture

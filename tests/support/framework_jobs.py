@@ -40,7 +40,7 @@ class Job:
         self.env = {
             "REPLAYAUDIT_RUN": self.run,
             "REPLAYAUDIT_HOST": "h{rank}",
-            "REPLAYAUDIT_SERVICE": service.address,
+            "REPLAYAUDIT_SERVICE": service.address if service else "",
             "REPLAYAUDIT_SPOOL": str(root / "spools"),
         }
 

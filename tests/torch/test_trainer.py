@@ -31,9 +31,9 @@ def outcome(output, endings):
 
 
 @pytest.fixture(scope="module")
-def unaudited(tmp_path_factory, service):
+def unaudited(tmp_path_factory):
     root = tmp_path_factory.mktemp("unaudited")
-    job = Job(root, service, EXAMPLES / "trainer.py", keep_metrics)
+    job = Job(root, None, EXAMPLES / "trainer.py", keep_metrics)
     endings = job.train(root, audited=False)
     return outcome(root, endings), endings[0].seen[0]
 

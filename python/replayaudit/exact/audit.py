@@ -101,7 +101,8 @@ class Audit:
                 intact state, or if a chip is named and `on_error` is "stop".
         """
         world, on_disk = self._form(group)
-        admission.admit(world, self._settings)
+        if refusal := admission.admit(world, self._settings):
+            raise ValueError(refusal)
         new_data = on_disk and data_has_changed(world)
         open_claims = reopening.reopen_cases(
             world, self._settings, self._sampling, trains_next=True

@@ -26,15 +26,15 @@ MAX_LISTED = 16
 log = logging.getLogger("replayaudit")
 
 
-def admit(world: World, settings: Settings) -> None:
-    """Raises ValueError on every rank if the job must not start. All ranks call it."""
+def admit(world: World, settings: Settings) -> str:
+    """Returns why the job must not start, or "". All ranks call it, and get the same answer."""
     world.old_feedback = set(world.spool.feedback().named)
     mine = _look_up(world, settings) if world.rank == 0 else None
     serials, remark = json.loads(
         world.side_channel.all_reduce(json.dumps(mine).encode() if mine else b"")
     )
-    if refusal := meet_named(world, settings, serials):
-        raise ValueError(refusal + remark)
+    refusal = meet_named(world, settings, serials)
+    return refusal and refusal + remark
 
 
 def news_of_named(world: World) -> list[str]:

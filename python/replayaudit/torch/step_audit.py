@@ -119,7 +119,8 @@ class StepAudit:
             self._level = level_of(self._settings.screen)
             self._world = _form_world(group, chip, self._settings, observer)
             self._joined = True
-            admission.admit(self._world, self._settings)
+            if refusal := admission.admit(self._world, self._settings):
+                raise preflight.SetupError(refusal)
             if group.rank == 0 and self._settings.embedded:
                 self._service = EmbeddedService(self._settings.folder)
             elif group.rank == 0 and not self._settings.service:

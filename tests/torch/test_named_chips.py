@@ -1,0 +1,122 @@
+"""What a naming means for a PyTorch job's earlier checkpoints, and for its later starts.
+
+These jobs run on one machine, so they have a service of their own, except under the launcher.
+"""
+
+import json
+import os
+import shlex
+import subprocess
+from pathlib import Path
+
+import pytest
+import torch
+from torch import nn
+from torch.nn.parallel import DistributedDataParallel
+
+from replayaudit.standin import gloo
+from replayaudit.standin.torch_injector import TorchInjector
+from replayaudit.torch import Audit, StoppedError
+from tests.support.framework_jobs import EXAMPLES, Job, fault
+from tests.support.ranks import on_ranks
+from tests.support.service import BINARY
+
+#: From step 3 on the chip gets SiLU wrong, and alike each time. Only another chip can see that.
+STUCK = {"chips": ["h1"], "output": "nonlinearity", "bits": [20], "onset": 3, "every": 1}
+STUCK |= {"on_recompute": "identical", "buffer": ".*silu.*"}
+
+
+def _rank(rank, coordinator, root, hosts, steps, options):
+    host = f"{hosts}{rank}"
+    os.environ["REPLAYAUDIT_HOST"] = host
+    torch.use_deterministic_algorithms(True)
+    torch.set_num_threads(1)
+    torch.manual_seed(0)
+    gloo.connect(coordinator, rank, 3)
+    model = DistributedDataParallel(nn.Sequential(nn.Linear(64, 64), nn.SiLU(), nn.Linear(64, 64)))
+    optimizer = torch.optim.SGD(model.parameters(), 0.01)
+    injector, done = TorchInjector(root / "faults.json", host), []
+    try:
+        folder, chip = root / "run", injector.working
+        audit = Audit(model, optimizer, run="r", folder=folder, inner_mode=chip, **options)
+        gradient = audit.gradient(lambda batch: model(batch).square().mean().backward())
+        for step in audit.steps(steps):
+            seeded = torch.Generator().manual_seed(3 * step + rank)
+            gradient(torch.randn(32, 64, generator=seeded))
+            optimizer.step()
+            optimizer.zero_grad()
+            done.append(step + 1)
+    except (StoppedError, ValueError) as error:
+        return str(error), done
+    except SystemExit:  # under `verify`
+        pass
+    return "", done
+
+
+def train(root, *faults, hosts="h", steps=6, **options):
+    """Returns why the job stopped or did not start, and the steps that it trained."""
+    (root / "faults.json").write_text(json.dumps({"corruptions": faults}))
+    return on_ranks(3, _rank, root, hosts, steps, {"checkpoint_every": 2, **options})[0]
+
+
+def command(*args):
+    return subprocess.run([BINARY, *args], capture_output=True, text=True)
+
+
+def ask(verb, root):
+    return json.loads(command(verb, root / "run", "--json").stdout)
+
+
+def test_a_restart_does_not_resume_from_what_a_sampled_chip_had_spoilt(tmp_path):
+    (tmp_path / "run").mkdir()
+    (tmp_path / "run" / "key").write_bytes(bytes(16))
+    options = {"steps": 30, "checkpoint_every": 30, "replay_share": 0.1}
+    stop, done = train(tmp_path, STUCK, **options)
+    assert "h1" in stop and done[-1] >= STUCK["onset"], "a wrong step must have been applied"
+    rescue = ask("checkpoints", tmp_path)["checkpoints"][0]
+    assert (rescue["rescue"], rescue["grade"], rescue["available"]) == (True, "screened", False)
+    stop, done = train(tmp_path, hosts="new", **options)
+    assert not stop and done[0] <= STUCK["onset"]
+
+
+def test_a_naming_shows_unproved_checkpoints_as_doubtful_until_they_are_verified(tmp_path):
+    assert "h1" in train(tmp_path, fault(5))[0]
+    assert (ask("resume", tmp_path)["step"], ask("resume", tmp_path)["available"]) == (4, True)
+    doubtful = ask("verdicts", tmp_path)["doubtful"]
+    assert (doubtful["oldest"]["step"], doubtful["newest"]["step"]) == (2, 4)
+    for verb in "verdicts", "status", "checkpoints", "resume":
+        said = command(verb, tmp_path / "run")
+        assert doubtful["verify_command"] in said.stdout + said.stderr, verb
+
+    assert train(tmp_path, hosts="new") == ("", [5, 6])
+    assert "h1" in ask("resume", tmp_path)["doubt"]
+    words = shlex.split(ask("resume", tmp_path)["doubtful"]["verify_command"])
+    assert words[:4] == ["replayaudit", "verify", str(tmp_path / "run"), "--checkpoint"]
+    assert Path(words[4]).name == "attempt-1-step-4"
+    assert train(tmp_path, hosts="v", verify=words[4])[0] == ""
+    assert "doubtful" not in ask("verdicts", tmp_path)
+
+
+def test_a_job_with_its_own_service_refuses_a_named_chip_until_it_is_repaired(tmp_path):
+    assert "h1" in train(tmp_path, fault(5))[0]
+    refusal, done = train(tmp_path)
+    assert "named and not repaired: h1/cpu1" in refusal and not done
+    repair = shlex.split(refusal.partition("run: replayaudit")[2].partition(". To go on")[0])
+    assert command(*repair).returncode == 0
+    assert train(tmp_path) == ("", [5, 6])
+
+
+@pytest.mark.parametrize("choice", [{"on_error": "continue"}, {"report_only": True}], ids=str)
+def test_status_says_that_the_operator_went_on_with_a_named_chip(tmp_path, choice):
+    assert "h1" in train(tmp_path, fault(5))[0]
+    assert train(tmp_path, **choice) == ("", [5, 6])
+    assert "was told to go on with h1/cpu1" in command("status", tmp_path / "run").stdout
+
+
+def test_the_launcher_refuses_a_chip_that_another_run_has_named(tmp_path, service):
+    first, second = (Job(tmp_path, service, EXAMPLES / "trainer.py") for _ in range(2))
+    first.train(tmp_path / "first", faults=[fault(5)])
+    assert first.named == [("h1/cpu1", 5)]
+    for ending in second.train(tmp_path / "second"):
+        assert ending.error.startswith("SetupError") and "not repaired: h1/cpu1" in ending.error
+    assert not list((tmp_path / "second").glob("checkpoint-*"))
