@@ -90,7 +90,6 @@ func (j *job) run(ctx context.Context) (err error) {
 				j.mu.Unlock()
 			}
 			process.Sleep(ctx, 2*time.Second) // The service may not have seen the damage to a checkpoint yet.
-			j.replaceNamed(false)
 		case lost:
 			j.replaceNamed(false)
 		case stopped:
@@ -104,6 +103,7 @@ func (j *job) run(ctx context.Context) (err error) {
 			}
 		}
 		from = j.nextStart(ctx)
+		j.replaceNamed(false) // A verdict may have come meanwhile, and the job would refuse to start.
 	}
 	return nil
 }

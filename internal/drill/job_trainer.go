@@ -73,11 +73,6 @@ func (standin) prepare(j *job) error {
 		DataSeed  *int64         `json:"data_seed,omitempty"`
 		Anomalies map[int]string `json:"anomalies,omitempty"`
 	}{j.Run, j.path("checkpoints"), j.dataSeed, j.anomalies}
-	// A job that stops on errors refuses to start on a named chip. With no spare left, choose to go on.
-	if j.OnNamed == "replace_and_resume" && locked(j, func() bool { return len(j.spares) == 0 && len(j.namedHosts()) > 0 }) {
-		config.OnNamed = "repair"
-		j.logf("", "no spare is left, so the job goes on with its named chips, and repairs their errors")
-	}
 	plan := map[string]any{"seed": j.drill.scenario.Rand("injector " + j.ID).Uint32(), "corruptions": j.plan}
 	return errors.Join(writeJSON(j.path("job.json"), config), writeJSON(j.path("faults.json"), plan))
 }

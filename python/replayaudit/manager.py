@@ -30,7 +30,7 @@ Writer = Callable[[bool, Sequence[Chip]], bool]
 
 
 class StoppedError(RuntimeError):
-    """The audit stopped the job before training on a wrong result, or any further on a named chip.
+    """The audit stopped the job before training on a wrong result, or on a named chip.
 
     It is raised on every rank. Restart the job without the faulty host, from the checkpoint that
     `replayaudit resume` gives.
@@ -48,6 +48,16 @@ class StoppedError(RuntimeError):
         found = f"replays went against {', '.join(self.convicted)}" if self.convicted else ""
         reason = found or finding.unresolved or finding.damaged_link
         super().__init__(reason or "the step could not be repaired")
+
+
+def admit(world: World, settings: Settings) -> None:
+    """Leaves the group and raises StoppedError, if the job must not start on its chips.
+
+    All ranks call it, after the rendezvous and before their first attempt.
+    """
+    if refusal := admission.refusal_to_start(world, settings):
+        world.leave()
+        raise StoppedError(Finding(unresolved=refusal))
 
 
 class Manager:

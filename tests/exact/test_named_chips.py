@@ -1,4 +1,4 @@
-"""What a naming means for earlier checkpoints and for later starts, with real agents and service."""
+"""What a naming means for earlier checkpoints and later starts, with real agents and service."""
 
 import contextlib
 import json
@@ -10,7 +10,7 @@ import pytest
 
 from replayaudit.replay.sampling import Sampling
 from replayaudit.standin.local import free_address
-from replayaudit.standin.worker import BAD_INPUT, FINISHED, STOPPED
+from replayaudit.standin.worker import FINISHED, STOPPED
 from tests.support.service import BINARY, Service
 
 HOSTS = "h0", "h1", "h2"
@@ -34,7 +34,12 @@ class Job:
         command += ["--resume", resume] * bool(resume)
         return [
             subprocess.Popen(
-                [*command, f"--host={host}", f"--slot={slot}", f"--spool={self.root}/spools/{host}"],
+                [
+                    *command,
+                    f"--host={host}",
+                    f"--slot={slot}",
+                    f"--spool={self.root}/spools/{host}",
+                ],
                 stdout=subprocess.PIPE,
                 stderr=subprocess.PIPE,
                 text=True,
@@ -50,7 +55,8 @@ class Job:
         self.service.catch_up(self.root / "spools")
 
     def ask(self, verb):
-        return json.loads(self.service.command(verb, self.folder, "--json").stdout)
+        options = ["--accept", "sampled"] if verb == "resume" else []
+        return json.loads(self.service.command(verb, self.folder, "--json", *options).stdout)
 
     @contextlib.contextmanager
     def agents(self):
@@ -93,7 +99,7 @@ def sampled(tmp_path, service):
 
 
 def lasting(onset, chip="h1w0"):
-    return {"chips": [chip], "output": "weight_grad", "bits": [30], "onset": onset, "every": 1}
+    return {"chips": [chip], "output": "activation", "bits": [30], "onset": onset, "every": 1}
 
 
 def test_a_sample_withdraws_what_the_chip_spoilt_and_retention_has_kept_an_earlier_one(sampled):
@@ -162,7 +168,7 @@ def named_in(root, service):
 
 def refused(ending):
     codes, said = ending
-    return codes == {BAD_INPUT} and "replayaudit repair h1w0" in said and '"step"' not in said
+    return codes == {STOPPED} and "replayaudit repair h1w0" in said and '"loss"' not in said
 
 
 @pytest.mark.parametrize("run", ["r", "another"])

@@ -46,7 +46,7 @@ def _rank(rank, coordinator, root, hosts, steps, options):
             optimizer.step()
             optimizer.zero_grad()
             done.append(step + 1)
-    except (StoppedError, ValueError) as error:
+    except StoppedError as error:
         return str(error), done
     except SystemExit:  # under `verify`
         pass
@@ -118,5 +118,5 @@ def test_the_launcher_refuses_a_chip_that_another_run_has_named(tmp_path, servic
     first.train(tmp_path / "first", faults=[fault(5)])
     assert first.named == [("h1/cpu1", 5)]
     for ending in second.train(tmp_path / "second"):
-        assert ending.error.startswith("SetupError") and "not repaired: h1/cpu1" in ending.error
+        assert ending.error.startswith("StoppedError") and "not repaired: h1/cpu1" in ending.error
     assert not list((tmp_path / "second").glob("checkpoint-*"))

@@ -11,11 +11,11 @@ from replayaudit.evidence_pb2 import Chip, Claim, Grade, Lineage
 from replayaudit.exact import reopening
 from replayaudit.exact.stepping import Stepper
 from replayaudit.exact.world import ExactWorld, data_has_changed, share_state
-from replayaudit.group import admission, rendezvous
+from replayaudit.group import rendezvous
 from replayaudit.group.side_channel import SideChannel
 from replayaudit.group.world import Observer
 from replayaudit.job import Group, Job, PeerLostError
-from replayaudit.manager import StoppedError
+from replayaudit.manager import StoppedError, admit
 from replayaudit.record import checkpoint, reporting
 from replayaudit.record.folder import RunFolder
 from replayaudit.record.spool import Spool
@@ -97,12 +97,12 @@ class Audit:
 
         Raises:
             PeerLostError: If a rank fails.
-            ValueError: If the ranks differ in their settings or their initial state, if none has an
-                intact state, or if a chip is named and `on_error` is "stop".
+            ValueError: If the ranks differ in their settings or their initial state, or none has an
+                intact state.
+            StoppedError: If a chip is named and not repaired, and `on_error` is "stop".
         """
         world, on_disk = self._form(group)
-        if refusal := admission.admit(world, self._settings):
-            raise ValueError(refusal)
+        admit(world, self._settings)
         new_data = on_disk and data_has_changed(world)
         open_claims = reopening.reopen_cases(
             world, self._settings, self._sampling, trains_next=True

@@ -26,7 +26,7 @@ MAX_LISTED = 16
 log = logging.getLogger("replayaudit")
 
 
-def admit(world: World, settings: Settings) -> str:
+def refusal_to_start(world: World, settings: Settings) -> str:
     """Returns why the job must not start, or "". All ranks call it, and get the same answer."""
     world.old_feedback = set(world.spool.feedback().named)
     mine = _look_up(world, settings) if world.rank == 0 else None

@@ -42,6 +42,9 @@ class LlamaWorker(BaseWorker):
             gloo.connect(self.host.coordinator, self.rank, self.config.chips)
             with faulty_audit(self._injector, self._outputs):
                 self._train(LlamaJob(self.config))
+        except StoppedError as refusal:  # It did not start.
+            self.stopped(0, refusal)
+            return STOPPED
         except (PeerLostError, RuntimeError) as error:
             # Gloo raises plain RuntimeErrors, which name its source files.
             if not isinstance(error, PeerLostError | dist.DistError) and "gloo" not in str(error):

@@ -22,11 +22,11 @@ from replayaudit.digest import digest
 from replayaudit.doctor import check_set_up
 from replayaudit.embedded import EmbeddedService
 from replayaudit.evidence_pb2 import Chip, Grade, Lineage
-from replayaudit.group import admission, rendezvous
+from replayaudit.group import rendezvous
 from replayaudit.group.side_channel import SideChannel
 from replayaudit.group.world import Observer, World
 from replayaudit.job import PeerLostError
-from replayaudit.manager import StoppedError
+from replayaudit.manager import StoppedError, admit
 from replayaudit.record import reporting
 from replayaudit.record.folder import RunFolder
 from replayaudit.record.spool import Spool
@@ -84,8 +84,9 @@ class StepAudit:
         failure: The error that ended the audit early, or None.
 
     Raises:
-        ValueError: If a setting is invalid, if the ranks differ in their settings, if this host
-            could not send evidence to the service, or if a chip is named and `on_error` is "stop".
+        ValueError: If a setting is invalid, if the ranks differ in their settings, or if this host
+            could not send evidence to the service.
+        StoppedError: If a chip is named and not repaired, and `on_error` is "stop".
     """
 
     #: The audits that this process has begun, and not finished.
@@ -118,9 +119,8 @@ class StepAudit:
             self._settings = TorchSettings.of(group, chip, folder, options)
             self._level = level_of(self._settings.screen)
             self._world = _form_world(group, chip, self._settings, observer)
+            admit(self._world, self._settings)
             self._joined = True
-            if refusal := admission.admit(self._world, self._settings):
-                raise preflight.SetupError(refusal)
             if group.rank == 0 and self._settings.embedded:
                 self._service = EmbeddedService(self._settings.folder)
             elif group.rank == 0 and not self._settings.service:
@@ -412,7 +412,7 @@ class StepAudit:
             return
         self.failure = error if isinstance(error, Exception) else RuntimeError(repr(error))
         self._unwatch()
-        if isinstance(error, StoppedError):
+        if isinstance(error, StoppedError) and self._joined:
             chips = {c.serial: c for c in self._world.roster.chips if c.name in error.convicted}
             if chips and not self._proof:
                 newest = self._stepper.step_log.previous
