@@ -22,6 +22,8 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [No node trusts its disk](no-node-trusts-its-disk.md) |
 | | [Are the files still there?](are-the-files-still-there.md) |
 | | [Evidence that comes late, or never](late-and-missing-evidence.md) |
+| | [What a naming says of earlier checkpoints](doubting-earlier-steps.md) |
+| | [Keeping a job off a named chip](keeping-off-named-chips.md), also without the service |
 | | [From a verdict to a resumed run](the-operators-side.md) |
 | | [Who belongs to a run](who-belongs-to-a-run.md), revocation, and a forgotten `--resume` |
 | **Scale** | [Every claim, or a tally](every-claim-or-a-tally.md) |

@@ -57,6 +57,24 @@ func TestTheCheckpointBeforeTheLastPassedSampleIsPinnedInAdvance(t *testing.T) {
 	expect(t, "resume run"+c.service, 0, "Resume from step 20")
 }
 
+// The job may not know: it can have resumed just before the doubt reached the service.
+func TestASupervisorRestartsAJobWhoseCheckpointsAreWithdrawn(t *testing.T) {
+	t.Parallel()
+	c, starts := startCluster(t, 1), filepath.Join(t.TempDir(), "starts")
+	job := `echo "from $REPLAYAUDIT_RESUME." >> ` + starts + `; [ -n "$REPLAYAUDIT_RESUME" ] || exec sleep 120`
+	background(t, "supervise", "run", c.service[1:], "--hosts=h0,h1,h2,h3", "--need=4", "--grace=0s", "--settle=0s", "--", "sh", "-c", job)
+	awaitStart := func(from string) {
+		fixture.Eventually(t, "the job starts from "+from, func() bool {
+			lines, _ := os.ReadFile(starts)
+			return strings.Contains(string(lines), "from "+from+".")
+		})
+	}
+	awaitStart("")
+	paths := c.screenBetweenSamples()
+	c.failSample()
+	awaitStart(paths[20])
+}
+
 func TestTheDashboardShowsDoubtsAndNamedChipsInUse(t *testing.T) {
 	t.Parallel()
 	p, c := openBrowser(t), startCluster(t, 1)

@@ -109,8 +109,14 @@ func (c Config) reasonToStop(ctx context.Context, hosts []string, before *api.Ru
 		return "a chip of " + host + " is named"
 	}
 	now, _ := c.status(ctx)
-	if bad := now.GetFirstBad(); bad != nil && (now.FullName != before.GetFullName() || now.Attempt > before.GetAttempt()) {
+	ofThisJob := func(attempt uint32) bool {
+		return now.FullName != before.GetFullName() || attempt > before.GetAttempt()
+	}
+	if bad := now.GetFirstBad(); bad != nil && ofThisJob(now.Attempt) {
 		return fmt.Sprintf("it descends from step %d of attempt %d, which is tainted", bad.Step, bad.Attempt)
+	}
+	if c := now.GetDoubtful().GetNewest(); c.GetWithdrawn() && ofThisJob(c.Attempt) {
+		return "its newest checkpoint is " + c.Problem
 	}
 	return ""
 }

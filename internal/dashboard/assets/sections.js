@@ -59,7 +59,7 @@ export function verdict(run, verdicts) {
   } else if (silent(run)) {
     body = [h("p.headline.bad", `✖ Silent since ${at(run.activity)}`), h("p", "If the job was killed on purpose, say so:"), command(`replayaudit end ${quote(run.run)}`)];
   } else if (problems.length) {
-    body = h("p.headline.warn", verdicts.length ? "⚠ This run needs attention" : "⚠ Nobody is named, but there is trouble");
+    body = h("p.headline.warn", verdicts.length + run.training_on_named.length ? "⚠ This run needs attention" : "⚠ Nobody is named, but there is trouble");
   } else if (run.open.length) {
     body = [h("p.headline.warn", "○ An alarm is being looked into"), h("p", `Evidence is due in ${count(run.open.length, "case")}.`)];
   } else {

@@ -82,13 +82,15 @@ def _look_up(world: World, settings: Settings) -> tuple[list[str], str]:
     if not (known if own_service else service):
         return known, ""
     answer = _ask(service)
-    verdicts = [v for each in answer.get("machines", ()) for v in each["verdicts"]]
+    machines = answer.get("machines", [])
+    verdicts = [v for each in machines for v in each["verdicts"]]
     # With TLS, another run's hosts may be hostile, and can give their chips any serial.
     if verdicts and os.environ.get("REPLAYAUDIT_CREDENTIAL"):
         hosts = {world.roster.chips[rank].host for rank in world.roster.reporters}
         verdicts = [v for v in verdicts if v["host"] in hosts]
     standing = {v["serial"] for v in verdicts if not v["repaired"]}
-    if answer.get("stale", True):
+    cut_short = machines and machines[-1]["state"] == "named" and answer["matched"] > len(machines)
+    if answer.get("stale", True) or cut_short:
         remark = ". The service did not confirm this, so a recent repair would not be known here"
         return _in_job(world, standing.union(known)), remark
     world.folder.forget_convicted({v["serial"] for v in verdicts} - standing)

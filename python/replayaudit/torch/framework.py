@@ -248,8 +248,8 @@ class FrameworkAudit(StepAudit):
             path: The checkpoint.
 
         Returns:
-            True for the newest certified checkpoint of each grade, and for any newer one whose
-            certificate may be on its way.
+            True for the newest certified checkpoint of each grade, for the one that would replace
+            it if a sample failed, and for any newer one whose certificate may be on its way.
         """
         path = Path(path).absolute()
         if not self._joined or not self._settings.honour_pin:
