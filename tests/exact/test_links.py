@@ -246,6 +246,7 @@ def test_values_that_go_bad_after_the_side_channel_has_verified_them_do_no_harm(
     assert struck
     assert {chip for chip, _ in named} == {"h2w1"}
     if run.record.codes == {STOPPED}:  # a repair that does not add up is not applied
+        service.repair("h2w1")
         run = Run(tmp_path, resume=tmp_path / "r" / "attempt-1-step-5", id=run.name, steps=12)
     assert run.sha256 == fault_free
 

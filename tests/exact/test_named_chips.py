@@ -177,7 +177,7 @@ def test_no_run_starts_on_a_named_chip_until_it_is_repaired(tmp_path, service, r
     job = Job(tmp_path, service, run)
     assert refused(job.train())
     assert job.train(hosts=("h0", "h3", "h2"))[0] == {FINISHED}
-    assert service.command("repair", "h1w0", "--note", "replaced").returncode == 0
+    service.repair("h1w0")
     assert job.train()[0] == {FINISHED}  # though no agent has brought the news
 
 
@@ -190,7 +190,7 @@ def test_an_operator_may_go_on_with_a_named_chip_and_status_says_so(tmp_path, se
     status = service.command("status", "another")
     assert status.returncode == 1 and "TRAINING ON NAMED CHIPS" in status.stdout
     assert [chip["name"] for chip in job.ask("status")["runs"][0]["training_on_named"]] == ["h1w0"]
-    service.command("repair", "h1w0", "--note", "replaced")
+    service.repair("h1w0")
     assert service.command("status", "another").returncode == 0
 
 

@@ -44,6 +44,7 @@ def test_two_jobs_with_one_name_are_never_merged(service, job, tmp_path):
 def test_a_job_that_starts_afresh_inherits_nothing(service, job, tmp_path):
     job("run", 8, [FLIP], on_named="continue")
     assert service.named(job.name) == [("h2w0", 2)]
+    service.repair("h2w0")
     shutil.rmtree(tmp_path / "run")
     job("run", 4)
     assert service.grades(job.name) == {f"attempt-1-step-{step}": "clean" for step in (0, 2, 4)}
@@ -100,6 +101,7 @@ def test_a_job_that_goes_on_in_another_folder_is_certified(service, job, tmp_pat
 
 def test_a_folder_that_has_lost_its_attempts_inherits_no_taint(service, job, tmp_path):
     job("run", 8, [FLIP], on_named="continue")
+    service.repair("h2w0")
     for each in (tmp_path / "run").glob("attempt*"):
         shutil.rmtree(each)
     job("run", 4)

@@ -41,6 +41,10 @@ class Service:
         verdicts = json.loads(self.command("verdicts", run, "--json").stdout).get("verdicts", [])
         return [(each["chip"], each["step"]) for each in verdicts]
 
+    def repair(self, machine):
+        """Records a repair, without which no job starts on a named chip."""
+        assert self.command("repair", machine, "--note", "mended").returncode == 0
+
     def grades(self, run):
         """By the name of each checkpoint's folder. Of several at one path, the newest counts."""
         listed = json.loads(self.command("checkpoints", run, "--json").stdout)["checkpoints"]

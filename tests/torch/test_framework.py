@@ -41,7 +41,7 @@ def test_restarts_after_a_wrong_write_with_wrong_data_after_a_fault_and_on_fewer
     assert train(job, 5, REPLAYAUDIT_HOST="new{rank}") == (3, weights)
 
     job.ranks = 2
-    assert train(job, 6)[0] == 4
+    assert train(job, 6, REPLAYAUDIT_HOST="new{rank}")[0] == 4
     listed = json.loads(job.service.command("checkpoints", job.run, "--json").stdout)
     newest = listed["checkpoints"][0]
     assert (newest["attempt"], newest["step"], newest["grade"]) == (5, 6, "screened")

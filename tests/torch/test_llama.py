@@ -108,6 +108,7 @@ def test_a_faulty_chip_is_named_and_the_job_ends_as_if_unaudited(tmp_path, servi
     assert job.train(fault("h1w0", 4, **LARGE_IN_BFLOAT16)).codes == {STOPPED}
     assert job.named == [("h1w0", 4)]
     assert job.grades == {f"attempt-1-step-{step}": "screened" for step in (0, 2, 3)}
+    service.repair("h1w0")
     assert final(job.train(resume="attempt-1-step-3")) == expected
 
 
@@ -495,6 +496,7 @@ def test_a_sign_flipped_in_bfloat16_is_named_in_its_step(tmp_path, service, para
     assert job.train(fault("h1w0", 4, output="activation", bits=[30])).codes == {STOPPED}
     assert job.named == [("h1w0", 4)]
     assert job.grades == {f"attempt-1-step-{step}": "screened" for step in (0, 2, 3)}
+    service.repair("h1w0")
     assert final(job.train(resume="attempt-1-step-3")) == expected
 
 
