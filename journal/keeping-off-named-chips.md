@@ -23,7 +23,7 @@ If the job has started on a named chip, it learns that with its first feedback: 
 That also stops a run whose chip is named by another run meanwhile.
 
 What it trained until then is still graded by its checks. For an exact job that is sound, as `clean` does not rest on any chip's health.
-For a screened one it is a gap of the outage's length, and those checkpoints are not shown as doubtful.
+Otherwise the job's last checkpoint lists the chip, which makes the whole attempt doubtful.
 
 ## What was not obvious
 

@@ -123,7 +123,7 @@ func troubles(r *api.RunStatus, run string) (lines []string) {
 		for _, chip := range r.TrainingOnNamed[:min(n, 16)] {
 			names = append(names, chip.Name)
 		}
-		say(true, "TRAINING ON NAMED CHIPS: attempt %d was told to go on with %s", r.Attempt, strings.Join(names, ", "))
+		say(true, "TRAINING ON NAMED CHIPS: attempt %d has trained on %s", r.Attempt, strings.Join(names, ", "))
 	}
 	if r.Rival != nil {
 		say(true, "%s", explainRival(r.Rival))

@@ -76,7 +76,8 @@ class Manager:
         self._saved_step = world.lineage.step if saved else -1
         self._rescued_step = -MAX_WINDOW_STEPS
         self._chips_counted = self._unresolved_streak = self._paused_until_step = 0
-        self._heard_of_naming = False
+        #: Why the job must stop, once the service has named one of its chips.
+        self._refusal = ""
 
     def tally_step(self, data: bytes, /, **fields: int) -> dict[str, int]:
         """Sums `fields` over all ranks. `data` identifies the step's data, if the job knows it."""
@@ -87,7 +88,9 @@ class Manager:
         sums = tally.take(chips=1, premises=premises, named=named, **fields)
         if not tally.unanimous(sums["premises"], premises):
             raise PeerLostError("the workers disagree about the run's history or this step's data")
-        self._chips_counted, self._heard_of_naming = sums["chips"], bool(sums["named"])
+        self._chips_counted = sums["chips"]
+        if sums["named"]:
+            self._share_news_of_named()
         return sums
 
     def take_open_claims(self) -> list[Claim]:
@@ -124,7 +127,7 @@ class Manager:
         self.rescue(last_chance=stop)
         if stop:
             raise StoppedError(finding)
-        admission.go_on_with(self._world, present)
+        admission.note_in_use(self._world, present)
 
     def rescue(self, accused: Sequence[Chip] = (), last_chance: bool = False) -> None:
         """Checkpoints the last finished step after an alarm, so that no good work is lost.
@@ -168,19 +171,19 @@ class Manager:
         At the end of a window it reports progress to the service, unless a checkpoint just did. It
         raises StoppedError if the service has named one of the job's chips.
         """
-        if self._heard_of_naming:
-            self._act_on_naming()
+        if self._refusal:
+            self.rescue(last_chance=True)
+            raise StoppedError(Finding(unresolved=self._refusal))
         step = self._world.lineage.step
         if step % MAX_WINDOW_STEPS == 0 and step != self._saved_step:
             reporting.report(self._world, self._chips_counted)
 
-    def _act_on_naming(self) -> None:
-        world, self._heard_of_naming = self._world, False
+    def _share_news_of_named(self) -> None:
+        world = self._world
         mine = "".join(f"{serial}\0" for serial in world.newly_named).encode()
         serials, world.newly_named = world.side_channel.all_reduce(mine).decode().split("\0"), []
-        if refusal := admission.meet_named(world, self._settings, sorted(set(serials) - {""})):
-            self.rescue(last_chance=True)
-            raise StoppedError(Finding(unresolved=refusal))
+        refusal = admission.meet_named(world, self._settings, sorted(set(serials) - {""}))
+        self._refusal = self._refusal or refusal
 
     def _remember(self, finding: Finding) -> None:
         world, lineage = self._world, self._world.lineage

@@ -202,14 +202,19 @@ def test_without_the_service_a_job_avoids_the_chip_that_it_convicted_and_no_othe
         assert job.train(hosts=("h0", "h3", "h2"))[0] == {FINISHED}
 
 
-def test_a_job_that_could_not_ask_stops_when_it_hears_of_the_naming(tmp_path, service):
+@pytest.mark.parametrize(("audit", "every"), [("full", 4), ("replay", 4), ("replay", 1)])
+def test_a_job_that_could_not_ask_stops_when_it_hears_of_the_naming(
+    tmp_path, service, audit, every
+):
     (tmp_path / "first").mkdir()
     named_in(tmp_path / "first", service)
-    job = Job(tmp_path, service, "another", steps=1200, max_steps_per_s=20)
-    workers = job.start()
+    job = Job(tmp_path, service, "another", audit=audit, steps=1200, max_steps_per_s=20)
+    workers = job.start(checkpoint_every=every)
     while not (job.folder / "attempt-1-step-4").exists():
         assert workers[0].poll() is None
         time.sleep(0.05)
     with job.agents():
         codes, said = ending_of(workers)
     assert codes == {STOPPED} and "named and not repaired: h1w0" in said
+    job.catch_up()
+    assert ("h1w0" in job.ask("resume")["doubt"]) == (audit == "replay")

@@ -110,7 +110,7 @@ def test_a_job_with_its_own_service_refuses_a_named_chip_until_it_is_repaired(tm
 def test_status_says_that_the_operator_went_on_with_a_named_chip(tmp_path, choice):
     assert "h1" in train(tmp_path, fault(5))[0]
     assert train(tmp_path, **choice) == ("", [5, 6])
-    assert "was told to go on with h1/cpu1" in command("status", tmp_path / "run").stdout
+    assert "has trained on h1/cpu1" in command("status", tmp_path / "run").stdout
 
 
 def test_the_launcher_refuses_a_chip_that_another_run_has_named(tmp_path, service):

@@ -30,7 +30,7 @@ const silent = (run) => run.activity?.state === "silent";
 const warnings = (run) => [
   silent(run) && `Silent for ${age(run.activity.since)}: too few hosts are heard from to certify anything. Check the job and its agents.`,
   run.disputes > 0 && `${count(run.disputes, "certificate")} disputed, and no longer offered.`,
-  run.training_on_named.length > 0 && `Training on named chips: attempt ${run.attempt} was told to go on with ${some(run.training_on_named.map((chip) => chip.name), 6)}.`,
+  run.training_on_named.length > 0 && `Training on named chips: attempt ${run.attempt} has trained on ${some(run.training_on_named.map((chip) => chip.name), 6)}.`,
   run.doubtful?.newest.withdrawn && `${count(run.doubtful.withdrawn, "checkpoint")} withdrawn: a sample found an error that the checks had missed.`,
   run.rival && `Two jobs may be training in this folder: ${at(run.rival)} is further on than the resume point, and was certified after it.`,
   run.halted && `Certified no more: ${run.halted}`,

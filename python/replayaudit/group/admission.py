@@ -44,14 +44,17 @@ def news_of_named(world: World) -> list[str]:
 
 
 def meet_named(world: World, settings: Settings, serials: Sequence[str]) -> str:
-    """Takes note of named chips in the job. Returns why it must not go on, or "" if it may."""
+    """Takes note of named chips in the job. Returns why it must not go on, or "" if it may.
+
+    Even a job that stops reports them, so that what it trained until then is shown as doubtful.
+    """
     chips = [world.roster.chips[world.roster.rank_of[serial]] for serial in serials]
     if not chips:
         return ""
     world.named.update(serials)
+    note_in_use(world, chips)
     names = ", ".join(chip.name for chip in chips[:MAX_LISTED])
     if settings.on_error != "stop":
-        go_on_with(world, chips)
         if world.rank == 0:
             log.warning("replayaudit: TRAINING ON NAMED CHIPS, as the job was told to: %s", names)
         return ""
@@ -65,7 +68,7 @@ def meet_named(world: World, settings: Settings, serials: Sequence[str]) -> str:
     )
 
 
-def go_on_with(world: World, chips: Sequence[Chip]) -> None:
+def note_in_use(world: World, chips: Sequence[Chip]) -> None:
     """Has the job's reports say that it trains on these chips."""
     by_serial = {chip.serial: chip for chip in (*world.trains_on, *chips)}
     world.trains_on = tuple(by_serial.values())

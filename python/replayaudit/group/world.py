@@ -40,7 +40,7 @@ class World:
     data_order: str = ""
     #: The first attempt of these chips together, by which the run's folder knows their launch.
     first_attempt: int = 0
-    #: The named chips that the job goes on with, as it was told to. The same on every rank.
+    #: The named chips that the job has trained on. The same on every rank.
     trains_on: tuple[Chip, ...] = ()
     #: The serials that this host's feedback listed at the start. Some may have been repaired.
     old_feedback: set[str] = field(default_factory=set)
