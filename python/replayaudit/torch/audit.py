@@ -19,6 +19,7 @@ from replayaudit.replay.inquest import Finding
 from replayaudit.torch import preflight
 from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.checkpoint import restart, saving
+from replayaudit.torch.checkpoint.state import first_difference
 from replayaudit.torch.replay import step_log
 from replayaudit.torch.replay.verify import Proof
 from replayaudit.torch.step_audit import Models, StepAudit, as_list
@@ -73,6 +74,8 @@ class Audit(StepAudit):
         devices = (local(weight).device for each in as_list(model) for weight in each.parameters())
         super().__init__(next(devices, torch.device("cpu")), folder=folder, **options)
         self._first_step = 0
+        #: For a proof that begins at step 0: the original run's `State.small_state()` there.
+        self._first_small_state: dict[str, Any] = {}
         if not self.failure:
             with self._auditing():
                 self._inspect(model, optimizer, extra)
@@ -101,6 +104,9 @@ class Audit(StepAudit):
         """
         proof = self._proof
         try:
+            if proof and self._first_small_state:
+                with self._auditing():
+                    self._compare_starts(proof, self._first_small_state)
             self._checkpoint_if_due(self._first_step)
             for done in range(self._first_step, proof.lineage.step if proof else count):
                 self.begin_step()
@@ -153,12 +159,36 @@ class Audit(StepAudit):
         if not settings.verify:
             return saving.resume(world, self._state, self._resume_point)
         self._proof = proof = Proof(world, Path(settings.verify).absolute(), self._setup)
-        world.lineage, problem = saving.load(world, self._state, proof.start)
-        if problem and proof.start.name.endswith(step_log.VERIFIED):
-            problem += ". If it is damaged, remove it, and the proof will begin earlier"
-        preflight.refuse(world, problem)
-        preflight.refuse(world, proof.gap(world.lineage.state))
+        if proof.start.name.endswith(step_log.VERIFIED):
+            world.lineage, problem = saving.load(world, self._state, proof.start)
+            advice = ". If it is damaged, remove it, and the proof will begin earlier"
+            preflight.refuse(world, problem and problem + advice)
+            preflight.refuse(world, proof.gap(world.lineage.state))
+        else:  # Nothing has proved checkpoint 0, so keep the state that the script has built.
+            world.lineage, self._first_small_state = saving.read_start(
+                world, self._state.device, proof.start
+            )
+            preflight.refuse(world, proof.gap(world.lineage.state))
+            world.lineage.state = ""  # The first tally fills it in.
         return proof.start
+
+    def _compare_starts(self, proof: Proof, original: dict[str, Any]) -> None:
+        """Begins a proof at step 0, if the script has built what it built in the original run.
+
+        Only the random state is taken from that run, since any seed is as right as another.
+        """
+        world, state = self._world, self._state
+        state.set_rng_state(original["chance"])
+        differs = first_difference(state.small_state(), original)
+        if world.lineage.state != proof.step_logs[0].began:
+            differs = "the weights or the optimizer's state"
+        if differs := world.side_channel.all_reduce(differs.encode(), max).decode():
+            reason = (
+                f"the state at step 0 differs from the original run's, in {differs}: the script "
+                "is not seeded, or it or its files have changed, or a chip erred at start-up, then "
+                "or now. Nothing is recorded"
+            )
+            raise StoppedError(Finding(unresolved=reason))
 
     def _resume_point(self) -> Path | None:
         world, settings = self._world, self._settings
@@ -176,6 +206,7 @@ class Audit(StepAudit):
             if self._stepper.manager.checkpoint_is_due(step):
                 self._stepper.small_state = self._state.small_state()
                 self._stepper.tally_state()
+                self._vote_on_shared_values(self._stepper.small_state)
                 self._stepper.manager.save()
 
     def _conclude(self) -> None:

@@ -168,7 +168,8 @@ class FrameworkAudit(StepAudit):
             model: The model, or a list of modules, as the framework has wrapped or sharded it.
             optimizer: Its optimizer, a wrapper that holds one, or a list of those.
             step: How many steps the framework says are done.
-            extra: Other objects, by name, whose `state_dict` has tensors that last between steps.
+            extra: Other objects, by name, whose `state_dict` has tensors that last between steps,
+                or values that the ranks share and should vote on.
 
         Raises:
             SetupError: If the job cannot be audited, or its state is not that of the checkpoint.
@@ -398,6 +399,10 @@ class FrameworkAudit(StepAudit):
         if not self._rescuing:
             stepper.small_state = self._state.small_state()
             stepper.tally_state()
+        with self._reading_state():
+            contents = self._framework.contents()
+        if not self._rescuing:
+            self._vote_on_shared_values(stepper.small_state, contents)
             if self._written == (pending.path, world.lineage.step):
                 # The same checkpoint is written twice. In one attempt, the service would take the
                 # new files for damage to the old.
@@ -407,7 +412,7 @@ class FrameworkAudit(StepAudit):
         self._written = pending.path, world.lineage.step
         pending.lineage = copy.deepcopy(world.lineage)
         with self._reading_state():
-            pending.expected = foreign.expect(self._framework.contents(), world.rank)
+            pending.expected = foreign.expect(contents, world.rank)
             voted, derived = (
                 (stepper.state_fingerprints, stepper.small_state["buffers"]),
                 self._framework.derived,

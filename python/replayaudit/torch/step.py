@@ -46,7 +46,8 @@ from replayaudit.torch.check.fingerprint import (
 from replayaudit.torch.check.levels import Coverage, Level
 from replayaudit.torch.check.log import Log
 from replayaudit.torch.checkpoint import saving
-from replayaudit.torch.checkpoint.state import State, resolved
+from replayaudit.torch.checkpoint.shared import SharedValues
+from replayaudit.torch.checkpoint.state import SmallState, State, resolved
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay.batch import Batch
 from replayaudit.torch.replay.replicas import Replicas
@@ -108,7 +109,8 @@ class Stepper(ABC):
         #: The fingerprints of `state.tensors()`, as of the last tally.
         self.state_fingerprints: list[Fingerprint] = []
         #: A copy of `state.small_state()` as of the committed step, for its checkpoint.
-        self.small_state: dict[str, Any] = {}
+        self.small_state = SmallState()
+        self.shared = SharedValues(world, state)
         #: What the checks covered in the last gradient, and in each since the last checkpoint.
         self.coverage: Coverage | None = None
         self._coverages: list[Coverage] = []
@@ -483,6 +485,9 @@ class Stepper(ABC):
             return False
         if rescue and world.tally.take(damaged=not self._restore_state())["damaged"]:
             return False
+        with self.checker.paused():
+            if rescue and self.shared.vote(self.small_state)[0]:
+                return False
         path = world.folder.checkpoint_path(world.lineage.attempt, world.lineage.step)
         self._enter_coverage()
         with self.checker.paused(), memory.reading_by_pointer(self._own_tensors([])):

@@ -238,6 +238,8 @@ class StepAudit:
             # Record the batch even if the job stops, since it follows the rescue checkpoint.
             finally:
                 self._position.record(stepper.current, stepper.step_log.previous)
+            if self._steps_run <= 2:  # so as to learn early which values the ranks share
+                self._vote_on_shared_values(stepper.small_state)
             if not self._proof:
                 stepper.manager.end_window()
         return [] if self.failure else stepper.current.results
@@ -267,7 +269,9 @@ class StepAudit:
         if self._may_go_on("finish", "between steps", "begun"):
             with self._auditing():
                 self._watch()
+                small_state = self._state.small_state()
                 self._stepper.tally_state()
+                self._vote_on_shared_values(small_state)
                 self._unwatch()
                 self._conclude()
                 self._shut_down()
@@ -345,6 +349,16 @@ class StepAudit:
             each.register_step_pre_hook(self._stepping)
             each.register_step_post_hook(self._stepped)
         self._stage = "between steps"
+
+    def _vote_on_shared_values(
+        self, small_state: Mapping[str, Any], framework: Mapping[str, Any] | None = None
+    ) -> None:
+        """Stops or taints the job if ranks differ in a value that they share. All ranks call it."""
+        if not self._proof:
+            with self._stepper.checker.paused():
+                finding = self._stepper.shared.check(small_state, framework)
+            if finding.spoiled:
+                self._stepper.manager.respond(finding, repairable=False)
 
     def _clocks(self) -> tuple[float, float]:
         """The time now, and the total seconds spent in the audit."""
@@ -460,6 +474,7 @@ class StepAudit:
         if self._watching and not self._depth:
             with self._auditing():
                 self._stepper.stepped(optimizer)
+                self._stepper.shared.note_update()
 
 
 def as_list(model: Models) -> list[nn.Module]:

@@ -133,7 +133,9 @@ class AuditedFit(Framework):
         trainer = self._trainer
         if self._random_states is not None and len(self._random_states) == trainer.world_size:
             torch.set_rng_state(self._random_states[trainer.global_rank].clone())
-        self.audit.start(trainer.strategy.model, trainer.optimizers, trainer.global_step)
+        scaler = getattr(trainer.precision_plugin, "scaler", None)
+        extra = {"scaler": scaler} if scaler else {}
+        self.audit.start(trainer.strategy.model, trainer.optimizers, trainer.global_step, extra)
         run()
         self.audit.finish()
 

@@ -11,7 +11,7 @@ import json
 import logging
 import os
 import shutil
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -27,8 +27,8 @@ from replayaudit.group.world import World
 from replayaudit.record import checkpoint, reporting
 from replayaudit.record.files import sync_folder, write_file
 from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local, unwatched
-from replayaudit.torch.checkpoint import copies, layouts
-from replayaudit.torch.checkpoint.state import State, resolved
+from replayaudit.torch.checkpoint import copies
+from replayaudit.torch.checkpoint.state import State, leaves_of, resolved
 from replayaudit.torch.preflight import refuse
 
 #: Gives what a checkpoint's files hold for a rank. See `Framework.read`.
@@ -82,7 +82,7 @@ def run_of(world: World) -> str:
 
 def expect(contents: Mapping[str, Any], rank: int) -> list[Expected]:
     """Fingerprints each value in `Framework.contents()`, to be compared with the files later."""
-    leaves = dict(_leaves("", contents))
+    leaves = dict(leaves_of("", contents))
     tensors = {key: leaf for key, leaf in leaves.items() if isinstance(leaf, Tensor)}
     expected = [Expected(k, _value_fingerprint(v)) for k, v in leaves.items() if k not in tensors]
     fingerprints = resolved([fingerprint(each) for each in tensors.values()])
@@ -165,7 +165,7 @@ def mismatch(
     """Names the first thing that the files do not hold as expected, or gives ""."""
     try:
         with unwatched():
-            found = dict(_leaves("", read(path, rank)))
+            found = dict(leaves_of("", read(path, rank)))
             for each in expected:
                 takes = (_fingerprint_as(each, found[each.key], device) for _ in range(_TRIES))
                 if each.fingerprint not in takes:
@@ -183,13 +183,13 @@ def misloaded_setting(world: World, path: Path, contents: Mapping[str, Any], rea
     """
     numbers = {
         key: _value_fingerprint(value)
-        for key, value in _leaves("", contents)
+        for key, value in leaves_of("", contents)
         if isinstance(value, float)
         or (isinstance(value, list | tuple) and float in map(type, value))
         if "rng" not in key.lower()
     }
     with unwatched():
-        saved = dict(_leaves("", read(path, world.rank))) if numbers else {}
+        saved = dict(leaves_of("", read(path, world.rank))) if numbers else {}
     mine = {(key, _value_fingerprint(saved.get(key)) == each) for key, each in numbers.items()}
     everyones = json.loads(world.side_channel.all_reduce(json.dumps(list(mine)).encode(), _union))
     kept, changed = ({key for key, same in everyones if same is each} for each in (True, False))
@@ -248,24 +248,6 @@ def find_damage(world: World, path: Path) -> str:
         checkpoint.mark_damaged(sidecar_folder(path), damage)
     world.side_channel.barrier()
     return damage and str(checkpoint.unusable(path, damage))
-
-
-def _leaves(key: str, value: Any) -> Iterator[tuple[str, Any]]:
-    """Flattens nested containers, joining keys with dots as `torch.distributed.checkpoint` does.
-
-    A list of numbers counts as one value.
-    """
-    prefix = key and f"{key}."
-    if isinstance(value, Mapping):
-        for name, each in value.items():
-            yield from _leaves(f"{prefix}{name}", each)
-    elif isinstance(value, list | tuple) and not all(map(np.isscalar, value)):
-        for index, each in enumerate(value):
-            yield from _leaves(f"{prefix}{index}", each)
-    elif isinstance(value, Tensor):
-        yield from layouts.plain_parts({key: value}).items()
-    else:
-        yield key, value
 
 
 def _value_fingerprint(value: Any) -> int:

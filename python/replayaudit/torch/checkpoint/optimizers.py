@@ -101,18 +101,18 @@ class Optimizers:
             for each in self._attributes()
         ]
 
-    def helper_states(self) -> dict[str, Any]:
+    def helper_states(self, constants: bool = False) -> dict[str, Any]:
         """Each helper's `state_dict`.
 
         For a helper without one, its tensors of one element and the numbers that have changed since
-        the job began. Numbers that never change are taken to be configuration.
+        the job began. Numbers that never change are configuration, and left out unless `constants`.
         """
         states = {}
         for name, helper in self._helpers().items():
             if _saves_itself(helper):
                 states[name] = helper.state_dict()
                 continue
-            first = self._first_numbers.get(name, {})
+            first = {} if constants else self._first_numbers.get(name, {})
             changed = {k: v for k, v in _numbers(helper).items() if first.get(k) != v}
             tensors = {k: v for k, v in vars(helper).items() if type(v) is Tensor}
             states[name] = changed | {k: v for k, v in tensors.items() if v.numel() == 1}

@@ -30,7 +30,7 @@ from replayaudit.torch.check.fingerprint import Fingerprint, combine, fingerprin
 from replayaudit.torch.checkpoint import copies, metadata, shards
 from replayaudit.torch.checkpoint.metadata import Slots
 from replayaudit.torch.checkpoint.shards import Record
-from replayaudit.torch.checkpoint.state import State, fingerprints_of, resolved
+from replayaudit.torch.checkpoint.state import SmallState, State, fingerprints_of, resolved
 from replayaudit.torch.preflight import refuse
 
 #: A report names at most this many files that do not match.
@@ -54,7 +54,7 @@ NUMPY_GLOBALS += [type(np.dtype(code)) for code in "?bBhHiIlLefd"]
 log = logging.getLogger("replayaudit")
 
 
-def small_state_fingerprint(small_state: dict[str, Any]) -> int:
+def small_state_fingerprint(small_state: SmallState) -> int:
     """The fingerprint of a `State.small_state()`."""
     return combine(resolved(fingerprints_of(small_state)))
 
@@ -63,7 +63,7 @@ def save(
     world: World,
     state: State,
     state_fingerprints: list[Fingerprint],
-    small_state: dict[str, Any],
+    small_state: SmallState,
     path: Path,
     rescue: bool,
 ) -> bool:
@@ -112,6 +112,22 @@ def load(world: World, state: State, path: Path) -> tuple[Lineage, str]:
     return (world.lineage, damage) if damage else _load(world, state, path)
 
 
+def read_start(world: World, device: torch.device, path: Path) -> tuple[Lineage, dict[str, Any]]:
+    """Reads a checkpoint's lineage and this rank's `small_state`, and loads nothing into the job.
+
+    All ranks call it. Raises SetupError if the checkpoint is damaged.
+    """
+    lineage, small_state, problem = world.lineage, {}, _find_damage(world, path)
+    if not problem:
+        try:
+            small_state = _unpack(_read_small_state(path, world.rank), device)[0]
+            lineage = checkpoint.read_lineage(path)
+        except _UNREADABLE as error:
+            problem = str(checkpoint.unusable(path, error))
+    refuse(world, problem)
+    return lineage, small_state
+
+
 def _read_small_state(path: Path, rank: int) -> bytes:
     """A rank's pickle. The file was hashed in an earlier reading, and this one may differ.
 
@@ -126,7 +142,7 @@ def _read_small_state(path: Path, rank: int) -> bytes:
 
 
 def _plan(
-    world: World, state: State, state_fingerprints: list[Fingerprint], small_state: dict[str, Any]
+    world: World, state: State, state_fingerprints: list[Fingerprint], small_state: SmallState
 ) -> tuple[copies.Plan, list[tuple[Record, Tensor]], bool]:
     """Returns the plan, what this rank is to write, and whether its `small_state` survived
     pickling.
@@ -153,8 +169,7 @@ def _plan(
     sources = {
         name: (plan.writers[name], name in plan.shared, *chunks[name][:2]) for name in fingerprints
     }
-    blob, faithful = _pack(world, state, small_state, sources)
-    mine = [(_own_record(f"rank.{world.rank}", blob), blob)]
+    mine = []
     for name, tensor in tensors.items():
         if plan.writers[name] == world.rank and (part := local(tensor)).numel():
             verified = fingerprints[name] if name in fingerprints else _steady_fingerprint(part)
@@ -162,7 +177,9 @@ def _plan(
             if name in plan.shared:
                 record = record._replace(key=name, offsets=chunks[name].offsets)
             mine.append((record, part))
-    return plan, mine, faithful
+    # Last, so that it also checks the copies of the buffers that were fingerprinted above.
+    blob, faithful = _pack(world, state, small_state, sources)
+    return plan, [(_own_record(f"rank.{world.rank}", blob), blob), *mine], faithful
 
 
 def _own_record(key: str, tensor: Tensor, verified: int | None = None) -> Record:
@@ -177,20 +194,17 @@ def _steady_fingerprint(tensor: Tensor) -> int:
 
 
 def _pack(
-    world: World, state: State, small_state: dict[str, Any], sources: dict[str, Any]
+    world: World, state: State, small_state: SmallState, sources: dict[str, Any]
 ) -> tuple[Tensor, bool]:
-    """Pickles `small_state`, and returns whether it reads back the same. All ranks call it.
+    """Pickles `small_state`, and returns whether it reads back as it was. All ranks call it.
 
     Raises SetupError if a restart could not load it at all.
     """
     blob, problem, faithful = io.BytesIO(), "", False
     try:
-        torch.save([small_state, json.dumps(sources), state.layout()], blob)
+        torch.save([dict(small_state), json.dumps(sources), state.layout()], blob)
         again = _unpack(blob.getvalue(), state.device)[0]
-        faithful = any(
-            small_state_fingerprint(again) == small_state_fingerprint(small_state)
-            for _ in range(_TRIES)
-        )
+        faithful = any(state.is_true_copy(again, of=small_state) for _ in range(_TRIES))
     except (*_UNREADABLE, pickle.PicklingError, TypeError, AttributeError) as error:
         problem = (
             "a restart could not load the optimizer's settings or `extra`; keep to tensors, arrays "

@@ -25,6 +25,13 @@ from replayaudit.torch.checkpoint import layouts
 from replayaudit.torch.checkpoint.optimizers import Optimizers
 
 
+class SmallState(dict[str, Any]):
+    """What `State.small_state` returns."""
+
+    #: The fingerprints of the values that it was copied from.
+    originals: list[Fingerprint]
+
+
 class State:
     """Live access to a job's state. It returns only plain tensors, and DTensors over plain ones.
 
@@ -41,7 +48,7 @@ class State:
     def __init__(
         self, models: Sequence[nn.Module], optimizers: Sequence[Any], extra: Mapping[str, Any]
     ) -> None:
-        self.models, self._extra = models, extra
+        self.models, self.extra = models, extra
         #: Each module with the prefix of its tensors' names. Walking the model at every step would
         #: be slow.
         self._modules = _named_modules(models)
@@ -140,14 +147,14 @@ class State:
     def holders(self) -> list[object]:
         """The objects that hold this state: modules, optimizers and the values of `extra`."""
         modules = (module for model in self.models for module in model.modules())
-        return [*modules, *self._optimizers.all, *self._extra.values()]
+        return [*modules, *self._optimizers.all, *self.extra.values()]
 
     def extra_tensors(self) -> list[Tensor]:
         """The tensors that `extra` saves.
 
         A scaler has none, and asking it would wait for the device.
         """
-        saved = [e.state_dict() for e in self._extra.values() if not isinstance(e, GradScaler)]
+        saved = [e.state_dict() for e in self.extra.values() if not isinstance(e, GradScaler)]
         return list(tensors_in(tree_leaves(saved)))
 
     def stateful_modules(self) -> list[nn.Module]:
@@ -170,28 +177,52 @@ class State:
         random.setstate(rng_state["python"])
         np.random.set_state(rng_state["numpy"])
 
-    def small_state(self) -> dict[str, Any]:
+    def helper_values(self) -> dict[str, Any]:
+        """The state of the objects that the optimizers hold, with their constants too."""
+        return self._optimizers.helper_states(constants=True)
+
+    def small_state(self) -> SmallState:
         """A copy of what a restart needs besides `tensors`, such as buffers and random state."""
+        live = self._live_small_state()
+        copied = SmallState(live)
+        copied.originals = fingerprints_of(live)
+        copied["buffers"] = {name: each.clone() for name, each in live["buffers"].items()}
+        for name in "settings", "helpers", "modules", "extra":
+            copied[name] = copy.deepcopy(live[name])
+        return copied
+
+    def is_true_copy(self, values: Mapping[str, Any], of: SmallState) -> bool:
+        """Whether these are the values that `of` was copied from, or else those of now.
+
+        The checks watch the job's own tensors, and would not see a copy go wrong. The second
+        comparison is for a chip that got the fingerprints wrong, and not the values.
+        """
+        found = resolved(fingerprints_of(values))
+        return found == resolved(of.originals) or found == resolved(
+            fingerprints_of(self._live_small_state())
+        )
+
+    def _live_small_state(self) -> dict[str, Any]:
         return {
             "chance": self.rng_state(),
-            "buffers": {name: local(each).clone() for name, each in self.buffers().items()},
-            "settings": copy.deepcopy(self.settings()),
+            "buffers": {name: local(each) for name, each in self.buffers().items()},
+            "settings": self.settings(),
             "numbers": self._optimizers.numbers(),
-            "helpers": copy.deepcopy(self._optimizers.helper_states()),
+            "helpers": self._optimizers.helper_states(),
             "gradients": {
                 name: (layouts.describe(gradient), self._carried(tensor, gradient))
                 for name, tensor in self._gradient_holders().items()
                 if (gradient := tensor.grad) is not None
             },
             "pending": self.pending,
-            "modules": [copy.deepcopy(each.get_extra_state()) for each in self._stateful],
-            "extra": {n: copy.deepcopy(each.state_dict()) for n, each in self._extra.items()},
+            "modules": [each.get_extra_state() for each in self._stateful],
+            "extra": {name: each.state_dict() for name, each in self.extra.items()},
         }
 
     def set_small_state(self, small_state: dict[str, Any]) -> None:
-        if small_state["extra"].keys() != self._extra.keys():
+        if small_state["extra"].keys() != self.extra.keys():
             raise ValueError(f"it was written with `extra` for {sorted(small_state['extra'])}")
-        for name, each in self._extra.items():
+        for name, each in self.extra.items():
             each.load_state_dict(small_state["extra"][name])
         self._optimizers.set_settings(small_state["settings"])
         self._optimizers.set_numbers(small_state["numbers"])
@@ -270,10 +301,15 @@ class Variables:
     Args:
         namespace: The dict that holds them: `globals()`, or `vars` of an object.
         *names: The variables to save.
+        shared_by_ranks: True if all ranks must have the same values, which they then vote on from
+            the start. False if each has its own. By default the audit finds out; see
+            docs/checkpoints.md.
     """
 
-    def __init__(self, namespace: dict[str, Any], *names: str) -> None:
-        self._namespace, self._names = namespace, names
+    def __init__(
+        self, namespace: dict[str, Any], *names: str, shared_by_ranks: bool | None = None
+    ) -> None:
+        self._namespace, self._names, self.shared_by_ranks = namespace, names, shared_by_ranks
 
     def state_dict(self) -> dict[str, Any]:
         """Reads the variables. The audit calls it between steps.
@@ -292,6 +328,24 @@ class Variables:
         self._namespace.update(values)
 
 
+def leaves_of(key: str, value: Any) -> Iterator[tuple[str, Any]]:
+    """Flattens nested containers, joining keys with dots as `torch.distributed.checkpoint` does.
+
+    A list of numbers counts as one value.
+    """
+    prefix = key and f"{key}."
+    if isinstance(value, Mapping):
+        for name, each in value.items():
+            yield from leaves_of(f"{prefix}{name}", each)
+    elif isinstance(value, list | tuple) and not all(map(np.isscalar, value)):
+        for index, each in enumerate(value):
+            yield from leaves_of(f"{prefix}{index}", each)
+    elif isinstance(value, Tensor):
+        yield from layouts.plain_parts({key: value}).items()
+    else:
+        yield key, value
+
+
 def fingerprints_of(value: Any) -> list[Fingerprint]:
     """Fingerprints of the tensors and plain values in nested lists and mappings."""
     if isinstance(value, Tensor):
@@ -306,6 +360,15 @@ def fingerprints_of(value: Any) -> list[Fingerprint]:
             [draw(repr(list(value)))] if plain else [p for v in value for p in fingerprints_of(v)]
         )
     return [draw(repr(value))] if isinstance(value, int | float | str | bytes) else []
+
+
+def first_difference(one: Mapping[str, Any], other: Mapping[str, Any]) -> str:
+    """The name of a value that differs between two nested mappings, or ""."""
+    ones, others = (
+        {(name, *resolved(fingerprints_of(leaf))) for name, leaf in leaves_of("", each)}
+        for each in (one, other)
+    )
+    return min((str(name) for name, *_ in ones ^ others), default="")
 
 
 def resolved(fingerprints: list[Fingerprint]) -> list[Fingerprint]:

@@ -86,7 +86,7 @@ class TableInExtraChangedBeforeProof(TableChangedBeforeProof):
 
 
 class TableInModuleChangedBeforeProof(TableChangedBeforeProof):
-    """The table is registered as the documents say, so the checkpoint restores it."""
+    """The table is registered as the documents say, so the change is seen at step 0."""
 
     def build(self):
         built = super().build()
@@ -97,7 +97,9 @@ class TableInModuleChangedBeforeProof(TableChangedBeforeProof):
 
     def check(self, run):
         run.train()
-        if run.verify("attempt-1-step-6")[0] != "proved":
+        if "extra.teacher.table" not in run.verify("attempt-1-step-6")[0]:
+            yield "the proof took the table at step 0 as given"
+        if run.verify("attempt-1-step-6", "w")[0] != "proved":
             yield "a sound checkpoint was not proved"
         grades = run.grades()
         if grades.get("attempt-1-step-6-verified") != "clean":

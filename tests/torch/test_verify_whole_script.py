@@ -1,0 +1,111 @@
+"""`verify` takes nothing on trust: not what a script computes between steps, nor its start."""
+
+import pytest
+import torch
+import torch.distributed as dist
+from torch import nn
+from torch.distributed.fsdp import fully_shard
+
+from replayaudit.torch import Audit, StoppedError, Variables
+from tests.support.faulty_chip import RANKS, Chip, join
+from tests.support.ranks import on_ranks
+
+#: Each fault's step, where 0 is the start-up. After step 1 the ranks would vote on the counter.
+FAULTS = {
+    "running mean": 3,
+    "counter": 1,
+    "token count": 3,
+    "teacher": 3,
+    "rollouts": 3,
+    "rope": 0,
+    "rope outside a buffer": 0,
+    "weights": 0,
+    "first mean": 0,
+}
+
+
+def script(rank, coordinator, root, fault, verify=None):
+    """The original's rank 1 has the fault. Returns how the script ended."""
+    join(rank, coordinator, root, "v" if verify else "h")
+    with Chip() as chip:
+
+        def site(name, operator, step=0):
+            return chip.wrong(operator, (name, step, rank) == (fault, FAULTS[name], 1))
+
+        try:
+            train(rank, site, run=root.name, folder=root / "run", verify=str(verify or ""))
+        except StoppedError as stop:
+            return str(stop)
+        except SystemExit:
+            return "proved"
+    return "finished"
+
+
+def train(rank, site, **options):
+    model, teacher, average = nn.Linear(8, 6), nn.Linear(8, 6), nn.Module()
+    with site("rope", "cos"):
+        model.register_buffer("cos", torch.arange(8.0).cos(), persistent=False)
+    with site("rope outside a buffer", "sin"):
+        sin = torch.arange(8.0).sin()
+    fully_shard(model)
+    with site("weights", "mul_"), torch.no_grad():
+        model.weight.to_local().mul_(0.5)
+    average.register_buffer("count", torch.tensor(0))
+    average.register_buffer("bias", torch.zeros_like(model.bias.to_local()))
+    with site("first mean", "log"):
+        loop = {"mean": torch.tensor(6.0).log(), "tokens": 0}
+    optimizer = torch.optim.AdamW(model.parameters(), 0.01)
+    extra = {"average": average, "loop": Variables(loop, *loop)}
+    torch.manual_seed(rank)
+    audit = Audit(model, optimizer, extra=extra, checkpoint_every=2, **options)
+
+    @audit.gradient
+    def gradient(rows, targets, scale):
+        loss = (model(rows * model.cos + sin) - targets).square().sum() * scale
+        loss.backward()
+        return loss.detach()
+
+    for done in audit.steps(4):
+        step = done + 1
+        with torch.no_grad():
+            with site("rollouts", "tanh", step):
+                rows = torch.cat([model(torch.randn(4, 8)).tanh(), torch.randn(4, 2)], 1)
+            model.reshard()
+            with site("teacher", "addmm", step):
+                targets = teacher(rows)
+        with site("token count", "sum", step):
+            tokens = (rows > 0).sum()
+        dist.all_reduce(tokens)
+        loop["tokens"] += int(tokens)
+        loss = gradient(rows, targets, 1 / (tokens * loop["mean"]))
+        optimizer.step()
+        optimizer.zero_grad()
+        with site("running mean", "lerp", step):
+            loop["mean"] = loop["mean"].lerp(loss, 0.1)
+        with site("counter", "add", step):
+            count = average.count + 1
+        average.count.copy_(count)
+        average.bias.lerp_(model.bias.detach().to_local(), 1 / int(count))
+
+
+def train_and_verify(root, service, fault, *steps):
+    """Returns how each proof ended, and the checkpoints that are clean."""
+    assert on_ranks(RANKS, script, root, fault) == ["finished"] * RANKS
+    paths = [root / "run" / f"attempt-1-step-{step}" for step in steps]
+    ends = [on_ranks(RANKS, script, root, "", path)[0] for path in paths]
+    service.catch_up(root / "spools")
+    assert all(chip.startswith("h1.") for chip, _ in service.named(root.name))
+    return ends, [name for name, grade in service.grades(root.name).items() if grade == "clean"]
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_one_wrong_operator_anywhere_keeps_a_checkpoint_from_being_proved(tmp_path, service, fault):
+    [end], clean = train_and_verify(tmp_path, service, fault, 4)
+    assert end != "proved"
+    assert not clean
+
+
+def test_the_same_script_is_proved_if_no_chip_errs(tmp_path, service):
+    ends, clean = train_and_verify(tmp_path, service, "", 2, 4)
+    assert ends == ["proved", "proved"]
+    assert sorted(clean) == ["attempt-1-step-2-verified", "attempt-1-step-4-verified"]
