@@ -45,6 +45,7 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [Following every value to an output](following-every-value.md) |
 | | [What the whole PyTorch audit costs](the-whole-pytorch-audit.md) |
 | | [A peer that redoes every call](a-peer-that-redoes-every-call.md), and [making it cheaper](making-the-peer-cheap.md) |
+| | [Voting on shared values](voting-on-shared-values.md), and proving step 0 |
 | | [Removing the peer](removing-the-peer.md), the int8 layers and the fast Adam |
 | **Proof** | [Simulating the judge](simulating-the-judge.md) |
 | | [Staging faults without root](staging-faults-without-root.md) |
