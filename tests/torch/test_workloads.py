@@ -1,6 +1,7 @@
 """Every way of splitting the drill's model trains the same model."""
 
 import pytest
+from torch.autograd.graph import saved_tensors_hooks
 from torch.distributed.tensor import DTensor
 
 from replayaudit.standin import gloo
@@ -36,3 +37,32 @@ def test_each_split_gives_the_gradient_of_data_parallelism():
     assert fsdp_tp == pytest.approx(dense, 1e-4)
     assert float8 == pytest.approx(dense, 0.2)
     assert float8 != pytest.approx(dense, 1e-4)
+
+
+def saved_and_gradient(rank, coordinator, keys):
+    """How many values the forward pass kept for the backward pass, and the gradient's norms."""
+    gloo.connect(coordinator, rank, 2)
+    job, saved = LlamaJob(Config(workload="llama", hosts=2, rows=64, **keys)), []
+    with saved_tensors_hooks(lambda each: saved.append(each.numel()) or each, lambda each: each):
+        job.gradient(*job.batches(1))
+    gradients = [weight.grad for weight in job.model.parameters()]
+    own = [each.to_local() if isinstance(each, DTensor) else each for each in gradients]
+    return sum(saved), [each.norm().item() for each in own]
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        {"parallel": "ddp", "features": ["dropout"]},
+        {"parallel": "pp"},
+        {"parallel": "fsdp", "model": "moe"},
+        {"parallel": "fsdp", "compile": True},
+    ],
+    ids=str,
+)
+def test_recompute_keeps_fewer_activations_and_gives_the_same_gradient(keys):
+    (kept, gradient), (fewer, same) = (
+        on_ranks(2, saved_and_gradient, keys | {"recompute": each})[0] for each in (False, True)
+    )
+    assert fewer < kept / 2
+    assert same == pytest.approx(gradient, 1e-5)

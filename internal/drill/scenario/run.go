@@ -30,6 +30,7 @@ type Run struct {
 	Model           string       `toml:"model" json:"model"`
 	Arithmetic      string       `toml:"arithmetic" json:"arithmetic"`
 	Compile         bool         `toml:"compile" json:"compile"`
+	Recompute       bool         `toml:"recompute" json:"recompute"`
 	Level           string       `toml:"level" json:"level,omitempty"`
 	Exchange        string       `toml:"exchange" json:"exchange"`
 	Audit           string       `toml:"audit" json:"audit"`
@@ -170,8 +171,8 @@ func (r *Run) check(p *problems) {
 		p.oneOf("level", r.Level, "light", "products", "standard", "full")
 	}
 	p.require(r.Parallel != "ep" || r.Model == "moe", "parallel = \"ep\" spreads experts, so it needs model = \"moe\"")
-	p.require(r.Workload == "llama" || !r.Compile && r.Model == "dense" && r.Arithmetic == "float" && r.Level == "",
-		"compile, model, arithmetic and level go only with workload = \"llama\"")
+	p.require(r.Workload == "llama" || !r.Compile && !r.Recompute && r.Model == "dense" && r.Arithmetic == "float" && r.Level == "",
+		"compile, recompute, model, arithmetic and level go only with workload = \"llama\"")
 	p.oneOf("exchange", r.Exchange, "sockets", "torch")
 	p.oneOf("audit", r.Audit, "off", "replay", "full")
 	p.oneOf("accept", r.Accept, "clean", "screened", "sampled")

@@ -26,14 +26,15 @@ func TestShippedScenariosLoad(t *testing.T) {
 func TestErrorsNameWhatIsWrong(t *testing.T) {
 	event, corruption := run+"[[event]]\nat_s = 1\n", run+"[[corruption]]\nworker = 'h1'\n"
 	for text, says := range map[string]string{
-		"":                                     "no [[run]]",
-		"sed = 1\n" + run:                      `"sed"`,
-		"service = { nodes = 1 }\n" + run:      `"service.nodes"`,
-		"reads = [{ qery = 'watch' }]\n" + run: `"reads.qery"`,
-		"mode = 'fake'\n" + run:                `mode "fake"`,
-		run + run:                              `"job" is used twice`,
-		run + "features = ['momentun']":        `"momentun"`,
-		run + "compile = true":                 `only with workload = "llama"`,
+		"":                                                "no [[run]]",
+		"sed = 1\n" + run:                                 `"sed"`,
+		"service = { nodes = 1 }\n" + run:                 `"service.nodes"`,
+		"reads = [{ qery = 'watch' }]\n" + run:            `"reads.qery"`,
+		"mode = 'fake'\n" + run:                           `mode "fake"`,
+		run + run:                                         `"job" is used twice`,
+		run + "features = ['momentun']":                   `"momentun"`,
+		run + "recompute = true":                          `only with workload = "llama"`,
+		run + "compile = true":                            `only with workload = "llama"`,
 		run + "workload = 'llama'\nparallel = 'ep'":       `needs model = "moe"`,
 		run + "workload = 'llama'\nlevel = 'most'":        `level "most"`,
 		run + "replay_share = 2":                          "replay_share = 2",

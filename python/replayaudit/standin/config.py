@@ -59,11 +59,12 @@ class Config:
     rows: int = 16  #: in a micro-batch
     features: Sequence[str] = ()
     workload: str = "standin"
-    dtype: str = "float32"  #: of a Llama, like the next five
+    dtype: str = "float32"  #: of a Llama, like the next six
     parallel: str = "ddp"
     model: str = "dense"
     arithmetic: str = "float"
     compile: bool = False
+    recompute: bool = False  #: activation checkpointing, for each layer
     level: str | None = None  #: of the self-check; None leaves it to the library
     exchange: str = "sockets"
     audit: str = "full"
@@ -92,7 +93,7 @@ class Config:
         for name in "id", "folder", "fleet":
             value = getattr(self, name)
             self._need(name, isinstance(value, str) and value != "", "a string that is not empty")
-        for name in "rescue", "compile":
+        for name in "rescue", "compile", "recompute":
             self._need(name, isinstance(getattr(self, name), bool), "true or false")
         self._need(
             "model", self.parallel != "ep" or self.model == "moe", "moe, since parallel is ep"
