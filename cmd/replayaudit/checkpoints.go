@@ -82,5 +82,9 @@ func printCheckpoints(out io.Writer, all *api.CheckpointsResponse) {
 	if all.NextPageToken != "" {
 		fmt.Fprintln(out, "There are older ones; raise --limit to see them.")
 	}
+	if i := slices.IndexFunc(all.Checkpoints, func(c *api.CheckpointStatus) bool { return c.Screening != nil }); i >= 0 {
+		c := all.Checkpoints[i]
+		printUnseen(out, "\nThe checks that led to "+describeStep(c)+" do not see:", c.Screening)
+	}
 	printDoubtful(out, all.Doubtful)
 }

@@ -20,6 +20,7 @@ func (c *cluster) screenBetweenSamples(named ...*pb.Chip) (paths map[uint32]stri
 		reports := fixture.Reports("run", step, pb.Grade_screened, saved)
 		for _, e := range reports {
 			e.GetReport().Named = named
+			e.GetReport().Lineage.Screening = &pb.Screening{Unseen: []string{"errors in attention", "errors in norms"}}
 			e.GetReport().Lineage.LastPassedSample = &pb.Point{Attempt: 1, Step: 1 + 24*min(step/30, 1)}
 		}
 		c.write(reports...)
@@ -37,6 +38,15 @@ func (c *cluster) failSample() {
 	}}
 	c.write(records...)
 	c.drain()
+}
+
+func TestWhatTheChecksDoNotSeeIsShownWithTheCertificate(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	c.screenBetweenSamples()
+	for _, command := range []string{"status run", "status run --json", "checkpoints run", "checkpoints run --json", "resume run"} {
+		expect(t, command+c.service, 0, "errors in attention", "errors in norms")
+	}
 }
 
 func TestTheCheckpointBeforeTheLastPassedSampleIsPinnedInAdvance(t *testing.T) {
@@ -84,6 +94,7 @@ func TestTheDashboardShowsDoubtsAndNamedChipsInUse(t *testing.T) {
 	c.screenBetweenSamples(inquest[0].Sender)
 	p.shows("verdict", "Training on named chips", "h3w0")
 	p.shows("resume", "Step 50 is only screened, and doubtful", "5 unproved checkpoints", "replayaudit verify")
+	p.shows("resume", "Its checks do not see: errors in attention; errors in norms.")
 	c.failSample()
 	p.shows("verdict", "3 checkpoints withdrawn")
 	p.shows("resume", "Step 20 is only screened")

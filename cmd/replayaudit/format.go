@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/replayaudit/replayaudit/internal/api"
+	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
 // describeStep formats any message that has an attempt and a step.
@@ -45,6 +46,16 @@ func describeDoubtful(d *api.Doubtful) string {
 func printDoubtful(out io.Writer, d *api.Doubtful) {
 	if d != nil {
 		fmt.Fprintf(out, "\n%s\n", describeDoubtful(d))
+	}
+}
+
+// printUnseen lists what a screened job's checks do not see, if the job has said so.
+func printUnseen(out io.Writer, heading string, s *pb.Screening) {
+	if len(s.GetUnseen()) > 0 {
+		fmt.Fprintln(out, heading)
+	}
+	for _, text := range s.GetUnseen() {
+		fmt.Fprintln(out, "    -", text)
 	}
 }
 

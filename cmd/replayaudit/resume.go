@@ -52,6 +52,7 @@ Exit codes:
 			return q.print(answer, func() {}, findingIf(true))
 		}
 		fmt.Fprintf(q.err, "Resume from %s: %s.\n", describeStep(answer), explainGrade(answer))
+		printUnseen(q.err, "Its checks do not see:", answer.Screening)
 		if answer.Doubt != "" {
 			fmt.Fprintf(q.err, "It is doubtful: %s.\n", answer.Doubt)
 		}

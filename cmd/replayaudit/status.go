@@ -75,6 +75,7 @@ func printStatus(out io.Writer, status *api.StatusResponse, folder string) {
 		fmt.Fprintf(out, "\n%s: %s, %s on %s%s\n", r.Run, describeStep(r), count(int(r.Chips), "chip"), count(int(r.Hosts), "host"), ended)
 		if c := r.Resume; c != nil {
 			fmt.Fprintf(out, "  resume from %s: %s\n    %s\n", describeStep(c), explainGrade(c), c.Path)
+			printUnseen(out, "  its checks do not see:", c.Screening)
 		} else {
 			fmt.Fprintln(out, "  no certified checkpoint is usable")
 		}

@@ -33,6 +33,10 @@ func TestMalformedRecordsAreRefused(t *testing.T) {
 		{"needs a lineage", report, func(ev *pb.Evidence) { ev.GetReport().Lineage = nil }},
 		{"unknown grade", report, func(ev *pb.Evidence) { ev.GetReport().Lineage.Grade = 5 }},
 		{"tolerance of NaN", report, func(ev *pb.Evidence) { ev.GetReport().Lineage.Screening = &pb.Screening{Tolerance: math.NaN()} }},
+		{"at most 16 things", report, func(ev *pb.Evidence) { ev.GetReport().Lineage.Screening = &pb.Screening{Unseen: make([]string, 17)} }},
+		{"at most 256 bytes", report, func(ev *pb.Evidence) {
+			ev.GetReport().Lineage.Screening = &pb.Screening{Unseen: []string{strings.Repeat("x", 257)}}
+		}},
 		{"replay share", report, func(ev *pb.Evidence) { ev.GetReport().Lineage.ReplayShare = math.NaN() }},
 		{"8 chips in 0 hosts", report, func(ev *pb.Evidence) { ev.GetReport().Hosts = 0 }},
 		{"must be absolute", report, func(ev *pb.Evidence) { ev.GetReport().Checkpoint.Path = "here" }},

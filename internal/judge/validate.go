@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"path"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -22,6 +23,8 @@ const (
 	maxCaseFileClaims = 512
 	maxAncestors      = 64
 	maxNamedReported  = 64
+	maxUnseen         = 16
+	maxUnseenBytes    = 256
 )
 
 func errOtherRun(got, want string) error {
@@ -127,7 +130,6 @@ func validateCaseFile(file *pb.CaseFile) error {
 
 func validateReport(r *pb.Report) error {
 	l := r.Lineage
-	coverage, tolerance := l.GetScreening().GetCoverage(), l.GetScreening().GetTolerance()
 	switch {
 	case l.GetAttempt() == 0 || l.State == "":
 		return errors.New("a report needs a lineage with a state and an attempt, counted from 1")
@@ -137,14 +139,13 @@ func validateReport(r *pb.Report) error {
 		return fmt.Errorf("a lineage has the unknown grade %d", l.Grade)
 	case !(l.ReplayShare >= 0 && l.ReplayShare <= 1):
 		return fmt.Errorf("the replay share is %v, and must be from 0 to 1", l.ReplayShare)
-	case !(coverage >= 0 && coverage <= 1 && tolerance >= 0 && tolerance <= math.MaxFloat32):
-		return fmt.Errorf("a screen cannot have a coverage of %v and a tolerance of %v", coverage, tolerance)
-	case !(l.GetScreening().GetArithmetic() >= 0 && l.GetScreening().GetArithmetic() <= 1):
-		return fmt.Errorf("a screen cannot check %v of the arithmetic", l.Screening.Arithmetic)
 	case len(l.Ancestors) > maxAncestors:
 		return fmt.Errorf("a lineage may list at most %d ancestors", maxAncestors)
 	case len(r.Named) > maxNamedReported:
 		return fmt.Errorf("a report may list at most %d named chips", maxNamedReported)
+	}
+	if err := validateScreening(l.Screening); err != nil {
+		return err
 	}
 	for _, chip := range r.Named {
 		if err := validateChip(chip); err != nil {
@@ -155,6 +156,19 @@ func validateReport(r *pb.Report) error {
 		return err
 	}
 	return validateCheckpoint(r.Checkpoint)
+}
+
+func validateScreening(s *pb.Screening) error {
+	switch {
+	case s == nil:
+	case !(s.Coverage >= 0 && s.Coverage <= 1 && s.Tolerance >= 0 && s.Tolerance <= math.MaxFloat32):
+		return fmt.Errorf("a screen cannot have a coverage of %v and a tolerance of %v", s.Coverage, s.Tolerance)
+	case !(s.Arithmetic >= 0 && s.Arithmetic <= 1):
+		return fmt.Errorf("a screen cannot check %v of the arithmetic", s.Arithmetic)
+	case len(s.Unseen) > maxUnseen || slices.ContainsFunc(s.Unseen, func(text string) bool { return len(text) > maxUnseenBytes }):
+		return fmt.Errorf("a screen may list at most %d things that it does not see, each of at most %d bytes", maxUnseen, maxUnseenBytes)
+	}
+	return nil
 }
 
 func validateCheckpoint(c *pb.Checkpoint) error {

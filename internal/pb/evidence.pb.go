@@ -1203,7 +1203,10 @@ type Screening struct {
 	// The error that can hide in the median product, as a share of a typical value in it.
 	Tolerance float64 `protobuf:"fixed64,2,opt,name=tolerance,proto3" json:"tolerance,omitempty"`
 	// The share of the arithmetic that was checked.
-	Arithmetic    float64 `protobuf:"fixed64,3,opt,name=arithmetic,proto3" json:"arithmetic,omitempty"`
+	Arithmetic float64 `protobuf:"fixed64,3,opt,name=arithmetic,proto3" json:"arithmetic,omitempty"`
+	// What the checks do not see, in plain words, such as "errors in attention". At most 16 items,
+	// each of at most 256 bytes.
+	Unseen        []string `protobuf:"bytes,4,rep,name=unseen,proto3" json:"unseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1257,6 +1260,13 @@ func (x *Screening) GetArithmetic() float64 {
 		return x.Arithmetic
 	}
 	return 0
+}
+
+func (x *Screening) GetUnseen() []string {
+	if x != nil {
+		return x.Unseen
+	}
+	return nil
 }
 
 // Point is a step of an attempt. An attempt is one start of the job; each has a higher number than
@@ -1643,13 +1653,14 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x11not_deterministic\x18\n" +
 	" \x01(\bR\x10notDeterministic\x124\n" +
 	"\tscreening\x18\v \x01(\v2\x16.replayaudit.ScreeningR\tscreening\x12@\n" +
-	"\x12last_passed_sample\x18< \x01(\v2\x12.replayaudit.PointR\x10lastPassedSampleJ\x04\b\x14\x10\x15\"e\n" +
+	"\x12last_passed_sample\x18< \x01(\v2\x12.replayaudit.PointR\x10lastPassedSampleJ\x04\b\x14\x10\x15\"}\n" +
 	"\tScreening\x12\x1a\n" +
 	"\bcoverage\x18\x01 \x01(\x01R\bcoverage\x12\x1c\n" +
 	"\ttolerance\x18\x02 \x01(\x01R\ttolerance\x12\x1e\n" +
 	"\n" +
 	"arithmetic\x18\x03 \x01(\x01R\n" +
-	"arithmetic\"5\n" +
+	"arithmetic\x12\x16\n" +
+	"\x06unseen\x18\x04 \x03(\tR\x06unseen\"5\n" +
 	"\x05Point\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\"a\n" +

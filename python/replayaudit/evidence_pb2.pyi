@@ -219,14 +219,16 @@ class Lineage(_message.Message):
     def __init__(self, attempt: _Optional[int] = ..., step: _Optional[int] = ..., state: _Optional[str] = ..., digest: _Optional[str] = ..., grade: _Optional[_Union[Grade, str]] = ..., ancestors: _Optional[_Iterable[_Union[Point, _Mapping]]] = ..., first_bad: _Optional[_Union[Point, _Mapping]] = ..., replay_share: _Optional[float] = ..., convicted: _Optional[_Iterable[str]] = ..., not_deterministic: _Optional[bool] = ..., screening: _Optional[_Union[Screening, _Mapping]] = ..., last_passed_sample: _Optional[_Union[Point, _Mapping]] = ...) -> None: ...
 
 class Screening(_message.Message):
-    __slots__ = ("coverage", "tolerance", "arithmetic")
+    __slots__ = ("coverage", "tolerance", "arithmetic", "unseen")
     COVERAGE_FIELD_NUMBER: _ClassVar[int]
     TOLERANCE_FIELD_NUMBER: _ClassVar[int]
     ARITHMETIC_FIELD_NUMBER: _ClassVar[int]
+    UNSEEN_FIELD_NUMBER: _ClassVar[int]
     coverage: float
     tolerance: float
     arithmetic: float
-    def __init__(self, coverage: _Optional[float] = ..., tolerance: _Optional[float] = ..., arithmetic: _Optional[float] = ...) -> None: ...
+    unseen: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, coverage: _Optional[float] = ..., tolerance: _Optional[float] = ..., arithmetic: _Optional[float] = ..., unseen: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Point(_message.Message):
     __slots__ = ("attempt", "step")

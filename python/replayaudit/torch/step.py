@@ -26,6 +26,7 @@ from replayaudit.evidence_pb2 import Chip, Claim, Grade, Screening, Work
 from replayaudit.group import rendezvous
 from replayaudit.group.world import World
 from replayaudit.manager import Manager
+from replayaudit.record.screening import weakest
 from replayaudit.replay.inquest import reasons_in
 from replayaudit.replay.sampling import MAX_WINDOW_STEPS, Sampling
 from replayaudit.torch import preflight
@@ -525,10 +526,11 @@ class Stepper(ABC):
                 arithmetic=statistics.fmean(each.arithmetic for each in steps),
                 # The median, since a step whose gradients are all but 0 has no typical value.
                 tolerance=statistics.median_low(each.tolerance for each in steps),
+                unseen={text for each in steps for text in each.unseen},
             )
             known = [mine, lineage.screening] if lineage.HasField("screening") else [mine]
             worst = self.world.side_channel.all_reduce(
-                _worst(each.SerializeToString() for each in known), _worst
+                weakest(each.SerializeToString() for each in known), weakest
             )
             lineage.screening.CopyFrom(Screening.FromString(worst))
 
@@ -562,12 +564,3 @@ class Stepper(ABC):
         with self.checker.lifted():
             context.enter_context(self._inner_mode(step, during))
         return context
-
-
-def _worst(items: Iterable[bytes]) -> bytes:
-    figures = [Screening.FromString(item) for item in items]
-    return Screening(
-        coverage=min(each.coverage for each in figures),
-        arithmetic=min(each.arithmetic for each in figures),
-        tolerance=max(each.tolerance for each in figures),
-    ).SerializeToString()

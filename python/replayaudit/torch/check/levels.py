@@ -64,6 +64,7 @@ class Coverage:
         out_of_reach: The elements that no level could have checked, counted by what made them.
         tolerance: The largest error that could pass the median product's checksum, as a share of a
             typical value in that product.
+        unseen: What these checks do not see, in plain words.
     """
 
     all_values: int = 0
@@ -72,6 +73,7 @@ class Coverage:
     unchecked_arithmetic: int = 0
     out_of_reach: Counter[str] = field(default_factory=Counter)
     tolerance: float = 0.0
+    unseen: tuple[str, ...] = ()
 
     @property
     def values(self) -> float:

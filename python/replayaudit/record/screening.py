@@ -1,0 +1,34 @@
+"""What a `screened` certificate says of its checks: the weakest of any rank, in any step so far."""
+
+import textwrap
+from collections.abc import Iterable
+
+from replayaudit.evidence_pb2 import Screening
+
+#: The judge refuses a report that lists more, or longer ones.
+MAX_UNSEEN = 16
+MAX_UNSEEN_BYTES = 256
+
+
+def weakest(items: Iterable[bytes]) -> bytes:
+    """Combines serialized `Screening`s. It can be the operation of an `all_reduce`."""
+    figures = [Screening.FromString(item) for item in items]
+    return Screening(
+        coverage=min(each.coverage for each in figures),
+        arithmetic=min(each.arithmetic for each in figures),
+        tolerance=max(each.tolerance for each in figures),
+        unseen=_bounded({text for each in figures for text in each.unseen}),
+    ).SerializeToString()
+
+
+def _bounded(unseen: set[str]) -> list[str]:
+    """Sorts the sentences, and shortens them to fit a report. It says so if it drops any."""
+    more = "more, which does not fit in this list"
+    texts = sorted({_shortened(text) for text in unseen - {more}})
+    if more in unseen or len(texts) >= MAX_UNSEEN:
+        return [*texts[: MAX_UNSEEN - 1], more]
+    return texts
+
+
+def _shortened(text: str) -> str:
+    return textwrap.shorten(text.encode("ascii", "replace").decode(), MAX_UNSEEN_BYTES)
