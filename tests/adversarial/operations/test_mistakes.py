@@ -113,6 +113,8 @@ def test_deleted_attempts_leave_no_taint_behind(site):
     """rm -r run/attempt*, which also matches the folder `attempts`."""
     Job(site, broken={"h2": at("product", 70)}, on_named="continue").wait()
     site.offers("job", 69)
+    expect_named(site, "job", "h2w0")
+    assert site.ask("repair", "h2w0", "--note", "mended").returncode == 0
     for each in (site.home / "run").glob("attempt*"):
         shutil.rmtree(each)
     expect_offer(site, "job", Job(site, model_seed=2).wait(), 200)
