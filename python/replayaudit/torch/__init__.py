@@ -3,21 +3,23 @@
 Use `Audit` in a training loop of your own, and `adapters` for a supported framework. To support
 another framework, implement `Framework` and drive a `FrameworkAudit`.
 
-The unit of evidence here is a *call*: one operator or compiled kernel, with its inputs. Any chip
-can replay a call without having the model or the data. To read the code:
+Cheap alarms watch every step. Peers replay sampled micro-batches. Only replays convict. To read the
+code:
 
 1. step_audit.py: the calls that mark out a step. audit.py and framework.py build on it.
-2. step.py: a healthy step, from its gradient through the tally to its update.
-3. check/: the self-check, which sees every call that the job makes.
-4. recovery.py and replay/: what happens when a check fails.
-5. checkpoint/: finding the job's state, saving it, and loading it.
+2. step.py: a healthy step, from its gradient to its update.
+3. record/: a step's claim, and how Python gets to see its products and collectives.
+4. check/: the alarms.
+5. replay/: samples, inquests and `verify`.
+6. checkpoint/: finding the job's state, saving it, and loading it.
 
 settings.py, preflight.py and group.py set the audit up. estimate/ predicts its cost.
 """
 
 from replayaudit.manager import StoppedError
 from replayaudit.torch.audit import Audit
-from replayaudit.torch.check.levels import Coverage, Level
+from replayaudit.torch.check.coverage import Coverage
+from replayaudit.torch.check.levels import Level
 from replayaudit.torch.checkpoint.state import Variables
 from replayaudit.torch.framework import Framework, FrameworkAudit
 from replayaudit.torch.preflight import SetupError

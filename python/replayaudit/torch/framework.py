@@ -19,7 +19,6 @@ from replayaudit.group import rendezvous
 from replayaudit.job import PeerLostError
 from replayaudit.record import checkpoint
 from replayaudit.record.files import write_file
-from replayaudit.torch.check import memory
 from replayaudit.torch.check.fingerprint import Fingerprint, local, unwatched
 from replayaudit.torch.checkpoint import foreign, restart
 from replayaudit.torch.checkpoint.foreign import Pending
@@ -235,7 +234,7 @@ class FrameworkAudit(StepAudit):
             yield pending
             return
         self._pending.append(pending)
-        with self._reading_state():
+        with self._stepper.held.reading():
             yield pending
         with self._auditing():
             self._certify(wait=self._rescuing)
@@ -399,7 +398,7 @@ class FrameworkAudit(StepAudit):
         if not self._rescuing:
             stepper.small_state = self._state.small_state()
             stepper.tally_state()
-        with self._reading_state():
+        with self._stepper.held.reading():
             contents = self._framework.contents()
         if not self._rescuing:
             self._vote_on_shared_values(stepper.small_state, contents)
@@ -411,7 +410,7 @@ class FrameworkAudit(StepAudit):
                 pending.problem = "the state is not as it was verified"
         self._written = pending.path, world.lineage.step
         pending.lineage = copy.deepcopy(world.lineage)
-        with self._reading_state():
+        with self._stepper.held.reading():
             pending.expected = foreign.expect(contents, world.rank)
             voted, derived = (
                 (stepper.state_fingerprints, stepper.small_state["buffers"]),
@@ -451,7 +450,7 @@ class FrameworkAudit(StepAudit):
                 b"y" * bool(future and not wait and not future.done()), max
             ):
                 return
-            with self._reading_state():
+            with self._stepper.held.reading():
                 try:
                     future and future.result()
                 except Exception as error:
@@ -461,10 +460,3 @@ class FrameworkAudit(StepAudit):
             del self._pending[0]
             if good and pending.lineage.grade != Grade.tainted:
                 self._good = pending.path
-
-    @contextlib.contextmanager
-    def _reading_state(self) -> Iterator[None]:
-        """Suspends the checks for code that only reads the state, even through raw pointers."""
-        tensors = [local(each) for each in self._state.tensors().values()]
-        with self._stepper.checker.paused(), memory.reading_by_pointer(tensors):
-            yield

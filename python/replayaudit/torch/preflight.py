@@ -5,31 +5,29 @@ healthy chip named. Such a job is refused, with a message that says what to chan
 """
 
 import importlib.metadata
-import logging
 import os
 import platform
 import re
 from collections import Counter
 from pathlib import Path
-from typing import Any
 
 import torch
 import torch.distributed as dist
 from torch import nn
-from torch.distributed.fsdp import FSDPModule, FullyShardedDataParallel
-from torch.nn import functional
+from torch.distributed.fsdp import FullyShardedDataParallel
 from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.digest import digest
 from replayaudit.group.world import World
-from replayaudit.torch.check.calls import kernel_switches
-from replayaudit.torch.check.fingerprint import combine, fingerprint
+from replayaudit.torch import internals
+from replayaudit.torch.check.fingerprint import fingerprint
 from replayaudit.torch.checkpoint.state import State, resolved
+from replayaudit.torch.record.operator import kernel_switches
 
-SWITCHES_CHANGED = (
-    "a replay would use other kernels: set torch.backends, the number of threads and the flushing "
-    "of denormals (which code built with -ffast-math turns on as it loads), and replace any of "
-    "PyTorch's kernels, before the audit starts, and leave them"
+HOLDS_BACK = "FSDP2 must reduce its gradients in the function's last backward pass"
+SECOND_RESUME = (
+    "the script replaced the weights after the audit had resumed from a checkpoint. Remove its own "
+    "code for resuming. If it changes the weights in every step, do so right after the update"
 )
 
 #: Environment variables that change which kernels run, or the order in which they add.
@@ -53,8 +51,6 @@ _LIBRARY = re.compile(
 #: it.
 _HEAD_BYTES = 1 << 16
 
-log = logging.getLogger("replayaudit")
-
 
 class SetupError(ValueError):
     """The job cannot be audited as it is set up. The message says what to change."""
@@ -71,7 +67,7 @@ def refuse(world: World, reason: str) -> None:
 
 def unsupported(state: State) -> str:
     """Why this job cannot be audited, or ""."""
-    modules = [module for model in state.models for module in model.modules()]
+    modules = state.modules
     if state.device.type not in ("cpu", "cuda"):
         return f"the model is on {state.device}; only cpu and cuda are supported"
     if state.device.type == "cpu" and "nccl" in dist.get_backend():
@@ -106,17 +102,8 @@ def unsupported(state: State) -> str:
 
 def holds_back_gradients(state: State) -> bool:
     """Whether FSDP2 still has unreduced gradients, to which a rerun of the step would add."""
-    for module in (m for model in state.models for m in model.modules()):
-        fsdp: Any = module._get_fsdp_state() if isinstance(module, FSDPModule) else None
-        groups = getattr(fsdp, "_fsdp_param_groups", None)
-        for group in filter(None, groups or [getattr(fsdp, "_fsdp_param_group", None)]):
-            held = [group._partial_reduce_output]
-            for each in group.fsdp_params:
-                whole = getattr(each, "_unsharded_param", None)
-                held += each.unsharded_accumulated_grad, getattr(whole, "grad", None)
-            if any(each is not None for each in held):
-                return True
-    return False
+    groups = (group for module in state.modules for group in internals.fsdp_groups(module))
+    return any(map(internals.holds_gradients, groups))
 
 
 def conflicting_weights(world: World, state: State) -> str:
@@ -141,25 +128,8 @@ def conflicting_weights(world: World, state: State) -> str:
     return ""
 
 
-def uses_ddp(state: State) -> bool:
-    modules = (module for model in state.models for module in model.modules())
-    return any(isinstance(each, DistributedDataParallel) for each in modules)
-
-
-def warn_of_other_bits(kernels: set[str]) -> None:
-    """Warns of operators whose gradients PyTorch computes differently under any dispatch mode."""
-    if any(name.startswith(("aten.prod.", "aten.cumprod.")) for name in kernels):
-        log.warning(
-            "replayaudit: the gradients of prod and cumprod round differently under the audit"
-        )
-
-
-#: The only entry of `environment` that a faulty chip can change.
-EXERCISES = "the results of their kernels"
-
-
 def environment(device: torch.device) -> dict[str, str]:
-    """Describes all that is known to affect a result's bits, and tries a few kernels."""
+    """Describes all that is known to affect a result's bits."""
     facts: dict[str, object] = {
         "the version of torch": torch.__version__,
         "the type of device": device.type,
@@ -171,8 +141,8 @@ def environment(device: torch.device) -> dict[str, str]:
         facts["the version of cuDNN"] = torch.backends.cudnn.version()
     else:
         facts["the processor"] = _processor()
-    facts["torch.backends, OMP_NUM_THREADS or the flushing of denormals"] = kernel_switches()
-    facts[EXERCISES] = _exercise(device)
+    switches = kernel_switches(on_cpu=device.type == "cpu")
+    facts["torch.backends, OMP_NUM_THREADS or the flushing of denormals"] = switches
     facts["the builds of PyTorch, libm, BLAS or Triton"] = _builds()
     return {name: str(value) for name, value in facts.items()}
 
@@ -212,15 +182,3 @@ def _processor() -> str:
     flags = (facts.get("flags") or facts.get("Features", "")).split()
     units = digest(*sorted(flag for flag in flags if flag.startswith(_VECTOR_UNITS))).hex()[:8]
     return f"{facts.get('model name', platform.processor())} {facts.get('model', '')} {units}"
-
-
-def _exercise(device: torch.device) -> int:
-    """A fingerprint of some common kernels' results on fixed inputs."""
-    numbers = torch.randn(256, 512, generator=torch.Generator().manual_seed(0), device="cpu")
-    results = []
-    for dtype in (torch.float32, torch.bfloat16):
-        x = numbers.to(device, dtype)
-        heads = x.view(1, 4, -1, 64)
-        results += [x @ x.T, x.softmax(1), x.sum(), functional.silu(x), x.abs().rsqrt()]
-        results += [functional.scaled_dot_product_attention(heads, heads, heads, is_causal=True)]
-    return combine(resolved([fingerprint(each) for each in results]))

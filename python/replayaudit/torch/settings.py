@@ -26,8 +26,8 @@ class TorchSettings(Settings):
     `REPLAYAUDIT_SPOOL` or under /var/tmp, and `listen_host` to this host's address.
 
     Attributes:
-        screen: How much the self-check covers: "light", "products", "standard", "full", or a
-            `Level`. With None, only sampled replays are left. See docs/screen.md.
+        screen: Which alarms are on: "light", "standard", "full", or a `Level`. With None, only
+            samples and votes are left. See docs/screen.md.
         resume: Where to start. "recommended" asks the service for a checkpoint if the run has begun
             before, a path gives one, and None starts at step 0.
         accept: The lowest grade that a recommended checkpoint may have: "clean", "screened" or
@@ -38,8 +38,8 @@ class TorchSettings(Settings):
             that is given neither a `service` nor a `spool`.
         check_data: Refuse a restart whose first batch is not the one that followed its checkpoint
             before, which usually means that the data loader was not restored.
-        max_sample_bytes: The host memory that a rank may use for the inputs of sampled calls, once
-            for a gradient and once for an update.
+        max_sample_bytes: The host memory that a rank may use for the inputs of single calls that
+            another host replays in a sample.
         max_spare_bytes: A rank whose state and gradients fit in this keeps a spare copy of them. A
             value that is corrupted in memory can then be restored, and its chip named, even if no
             replica has that value.

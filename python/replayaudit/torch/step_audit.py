@@ -9,7 +9,6 @@ import contextlib
 import json
 import logging
 import sys
-import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, ClassVar, ParamSpec, TypeVar
@@ -31,16 +30,14 @@ from replayaudit.record import reporting
 from replayaudit.record.folder import RunFolder
 from replayaudit.record.spool import Spool
 from replayaudit.torch import preflight
-from replayaudit.torch.check import compiled
-from replayaudit.torch.check.levels import Coverage, level_of
+from replayaudit.torch.check.coverage import Coverage
+from replayaudit.torch.check.levels import level_of
 from replayaudit.torch.checkpoint import buckets, restart
 from replayaudit.torch.checkpoint.state import State
 from replayaudit.torch.group import GlooGroup
-from replayaudit.torch.recovery import RecoveringStepper
-from replayaudit.torch.replay import step_log
+from replayaudit.torch.replay.runner import InnerMode
 from replayaudit.torch.replay.step_log import StepLog
-from replayaudit.torch.replay.verify import Proof, Verifier
-from replayaudit.torch.replay.witness import InnerMode
+from replayaudit.torch.replay.verify import Proof
 from replayaudit.torch.settings import TorchSettings, is_report_only, this_chip
 from replayaudit.torch.step import Stepper
 
@@ -77,7 +74,7 @@ class StepAudit:
         observer: Is called with the kind and the fields of each event, such as an alarm, a replay
             or a checkpoint. docs/standin.md lists them.
         inner_mode: For fault injectors. Given the step, and "train", "update" or "replay", it
-            returns a context that is entered beneath the audit's own dispatch mode.
+            returns a context that is entered beneath the audit.
         **options: The fields of `TorchSettings`, of which only `run` is required.
 
     Attributes:
@@ -111,7 +108,7 @@ class StepAudit:
         # How many calls of an optimizer's `step` are running. A subclass may call its parent's,
         # which runs the hooks again.
         self._depth = 0
-        self._steps_run, self._own_s = 0, 0.0
+        self._steps_run = 0
         StepAudit.active.append(self)
         with self._auditing():
             self._group = group = GlooGroup(options.get("deadline_s", TorchSettings.deadline_s))
@@ -136,7 +133,7 @@ class StepAudit:
 
     @property
     def report(self) -> Coverage | None:
-        """What the self-check covered in this rank's last step, or None before the first."""
+        """What the alarms covered in this rank's last step, or None before the first."""
         return None if self._stage == "not started" else self._stepper.coverage
 
     @property
@@ -157,8 +154,6 @@ class StepAudit:
             RuntimeError: If the previous step has not ended.
         """
         if self._may_go_on("begin_step", "between steps", "begun"):
-            if not self._steps_run:
-                self._started_at = self._logged_at = self._clocks()
             with self._auditing():
                 self._watch()
                 self._stepper.small_state, self._stage = self._state.small_state(), "begun"
@@ -204,7 +199,7 @@ class StepAudit:
             *batch: The data of the micro-batch. Call it again for each further micro-batch.
         """
         if self._stage == "begun" and not self.failure:
-            with self._auditing(), self._stepper.checker.paused():
+            with self._auditing():
                 # DDP settles on its buckets in its second step. See checkpoint/buckets.py.
                 if self._steps_run == 0 and self.lineage.step:
                     buckets.restore(self._world, self._state)
@@ -256,7 +251,6 @@ class StepAudit:
             with self._auditing():
                 self._stepper.end_update()
                 self._stage = "between steps"
-                self._world.spool.audit_share = self._share_since(self._started_at)
 
     def finish(self) -> None:
         """Verifies the last update, and tells the service that the job has ended.
@@ -281,17 +275,14 @@ class StepAudit:
         """Gives figures for the job's own logger. Any rank may call it alone, between steps.
 
         Returns:
-            `audit_time_share`, the share of the time since the last call that this rank spent in
-            the audit; `audit_coverage`, the share of the last step's arithmetic that was checked;
+            `audit_coverage`, the share of the last step's matrix products that was checked,
             and `audit_certified_step`, the step of the newest certified checkpoint, or -1. While no
             audit is running there is only `audit_coverage`, which is 0.
         """
         if self.failure or not self.report:
             return {"audit_coverage": 0.0}
-        share, self._logged_at = self._share_since(self._logged_at), self._clocks()
         feedback = self._world.spool.feedback()
         return {
-            "audit_time_share": share,
             "audit_coverage": self.report.arithmetic,
             "audit_certified_step": feedback.certified.step if feedback.pinned else -1,
         }
@@ -317,10 +308,6 @@ class StepAudit:
         self._state = state = State(models, optimizers, extra or {})
         preflight.refuse(world, preflight.unsupported(state))
         preflight.refuse(world, preflight.conflicting_weights(world, state))
-        # Memory that an operator leaves unwritten is fingerprinted too, so it must be the same on
-        # every chip.
-        torch.utils.deterministic.fill_uninitialized_memory = True  # type: ignore[attr-defined]
-        compiled.install()
         setup = preflight.environment(state.device) | {"the level": repr(self._level)}
         first = json.loads(
             world.side_channel.all_reduce(json.dumps(setup).encode() * (world.rank == 0))
@@ -337,14 +324,9 @@ class StepAudit:
         world.named.update(world.lineage.convicted)
         parts = world, self._state, self._settings, self._level, self._inner_mode
         since = StepLog(checkpoint, world.lineage.state, chip, self._setup)
-        self._stepper: Stepper
-        if self._proof:
-            self._stepper = Verifier(*parts, since, self._proof)
-        else:
-            self._stepper = RecoveringStepper(*parts, since)
+        self._stepper = Stepper(*parts, since, self._proof)
         self._position = restart.DataPosition(world, self._settings, checkpoint)
-        with self._stepper.checker:
-            self._stepper.tally_state()
+        self._stepper.tally_state()
         for each in self._state.optimizers:
             each.register_step_pre_hook(self._stepping)
             each.register_step_post_hook(self._stepped)
@@ -355,33 +337,22 @@ class StepAudit:
     ) -> None:
         """Stops or taints the job if ranks differ in a value that they share. All ranks call it."""
         if not self._proof:
-            with self._stepper.checker.paused():
-                finding = self._stepper.shared.check(small_state, framework)
+            finding = self._stepper.shared.check(small_state, framework)
             if finding.spoiled:
                 self._stepper.manager.respond(finding, repairable=False)
 
-    def _clocks(self) -> tuple[float, float]:
-        """The time now, and the total seconds spent in the audit."""
-        return time.perf_counter(), self._own_s + self._stepper.checker.own_s
-
-    def _share_since(self, then: tuple[float, float]) -> float:
-        now = self._clocks()
-        return min(1.0, max(0.0, (now[1] - then[1]) / (now[0] - then[0])))
-
     def _watch(self) -> None:
-        """Pushes the checker on PyTorch's stack of dispatch modes, where it stays between steps."""
+        """Begins the attempt, at the first step or checkpoint."""
         if not self._watching:
             if not self._proof:
                 rendezvous.begin_attempt(self._world)
                 reporting.start_heartbeat(self._world)
-            self._stepper.checker.__enter__()  # type: ignore[no-untyped-call]
             self._watching = True
 
     def _unwatch(self) -> None:
-        if self._watching:
-            self._watching = False
-            self._stepper.abandon()
-            self._stepper.checker.__exit__(None, None, None)  # type: ignore[no-untyped-call]
+        self._watching = False
+        if hasattr(self, "_stepper"):
+            self._stepper.close()
 
     def _begin_micro_batch(self, function: Callable[..., Any] | None, call: Any) -> None:
         if self._may_go_on("a micro-batch", "begun", "gradient"):
@@ -404,10 +375,7 @@ class StepAudit:
 
     @contextlib.contextmanager
     def _auditing(self) -> Iterator[None]:
-        """Wraps the audit's own work, to time it and to handle its errors."""
-        began_s, own_s = time.perf_counter(), self._own_s
-        checker = self._stepper.checker if self._watching else None
-        checks_s = checker.own_s if checker else 0.0
+        """Wraps the audit's own work, to handle its errors."""
         try:
             yield
         except Exception as error:
@@ -416,9 +384,6 @@ class StepAudit:
             self._fail(error)
             if half_done or not self.report_only:
                 raise
-        finally:  # The checker counts its own time.
-            checks_s = checker.own_s - checks_s if checker else 0.0
-            self._own_s = own_s + time.perf_counter() - began_s - checks_s
 
     def _fail(self, error: BaseException) -> None:
         """Ends the audit after its first error, and lets the other ranks know."""
@@ -429,8 +394,7 @@ class StepAudit:
         if isinstance(error, StoppedError) and self._joined:
             chips = {c.serial: c for c in self._world.roster.chips if c.name in error.convicted}
             if chips and not self._proof:
-                newest = self._stepper.step_log.previous
-                error.add_note(step_log.advice(self._world, self._settings.run, newest, chips))
+                error.add_note(self._stepper.advice(chips))
             with contextlib.suppress(PeerLostError):
                 self._shut_down()
         elif isinstance(error, PeerLostError) or self.report_only:
@@ -450,7 +414,7 @@ class StepAudit:
         if not self._proof:
             reporting.report_end(self._world)
         if self.report and self._world.rank == 0:
-            log.warning("replayaudit: in the last step, the screen %s", self.report.describe())
+            log.warning("replayaudit: in the last step, the audit %s", self.report.describe())
         self._world.leave()
         with contextlib.suppress(PeerLostError):
             self._group.barrier()
@@ -466,8 +430,11 @@ class StepAudit:
         if not (hasattr(sys, "last_value") or self._world.side_channel.closed):
             reporting.report_own_end(self._world, chips_counted=0)
 
-    def _stepping(self, *_: Any) -> None:
+    def _stepping(self, optimizer: Optimizer, *_: Any) -> None:
         self._depth += 1
+        if self._watching and self._depth == 1:
+            with self._auditing():
+                self._stepper.stepping(optimizer)
 
     def _stepped(self, optimizer: Optimizer, *_: Any) -> None:
         self._depth -= 1

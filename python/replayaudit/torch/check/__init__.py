@@ -1,17 +1,12 @@
-"""The self-check, or "screen": how a chip notices by itself that it computed a wrong number.
+"""The alarms: how a step shows by itself that a chip may have computed a wrong number.
 
-A dispatch mode sees every *call*, which is one operator or compiled kernel. It checks a matrix
-product with a checksum, and runs any other call twice. It fingerprints each tensor when that is
-written, and again whenever it is read. A failed check only raises an alarm: replays on other hosts
-decide who was wrong. docs/screen.md has the method. To read the code:
+An alarm decides nothing, so a false one costs only time. levels.py says which are on.
 
-1. levels.py: how much is checked.
-2. calls.py, checker.py and execution.py: what a call is, the dispatch mode, and one call's check.
-3. fingerprint.py and memory.py: fingerprints, and tracking them for each storage.
-4. log.py and evidence.py: the record of a step's calls, and a call packed up for a replay.
-5. products/: checksums of matrix products.
-6. collectives.py and sums.py: checks of what ranks send to each other.
-7. compiled.py: reaching the kernels of `torch.compile`.
+1. products/: checksums of matrix products. ../record/recorder.py applies them.
+2. recomputation.py: activation checkpointing runs the forward pass twice, and the two must agree.
+3. outliers.py: a gradient that is far larger than usual has its step sampled.
+4. exchange.py and sums.py: messages arrive as they left, and sums over ranks add up.
+5. held.py and update.py: the state does not change at rest, and a shard's update is done twice.
 
-copying.py and splitting.py only make checks cheaper. kernels.py has the GPU's kernels.
+fingerprint.py hashes tensors, and kernels.py has the GPU's kernels.
 """

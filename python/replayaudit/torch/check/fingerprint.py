@@ -45,7 +45,7 @@ _loaded: list[Any] = [getattr(ctypes.CDLL(None), name, None) for name in _openmp
 _native.prepare(*(ctypes.cast(each, ctypes.c_void_p).value or 0 for each in _loaded))
 _TABLE, _NULL, _fold, _recall = _ffi.typeof("int64_t[]"), _ffi.NULL, _native.fold, _native.recall
 # Asking for a writable pointer would mark the memory as exposed; see memory.py.
-_address = getattr(Tensor, "const_data_ptr", Tensor.data_ptr)
+address_of = _address = getattr(Tensor, "const_data_ptr", Tensor.data_ptr)
 _storage_address = torch.UntypedStorage.data_ptr  # as it is before memory.py wraps it
 
 

@@ -52,6 +52,7 @@ class State:
         #: Each module with the prefix of its tensors' names. Walking the model at every step would
         #: be slow.
         self._modules = _named_modules(models)
+        self.modules = list({id(each): each for _, each in self._modules}.values())
         #: The weights as the job has them, so they may be subclasses.
         self.parameters: dict[str, Tensor] = self._named("_parameters")
         if not self.parameters:
@@ -75,7 +76,7 @@ class State:
         self.replica_ranks, self._replicated = _replication(models, self.parameters)
         self._stateful = [
             module
-            for module in {id(each): each for _, each in self._modules}.values()
+            for module in self.modules
             if type(module).get_extra_state is not nn.Module.get_extra_state
         ]
         self.tensors(), self.buffers()  # so that what cannot be reached is refused now
@@ -136,6 +137,10 @@ class State:
         whole = {n: p for n, p in self.parameters.items() if not isinstance(p, DTensor)}
         return layouts.plain_parts({name: p for name, p in whole.items() if id(p) not in own})
 
+    def has_masters(self) -> bool:
+        """Whether the optimizers train copies of the model's weights."""
+        return bool(self._optimizers.masters())
+
     def counters(self) -> list[Any]:
         """The optimizers' state that is not a tensor."""
         return [leaf for _, leaf, _ in self._optimizers.leaves() if not isinstance(leaf, Tensor)]
@@ -146,8 +151,7 @@ class State:
 
     def holders(self) -> list[object]:
         """The objects that hold this state: modules, optimizers and the values of `extra`."""
-        modules = (module for model in self.models for module in model.modules())
-        return [*modules, *self._optimizers.all, *self.extra.values()]
+        return [*self.modules, *self._optimizers.all, *self.extra.values()]
 
     def extra_tensors(self) -> list[Tensor]:
         """The tensors that `extra` saves.

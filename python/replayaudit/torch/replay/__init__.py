@@ -1,9 +1,10 @@
-"""How the ranks of a PyTorch job replay each other's calls, to find out which chip was wrong.
+"""How ranks replay each other's work, to find out which chip was wrong. To read the code:
 
-1. witness.py: offers a call with its inputs, and replays the calls of other ranks.
-2. disputes.py: the inquest, and the rule for when a wrong result counts against a chip.
-3. replicas.py: the vote among ranks that should hold the same state.
-4. rerun.py and batch.py: running a whole step's gradient again, on the same ranks.
+1. runner.py: runs a step's gradient, on this rank's batch or on another replica's. pairing.py says
+   whose. rerun.py, batch.py and script.py make sure that a replay leaves no trace.
+2. gradients.py: samples a gradient, and acts on what is found. inquest.py is the inquest.
+3. disputes.py and witness.py: the inquest into a single call, which any chip can replay.
+4. updates.py and replicas.py: the same for an update, and the vote of ranks with the same state.
 5. step_log.py and verify.py: a record of every step, and proving it later on other machines.
 6. bundle.py: saving a faulty call as a reproducer for the chip's vendor.
 """

@@ -15,9 +15,11 @@ from typing import Any
 import numpy as np
 import torch
 from torch import Tensor, nn
+from torch.distributed.tensor import DTensor
 
 from replayaudit.digest import draw
 from replayaudit.torch.check.fingerprint import (
+    SEQUENCES,
     Fingerprint,
     fingerprint,
     is_wrapper,
@@ -78,6 +80,19 @@ class Batch:
         """The arguments, with the arrays as they are now."""
         return _rebuild(self._call, _alias, [], {})
 
+    def pack(self, tensors: list[Tensor]) -> Any:
+        """The arguments in a form for JSON. Their arrays are appended to `tensors`."""
+        return _flatten(self.again(), tensors, self._audited(), {})
+
+    def unpack(self, packed: Any, tensors: list[Tensor]) -> Any:
+        """Another rank's arguments. Raises KeyError for a type of object that this batch lacks.
+
+        Objects are made by copying this batch's own, so another rank can choose no code to run.
+        """
+        known: dict[str, Any] = {}
+        _flatten(self._call, [], self._audited(), {}, known)
+        return _unflatten(packed, tensors, self._audited(), known, [])
+
     def _keep(self, leaf: Any) -> Any:
         alias = _alias(leaf)
         if isinstance(leaf, Tensor):
@@ -133,6 +148,97 @@ def _rebuild(
         outline.append(name)
         object.__setattr__(twin, name, inner(getattr(value, name, None)))
     return twin
+
+
+def _flatten(
+    value: Any,
+    tensors: list[Tensor],
+    audited: Sequence[object],
+    seen: dict[int, int],
+    known: dict[str, Any] | None = None,
+) -> Any:
+    """Gives [kind, ...] for anything but a number or a string.
+
+    `known` gets an object of each kind.
+    """
+    if type(value) in (NoneType, bool, int, float, str):
+        return value
+    if id(value) in seen:
+        return ["same", seen[id(value)]]
+    if isinstance(value, _PLAIN) and not isinstance(value, np.generic):
+        kind = repr(value)
+    elif places := [place for place, each in enumerate(audited) if each is value]:
+        return ["audited", places[0]]
+    elif isinstance(value, torch.device):
+        kind = f"device {value.type}"
+    else:
+        kind = type(value).__qualname__
+    if known is not None:
+        known[kind] = value
+    if isinstance(value, (*_PLAIN, torch.device)) and not isinstance(value, np.generic):
+        return ["constant", kind]
+    if isinstance(value, np.ndarray | np.generic):
+        return [
+            "array",
+            isinstance(value, np.generic),
+            value.dtype.str,
+            value.shape,
+            value.tobytes().hex(),
+        ]
+    if isinstance(value, Tensor):
+        seen[id(value)] = len(seen)
+        tensors.append(local(value).detach())
+        return ["tensor", kind, len(tensors) - 1, value.requires_grad]
+
+    def inner(each: Any) -> Any:
+        return _flatten(each, tensors, audited, seen, known)
+
+    items = (
+        value.items() if isinstance(value, dict) else value if isinstance(value, SEQUENCES) else ()
+    )
+    parts = [inner(each) for each in items]
+    return ["object", kind, parts, {n: inner(getattr(value, n, None)) for n in _attributes(value)}]
+
+
+def _unflatten(
+    packed: Any,
+    tensors: list[Tensor],
+    audited: Sequence[object],
+    known: dict[str, Any],
+    made: list[Any],
+) -> Any:
+    match packed:
+        case ["same", place]:
+            return made[place]
+        case ["audited", place]:
+            return audited[place]
+        case ["constant", kind]:
+            return known[kind]
+        case ["array", scalar, dtype, shape, raw]:
+            array = np.frombuffer(bytearray.fromhex(raw), dtype).reshape(shape)
+            return array[()] if scalar else array
+        case ["tensor", kind, place, requires_grad]:
+            tensor, like = tensors[place], known.get(kind)
+            if isinstance(like, DTensor):
+                tensor = DTensor.from_local(tensor, like.device_mesh, like.placements)
+            elif kind != "Tensor":
+                tensor = tensor.as_subclass(type(known[kind]))
+            made.append(tensor.requires_grad_(requires_grad))
+            return tensor
+        case ["object", kind, parts, attributes]:
+            like = {"tuple": (), "list": [], "dict": {}}.get(kind)
+            like = known[kind] if like is None else like
+            items = [_unflatten(each, tensors, audited, known, made) for each in parts]
+            if isinstance(like, tuple):
+                return getattr(like, "_make", type(like))(items)
+            twin: Any = copy.copy(like)
+            if isinstance(twin, dict | list):
+                twin.clear()
+                (twin.update if isinstance(twin, dict) else twin.extend)(items)
+            for name, each in attributes.items():
+                object.__setattr__(twin, name, _unflatten(each, tensors, audited, known, made))
+            return twin
+    return packed
 
 
 def _attributes(value: Any) -> list[str]:

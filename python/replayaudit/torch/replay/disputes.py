@@ -1,43 +1,37 @@
-"""The inquest of a PyTorch job, which finds the chip that got a wrong result for a call.
+"""The inquest into single calls. It also collects the cases and suspects of the other inquests.
 
-Witnesses decide which result is right. But a different result need not be the hardware's fault: the
-script may have written to memory behind PyTorch's back, or loaded other kernels. So one rule,
-`_excuse_for`, decides whether it counts against the chip. It counts only if the call is PyTorch's
-own code, only calls have written its inputs, and the chip has contradicted itself:
-
-- it got two results for that call, or failed the call's checksum;
-- an input changed in its memory after it was written; or
-- it has matched other hosts with the same kernel before.
-
-Any other difference stops the job just the same, but leaves the chip a suspect and the case
-unresolved. A chip that was fed a wrong value is never accused, since its own calls are right.
+Witnesses decide which result of a call is right. That counts against a chip only if the call is
+PyTorch's own code, and depends on nothing but its inputs. Any other difference stops the job just
+the same, but leaves the chip a suspect. A chip that was fed a wrong value is never accused, since
+its own calls are right.
 """
 
+import contextlib
 import json
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 
+from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Work
 from replayaudit.replay.inquest import MAX_SUSPECTS, Finding, Inquest
 from replayaudit.replay.ruling import Ruling, rule
-from replayaudit.replay.witnesses import WITNESSES, announce_replay, cases_of
-from replayaudit.torch.check.calls import kernels_replaced
-from replayaudit.torch.check.checker import Replay
-from replayaudit.torch.check.collectives import Exchanges
-from replayaudit.torch.check.fingerprint import packed, unpack
-from replayaudit.torch.check.log import Log, RecordedCall, pack_results, unpack_results
-from replayaudit.torch.check.memory import only_bits_flipped
-from replayaudit.torch.replay.witness import ABSTAINS, CallWitnessPool, Witness
+from replayaudit.replay.witnesses import announce_replay, cases_of
+from replayaudit.torch.check.exchange import Exchange
+from replayaudit.torch.check.fingerprint import packed
+from replayaudit.torch.check.held import Recheck
+from replayaudit.torch.record.call import Call
+from replayaudit.torch.record.evidence import Evidence
+from replayaudit.torch.record.operator import HOLD
+from replayaudit.torch.replay import bundle
+from replayaudit.torch.replay.witness import ABSTAINS, CallWitnessPool, Witness, number_of
 
 SCRIPT_MAY_HAVE_WRITTEN = (
-    "a tensor changed between two operators, in a way that the script may have caused. Register "
-    "custom kernels with torch.library and declare what they write, and do not write to tensors "
-    "through NumPy, pointers or other threads. If the job does none of these, suspect this chip"
+    "a tensor changed between two operators, in a way that the script may have caused. Do not "
+    "write to tensors through pointers that are kept, or from other threads. If the job does "
+    "neither, suspect this chip"
 )
-KERNEL_MAY_DIFFER = (
-    "its result for {} differs from other hosts', but that code is not PyTorch's own, or has never "
-    "given their results on this chip. Its kernels may be others, or it may be broken for good"
-)
+NOT_OWN = "its result for {} differs from other hosts', but that code is not PyTorch's own"
+DRAWS = "{} took other random numbers than it does by itself; another thread may be drawing them"
 READS_PAST = (
     "the result of {} depends on memory beyond its inputs, so it cannot be repeated, and the chip "
     "is probably healthy. Make the last dimension of its tensors a multiple of 16, or do not "
@@ -48,318 +42,267 @@ READS_PAST = (
 class CallInquest(Inquest):
     """All ranks must call each method together. The service is sent the cases only on `close`."""
 
-    def __init__(self, witness: Witness, reason: str, step: int) -> None:
+    def __init__(self, witness: Witness, reason: str) -> None:
         super().__init__(witness.world, CallWitnessPool(witness), reason)
-        self._witness, self._step = witness, step
+        self.witness = witness
         #: The cases so far, and their rulings.
-        self.decided: list[tuple[CaseFile, Ruling]] = []
+        self._decided: list[tuple[CaseFile, Ruling]] = []
         #: This chip's own calls that are in dispute, by their work's `inputs`.
-        self._recorded_calls: dict[str, RecordedCall] = {}
-        #: Chips that did something wrong which no replay can show.
+        self._evidence: dict[str, Evidence] = {}
         self._suspects: list[Chip] = []
-        #: Those of them that only a sample spoke against.
+        #: Those that only a sample spoke against.
         self._sampled_suspects: list[Chip] = []
-        #: Chips that become suspects only if nothing else explains the error.
-        self._possible_suspects: list[Chip] = []
         #: The first explanation for the operator that any rank gave.
         self.note = ""
         #: Whether the script or the set-up may be what is wrong.
         self.set_up_in_doubt = False
 
     @property
+    def convicted(self) -> set[str]:
+        """The serials of the chips that replays have gone against so far."""
+        decided = {claim.chip.serial for _, ruling in self._decided for claim in ruling.convicted}
+        return decided | self.finding.convicted.keys()
+
+    @property
     def explained(self) -> bool:
         """Whether a case has shown which wrong result went into training."""
-        return self.finding.spoiled or any(ruling.spoils_training for _, ruling in self.decided)
+        return self.finding.spoiled or any(ruling.spoils_training for _, ruling in self._decided)
 
-    def anyone(self, mine: bool) -> bool:
-        """Whether any rank passes True."""
-        return bool(self._world.side_channel.all_reduce(b"y" * mine, lambda items: max(items)))
+    def anyone(self, mine: object) -> bool:
+        """Whether any rank passes a true value."""
+        return bool(self._world.tally.take(anyone=bool(mine))["anyone"])
 
-    def collect(self, mine: Claim | None) -> list[Claim]:
-        return self._witness_pool.collect([mine] if mine else [])
+    def examine_calls(
+        self, evidence: Sequence[Evidence], replay: bool = False, by_sample: bool = False
+    ) -> None:
+        """Has witnesses replay this chip's calls.
 
-    def examine_alarms(self, alarms: Sequence[RecordedCall]) -> None:
-        """Has witnesses replay this chip's failed calls, of those whose inputs were kept."""
-        claims = []
-        for alarm in (each for each in alarms if each.evidence):
-            claims.append(self._claim(alarm))
-            if alarm.checksum_failed and alarm.other_result is None:
-                # If the call now passes with the same outputs, the error was in sums that were then
-                # rounded away. The chip has still contradicted itself, so give it a second result
-                # that cannot equal the first.
-                again = self._witness.replay(claims[-1].work, "train")
-                if again and again.entry.sound and again.entry.result() == alarm.result:
-                    alarm.other_result = ~alarm.result
-            if alarm.other_result is not None:
-                work, replay = claims[-1].work, not alarm.used_both
-                claims.append(self._witness.claim(work, alarm.other_result, replay))
-                announce_replay(self._world, work, [self._world.chip] * replay)
-        self.resolve_claims(claims)
-
-    def examine_samples(self, log: Log, replay: Claim | None) -> None:
-        """Opens a case for each sampled call whose replay differed.
-
-        `log` is this chip's own. `replay` is this chip's replay of another's, if that
-        differed.
+        With `replay`, they were not made for training.
         """
-        world, claims = self._world, []
-        if replay:
-            announce_replay(world, replay.work, [world.roster.chips[replay.work.rank]])
-        for against in self.collect(replay):
-            for sample in log.samples if against.work.rank == world.rank else ():
-                if self._witness.work(sample.work, self._step, world.rank) == against.work:
-                    claims = [self._claim(sample), against]
-                    claims[0].found_by_sample = all(a.work != sample.work for a in log.alarms)
-                    break
-        self.resolve_claims(claims)
+        claims: list[Claim] = []
+        for each in evidence:
+            claims.append(claim := self._claim(each, replay, by_sample))
+            if each.other:
+                chip, result = each.other
+                claims.append(other := self.witness.claim(claim.work, result, replay=True))
+                other.chip.CopyFrom(chip or self._world.chip)
+                other.found_by_sample = by_sample
+            self._keep(claim, each)
+        self._resolve(claims)
+
+    def examine_samples(self, samples: Sequence[Evidence], dispute: Claim | None) -> None:
+        """Opens a case for each call that `Witness.cross_check` disputed, on any rank."""
+        world, claims = self._world, list[Claim]()
+        for against in self._witness_pool.collect([dispute] if dispute else []):
+            for each in samples if against.work.rank == world.rank else ():
+                if not claims and each.call.work() == number_of(against.work):
+                    alarmed = against.work.inputs in self._evidence
+                    claims = [self._claim(each, False, not alarmed), against]
+        self._resolve([] if claims and claims[0].work.inputs in self._tried() else claims)
+
+    def examine_memory(self, changed: Sequence[Recheck]) -> None:
+        """Deals with tensors that changed at rest, and restores those that have a spare copy.
+
+        Software may have written there, through a pointer that it kept. So a chip is named only for
+        a single flipped bit, or for its second case, which must be about another tensor.
+        """
+        world, evidence = self._world, []
+        hosts = {chip.host for chip in self.gather("changed" * bool(changed))}
+        for each in changed[:1]:
+            alone = len(hosts) == len(changed) == 1 and not each.exposed
+            if alone and each.spare is not None:
+                again = self.was_suspected(world.chip, "memory", each.name)
+                if again or each.flipped_bits() <= 1:
+                    wrong = each.wrong_fingerprint()
+                    reason = "a tensor changed in its memory"
+                    evidence = [Evidence(Call(HOLD, [each.spare], {}), [wrong], reason)]
+                    evidence[0].values = [each.tensor.detach().clone()]
+        self.examine_calls(evidence)
+        doubtful = self.suspect(SCRIPT_MAY_HAVE_WRITTEN * (bool(changed) and not evidence))
+        self.set_up_in_doubt |= bool(doubtful)
+        for each in changed:
+            each.restore()
 
     def examine_saved_cases(self, claims: Sequence[Claim]) -> None:
-        """Decides the cases that a crash left open, from the inputs that `Witness.keep` saved."""
-        world = self._world
-        mine = [c for c in claims if c.work.rank == world.rank and self._witness.offer_saved(c)]
-        for case, ruling in self.replayed(mine):
+        """Decides the cases about calls that a crash left open.
+
+        This job may have other kernels. So a case counts only if all witnesses get the second,
+        different result that the accused chip itself got for that call.
+        """
+        world, mine = self._world, []
+        for claim in (each for each in claims if each.work.rank % world.group.size == world.rank):
+            if "call" in (parts := self.witness.kept(claim)) and claim.work.rank == world.rank:
+                world.side_channel.post(f"call/{claim.work.inputs}", parts["call"])
+                world.side_channel.post(f"other/{claim.work.inputs}", parts["other"])
+                mine.append(claim)
+        for case, ruling in self._replayed(mine):
             other = world.side_channel.fetch(case.work.rank, f"other/{case.work.inputs}").decode()
             if all(claim.fingerprint == other for claim in case.claims[1:]):
-                self.decided.append((case, ruling))
+                self._decided.append((case, ruling))
             else:
                 world.folder.close_claim(case.claims[0])
 
-    def examine_logs(self, logs: Sequence[Log], peers: Sequence[int], doubted: bool) -> None:
-        """Finds a call for which a `doubted` chip has another result than two of `peers` have.
+    def add_cases(self, mine: Sequence[Claim]) -> None:
+        """Takes cases whose witnesses have been heard already, if they convict someone."""
+        for case in self._cases(mine):
+            ruling = rule(case.claims, self._world.named)
+            if ruling.convicted:
+                self._decided.append((case, ruling))
 
-        Those ranks made the same call in their own step, so no inputs need to be sent or replayed.
-        """
-        world, key = self._world, f"log/{self._step}"
-        results = {work: result for log in logs for work, result in log.results.items()}
-        world.side_channel.post(key, lambda: pack_results(results))
-        panel, disputed = self._panel_of(peers), []
-        if doubted:
-            others = [rank for rank in panel if world.roster.chips[rank].host != world.chip.host]
-            theirs = [unpack_results(world.side_channel.fetch(rank, key)) for rank in others]
-            for work, result in results.items():
-                if sum(each.get(work, result) != result for each in theirs) >= 2:
-                    disputed = [self._vote_on(work, result)]
-                    break
-        accused = self._witness_pool.collect(disputed)
-        numbers = {_number(claim.work) for claim in accused} & results.keys()
-        votes = [self._vote_on(work, results[work]) for work in numbers if world.rank in panel]
-        alarms = {each.work: each for log in logs for each in log.alarms}
-        operators = {work: each for log in logs for work, each in log.operators.items()}
+    def vote(self, mine: Claim, replicas: Sequence[int], reopened: Sequence[Claim] = ()) -> None:
+        """Opens a case if replicas got other results from the same update's inputs."""
+        world, key = self._world, f"ballot/{mine.work.attempt}/{mine.work.step}"
+        if reopened:
+            return self._vote_again(mine, replicas, reopened)
+        world.side_channel.post(key, mine.SerializeToString())
+        panel = (world.side_channel.fetch(rank, key) for rank in self._panel_of(replicas))
+        self._vote(mine, list(map(Claim.FromString, panel)))
 
-        def excuse(claim: Claim) -> str:
-            number = _number(claim.work)
-            operator = operators[number]
-            known = operator.name in self._witness.proven
-            usual = operator.own and not (kernels_replaced() or self._witness.switches_changed)
-            usual &= operator.takes_generator or not operator.may_draw
-            if number in alarms and self._may_be_software(alarms[number]):
-                return SCRIPT_MAY_HAVE_WRITTEN
-            return "" if usual and known else KERNEL_MAY_DIFFER.format(operator.name)
+    def suspect(
+        self, reason: str, chips: Sequence[Chip] = (), by_sample: bool = False
+    ) -> list[Chip]:
+        """Given a reason, makes `chips` or else this one suspects. Returns those of all ranks."""
+        everyones = self.gather(reason, chips, note=True)
+        self._suspects += everyones
+        self._sampled_suspects += everyones * by_sample
+        return everyones
 
-        cases = cases_of([*accused, *self._witness_pool.collect(votes, room=WITNESSES)])
-        ruled = [(case, rule(case.claims, world.named)) for case in cases]
-        ruled = [each for each in ruled if self._may_go_on_record(*each, excuse)]
-        for claim in (c for _, ruling in ruled for c in ruling.convicted if c.chip == world.chip):
-            world.folder.keep_open(claim)
-        world.side_channel.barrier()
-        for case, _ in ruled:
-            self._rule_on_replicas(case.claims)
+    def was_suspected(self, chip: Chip, of: str, occasion: str) -> bool:
+        """Notes a suspicion in the run's folder. Returns whether it has one of another occasion."""
+        folder = self._world.folder.path / "suspects" / digest(chip.serial, of).hex()
+        with contextlib.suppress(OSError):
+            folder.mkdir(parents=True, exist_ok=True)
+            (folder / digest(occasion).hex()).touch()
+            return len(list(folder.iterdir())) > 1
+        return False
 
-    def examine_open_votes(
-        self, claims: Sequence[Claim], logs: Sequence[Log], peers: Sequence[int]
-    ) -> None:
-        """Finishes votes that a crash cut short, on calls that have just been made again."""
-        results = {work: result for log in logs for work, result in log.results.items()}
-        for claim in claims:
-            number = _number(claim.work)
-            mine = self._vote_on(number if number in results else 0, results.get(number, 0))
-            self._vote_again(mine, peers, [claim])
-
-    def suspect(self, reason: str, chip: Chip | None = None) -> None:
-        """Given a reason, makes this chip or `chip` a suspect of an error that no case shows."""
-        self._suspects += self._gather(reason, chip)
-
-    def may_be_at_fault(self, reason: str, chip: Chip | None = None) -> list[Chip]:
-        """Like `suspect`, but only if no case explains the error. Returns all ranks' such chips."""
-        chips = self._gather(reason, chip)
-        self._possible_suspects += chips
-        return chips
-
-    def blame_exchange(self, exchanges: Exchanges) -> None:
+    def blame_exchange(self, exchange: Exchange) -> None:
         """After a wrong collective, makes suspects of the ranks of its process group.
 
         A group that was only fed a wrong value still summed and copied it rightly, so it is left
         out.
         """
-        mine = exchanges.imbalance()
+        mine = exchange.imbalance()
         totals = json.loads(self._world.side_channel.all_reduce(json.dumps(mine).encode(), _add))
-        wrong = bool(exchanges.sums and exchanges.sums.wrong_in_own_groups())
+        wrong = exchange.sums.wrong_in_own_groups() or any(totals[group] for group in mine)
         reason = "a collective gave a wrong result, and hides whose it is"
-        self.may_be_at_fault(reason * (wrong or any(totals[group] for group in mine)))
-        self.note = self.note or reason
+        if not self.explained:
+            self.suspect(reason * wrong)
+            self.note = self.note or reason
 
-    def resolve_claims(self, mine: Sequence[Claim]) -> None:
-        """Has the claims replayed, and keeps the cases that may be held against a chip."""
-        for claim in mine:
-            recorded = self._recorded_calls.get(claim.work.inputs)
-            if recorded and not (
-                claim.replay or recorded.used_both or self._may_be_software(recorded)
-            ):
-                self._witness.keep(claim, recorded)
-        for case, ruling in self.replayed(mine):
-            if self._may_go_on_record(case, ruling, self._excuse_for):
-                self.decided.append((case, ruling))
-            else:
-                self._world.folder.close_claim(case.claims[0])
+    def repairs(self) -> dict[int, bytes]:
+        """The witnesses' outputs for the calls that this chip was found to get wrong."""
+        world, right = self._world, {}
+        for case, ruling in self._decided:
+            ranks = (world.roster.rank_of.get(claim.chip.serial) for claim in ruling.right)
+            source = next((r for r in ranks if r not in (None, case.work.rank)), None)
+            if source is None or case.work.kind != Work.micro_batch or not ruling.spoils_training:
+                continue
+            key = f"repair/{case.work.attempt}/{case.work.inputs}"
+            if world.rank == source:
+                result, outputs = self.witness.replay(case.work) or (0, [])
+                agrees = self.witness.claim(case.work, result).result == ruling.right[0].result
+                world.side_channel.post(key, packed(outputs) if agrees else b"")
+            elif world.rank == case.work.rank and (values := world.side_channel.fetch(source, key)):
+                right[number_of(case.work)] = values
+        return right
 
-    def replayed(self, mine: Sequence[Claim]) -> list[tuple[CaseFile, Ruling]]:
-        """Has witnesses replay every rank's disputed calls, and returns the rulings.
+    def close(self) -> Finding:
+        """Sends all cases to the service, and returns what the inquest found."""
+        world, finding = self._world, self.finding
+        for case, ruling in self._decided:
+            if any(claim.replay and claim.chip == world.chip for claim in ruling.right):
+                announce_replay(world, case.work, (claim.chip for claim in ruling.convicted))
+        # Other hosts are about to send these claims to the judge. So first wait until every witness
+        # has told its observer of its replay.
+        world.side_channel.barrier()
+        # Most chips cannot be faulty at once, so the fault must be in the job. Name nobody.
+        if 2 * len(self.convicted) > len(world.roster.chips):
+            for case, _ in self._decided:
+                world.folder.close_claim(case.claims[0])
+                self._sampled_suspects += (c.chip for c in case.claims if c.found_by_sample)
+            self._decided, self.note = [], "most chips differ from replays; is the job repeatable?"
+        for case, ruling in self._decided:
+            self._record(case, ruling)
+            evidence = self._evidence.get(case.work.inputs)
+            if evidence and any(claim.chip.serial not in world.named for claim in ruling.convicted):
+                path = world.folder.convicted_call_path(case.work)
+                bundle.save_call(path, evidence, ruling.right[0].result)
+        known = finding.convicted.keys() | set(world.lineage.convicted) if finding.spoiled else ()
+        suspects = {chip.serial: chip for chip in self._suspects if chip.serial not in known}
+        if suspects or (self.note and not finding.spoiled):
+            by_sample = [chip for chip in self._sampled_suspects if chip.serial not in known]
+            self._record_untraced(self.note, list(suspects.values()), by_sample)
+        return finding
 
-        It records nothing.
-        """
+    def gather(self, reason: str, chips: Sequence[Chip] = (), note: bool = False) -> list[Chip]:
+        """The chips for which any rank gives a reason. The first reason may become the `note`."""
+        chips = chips or [self._world.chip]
+        mine = CaseFile(suspects=chips, note=f"{chips[0].name}: {reason}") if reason else CaseFile()
+        everyones = CaseFile.FromString(
+            self._world.side_channel.all_reduce(mine.SerializeToString(), _first)
+        )
+        self.note = self.note or everyones.note * note
+        return list(everyones.suspects)
+
+    def _tried(self) -> set[str]:
+        return {case.work.inputs for case, _ in self._decided}
+
+    def _claim(self, evidence: Evidence, replay: bool, by_sample: bool) -> Claim:
+        work = self.witness.offer(evidence.call)
+        self._evidence[work.inputs] = evidence
+        claim = self.witness.claim(work, evidence.result, replay)
+        claim.found_by_sample = by_sample
+        return claim
+
+    def _keep(self, claim: Claim, evidence: Evidence) -> None:
+        """Saves a case against a crash, if this chip has contradicted itself."""
+        if claim.replay or claim.chip.serial in self._world.named or self._excuse_for(claim):
+            return
+        own_second = evidence.other and not evidence.other[0]
+        other = evidence.other[1] if evidence.other and own_second else None
+        other = self.witness.result_here(claim) if other is None else other
+        if other is not None and other != evidence.result:
+            second = self.witness.claim(claim.work, other).fingerprint
+            self.witness.keep(claim, call=evidence.call.pack(), other=second.encode())
+
+    def _replayed(self, mine: Sequence[Claim]) -> list[tuple[CaseFile, Ruling]]:
+        """Has witnesses replay every rank's disputed calls, and returns the rulings."""
         world, cases = self._world, self._cases(mine)
         self._witness_pool.replay_cases(cases, on_record=False)
         abstained = world.claim(Work(), ABSTAINS).fingerprint
         cases = cases_of(c for case in cases for c in case.claims if c.fingerprint != abstained)
         return [(case, rule(case.claims, world.named)) for case in cases]
 
-    def repairs(self) -> dict[int, Replay]:
-        """The witnesses' outputs for the calls that this chip was found to get wrong."""
-        world, right = self._world, {}
-        for case, ruling in self.decided:
-            ranks = (world.roster.rank_of.get(claim.chip.serial) for claim in ruling.right)
-            source = next((r for r in ranks if r not in (None, case.work.rank)), None)
-            if source is None or not ruling.spoils_training:
-                continue
-            key, agreed = f"repair/{case.work.inputs}", ruling.right[0].fingerprint
-            if world.rank == source:
-                replay = self._witness.replay(case.work)
-                claim = replay and self._witness.claim(case.work, replay.entry.result())
-                right_again = replay and claim and claim.fingerprint == agreed
-                world.side_channel.post(
-                    key, packed(replay.outputs) if replay and right_again else b""
-                )
-            elif world.rank == case.work.rank and (values := world.side_channel.fetch(source, key)):
-                own = self._witness.replay(case.work, "train")  # for the outputs' shapes
-                if own and own.outputs:
-                    unpack(values, own.outputs)
-                    right[_number(case.work)] = own
-        return right
-
-    def close(self) -> Finding:
-        """Sends all cases to the service, and returns what the inquest found."""
-        world, finding = self._world, self.finding
-        # Other hosts are about to send these claims to the judge. So first wait until every witness
-        # has told its observer of its replay.
-        world.side_channel.barrier()
-        convicted = {c.chip.serial for _, ruling in self.decided for c in ruling.convicted}
-        # Most chips cannot be faulty at once, so the fault must be in the job. Name nobody.
-        if 2 * len(convicted) > len(world.roster.chips):
-            for case, _ in self.decided:
+    def _resolve(self, mine: Sequence[Claim]) -> None:
+        """Has the claims replayed, and keeps the cases that may be held against a chip."""
+        world = self._world
+        for case, ruling in self._replayed(mine):
+            against = ruling.convicted + ruling.unproven
+            excuse = self._excuse_for(case.claims[0]) if case.work.rank == world.rank else ""
+            by_sample = any(claim.found_by_sample for claim in case.claims)
+            if against and not self.suspect(excuse, [each.chip for each in against], by_sample):
+                self._decided.append((case, ruling))
+            else:  # It was a false alarm, or the accused have an excuse.
+                self.set_up_in_doubt |= bool(against)
                 world.folder.close_claim(case.claims[0])
-                if any(claim.found_by_sample for claim in case.claims):
-                    self._sampled_suspects.append(case.claims[0].chip)
-            self.decided, self.note = [], "most chips differ from replays; is the job repeatable?"
-        for case, ruling in self.decided:
-            self._record(case, ruling)
-        for case, ruling in self.decided if world.chip.serial not in world.named else ():
-            recorded = self._recorded_calls.get(case.work.inputs)
-            if (
-                recorded
-                and recorded.evidence
-                and any(c.chip == world.chip for c in ruling.convicted)
-            ):
-                self._witness.save_for_vendor(case.work, recorded, ruling.right[0])
-        known = finding.convicted.keys() | set(world.lineage.convicted) if finding.spoiled else ()
-        suspects = [chip for chip in self._suspects if chip.serial not in known]
-        if suspects or self._sampled_suspects or (self.note and not finding.spoiled):
-            distinct = {chip.serial: chip for chip in suspects or self._possible_suspects}
-            self._record_untraced(self.note, list(distinct.values()), self._sampled_suspects)
-        return finding
-
-    def _claim(self, recorded: RecordedCall) -> Claim:
-        work = self._witness.offer(recorded, self._step)
-        self._recorded_calls[work.inputs] = recorded
-        return self._witness.claim(work, recorded.result)
-
-    def _vote_on(self, number: int, result: int) -> Claim:
-        """A claim for a call that replicas have all made."""
-        work = self._witness.work(number, self._step, 0)
-        work.kind = Work.update  # which tells the judge that each claim is a replay of the others
-        return self._witness.claim(work, result)
 
     def _excuse_for(self, claim: Claim) -> str:
-        """Says why this chip's outvoted claim may not be the chip's fault, or gives ""."""
-        witness, recorded = self._witness, self._recorded_calls.get(claim.work.inputs)
-        evidence = witness.fetch(claim.work)
-        if recorded and self._may_be_software(recorded):
-            return SCRIPT_MAY_HAVE_WRITTEN
-        if witness.reads_past_its_inputs(evidence):
-            return READS_PAST.format(evidence.fact("name"))
-        if evidence.fact("own"):
-            if recorded and (recorded.damaged or recorded.checksum_failed or recorded.other_result):
-                return ""
-            if again := witness.replay(claim.work, "replay" if claim.replay else "train"):
-                other = witness.claim(claim.work, again.entry.result()).fingerprint
-                known = again.entry.operator.name in witness.proven
-                if other != claim.fingerprint or not again.entry.sound or known:
-                    return ""
-        return KERNEL_MAY_DIFFER.format(evidence.fact("name"))
-
-    def _may_be_software(self, recorded: RecordedCall) -> bool:
-        """Whether the script, and not the hardware, may have changed a call's memory.
-
-        An extension may have taken a pointer before the audit began, which we cannot know of. Its
-        writes would show in step 1, so there a change counts only if it looks like single flipped
-        bits.
-        """
-        if recorded.exposed or any(tracked.exposed for tracked in recorded.written):
-            return True
-        if recorded.damaged is None:
-            return False
-        if not (recorded.damaged and recorded.evidence):
-            return True
-        views, damaged = recorded.evidence.rebuild()[0].views, recorded.damaged.items()
-        return self._step == 1 and not all(only_bits_flipped(views[i], raw) for i, raw in damaged)
-
-    def _may_go_on_record(
-        self, case: CaseFile, ruling: Ruling, excuse: Callable[[Claim], str]
-    ) -> bool:
-        """Whether no accused chip has an excuse. If one has, all of them become mere suspects."""
-        against = ruling.convicted + (ruling.unproven if ruling.right else [])
-        mine = [claim for claim in against if claim.chip == self._world.chip]
-        excused = self._gather(next(filter(None, map(excuse, mine)), ""))
-        if excused:
-            self._suspects += [claim.chip for claim in against]
-            if any(claim.found_by_sample for claim in case.claims):
-                self._sampled_suspects += [claim.chip for claim in against]
-            self.set_up_in_doubt = True
-        return not excused
-
-    def _gather(self, reason: str, chip: Chip | None = None) -> list[Chip]:
-        """Returns the chips for which any rank gives a reason.
-
-        The first reason becomes the `note`.
-        """
-        chip = chip or self._world.chip
-        mine = CaseFile(suspects=[chip], note=f"{chip.name}: {reason}") if reason else CaseFile()
-        everyones = CaseFile.FromString(
-            self._world.side_channel.all_reduce(mine.SerializeToString(), _first)
-        )
-        self.note = self.note or everyones.note
-        return list(everyones.suspects)
-
-
-def _number(work: Work) -> int:
-    """The call's work number (see check/log.py). It undoes `Witness.work`."""
-    return int.from_bytes(bytes.fromhex(work.inputs), "big", signed=True)
+        """Says why healthy chips might differ on one of this chip's calls, or gives ""."""
+        evidence = self._evidence[claim.work.inputs]
+        operator = evidence.call.operator
+        if not operator.own:
+            return NOT_OWN.format(operator.name)
+        if evidence.drew and self.witness.result_here(claim) != evidence.result:
+            return DRAWS.format(operator.name)
+        return READS_PAST.format(operator.name) * self.witness.reads_past_its_inputs(evidence.call)
 
 
 def _first(items: Iterable[bytes]) -> bytes:
     case_files = list(map(CaseFile.FromString, items))
-    suspects = [chip for each in case_files for chip in each.suspects][:MAX_SUSPECTS]
+    suspects = {chip.serial: chip for each in case_files for chip in each.suspects}
     note = next((each.note for each in case_files if each.note), "")
-    return CaseFile(suspects=suspects, note=note).SerializeToString()
+    return CaseFile(suspects=list(suspects.values())[:MAX_SUSPECTS], note=note).SerializeToString()
 
 
 def _add(items: list[bytes]) -> bytes:

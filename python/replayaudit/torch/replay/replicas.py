@@ -13,7 +13,6 @@ from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Grade
 from replayaudit.group.world import World
 from replayaudit.replay.inquest import PANEL
-from replayaudit.torch.check import memory
 from replayaudit.torch.check.fingerprint import Fingerprint, combine, local, packed, unpack
 from replayaudit.torch.checkpoint.state import State
 
@@ -32,15 +31,14 @@ class Replicas:
         self._replicated_fingerprint, self._covers_all = 0, False
 
     @property
-    def peers(self) -> Sequence[int]:
-        """The ranks that are likely to have made some of the same calls as this one."""
-        return self.ranks if len(self.ranks) > 1 else self._world.roster.interleaved
-
-    @property
     def can_vote(self) -> bool:
         """Whether all of its state, as of the last vote, has a copy on another host."""
-        chips, host = self._world.roster.chips, self._world.chip.host
-        return self._covers_all and any(chips[rank].host != host for rank in self.ranks[:PANEL])
+        return self._covers_all and self._host_count() > 1
+
+    @property
+    def can_name(self) -> bool:
+        """Whether it has copies on two other hosts, which can outvote it."""
+        return self._covers_all and self._host_count() > 2
 
     def vote(self, state_fingerprints: list[Fingerprint]) -> int:
         """This rank's term for the tally, given the fingerprints of `state.tensors()`."""
@@ -80,13 +78,12 @@ class Replicas:
         All ranks call it.
         """
         world, tensors = self._world, [local(each) for each in self._state.tensors().values()]
-        source = next(rank for rank in self.ranks if rank not in dissenters)
+        source = next((rank for rank in self.ranks if rank not in dissenters), world.rank)
         for index, tensor in enumerate(tensors):
             key = f"state/{world.step}/{index}"
             if world.rank == source:
                 world.side_channel.post(key, partial(packed, [tensor]))
             elif world.rank in dissenters:
-                memory.untrack(tensor.untyped_storage())
                 unpack(world.side_channel.fetch(source, key), [tensor])
         world.side_channel.barrier()
 
@@ -94,6 +91,9 @@ class Replicas:
         """For a job that goes on tainted: stops treating the `dissenters` as anyone's replicas."""
         rank, others = self._world.rank, [each for each in self.ranks if each not in dissenters]
         self.ranks = [rank] if rank in dissenters else others
+
+    def _host_count(self) -> int:
+        return len({self._world.roster.chips[rank].host for rank in self.ranks[:PANEL]})
 
 
 def _factor(rank: int, first: int, count: int) -> int:

@@ -1,123 +1,177 @@
-"""Keeps all that it takes to run a step's micro-batches again.
-
-A sound step is run once. A step is run again to repair it, or to capture the inputs of a call that
-failed. No chip is ever named because two runs differ, so the script need not be repeatable.
-"""
+"""Runs a step's micro-batches again, this rank's own or another replica's, and undoes that."""
 
 import contextlib
+import json
 from collections.abc import Callable, Iterator
 from typing import Any
 
 import torch
 from torch import Tensor
 
-from replayaudit.torch.check import memory
-from replayaudit.torch.check.fingerprint import Fingerprint, local, unwatched
-from replayaudit.torch.checkpoint.state import State
+from replayaudit.digest import draw
+from replayaudit.torch import internals
+from replayaudit.torch.check.fingerprint import Fingerprint, combine, local, packed, resolve
+from replayaudit.torch.checkpoint.state import State, ddp_wrappers
+from replayaudit.torch.record import parcel
 from replayaudit.torch.replay.batch import Batch
+from replayaudit.torch.replay.script import Attributes, Snapshot
+
+#: For each micro-batch: its function, a function that gives its arguments, and its random state.
+Script = list[tuple[Any, Callable[[], Any], dict[str, Any]]]
 
 
 class Gradient:
-    """One step's micro-batches, with the buffers and gradients as they were before the first."""
+    """One step's micro-batches, with all that they change as it was before the first."""
 
     def __init__(self, state: State, step: int) -> None:
         self._state, self.step = state, step
-        #: Each micro-batch's arguments, and its function and random state.
-        self.batches: list[Batch] = []
-        self._functions: list[tuple[Any, dict[str, Any]]] = []
-        #: The fingerprints of their arguments.
+        self._batches: list[Batch] = []
+        self._script: Script = []
+        self._before: Snapshot | None = None
+        #: The fingerprints of the micro-batches' arguments.
         self.fingerprints: list[Fingerprint] = []
         #: What their functions returned, in the run that counts.
         self.results: list[Any] = []
-        #: False if the job used `begin_gradient`, and so gave no function to run again.
+        #: False if the job used `begin_gradient`, and so gave no function to run again, or if the
+        #: first run changed a weight on any rank.
         self.repeatable = True
         #: True while they are run again. It stays so if that fails halfway.
         self.replaying = False
-        self._has_run = False
-        self._buffers = {name: _clone(local(each)) for name, each in state.buffers().items()}
         # Usually all None. If not, the job may be adding to them.
         gradients = (parameter.grad for parameter in state.parameters.values())
         self._gradients = [None if each is None else (each, _clone(each)) for each in gradients]
+        self._versions = self._weight_versions()
 
-    def add(self, function: Callable[..., Any] | None, call: Any) -> Batch:
+    @property
+    def began_empty(self) -> bool:
+        return not any(self._gradients)
+
+    @property
+    def changed_weights(self) -> bool:
+        """Whether the run has written a weight, as `max_norm` does. Then it cannot be undone."""
+        return self._versions != self._weight_versions()
+
+    def digest(self) -> int:
+        """A hash of all that the micro-batches were given, random state included."""
+        resolve(self.fingerprints)
+        chances = (rng_state["torch"].values() for _, _, rng_state in self._script)
+        return draw(combine(self.fingerprints), *(packed(list(each)) for each in chances))
+
+    def inputs(self) -> list[Fingerprint]:
+        """The fingerprints of their arguments as they are now."""
+        return [each for batch in self._batches for each in batch.fingerprints()]
+
+    def add(self, function: Callable[..., Any] | None, call: Any) -> None:
         """Call it just before a micro-batch's first run."""
-        self.batches.append(batch := Batch(call, self._state.holders))
-        self._functions.append((function, self._state.rng_state()))
+        self._batches.append(batch := Batch(call, self._state.holders))
+        self._script.append((function, batch.again, self._state.rng_state()))
         self.fingerprints += batch.fingerprints()
         self.repeatable &= function is not None
-        return batch
+        if self.repeatable and not self._before:
+            self._before = Snapshot(self._state.modules, [function])
 
-    def prepare(self) -> None:
-        """Undoes the last run, if there was one."""
-        self.replaying, self._has_run = self._has_run, True
-        if self.replaying:
-            self._rewind()
-            self.batches[0].again()
+    def rewind(self) -> None:
+        """Undoes the last run."""
+        assert self._before
+        self._before.restore()
+        torch.clear_autocast_cache()
+        for parameter, gradient in zip(
+            self._state.parameters.values(), self._gradients, strict=True
+        ):
+            parameter.grad = gradient[0] if gradient else None
+            if gradient:
+                local(gradient[0]).copy_(local(gradient[1]))
 
-    def run_again(self, track: Callable[[Batch], None]) -> None:
-        """Runs all micro-batches again. Call `prepare` first.
-
-        It calls `track` with each batch but the first, just before its use.
-        """
-        self.results = []
-        for batch, (function, rng_state) in zip(self.batches, self._functions, strict=True):
-            # A batch is put back only now, since a job may load all of them into one buffer.
-            for tensor in batch.tensors() if self.results else ():
-                if tensor.layout == torch.strided:
-                    memory.untrack(tensor.untyped_storage())
-            args, kwargs = batch.again() if self.results else batch.call()
-            if self.results:
-                track(batch)
+    def run(self, script: Script | None = None) -> None:
+        """Runs all micro-batches again, or another rank's. Call `rewind` first."""
+        self.results, self.replaying = [], True
+        for function, arguments, rng_state in script or self._script:
+            args, kwargs = arguments()  # only now, since a job may load all into one buffer
             self._state.set_rng_state(rng_state)
             self.results.append(function(*args, **kwargs))
         self.replaying = False
+
+    def pack(self, attributes: Attributes, note: Any) -> bytes:
+        """All that another replica needs to run this step, and `note`. Call `rewind` first."""
+        tensors: list[Tensor] = []
+
+        def encode(value: Any) -> Any:
+            tensors.append(value)
+            return {"tensor": len(tensors) - 1}
+
+        calls = []
+        for batch, (_, _, rng_state) in zip(self._batches, self._script, strict=True):
+            own: list[Tensor] = []
+            calls.append([batch.pack(own), len(tensors), rng_state])
+            tensors += parcel.copy_tensors(own)
+        return parcel.pack(json.dumps([calls, attributes.take(), note], default=encode), tensors)
+
+    def unpack(self, packed: bytes, attributes: Attributes) -> tuple[Script, Any]:
+        """Takes on what `pack` gave. Raises KeyError or ValueError if it does not fit this rank."""
+        text, tensors = parcel.unpack(packed)
+        calls, taken, note = json.loads(
+            text,
+            object_hook=lambda d: (
+                tensors[d["tensor"]] if d.keys() == {"tensor"} and type(d["tensor"]) is int else d
+            ),
+        )
+        script: Script = []
+        for batch, own, (call, first, rng) in zip(self._batches, self._script, calls, strict=True):
+            arguments = batch.unpack(call, tensors[first:])
+            rng["python"] = rng["python"][0], tuple(rng["python"][1]), rng["python"][2]
+            rng["numpy"] = tuple(rng["numpy"])
+            script.append((own[0], lambda given=arguments: given, rng))  # type: ignore[misc]
+        attributes.put(taken)
+        return script, note
 
     def outputs(self) -> list[Tensor]:
         """All that the last run left for training to go on with."""
         return [*self._state.gradients(), *self._state.buffers().values()]
 
-    def stale(self) -> list[tuple[Tensor, Tensor]]:
-        """Gradients that the last update used and that are still there, with their old values.
+    def stale(self) -> list[Tensor]:
+        """Gradients that the last update used and that are still there.
 
-        No checkpoint holds those, so a run that adds to them is valid only if they were 0.
+        No checkpoint holds those, so a run that adds to them is valid only if they are 0.
         """
         state = self._state
         pairs = zip(state.parameters.values(), self._gradients, strict=True)
-        used = [] if state.pending else [g for weight, g in pairs if id(weight) in state.trained]
-        return [(local(each[0]), local(each[1])) for each in used if each]
+        kept = (was[0] for w, was in pairs if was and w.grad is was[0] and id(w) in state.trained)
+        return [] if state.pending else list(map(local, kept))
 
     @contextlib.contextmanager
-    def keep(self) -> Iterator[None]:
-        """Undoes a run within it, so that the job goes on with the earlier run's results."""
-        state, parameters = self._state, self._state.parameters.values()
-        gradients = [None if p.grad is None else _clone(p.grad) for p in parameters]
-        buffers = {name: _clone(local(each)) for name, each in state.buffers().items()}
-        rng_state, results = state.rng_state(), self.results
-        batches = [batch.now() for batch in self.batches]
+    def aside(self) -> Iterator[None]:
+        """Undoes the runs within it, so that the job goes on with the earlier run's results."""
+        state, results = self._state, self.results
+        in_buckets = any(each.gradient_as_bucket_view for each in ddp_wrappers(state.models))
+        gradients = [
+            # Only a gradient whose memory the next run will use again needs a copy.
+            (
+                each.grad,
+                _clone(each.grad) if each.grad is not None and (was or in_buckets) else None,
+            )
+            for each, was in zip(state.parameters.values(), self._gradients, strict=True)
+        ]
+        after, rng_state = Snapshot(state.modules, [self._script[0][0]]), state.rng_state()
+        batches = [batch.now() for batch in self._batches]
         yield
         self.results = results
+        after.restore()
+        state.set_rng_state(rng_state)
+        torch.clear_autocast_cache()
         for batch in batches:
             batch.again()
-        for parameter, gradient in zip(parameters, gradients, strict=True):
-            if gradient is None or parameter.grad is None:
-                parameter.grad = gradient
-            else:  # in place, because it may be a view of DDP's bucket
-                local(parameter.grad).copy_(local(gradient))
-        state.set_buffers(buffers)
-        state.set_rng_state(rng_state)
+        for parameter, (gradient, values) in zip(state.parameters.values(), gradients, strict=True):
+            if values is None or not in_buckets or parameter.grad is None:
+                parameter.grad = gradient  # or else keep DDP's view, as it may have new buckets
+            if values is not None:
+                local(parameter.grad).copy_(local(values))  # type: ignore[arg-type]
 
-    def _rewind(self) -> None:
-        state = self._state
-        state.set_buffers(self._buffers)
-        torch.clear_autocast_cache()
-        for parameter, gradient in zip(state.parameters.values(), self._gradients, strict=True):
-            parameter.grad = gradient[0] if gradient else None
-            if gradient:
-                local(gradient[0]).copy_(local(gradient[1]))
+    def _weight_versions(self) -> list[int]:
+        return [internals.version_of(each) for each in self._state.parameters.values()]
 
 
 def _clone(tensor: Tensor) -> Tensor:
     if type(tensor) is not Tensor:
         return tensor.detach().clone()
-    with unwatched():
-        return tensor.detach().clone().requires_grad_(tensor.requires_grad)
+    with internals.unwatched():
+        return tensor.detach().clone()

@@ -6,18 +6,20 @@ files are in the run's folder, as trails/CHECKPOINT/RANK.json. verify.py reads t
 
 import base64
 import logging
-from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Iterator
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 from google.protobuf import json_format
 
 from replayaudit.evidence_pb2 import Chip, Lineage
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint
 from replayaudit.record.files import write_file
-from replayaudit.torch.check.log import pack_results, unpack_results
+from replayaudit.torch.check.recomputation import Recomputation
+from replayaudit.torch.record.claim import StepClaim
 
 #: Ends the name of the copy that `verify` writes of a checkpoint that it has proved.
 VERIFIED = "-verified"
@@ -35,25 +37,24 @@ log = logging.getLogger("replayaudit")
 class Entry:
     """One rank's record of one step."""
 
-    attempt: int
-    #: Fingerprints of the gradient function's arguments, and of the state after the update.
+    #: A hash of the gradient function's arguments and random state.
     batch: int
-    reached: int
-    #: The work and the result of every call, packed.
-    calls: str
-    #: For the gradient and for the update: `Exchanges.record()`.
-    exchanges: list[dict[str, list[list[int]]]]
+    #: The values of its claim, packed, and a hash of the code that made them.
+    claim: str
+    code: int
+    #: `Recomputation.pack`, which chooses kernels. None if it is that of the entry before.
+    recomputation: Any
+    attempt: int = 0
+    #: The fingerprint of the state after the update.
+    reached: int = 0
 
     @classmethod
-    def of(
-        cls, attempt: int, batch: int, reached: int, phases: Sequence[tuple[Mapping[int, int], Any]]
-    ) -> "Entry":
-        results = {work: result for calls, _ in phases for work, result in calls.items()}
-        calls = base64.b64encode(pack_results(results)).decode()
-        return cls(attempt, batch, reached, calls, [exchanges for _, exchanges in phases])
+    def of(cls, batch: int, claim: StepClaim, recomputation: Recomputation) -> "Entry":
+        values = base64.b64encode(np.array(claim.portable().values, np.int64).tobytes()).decode()
+        return cls(batch, values, claim.codes[-1] if claim.codes else 0, recomputation.pack())
 
-    def results(self) -> dict[int, int]:
-        return unpack_results(base64.b64decode(self.calls))
+    def values(self) -> list[Any]:
+        return np.frombuffer(base64.b64decode(self.claim), np.int64).tolist()  # type: ignore[no-any-return]
 
 
 @dataclass(slots=True)
@@ -72,6 +73,12 @@ class StepLog:
     lineage: Lineage = field(default_factory=Lineage)
     small_state: int = 0
     serials: list[str] = field(default_factory=list)  #: of all chips, in rank 0's log only
+
+    def add(self, entry: Entry) -> None:
+        last = next(filter(None, (each.recomputation for each in reversed(self.entries))), None)
+        self.entries.append(
+            replace(entry, recomputation=None) if entry.recomputation == last else entry
+        )
 
     def write(self, world: World, name: str, small_state: int) -> None:
         text = checkpoint.manifest_text(
@@ -99,6 +106,10 @@ class StepLog:
             )
         except ValueError:
             raise ValueError(f"rank {rank}'s step log for {name} is missing or damaged") from None
+        if any("claim" not in each for each in kept["entries"]):
+            raise ValueError(
+                f"the step log for {name} is of an older version; verify with that one"
+            )
         entries = [Entry(**each) for each in kept["entries"]]
         lineage = json_format.ParseDict(kept["lineage"], Lineage())
         chip = Chip(**kept["chip"])
@@ -138,9 +149,9 @@ def advice(world: World, run: str, newest: str, convicted: dict[str, Chip]) -> s
         return "It touched no checkpoint that is still unproved."
     span = touched[0] if len(touched) == 1 else f"{touched[-1]} to {touched[0]}"
     if FRAMEWORK in step_log.setup:
-        return f"It touched {span}, where an error within the screen's tolerance would be unseen."
+        return f"It touched {span}, where the alarms may have missed an error."
     return (
-        f"It touched {span}, where an error within the screen's tolerance would be unseen. To "
+        f"It touched {span}, where the alarms may have missed an error. To "
         f"prove them, run on other machines: replayaudit verify {run} --checkpoint "
         f"{world.folder.path / touched[0]} -- YOUR TORCHRUN COMMAND"
     )

@@ -4,7 +4,7 @@ The job's own script is started on other machines, from the last proved checkpoi
 match the original run's step log bit for bit. If all do, the checkpoint becomes `clean`.
 """
 
-import json
+from dataclasses import replace
 from pathlib import Path
 
 from replayaudit.evidence_pb2 import Grade
@@ -12,18 +12,15 @@ from replayaudit.group.world import World
 from replayaudit.manager import StoppedError
 from replayaudit.replay.inquest import Finding
 from replayaudit.torch import preflight
-from replayaudit.torch.check.checker import Plan
-from replayaudit.torch.check.fingerprint import combine
-from replayaudit.torch.check.levels import Level
-from replayaudit.torch.check.log import Log
-from replayaudit.torch.checkpoint.state import State
-from replayaudit.torch.recovery import RecoveringStepper
+from replayaudit.torch.check.recomputation import Recomputation
+from replayaudit.torch.record.claim import Difference, StepClaim
+from replayaudit.torch.record.claim import Entry as Kind
 from replayaudit.torch.replay.disputes import CallInquest
+from replayaudit.torch.replay.inquest import Statement, StepInquest, agreed
 from replayaudit.torch.replay.rerun import Gradient
+from replayaudit.torch.replay.runner import Run, Runner
 from replayaudit.torch.replay.step_log import VERIFIED, Entry, StepLog, has_proof, unproved
-from replayaudit.torch.replay.witness import InnerMode
-from replayaudit.torch.settings import TorchSettings
-from replayaudit.torch.step import Phase
+from replayaudit.torch.replay.witness import Witness
 
 
 class Proof:
@@ -80,129 +77,85 @@ class Proof:
         return "it has been named; leave it out" if world.chip.serial in world.named else ""
 
 
-class Verifier(RecoveringStepper):
-    """Runs steps again, and compares each with the step log.
+class Verifier:
+    """Compares each step with the step log. All ranks make the same calls.
 
-    A proof needs only the same state after each step, so the verifier's own alarms do not stop it.
-
-    If a step differs, the error may be the original's or the verifier's. The first call that
-    differs is replayed by witnesses, who check its inputs against the logged fingerprints. So
-    neither a fault of the verifier's nor a change to the script or data can count against the
-    original chip.
+    A proof needs only the same state after each step, so neither the verifier's own alarms nor a
+    claim that differs harmlessly stop it. If the state differs, the original chip answers for its
+    claim only if it had the same batch, replays on other hosts all agree against it, and every
+    other host's claim matched. So neither a verifier's fault nor a changed script can count against
+    it.
     """
 
-    def __init__(
-        self,
-        world: World,
-        state: State,
-        settings: TorchSettings,
-        level: Level,
-        inner_mode: InnerMode,
-        step_log: StepLog,
-        proof: Proof,
-    ) -> None:
-        # Check every call, so that a difference from the log is unlikely to be the verifier's own
-        # error.
-        super().__init__(
-            world, state, settings, Level(wide=level.wide, vote=False), inner_mode, step_log
-        )
-        self._proof, self._step_log_is_complete = proof, level.memory
+    def __init__(self, proof: Proof, witness: Witness, runner: Runner) -> None:
+        self._proof, self._witness, self._runner = proof, witness, runner
+        self._world, self._recomputation = witness.world, Recomputation().pack()
+        #: For a step whose claims differ: its inquest, and what that heard about this rank's batch.
+        self._pending: tuple[CallInquest, StepInquest, list[Statement]] | None = None
+        self._original: Statement | None = None
 
-    def _plan(self, step: int) -> Plan:
-        return Plan(expected=self._proof.at(step)[1].results(), sums_twice=True)
+    def recomputation(self) -> Recomputation:
+        """What the original run had learned by this step, so that the same kernels run."""
+        logged = self._proof.at(self._world.step)[1].recomputation
+        self._recomputation = logged or self._recomputation
+        return Recomputation.unpack(self._recomputation)
 
-    def _sound_gradient(self, gradient: Gradient, phase: Phase) -> tuple[Phase, bool]:
-        return phase, False
-
-    def _diverged(self, step: int) -> bool:
-        phases = list(filter(None, (self._gradient, self._update)))
-        exchanges = [phase.exchanges.record() for phase in phases]
-        if exchanges != self._proof.at(step)[1].exchanges:
-            return True
-        return self._reached_another_state(step) or any(phase.log.requested for phase in phases)
-
-    def _reached_another_state(self, step: int) -> bool:
-        return self._reached() != self._proof.at(step)[1].reached
-
-    def _examine_update(self, gradient: Phase, update: Phase) -> bool:
-        if "diverged" not in update.reasons:
-            return False
-        step_log, entry = self._proof.at(update.step)
-        self.world.lineage.attempt = entry.attempt
-        inquest = CallInquest(self._witness, "diverged", update.step)
-        self._resolve_contradictions(inquest, step_log, entry, [gradient.log, update.log])
-        if not (inquest.decided or inquest.note):
-            self._find_untraced_error(inquest, step_log, entry, [gradient, update])
-        if not (inquest.decided or inquest.note):
-            if not inquest.anyone(self._reached_another_state(update.step)):
-                return False
-            why = "the job's data, random state or code is not what it was, or a verifier erred"
-            reason = f"step {update.step} differs from the original run: {why}. Nothing is recorded"
-            raise StoppedError(Finding(unresolved=reason))
-        finding = inquest.close()
-        finding.unresolved = f"step {update.step} differs from the original run: {inquest.note}"
-        raise StoppedError(finding)
-
-    def _resolve_contradictions(
-        self, inquest: CallInquest, step_log: StepLog, entry: Entry, logs: list[Log]
-    ) -> None:
-        """Has witnesses replay the first call whose result is not the logged one."""
-        witness, world, original = self._witness, self.world, entry.results()
-        for log in logs:
-            alike = (work for work, result in log.results.items() if original.get(work) == result)
-            witness.proven.update(log.operators[work].name for work in alike)
-        differing = (each for log in logs for each in log.requested if each.evidence)
-        mine = []
-        if first := next((e for e in differing if e.evidence and e.evidence.fact("own")), None):
-            mine.append(witness.claim(witness.offer(first, world.step), original[first.work]))
-            mine[0].chip.CopyFrom(step_log.chip)
-        for case, ruling in inquest.replayed(mine):
-            accused = case.claims[0]
-            if ruling.right and accused.fingerprint != ruling.right[0].fingerprint:
-                # The original chip cannot be asked. Only a logged result of the same kernel that
-                # does match shows that it ran the same code. Without one, the step is wrong but
-                # nobody is named.
-                if inquest.anyone(witness.fetch(case.work).fact("name") in witness.proven):
-                    inquest.decided.append((case, ruling))
-                else:
-                    reason = "other hosts get another result for one of its calls"
-                    inquest.suspect(reason * (world.rank == case.work.rank), accused.chip)
-
-    def _find_untraced_error(
-        self, inquest: CallInquest, step_log: StepLog, entry: Entry, phases: list[Phase]
-    ) -> None:
-        """Looks for a difference that no call shows, such as a wrong collective.
-
-        It counts only if the verifiers' own step passed all of its checks.
-        """
-        own_doubts = any(set(phase.reasons) - {"diverged"} for phase in phases)
-        if inquest.anyone(own_doubts):
-            return
-        gave_other, got_other = set(), set()
-        for index, (phase, original) in enumerate(zip(phases, entry.exchanges, strict=True)):
-            for group, own in phase.exchanges.record().items():
-                theirs = original.get(group, [])
-                for place, (gave, got) in enumerate(own):
-                    key = f"{index}:{group}:{place}"
-                    if place >= len(theirs) or theirs[place][0] != gave:
-                        gave_other.add(key)
-                    elif theirs[place][1] != got:
-                        got_other.add(key)
-        anyones = json.loads(
-            self.world.side_channel.all_reduce(json.dumps(sorted(gave_other)).encode(), _union)
-        )
-        # Gloo's order of addition depends only on the ranks. NCCL's also depends on the network, so
-        # there a difference counts only if an earlier step has matched the original.
-        if self._state.device.type == "cpu" or self.world.step > self._first_step:
-            reason = "a collective gave it another result, although all ranks sent the same"
-            inquest.may_be_at_fault(reason * bool(got_other - set(anyones)), step_log.chip)
-        # If only products were logged, a different state counts only if the batch was the same.
-        if not (self._step_log_is_complete or inquest.anyone(entry.batch != combine(self._batch))):
-            inquest.may_be_at_fault(
-                "it reached another state" * self._reached_another_state(phases[0].step),
-                step_log.chip,
+    def check(self, gradient: Gradient, run: Run) -> None:
+        """Hears witnesses if a claim differs. That cannot wait for the update's result."""
+        (step_log, entry), own = self._proof.at(gradient.step), run.about_me.portable()
+        differs, other_batch = own.values != entry.values(), gradient.digest() != entry.batch
+        sums, self._pending = self._world.tally.take(differs=differs, batch=other_batch), None
+        if sums["differs"] and not sums["batch"] and gradient.repeatable:
+            calls = CallInquest(self._witness, "")
+            inquest = StepInquest(calls, self._runner, gradient, {})
+            with gradient.aside():
+                replays = inquest.hear_witnesses()
+            right = agreed(replays)
+            unanimous = (
+                len(right) == len(replays) and right[0].claim.portable().values == own.values
             )
+            if not calls.anyone(
+                not unanimous or (differs and right[0].claim.codes[-1] != entry.code)
+            ):
+                original = replace(right[0].claim.portable(), values=entry.values())
+                self._original = Statement(step_log.chip, original, False, replay=False)
+                self._pending = calls, inquest, right
+
+    def commit(self, reached: int) -> None:
+        """Raises StoppedError unless every rank has reached the logged state."""
+        world, entry = self._world, self._proof.at(self._world.step)[1]
+        if not world.tally.take(differs=reached != entry.reached)["differs"]:
+            return
+        world.lineage.attempt, what = (
+            entry.attempt,
+            f"step {world.step} differs from the original run",
+        )
+        if self._pending and self._original:
+            calls, inquest, right = self._pending
+            original, claim = self._original, right[0].claim.portable()
+            wrong = original.claim.compare(claim) is Difference.VALUE
+            hosts = {chip.host for chip in calls.gather("wrong" * wrong, [original.chip])}
+            if len(hosts) == 1 and self._runner.pairing.count > 1:
+                named = wrong and not _data_enters_at(claim, claim.first_difference(original.claim))
+                inquest.accuse([inquest.claim_for(original)] if named else [], right)
+                reason = (
+                    "other hosts get another result for its micro-batch, unless its data changed"
+                )
+                calls.suspect(reason * (wrong and not calls.convicted), [original.chip])
+                finding = calls.close()
+                finding.unresolved = f"{what}: {calls.note}"
+                raise StoppedError(finding)
+        why = "the job's data, random state or code is not what it was, or a verifier erred"
+        raise StoppedError(Finding(unresolved=f"{what}: {why}. Nothing is recorded"))
 
 
-def _union(items: list[bytes]) -> bytes:
-    return json.dumps(sorted({each for item in items for each in json.loads(item)})).encode()
+def _data_enters_at(claim: StepClaim, place: int) -> bool:
+    """Whether data that the function reads by itself could show first here.
+
+    Inputs and masks show as a forward pass begins, and labels as the backward pass does.
+    """
+    earlier = zip(claim.kinds[:place], claim.forms, strict=False)
+    before, form = [each for each in earlier if each[0] != Kind.SAVED], claim.forms[place]
+    if claim.kinds[place] in (Kind.FORWARD, Kind.SAVED):
+        return (Kind.FORWARD, form) not in before or (Kind.FORWARD, form) == before[0]
+    return not before or before[-1][0] == Kind.FORWARD

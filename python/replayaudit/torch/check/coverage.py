@@ -1,0 +1,124 @@
+"""Counts what the alarms cover in every step, and says in plain words what they do not see."""
+
+import logging
+import statistics
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from replayaudit.evidence_pb2 import Grade, Screening
+from replayaudit.group.world import World
+from replayaudit.torch.check.levels import Level
+from replayaudit.torch.check.recomputation import Recomputation
+from replayaudit.torch.record.recorder import Recorder
+
+#: A step is only `sampled` if the audit saw the products of a smaller share of the trained
+#: matrices.
+MIN_SEEN_SHARE = 0.9
+
+log = logging.getLogger("replayaudit")
+
+
+@dataclass(frozen=True, slots=True)
+class Coverage:
+    """What the alarms covered in one rank's step. `Audit.report` gives one.
+
+    Attributes:
+        arithmetic: The share of the arithmetic in matrix products that was checked.
+        weights: The share of the trained matrices whose products the audit saw. Those of another
+            library's kernels, and convolutions, go round it.
+        tolerance: The largest error that could pass the median checksum, as a share of a typical
+            value in that product.
+        unseen: What these checks do not see, in plain words.
+    """
+
+    arithmetic: float
+    weights: float
+    tolerance: float
+    unseen: tuple[str, ...]
+
+    def describe(self) -> str:
+        """Summarises it for a log.
+
+        Returns:
+            A phrase that says what was checked, and what was not.
+        """
+        unseen = "; ".join(self.unseen)
+        return f"checked {self.arithmetic:.0%} of the matrix products, and does not see: {unseen}"
+
+
+class Coverages:
+    """Those of the steps since the last checkpoint."""
+
+    def __init__(self, world: World, level: Level, samples_every_step: bool) -> None:
+        self._world, self._level, self._samples_every_step = world, level, samples_every_step
+        self._steps: list[Coverage] = []
+        #: On how many ranks the newest step `falls_short`.
+        self.short = 0
+
+    def falls_short(self, recorder: Recorder) -> bool:
+        return recorder.seen_share() < MIN_SEEN_SHARE
+
+    def add(
+        self, recorder: Recorder, learned: Recomputation, samples: bool
+    ) -> tuple[Coverage, Grade]:
+        """Returns a step's coverage and grade.
+
+        `samples` says whether replicas replay each other.
+        """
+        level, world = self._level, self._world
+        shares = recorder.checked_share(), recorder.seen_share(), recorder.tolerance()
+        self._steps.append(Coverage(*shares, tuple(self._unseen(bool(learned.twice), samples))))
+        screened = bool(level.checksums) and not self.short
+        if self.falls_short(recorder) and world.lineage.grade == Grade.screened:
+            log.warning(
+                "replayaudit: %s: %.0f%% of the weights are in convolutions or other libraries' "
+                "kernels, which have no checksums. From step %d on, checkpoints are only `sampled`",
+                *(world.chip.name, 100 - 100 * shares[1], world.step),
+            )
+        return self._steps[-1], Grade.screened if screened else Grade.sampled
+
+    def enter_in_lineage(self) -> None:
+        """Records the worst coverage of any rank so far. All ranks call it."""
+        steps, lineage, self._steps = self._steps, self._world.lineage, []
+        if steps and self._level.checksums:
+            mine = Screening(
+                coverage=statistics.fmean(each.weights for each in steps),
+                arithmetic=statistics.fmean(each.arithmetic for each in steps),
+                # The median, since a step whose gradients are all but 0 has no typical value.
+                tolerance=statistics.median_low(each.tolerance for each in steps),
+                # UNSEEN unseen=steps[-1].unseen,
+            )
+            known = [mine, lineage.screening] if lineage.HasField("screening") else [mine]
+            worst = self._world.side_channel.all_reduce(
+                _worst(each.SerializeToString() for each in known), _worst
+            )
+            lineage.screening.CopyFrom(Screening.FromString(worst))
+
+    def _unseen(self, recomputes: bool, samples: bool) -> Iterable[str]:
+        level = self._level
+        if not samples:
+            yield "between samples of single calls, most errors: no other replica replays its steps"
+        elif self._samples_every_step:
+            yield "errors in what the script computes outside the gradient and the update"
+            return
+        if not level.checksums or self.short:
+            yield "a one-off error in most matrix products"
+        else:
+            yield "an error in a matrix product that is smaller than the tolerance"
+        but = "" if level.everything else "attention, "
+        if not recomputes:
+            yield f"a one-off error in {but}norms and activations: no activation checkpointing"
+        yield f"a one-off error in the backward pass of {but}norms and activations, unless huge"
+        yield "until the next sample, an error outside products that the chip always repeats"
+        yield "a small error in a sum over ranks"
+        yield "errors in what the script computes outside the gradient and the update"
+
+
+def _worst(items: Iterable[bytes]) -> bytes:
+    figures = [Screening.FromString(item) for item in items]
+    return Screening(
+        coverage=min(each.coverage for each in figures),
+        arithmetic=min(each.arithmetic for each in figures),
+        tolerance=max(each.tolerance for each in figures),
+        # UNSEEN unseen=dict.fromkeys(phrase for each in figures for phrase in each.unseen),
+    ).SerializeToString()

@@ -1,0 +1,118 @@
+"""Checks what ranks send to each other.
+
+For a collective that only copies, each message must arrive with the fingerprint that it left with.
+Each rank adds up its fingerprints with weights that cancel over the group if all copies are exact,
+and the tally sums those. A sum over ranks is checked against an error bound instead (sums.py).
+"""
+
+import threading
+from collections import Counter, deque
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import torch
+
+from replayaudit.digest import draw
+from replayaudit.torch import internals
+from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint
+from replayaudit.torch.check.sums import Sums
+from replayaudit.torch.record import parcel
+from replayaudit.torch.record.collectives import OPERATORS, Collective, WatchedWork
+
+#: Keeps handles alive that the job may wait for after the tally.
+_IN_FLIGHT = deque[WatchedWork](maxlen=256)
+
+
+class Exchange:
+    """This rank's terms for the collectives of one run of the gradient, or of one update."""
+
+    def __init__(self, device: torch.device) -> None:
+        self.sums = Sums(device)
+        self.fingerprints: list[Fingerprint] = []
+        self._weights: list[tuple[str, int]] = []
+        self._handles: list[WatchedWork] = []
+        self._lock = threading.Lock()  # DDP's sums arrive on other threads.
+        #: Messages sent, less messages received. The terms cancel only if this does too.
+        self.unanswered = 0
+        self._unread = False
+
+    @property
+    def count(self) -> int:
+        return len(self._handles)
+
+    def on_call(
+        self, func: Any, run: Callable[..., Any], args: Sequence[Any], kwargs: dict[str, Any]
+    ) -> Any:
+        """A listener that checks collectives, and nothing else."""
+        if func not in OPERATORS:
+            return run(*args, **kwargs)
+        return self.run(Collective(func, args, kwargs), lambda: run(*args, **kwargs), lambda: None)
+
+    def run(self, call: Collective, launch: Callable[[], Any], then: Callable[[], None]) -> Any:
+        """Launches a collective. `then` is called as its result arrives."""
+
+        def arrived() -> None:
+            # The job may have freed a buffer without ever reading it.
+            if all(map(parcel.has_memory, call.received)):
+                with self._lock:
+                    self._arrived(call)
+                then()
+            else:
+                self._unread = True
+
+        with self._lock, internals.unwatched():
+            self._leaving(call)
+        call.sent = []  # or the job could not free them
+        result, handle = WatchedWork.put_in(launch(), arrived)
+        self._handles.append(handle)
+        return result
+
+    def is_incomplete(self) -> bool:
+        """Whether the job has not waited for all its collectives, so that none can be judged."""
+        _IN_FLIGHT.extend(late := [each for each in self._handles if not each.has_arrived])
+        return self._unread or bool(late)
+
+    def imbalance(self) -> Counter[str]:
+        """This rank's term for each group. A group's terms sum to 0 if its copies were exact."""
+        totals = Counter[str]()
+        for each, (group, weight) in zip(self.fingerprints, self._weights, strict=False):
+            totals[group] += draw(int(each)) * weight
+        return totals
+
+    def _leaving(self, call: Collective) -> None:
+        if call.pattern in ("broadcast", "pair", "gather", "deal"):
+            self._add(call, call.sent, -call.size if call.pattern == "broadcast" else -1)
+            self.unanswered += (
+                bool(call.sent) - bool(call.received) if call.pattern == "pair" else 0
+            )
+        elif call.pattern == "split":
+            for to, piece in enumerate(call.pieces(call.sent, call.sent_sizes)):
+                self._add(call, [piece], -_route(call, call.index, to))
+        elif call.scale:
+            split = call.size if call.pattern == "scatter" and not call.sends_pieces else 1
+            self.sums.sent(call.group.group_name, call.size, call.sent, split)
+
+    def _arrived(self, call: Collective) -> None:
+        if call.pattern in ("broadcast", "pair", "deal"):
+            self._add(call, call.received, 1)
+        elif call.pattern == "split":
+            for by, piece in enumerate(call.pieces(call.received, call.received_sizes)):
+                self._add(call, [piece], _route(call, by, call.index))
+        elif call.pattern in ("reduce", "gather"):  # All should have the same as the first rank.
+            for place, each in enumerate(call.received):
+                weight = 1 if call.index else 1 - call.size
+                self._add(call, [each], weight * _route(call, place, place))
+        if call.pattern == "gather":
+            self._add(call, call.own_pieces(), 1)
+        if call.scale:
+            share = None if call.pattern == "scatter" else (call.index, call.size)
+            self.sums.received(call.group.group_name, call.received, call.scale, share)
+
+    def _add(self, call: Collective, tensors: Sequence[torch.Tensor], weight: int) -> None:
+        self.fingerprints += map(fingerprint, tensors)
+        self._weights += [(call.group.group_name, weight)] * len(tensors)
+
+
+def _route(call: Collective, sender: int, receiver: int) -> int:
+    """A weight for each pair of ranks, so that a piece that went astray does not cancel."""
+    return int(1 + sender * call.size + receiver)

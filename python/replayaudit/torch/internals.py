@@ -1,0 +1,175 @@
+"""The private names of PyTorch that the audit needs. pyproject.toml bounds the version for them."""
+
+import functools
+import re
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from types import ModuleType
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch._guards import TracingContext
+from torch._ops import OpOverload
+from torch.distributed._functional_collectives import AsyncCollectiveTensor
+from torch.distributed.distributed_c10d import _resolve_process_group
+from torch.distributed.fsdp import FSDPModule
+from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimizer_pre_hooks
+from torch.utils._python_dispatch import TorchDispatchMode, _pop_mode, _push_mode
+
+__all__ = ["OpOverload", "TorchDispatchMode"]
+
+#: A context that keeps the audit's own operators out of every dispatch mode.
+unwatched = torch._C._DisableTorchDispatch
+mode_count = torch._C._len_torch_dispatch_stack
+group_named: Any = _resolve_process_group
+#: Sets a storage's copy-on-write flag. Nothing is ever copied, as the clone is dropped at once.
+set_copy_on_write, is_copy_on_write = torch._lazy_clone, torch._C._is_cow_tensor
+
+_KERNEL = re.compile(r"^(?:CPU|CUDA|Composite\S*)[^:]*: registered at (\S+)", re.MULTILINE)
+_OWN_SOURCE = re.compile(r"aten/src/ATen/|torch/(csrc|_native|distributed)/|replayaudit/")
+
+
+def in_backward() -> bool:
+    return torch._C._current_graph_task_id() != -1
+
+
+def is_compiling() -> bool:
+    """Whether this thread is inside the compiler, or works out shapes on fake tensors."""
+    faking = torch._C._get_dispatch_mode(torch._C._TorchDispatchModeKey.FAKE)
+    return faking is not None or TracingContext.try_get() is not None
+
+
+def schema_of(func: OpOverload) -> Any:
+    return func._schema
+
+
+def has_own_kernel(func: OpOverload) -> bool:
+    """False for an operator that only chooses among others, perhaps by a hidden switch."""
+    has = functools.partial(torch._C._dispatch_has_kernel_for_dispatch_key, func.name())
+    keys = "CPU", "CUDA", "CompositeExplicitAutograd", "CompositeExplicitAutogradNonFunctional"
+    return torch._C._dispatch_has_kernel(func.name()) and any(map(has, keys))
+
+
+def remove_overrides(library: torch.library.Library) -> None:
+    library._destroy()
+
+
+def replaced_kernels() -> tuple[str, ...]:
+    """The operators of PyTorch's for which some other library has registered a kernel."""
+    return _replaced_given(len(torch.ops.loaded_libraries), len(torch.library._impls))
+
+
+@functools.lru_cache(1)
+def _replaced_given(*_registrations: int) -> tuple[str, ...]:
+    """Reading all registrations is slow, so the answer is cached until their number changes."""
+    names = sorted(n for n in torch._C._dispatch_get_all_op_names() if n.startswith("aten::"))
+    sources = {name: _KERNEL.findall(torch._C._dispatch_dump(name)) for name in names}
+    return tuple(name for name in names if not all(map(_OWN_SOURCE.search, sources[name])))
+
+
+def precisions(on_cpu: bool) -> tuple[object, ...]:
+    """The settings that choose the arithmetic of products and convolutions."""
+    precision = torch._C._get_fp32_precision_getter
+    if on_cpu:
+        return precision("mkldnn", "matmul"), precision("mkldnn", "conv")
+    matmul, cudnn = torch.backends.cuda.matmul, torch.backends.cudnn
+    return (
+        *(precision("cuda", "matmul"), precision("cuda", "conv"), matmul.allow_fp16_accumulation),
+        matmul.allow_fp16_reduced_precision_reduction,
+        matmul.allow_bf16_reduced_precision_reduction,
+        *(cudnn.enabled, cudnn.benchmark, cudnn.deterministic),
+        str(torch._C._get_blas_preferred_backend()),
+    )
+
+
+def is_plain(tensor: Tensor) -> bool:
+    """Whether its values are just the bytes in its storage."""
+    unusual = tensor.is_meta or tensor.is_nested or tensor.is_quantized or tensor._is_zerotensor()
+    return tensor.layout is torch.strided and not (unusual or tensor.is_conj() or tensor.is_neg())
+
+
+def arrived(tensor: Tensor) -> Tensor:
+    """Waits for a tensor that an asynchronous collective is still to fill."""
+    return tensor.wait() if isinstance(tensor, AsyncCollectiveTensor) else tensor
+
+
+def version_of(tensor: Tensor) -> int:
+    """How many in-place operators have written it."""
+    return 0 if tensor.is_inference() else tensor._version
+
+
+@contextmanager
+def beneath_modes_above(depth: int) -> Iterator[None]:
+    """Sets aside all dispatch modes but the lowest `depth`, so that modes can change below them."""
+    above = [_pop_mode() for _ in range(mode_count() - depth)]
+    try:
+        yield
+    finally:
+        for mode in reversed(above):
+            _push_mode(mode)
+
+
+def depth_of(mode: TorchDispatchMode) -> int:
+    """How many dispatch modes there are up to this one, which must be active."""
+    return 1 + [torch._C._get_dispatch_stack_at(i) for i in range(mode_count())].index(mode)
+
+
+def fsdp_groups(module: nn.Module) -> list[Any]:
+    """FSDP2's groups of parameters that this very module gathers."""
+    fsdp: Any = module._get_fsdp_state() if isinstance(module, FSDPModule) else None
+    groups = getattr(fsdp, "_fsdp_param_groups", None) or [getattr(fsdp, "_fsdp_param_group", None)]
+    return list(filter(None, groups))
+
+
+def gathered(fsdp_parameter: Any) -> Tensor | None:
+    """The whole weight that autograd sees. FSDP2 makes it in the first forward pass."""
+    return getattr(fsdp_parameter, "_unsharded_param", None)
+
+
+def holds_gradients(fsdp_group: Any) -> bool:
+    """Whether FSDP2 has gradients that it has not reduced yet."""
+    held = [fsdp_group._partial_reduce_output]
+    for each in fsdp_group.fsdp_params:
+        held += each.unsharded_accumulated_grad, getattr(gathered(each), "grad", None)
+    return any(each is not None for each in held)
+
+
+def buffers_of(module: nn.Module) -> dict[str, Any]:
+    return module._buffers
+
+
+def has_other_step_hooks(optimizer: torch.optim.Optimizer) -> bool:
+    """Whether anything but the audit's two hooks runs around the optimizer's `step`."""
+    own = len(optimizer._optimizer_step_pre_hooks) + len(optimizer._optimizer_step_post_hooks)
+    return own > 2 or bool(_global_optimizer_pre_hooks or _global_optimizer_post_hooks)
+
+
+def fills_new_memory() -> bool:
+    return torch._C._get_deterministic_fill_uninitialized_memory()
+
+
+def compiled_modules() -> list[ModuleType]:
+    """The Python modules that Inductor has generated and loaded so far."""
+    cache = sys.modules.get("torch._inductor.codecache")
+    return cache.PyCodeCache.modules if cache else []
+
+
+def compile_kernel(method: str, *arguments: Any) -> Any:
+    """Builds a kernel as a line `async_compile.method(*arguments)` of such a module does."""
+    from torch._inductor.async_compile import AsyncCompile
+
+    compiler = AsyncCompile()
+    built = {"kernel": getattr(compiler, method)(*arguments)}
+    compiler.wait(built)
+    return built["kernel"]
+
+
+@functools.cache
+def cpp_compiler() -> str:
+    from torch._inductor.cpp_builder import get_compiler_version_info, get_cpp_compiler
+
+    flags = torch._inductor.config.cpp
+    build = flags.enable_floating_point_contract_flag, flags.enable_unsafe_math_opt_flag
+    return f"{get_compiler_version_info(get_cpp_compiler())} {build}"

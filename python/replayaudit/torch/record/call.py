@@ -1,0 +1,177 @@
+"""A *call*: one operator or compiled kernel, with its arguments.
+
+It is the strongest evidence that there is. Its result depends on nothing but what is captured here,
+so any chip can run it again, without the model, the data or the script.
+"""
+
+import json
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from types import NoneType
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from replayaudit.digest import draw
+from replayaudit.torch import internals
+from replayaudit.torch.check import products
+from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, resolve, tensors_in
+from replayaudit.torch.record import parcel
+from replayaudit.torch.record.compiled import KERNELS
+from replayaudit.torch.record.operator import HOLD, Operator, kernel_switches, operator_of
+
+_CONSTANTS = NoneType, bool, int, float, complex, str, torch.dtype, torch.layout, torch.device
+_CONSTANTS += (torch.memory_format,)  # type: ignore[assignment]
+
+
+@dataclass(slots=True)
+class Call:
+    """Constructing one reads no tensor's values."""
+
+    operator: Operator
+    args: Sequence[Any]
+    kwargs: dict[str, Any]
+    #: For a product: whether it has a checksum, and on its "sums" or on its "rounded" result. That
+    #: may choose the kernel, and a witness must run exactly the code that the accused ran.
+    checksum: str = ""
+    #: The state of the device's generator before the call, if it drew from that.
+    random_state: Tensor | None = None
+    #: `kernel_switches` as the call was made, in a copy that is kept for later.
+    switches: str = ""
+
+    def tensors(self) -> list[Tensor]:
+        return list(tensors_in([self.args, list(self.kwargs.values())]))
+
+    def written(self) -> list[Tensor]:
+        named = *enumerate(self.args), *self.kwargs.items()
+        return list(tensors_in([value for name, value in named if name in self.operator.written]))
+
+    def can_be_copied(self) -> bool:
+        def known(value: Any) -> bool:
+            if isinstance(value, list | tuple):
+                return all(map(known, value))
+            if isinstance(value, Tensor):
+                return internals.is_plain(value) and parcel.has_memory(value)
+            return isinstance(value, _CONSTANTS)
+
+        return known([self.args, list(self.kwargs.values())])
+
+    def run(self) -> tuple[Any, products.Product | None]:
+        """Returns its result, and the means to check that if it has a checksum."""
+        func, made = self.operator.func, None
+        if self.checksum:
+            on_sums = self.checksum == "sums"
+            made = products.multiply(func, self.args, self.kwargs, wide=False, sums=on_sums)
+        return (made.result if made else self.operator.run(*self.args, **self.kwargs)), made
+
+    def outputs(self, result: Any) -> list[Tensor]:
+        """The tensors that it wrote or made."""
+        written = self.written()
+        if written and self.operator.own and (result is None or result is written[0]):
+            return written
+        if self.operator.outputs:
+            result = result[: self.operator.outputs]
+        made = (each for each in tensors_in(result) if not any(each is w for w in written))
+        return [each for each in (*written, *made) if internals.is_plain(each)]
+
+    def copy(self, only_written: bool = False, surround: int | None = None) -> "Call":
+        """The same call on copies of its tensors. See `parcel.copy_tensors` for `surround`."""
+        tensors = self.tensors()
+        twins = iter(
+            parcel.copy_tensors(tensors, self.written() if only_written else None, surround)
+        )
+        args, values = _replaced([self.args, list(self.kwargs.values())], twins)
+        kwargs = dict(zip(self.kwargs, values, strict=True))
+        switches = self.switches or _switches(tensors)
+        return Call(self.operator, args, kwargs, self.checksum, self.random_state, switches)
+
+    def work(self) -> int:
+        """A hash of all that its result depends on. It waits for the device."""
+        tensors = self.tensors()
+        places = [parcel.describe(each) for each in tensors]
+        manner = _replaced([self.args, list(self.kwargs.values())], iter(places))
+        inputs = tensors if self.random_state is None else [*tensors, self.random_state]
+        switches = self.switches or _switches(tensors)
+        return draw(self.operator.name, repr(manner), self.checksum, switches, result_of(inputs))
+
+    def pack(self) -> bytes:
+        tensors = self.tensors()
+        places = ({"tensor": place} for place in range(len(tensors)))
+        args, values = _replaced([self.args, list(self.kwargs.values())], places)
+        header = {
+            "operator": self.operator.name,
+            "source": self.operator.source,
+            "args": args,
+            "kwargs": list(zip(self.kwargs, values, strict=True)),
+            "checksum": self.checksum,
+            "draws": self.random_state is not None,
+        }
+        extra = [] if self.random_state is None else [self.random_state]
+        return parcel.pack(json.dumps(header, default=parcel.encode), [*tensors, *extra])
+
+    @classmethod
+    def unpack(cls, packed: bytes) -> "Call":
+        text, tensors = parcel.unpack(packed)
+        header = json.loads(text)
+        args, kwargs = parcel.decode([header["args"], header["kwargs"]], tensors)
+        operator = _operator_named(header["operator"], header["source"])
+        state = tensors[-1] if header["draws"] else None
+        return cls(operator, args, dict(kwargs), header["checksum"], state)
+
+    def replay(self) -> tuple[int, list[Tensor]]:
+        """Runs it apart from the job. Returns a fingerprint of its outputs, and those.
+
+        The fingerprint is inverted if the checksum fails, as the error may have been rounded away.
+        """
+        generator = generator_for(self)
+        own = generator.get_state()
+        try:
+            if self.random_state is not None:
+                generator.set_state(self.random_state)
+            with torch.no_grad(), torch.autocast(generator.device.type, enabled=False):
+                result, made = self.run()
+        finally:
+            generator.set_state(own)
+        got = result_of(outputs := self.outputs(result))
+        return ~got if made and made.check()[0] else got, outputs
+
+
+def generator_for(call: Call) -> torch.Generator:
+    """The random generator that a call would draw from."""
+    devices = [call.kwargs.get("device"), *(each.device for each in call.tensors())]
+    if any(device and torch.device(device).type == "cuda" for device in devices):
+        return torch.cuda.default_generators[torch.cuda.current_device()]
+    return torch.default_generator
+
+
+def result_of(outputs: Sequence[Tensor]) -> int:
+    """One fingerprint of some tensors. It waits for the device."""
+    return digest_of([fingerprint(each) for each in outputs])
+
+
+def digest_of(fingerprints: list[Fingerprint]) -> int:
+    resolve(fingerprints)
+    return draw(*map(int, fingerprints))
+
+
+def _switches(tensors: Sequence[Tensor]) -> str:
+    return repr(kernel_switches(on_cpu=all(each.is_cpu for each in tensors)))
+
+
+def _operator_named(name: str, source: list[Any] | None) -> Operator:
+    if source:
+        return KERNELS.operator(name, source)
+    if name == HOLD.name:
+        return HOLD
+    namespace, packet, overload = name.split(".")
+    return operator_of(getattr(getattr(getattr(torch.ops, namespace), packet), overload))
+
+
+def _replaced(value: Any, others: Iterator[Any]) -> Any:
+    """Puts the next of `others` in place of each tensor, in nested lists."""
+    if isinstance(value, list | tuple):
+        return [_replaced(each, others) for each in value]
+    if isinstance(value, torch.device):  # Its index is this rank's own.
+        return torch.device(value.type)
+    return next(others) if isinstance(value, Tensor) else value

@@ -1,0 +1,82 @@
+"""A step's claim: fingerprints of what one rank computed, in order, in one run of its gradient.
+
+Any healthy chip that runs the same code on the same batch and weights makes the same claim.
+"""
+
+import json
+from dataclasses import dataclass, field
+from enum import Enum, IntEnum
+
+from replayaudit.digest import draw
+from replayaudit.torch.check.fingerprint import Fingerprint
+
+
+class Entry(IntEnum):
+    """What a fingerprint is of."""
+
+    FORWARD = 0  #: the result of a product or of attention, in the forward pass
+    RECOMPUTED = 1  #: one of the same form in the backward pass
+    SAVED = 2  #: the input of a product that will not be recomputed
+    REREAD = 3  #: such an input, as the product for its weight's gradient reads it
+    GRADIENT = 4  #: this rank's own gradient of one weight, before the exchange
+    SUMMAND = 5  #: what it adds to a sum over replicas
+    SENT = 6  #: a message to other ranks of its replica
+    RECEIVED = 7  #: a message from them
+
+
+class Difference(Enum):
+    """Why two claims about the same work differ."""
+
+    NONE = "they are equal"
+    FED = "a message from another rank differed first, so this rank does not answer for it"
+    CODE = "other kernels ran, such as another compiled graph, so they cannot be compared"
+    PATH = "the runs took other paths"
+    VALUE = "the same operators gave other values"
+
+
+@dataclass(slots=True)
+class StepClaim:
+    """The lists run in parallel. Values may be on the device until the step's tally."""
+
+    kinds: list[int] = field(default_factory=list)
+    #: A hash of the operator and of its weight's shape, or of the gradient's name.
+    forms: list[int] = field(default_factory=list)
+    #: A hash of the compiled kernels that had run by then, and of the settings that choose kernels.
+    codes: list[int] = field(default_factory=list)
+    values: list[Fingerprint] = field(default_factory=list)
+
+    def digest(self) -> int:
+        return draw(repr((self.kinds, self.values)))
+
+    def portable(self) -> "StepClaim":
+        """Without the summands, which depend on how long ago the job started."""
+        columns = self.kinds, self.forms, self.codes, self.values
+        places = [i for i, kind in enumerate(self.kinds) if kind != Entry.SUMMAND]
+        return StepClaim(*([column[i] for i in places] for column in columns))  # type: ignore[arg-type]
+
+    def first_difference(self, other: "StepClaim") -> int:
+        pairs = zip(self.kinds, self.values, other.kinds, other.values, strict=False)
+        differing = (i for i, (a, x, b, y) in enumerate(pairs) if (a, x) != (b, y))
+        return next(differing, min(len(self.kinds), len(other.kinds)))
+
+    def compare(self, other: "StepClaim") -> Difference:
+        """Only the first entry that differs counts, since all later ones may follow from it."""
+        if (self.kinds, self.values) == (other.kinds, other.values):
+            return Difference.NONE
+        at = self.first_difference(other)
+        if self.kinds[at : at + 1] == other.kinds[at : at + 1] == [Entry.RECEIVED]:
+            return Difference.FED
+        if self.codes[: at + 1][-1:] != other.codes[: at + 1][-1:]:
+            return Difference.CODE
+        alike = all(a[at : at + 1] == b[at : at + 1] for a, b in self._labels(other))
+        return Difference.VALUE if alike else Difference.PATH
+
+    def pack(self) -> str:
+        return json.dumps([self.kinds, self.forms, self.codes, self.values], separators=",:")  # type: ignore[arg-type]
+
+    @classmethod
+    def unpack(cls, text: str | bytes) -> "StepClaim":
+        return cls(*json.loads(text))
+
+    def _labels(self, other: "StepClaim") -> list[tuple[list[int], list[int]]]:
+        return [(self.kinds, other.kinds), (self.forms, other.forms)]

@@ -1,0 +1,125 @@
+"""Describes a call of a collective, and tells when its result has arrived.
+
+Functional collectives, DTensor, DDP and FSDP2 all end in these operators of `c10d`.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from torch import Tensor
+
+from replayaudit.torch import internals
+from replayaudit.torch.check.fingerprint import tensors_in
+
+#: For each operator: its pattern, and the places of the arguments that it sends and that it fills.
+OPERATORS: dict[Any, tuple[str, int | None, int | None]] = {
+    getattr(torch.ops.c10d, name).default: shape
+    for names, shape in {
+        "allreduce_ allreduce_coalesced_": ("reduce", 0, 0),
+        "reduce_scatter_ _reduce_scatter_base_ reduce_scatter_tensor_coalesced_": ("scatter", 1, 0),
+        "allgather_ _allgather_base_ allgather_into_tensor_coalesced_": ("gather", 1, 0),
+        "broadcast_": ("broadcast", 0, 0),
+        "send": ("pair", 0, None),
+        "recv_ recv_any_source_": ("pair", None, 0),
+        "scatter_ gather_ alltoall_": ("deal", 1, 0),
+        "alltoall_base_": ("split", 1, 0),
+        "reduce_": ("other", 0, 0),
+    }.items()
+    for name in names.split()
+}
+_SUM, _AVERAGE = 0, 1
+
+
+class Collective:
+    """One call of a collective, on one rank."""
+
+    def __init__(self, func: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> None:
+        self.pattern, source, target = OPERATORS[func]
+        names = (each.name for each in internals.schema_of(func).arguments)
+        named = dict(zip(names, args, strict=False)) | kwargs
+        self.group = dist.ProcessGroup.unbox(named["process_group"])
+        self.size, self.index = self.group.size(), self.group.rank()
+        if self.pattern == "broadcast" and self.index != named["root_rank"]:
+            source = None
+        self.sent = [] if source is None else list(tensors_in(args[source]))
+        self.received = [] if target is None else list(tensors_in(args[target]))
+        #: Whether each tensor that it sends is for one rank, and not to be cut into pieces.
+        self.sends_pieces = func is torch.ops.c10d.reduce_scatter_.default
+        self._fills_pieces = func is torch.ops.c10d.allgather_.default
+        self.sent_sizes = named.get("input_split_sizes")
+        self.received_sizes = named.get("output_split_sizes")
+        #: What undoes an average. None unless this is a floating-point sum.
+        self.scale: int | None = None
+        if self.pattern in ("reduce", "scatter") and all(map(Tensor.is_floating_point, self.sent)):
+            self.scale = {_SUM: 1, _AVERAGE: self.size}.get(named["reduce_op"].op())
+
+    @property
+    def moves_activations(self) -> bool:
+        """Whether it is of a kind that replicas never use to share gradients or weights."""
+        return self.pattern in ("pair", "deal", "split")
+
+    def pieces(self, tensors: list[Tensor], sizes: list[int] | None) -> Sequence[Tensor]:
+        """The parts of an all-to-all's buffer, one for each rank."""
+        whole = tensors[0].detach()
+        return whole.split(sizes) if sizes else whole.tensor_split(self.size)
+
+    def own_pieces(self) -> list[Tensor]:
+        """The parts of an all-gather's result that came from this rank."""
+        if self._fills_pieces:
+            return self.received[self.index :: self.size]
+        return [
+            each.detach().reshape(-1).tensor_split(self.size)[self.index] for each in self.received
+        ]
+
+
+class WatchedWork(dist.Work):
+    """Stands for a collective's handle, and calls `on_arrival` before the job reads the result.
+
+    The job decides when to wait, so communication still overlaps with computation.
+    """
+
+    def __init__(self, work: Any, on_arrival: Callable[[], None]) -> None:
+        super().__init__()
+        self._work = work
+        self._on_arrival: Callable[[], None] | None = on_arrival
+
+    @classmethod
+    def put_in(cls, result: Any, on_arrival: Callable[[], None]) -> tuple[Any, "WatchedWork"]:
+        """Replaces the handle in an operator's result. The caller must keep the new one alive."""
+        *values, boxed = result if isinstance(result, tuple) else [result]
+        # NCCL gives no handle for a call that is already in the order of the caller's stream.
+        watched = cls(dist.Work.unbox(boxed), on_arrival)
+        if not watched._work:
+            watched._arrive()
+            return result, watched
+        return ((*values, watched.boxed()) if values else watched.boxed()), watched
+
+    @property
+    def has_arrived(self) -> bool:
+        return self._on_arrival is None
+
+    def wait(self, *args: Any, **kwargs: Any) -> bool:
+        done: bool = self._work.wait(*args, **kwargs)
+        self._arrive()
+        return done
+
+    def get_future(self) -> Any:
+        def then(future: Any) -> Any:
+            self._arrive()
+            return future.value()
+
+        return self._work.get_future().then(then)
+
+    def __getattribute__(self, name: str) -> Any:
+        """Every other method of a handle, such as `is_completed`, is the real one's."""
+        if name in vars(dist.Work) and name not in ("wait", "get_future", "boxed"):
+            return getattr(self._work, name)
+        return super().__getattribute__(name)
+
+    def _arrive(self) -> None:
+        on_arrival, self._on_arrival = self._on_arrival, None
+        if on_arrival:
+            with internals.unwatched():
+                on_arrival()

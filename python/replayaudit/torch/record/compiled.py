@@ -1,0 +1,107 @@
+"""Sees the kernels that `torch.compile` generates, which do not go through the dispatcher.
+
+A compiled graph is a generated Python module, whose code calls its kernels by their global names.
+Those names are bound to thin wrappers. No graph is rewritten, so the job keeps its bits.
+"""
+
+import ast
+import functools
+import re
+from collections.abc import Callable
+from pathlib import Path
+from types import ModuleType, SimpleNamespace
+from typing import Any
+
+import torch
+
+from replayaudit.digest import digest, draw
+from replayaudit.torch import internals
+from replayaudit.torch.record.operator import Operator
+
+#: A Triton kernel's source names its GPU's index, which is no part of what it computes.
+_DEVICE = re.compile(r"(DeviceProperties\(type='cuda', index=)\d+")
+
+
+class Kernels:
+    """The kernels that this process has loaded. There is one instance, `KERNELS`."""
+
+    def __init__(self) -> None:
+        #: A hash of all that have run since the recorder last set it.
+        self.ran = 0
+        #: If set, it is given each kernel and its arguments, and must run it.
+        self.tracer: Callable[[Operator, Any], Any] | None = None
+        #: Whether a graph's new buffers are zeroed, so that they are the same on every chip.
+        self.zero_buffers = False
+        self._by_name: dict[str, Operator] = {}
+        self._wrapped: set[ModuleType] = set()
+
+    def wrap_new_graphs(self) -> bool:
+        """Returns whether there were any. A graph is first run as it is loaded, and so unseen."""
+        new = [each for each in internals.compiled_modules() if each not in self._wrapped]
+        self._wrapped.update(new)
+        for module in new:
+            if hasattr(module, "call") and module.__file__:
+                self._wrap(vars(module), Path(module.__file__).read_text())
+        return bool(new)
+
+    def operator(self, name: str, source: list[Any]) -> Operator:
+        """Another rank's kernel. It is compiled here if this rank's own graphs lack it."""
+        self.wrap_new_graphs()
+        if name not in self._by_name and source[0] == "cpp_pybinding":
+            with internals.unwatched():
+                self._describe(source, internals.compile_kernel(*source))
+        return self._by_name[name]
+
+    def _wrap(self, names: dict[str, Any], code: str) -> None:
+        """Finds each `name = async_compile.method(...)` in a graph's source."""
+        for line in ast.parse(code).body:
+            match line:
+                case ast.Assign(
+                    [ast.Name(name)],
+                    ast.Call(ast.Attribute(ast.Name("async_compile"), method), args),
+                ) if method in ("cpp_pybinding", "triton"):
+                    source = [method, *map(ast.literal_eval, args)]
+                    operator = self._describe(source, names[name])
+                    run = functools.partial(self._run, operator, draw(operator.name))
+                    names[name] = SimpleNamespace(run=run) if method == "triton" else run
+        for name in [name for name in names if name.startswith("empty_strided")]:
+            names[name] = functools.partial(self._allocate, names[name])
+
+    def _describe(self, source: list[Any], kernel: Any) -> Operator:
+        own = True
+        if source[0] == "triton":
+            # Inductor chooses a launch configuration by timing, and so perhaps not as on other
+            # hosts.
+            code = _DEVICE.sub(r"\g<1>0", source[2])
+            name = digest(code, *(str(each.config) for each in kernel.launchers))
+            own = "triton_heuristics.user_autotune" not in code
+            arguments = enumerate(kernel.fn.arg_names)
+            mutated = kernel.inductor_meta.get("mutated_arg_names", ())
+            written = [
+                i for i, each in arguments if "out_ptr" in each or each in mutated or not own
+            ]
+            run = functools.partial(_launch, kernel)
+        else:
+            name, run = digest(repr(source), internals.cpp_compiler()), kernel
+            types = enumerate(source[1])
+            written = [i for i, kind in types if "*" in kind and not kind.startswith("const")]
+        operator = Operator(f"compiled.{name.hex()}", run, frozenset(written), own, source=source)
+        return self._by_name.setdefault(operator.name, operator)
+
+    def _run(self, operator: Operator, number: int, *args: Any, **_stream: Any) -> Any:
+        self.ran = hash((self.ran, number))
+        return self.tracer(operator, args) if self.tracer else operator.run(*args)
+
+    def _allocate(self, allocate: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
+        tensor = allocate(*args, **kwargs)
+        if self.zero_buffers:
+            with internals.unwatched():
+                tensor.untyped_storage().fill_(0)
+        return tensor
+
+
+def _launch(kernel: Any, *args: Any) -> None:
+    kernel.run(*args, stream=torch.cuda.current_stream().cuda_stream)
+
+
+KERNELS = Kernels()

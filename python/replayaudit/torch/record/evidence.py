@@ -1,0 +1,118 @@
+"""Calls that are kept for witnesses, and the trace that finds a wrong one."""
+
+import random
+import sys
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import torch
+from torch import Tensor
+
+from replayaudit.evidence_pb2 import Chip
+from replayaudit.torch.check import products
+from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, unpack
+from replayaudit.torch.record.call import Call, digest_of, generator_for, result_of
+
+_TORCH, _AUDIT = str(Path(torch.__file__).parent), str(Path(__file__).parents[2])
+
+
+@dataclass(slots=True)
+class Evidence:
+    """A call that this chip made, on copies of its inputs, and what it got."""
+
+    call: Call
+    #: The fingerprints of its outputs. They may be on the device until the tally.
+    outputs: list[Fingerprint]
+    reason: str = "another host's replay differed"
+    #: A different result for the same call, and the chip that got it: None for this one.
+    other: tuple[Chip | None, int] | None = None
+    failed_checksum: bool = False
+    #: Whether it took random numbers, which another thread could have taken first.
+    drew: bool = False
+    #: The values of its outputs, for the chip's vendor.
+    values: list[Tensor] = field(default_factory=list)
+
+    @property
+    def result(self) -> int:
+        """As `Call.replay` gives it."""
+        return ~digest_of(self.outputs) if self.failed_checksum else digest_of(self.outputs)
+
+    @classmethod
+    def of(cls, before: Call, outputs: list[Tensor], **rest: Any) -> "Evidence":
+        """`before` has the inputs as they were.
+
+        Those that the call only read need not be copies.
+        """
+        values = [each.detach().clone() for each in outputs]
+        return cls(before.copy(), list(map(fingerprint, outputs)), values=values, **rest)
+
+
+class Sampler:
+    """Keeps a random share of a run's calls for another host to replay, within a budget."""
+
+    def __init__(self, budget_bytes: int, last_bytes: int, seed: int) -> None:
+        """`last_bytes` is the `offered_bytes` of the last such run."""
+        self._left_bytes, self._draws = budget_bytes, random.Random(seed)
+        self._share = budget_bytes / max(last_bytes, 1)
+        self.offered_bytes = 0
+        self.kept: list[Evidence] = []
+
+    def offer(self, before: Call, outputs: list[Fingerprint], drew: bool = False) -> None:
+        size_bytes = sum(each.nbytes for each in before.tensors())
+        self.offered_bytes += size_bytes
+        if self._draws.random() < self._share and size_bytes <= self._left_bytes:
+            self._left_bytes -= size_bytes
+            self.kept.append(Evidence(before.copy(), outputs, drew=drew))
+
+
+@dataclass(slots=True)
+class Trace:
+    """Every call of one run of a gradient: the results, by a hash of the inputs (`Call.work`)."""
+
+    #: Another chip's trace of the same batch.
+    expected: dict[int, list[int]] = field(default_factory=dict)
+    witness: Chip | None = None
+    #: Outputs to put in place of this chip's own, from `fingerprint.packed`.
+    repairs: dict[int, bytes] = field(default_factory=dict)
+    sampler: Sampler | None = None
+    results: dict[int, list[int]] = field(default_factory=dict)
+    #: The first call that had the expected inputs and gave another result.
+    differing: Evidence | None = None
+    #: Where the script first made a call that the other chip did not.
+    parted_at: str = ""
+
+    def run(self, call: Call) -> tuple[Any, products.Product | None]:
+        if not (call.operator.computes and call.can_be_copied()):
+            return call.run()
+        if call.operator.may_draw:
+            call.random_state = generator_for(call).get_state()
+        work, before = call.work(), call.copy(only_written=True)
+        result, made = call.run()
+        outputs, state = call.outputs(result), call.random_state
+        if work in self.repairs:
+            unpack(self.repairs[work], outputs)
+            made = None
+        drew = state is not None and not torch.equal(state, generator_for(call).get_state())
+        got = result_of(outputs)
+        self.results.setdefault(work, []).append(got := ~got if made and made.check()[0] else got)
+        others = [each for each in self.expected.get(work, ()) if each != got]
+        if others and not self.differing:
+            self.differing = Evidence.of(before, outputs)
+            self.differing.failed_checksum = got < 0
+            self.differing.other, self.differing.drew = (self.witness, others[0]), drew
+        elif self.expected and work not in self.expected and not self.parted_at:
+            self.parted_at = _place_in_script(call)
+        if self.sampler and outputs and call.operator.own:
+            self.sampler.offer(before, list(map(fingerprint, outputs)), drew)
+        return result, made
+
+
+def _place_in_script(call: Call) -> str:
+    """Is "" inside FSDP2 and DDP, whose own calls rightly differ from rank to rank."""
+    frame: Any = sys._getframe()
+    while frame and frame.f_code.co_filename.startswith((_TORCH, _AUDIT)):
+        if any(part in frame.f_code.co_filename for part in ("/fsdp/", "/distributed_c10d")):
+            return ""
+        frame = frame.f_back
+    return f"{call.operator.name}, at {frame.f_code.co_filename}:{frame.f_lineno}" if frame else ""

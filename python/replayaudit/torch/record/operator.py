@@ -1,0 +1,87 @@
+"""What the audit needs to know about an operator or a compiled kernel."""
+
+import functools
+import re
+import sys
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+import torch
+
+from replayaudit.digest import draw
+from replayaudit.torch import internals
+
+_OWN_NAMESPACES = ("aten", "prims", "fsdp", "inductor")
+_OTHER_NAMESPACES = ("c10d", "_c10d_functional", "_dtensor", "profiler", "prim")
+#: They compute no values, although their schemas do not say so.
+_IDLE = re.compile(
+    r"_unsafe_view|unsafe_split.*|_reinterpret_tensor|resize_.*|record_stream|all_gather_copy_in"
+    r"|(sym|is|_has)_.*|_local_scalar_dense|item"
+)
+_ALLOCATING = re.compile(r"(new_)?empty(_like|_strided|_permuted)?")
+#: Batch norms, and recurrent layers going backward, write these without saying so.
+_STATISTICS, _WORKSPACES = {"running_mean", "running_var"}, {"workspace", "reserve"}
+
+
+@dataclass(frozen=True, eq=False)
+class Operator:
+    name: str  #: the same in every process
+    run: Callable[..., Any]
+    #: The arguments that it writes, by position and by name.
+    written: frozenset[int | str] = frozenset()
+    #: Whether it is PyTorch's own code, which is the same on every host and has no hidden state.
+    #: Only a wrong result from such code can get a chip named.
+    own: bool = True
+    computes: bool = True  #: false for a view, an allocation or a collective
+    allocates: bool = False
+    may_draw: bool = False  #: from a random generator
+    for_each: bool = False  #: it does the same to each tensor of its lists
+    outputs: int = 0  #: if not 0, its further outputs may never be written
+    func: Any = None  #: as the dispatcher knows it
+    source: Any = None  #: for a compiled kernel, what another rank needs to build it
+
+
+#: Its result is its argument. Witnesses replay it to say what a tensor's fingerprint should be.
+HOLD = Operator("hold", lambda tensor: tensor)
+
+
+@functools.cache
+def operator_of(func: Any) -> Operator:
+    name, own = func.overloadpacket.__name__, func.namespace in _OWN_NAMESPACES
+    undeclared = _WORKSPACES if "backward" in name else _STATISTICS
+    written = set[int | str]()
+    for place, formal in enumerate(internals.schema_of(func).arguments):
+        if (formal.alias_info and formal.alias_info.is_write) or formal.name in undeclared:
+            written |= {place, formal.name}
+    allocates = own and bool(_ALLOCATING.fullmatch(name))
+    idle = func.is_view or torch.Tag.inplace_view in func.tags or _IDLE.fullmatch(name)
+    return Operator(
+        str(func),
+        func,
+        frozenset(written),
+        own and internals.has_own_kernel(func),
+        computes=not (idle or allocates or func.namespace in _OTHER_NAMESPACES),
+        allocates=allocates,
+        may_draw=torch.Tag.nondeterministic_seeded in func.tags,
+        for_each=own and name.startswith(("_foreach_", "_fused_adam", "_fused_sgd")),
+        # Those of attention are for dropout.
+        outputs=2 if own and name.startswith("_scaled_dot") and "backward" not in name else 0,
+        func=func,
+    )
+
+
+def kernel_switches(on_cpu: bool) -> tuple[object, ...]:
+    """The global settings that can change the bits of an operator's result."""
+    return (
+        *internals.precisions(on_cpu),
+        *(torch.backends.mkldnn.enabled, torch.are_deterministic_algorithms_enabled()),
+        *(torch.get_num_threads(), torch.get_default_dtype(), internals.replaced_kernels()),
+        sys.float_info.min / 2 == 0,  # denormals are flushed, as after loading -ffast-math code
+    )
+
+
+@functools.lru_cache(1 << 16)
+def number_for(*constants: object) -> int:
+    """A hash that is the same in every process, which Python's own is not for strings."""
+    return draw(repr(constants))

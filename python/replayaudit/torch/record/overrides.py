@@ -1,0 +1,87 @@
+"""Registers kernels in place of a few of PyTorch's: matrix products, attention and collectives.
+
+That reaches them alike in eager and compiled code, and beneath DTensor, while every other operator
+runs without Python. Each override hands its call to the recorder, if one is listening.
+"""
+
+import functools
+import threading
+import warnings
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from typing import Any
+
+import torch
+
+from replayaudit.torch import internals
+from replayaudit.torch.check import products
+from replayaudit.torch.record import collectives
+
+_ATTENTION = "flash_attention_for_cpu flash_attention efficient_attention cudnn_attention"
+ATTENTION = {
+    getattr(torch.ops.aten, f"_scaled_dot_product_{name}{way}").default
+    for name in _ATTENTION.split()
+    for way in ("", "_backward")
+}
+OPERATORS = {*products.OPERATORS, *ATTENTION, *collectives.OPERATORS}
+
+#: Is given an operator, a function that runs it, and its arguments. It returns the result.
+Listener = Callable[[Any, Callable[..., Any], Sequence[Any], dict[str, Any]], Any]
+
+
+class _Thread(threading.local):
+    #: Whether it is in the listener, whose own products must go straight to their kernels.
+    inside = False
+
+
+class Overrides:
+    """They stay registered until `remove`, since other threads may be using the dispatcher."""
+
+    def __init__(self, device: torch.device) -> None:
+        self._listener: Listener | None = None
+        self._job_thread, self._thread = 0, _Thread()
+        self._libraries = {name: torch.library.Library(name, "IMPL") for name in ("aten", "c10d")}
+        key = device.type.upper()
+        for func in OPERATORS:
+            try:
+                kernel = torch.library.get_kernel(func, key)
+            except RuntimeError:  # This type of device lacks the operator.
+                continue
+            with warnings.catch_warnings(action="ignore"):  # PyTorch warns of every override.
+                override = functools.partial(self._override, func, kernel.call_boxed)
+                library = self._libraries[func.namespace]
+                library.impl(func, override, key, with_keyset=True, allow_override=True)
+
+    def remove(self) -> None:
+        while self._libraries:
+            internals.remove_overrides(self._libraries.popitem()[1])
+
+    def listen(self, listener: Listener | None) -> None:
+        """Sends it the calls of this thread and of autograd's, but not those of a data loader's."""
+        self._listener, self._job_thread = listener, threading.get_ident()
+
+    def hand_over(
+        self, func: Any, run: Callable[..., Any], args: Sequence[Any], kwargs: dict[str, Any]
+    ) -> Any:
+        thread, listener = self._thread, self._listener
+        if not listener or thread.inside or internals.is_compiling():
+            return run(*args, **kwargs)
+        if threading.get_ident() != self._job_thread and not internals.in_backward():
+            return run(*args, **kwargs)
+        thread.inside = True
+        try:
+            return listener(func, run, args, kwargs)
+        finally:
+            thread.inside = False
+
+    @contextmanager
+    def bypassed(self) -> Iterator[None]:
+        """For the audit's own work in the middle of a step."""
+        was, self._thread.inside = self._thread.inside, True
+        try:
+            yield
+        finally:
+            self._thread.inside = was
+
+    def _override(self, func: Any, kernel: Any, keys: Any, /, *args: Any, **kwargs: Any) -> Any:
+        return self.hand_over(func, functools.partial(kernel, keys), args, kwargs)

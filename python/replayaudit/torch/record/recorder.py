@@ -1,0 +1,266 @@
+"""Records one run of a step's gradient: its claim, its checksums and its collectives.
+
+Nothing here waits for the device. What is still there is read in one go, by `resolve`.
+"""
+
+import statistics
+from collections import Counter
+from collections.abc import Callable, Collection, Sequence
+from functools import partial
+from typing import Any
+
+import torch
+import torch.distributed as dist
+from torch import Tensor
+
+from replayaudit.torch import internals
+from replayaudit.torch.check import products
+from replayaudit.torch.check.exchange import Exchange
+from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local, resolve
+from replayaudit.torch.check.levels import Level
+from replayaudit.torch.check.recomputation import Recomputation
+from replayaudit.torch.checkpoint.layouts import plain_parts
+from replayaudit.torch.record import collectives
+from replayaudit.torch.record.call import Call, result_of
+from replayaudit.torch.record.claim import Entry, StepClaim
+from replayaudit.torch.record.compiled import KERNELS
+from replayaudit.torch.record.evidence import Evidence, Trace
+from replayaudit.torch.record.operator import kernel_switches, number_for, operator_of
+
+#: The most failed calls that are kept of one run, each with a copy of its inputs.
+MAX_EVIDENCE = 4
+
+
+class Recorder:
+    """`recomputation` is that of the batch's owner. `peers` hold the same weights as this rank."""
+
+    def __init__(
+        self,
+        level: Level,
+        device: torch.device,
+        recomputation: Recomputation,
+        peers: Collection[int],
+        trace: Trace | None = None,
+    ) -> None:
+        self._level, self._recomputation, self._peers = level, recomputation, peers
+        self._run = trace.run if trace else Call.run
+        self.trace, self.claim, self.exchange = trace, StepClaim(), Exchange(device)
+        #: The calls that failed their checks. On a GPU that shows too late to keep their inputs.
+        self.evidence: list[Evidence] = []
+        self._failed: list[Fingerprint] = []
+        #: Whether this rank's own part of an all-reduce would be the same in any replica.
+        self.all_reduces_compare = False
+        #: The ranks that it exchanged activations with, other than in sums and gathers.
+        self.partners: set[int] = set()
+        #: The weights whose gradients came, and the lowest and highest value of each gradient.
+        self._weights: list[int] = []
+        self._extremes: list[Any] = []
+        self._seen = Counter[int]()  # forward products by form, since the last gradient
+        self._forward_forms: set[int] = set()
+        self._saved_shapes: set[torch.Size] = set()
+        self._reduced: set[int] = set()
+        # For the coverage: arithmetic that had no checksum, by its place in the claim or else -1.
+        self._arithmetic, self._unchecked = 0, Counter[int]()
+        self._tolerances: list[Fingerprint] = []
+        #: The elements of matrices that products read forward, and wrote backward, by their size.
+        self._matrices = Counter[int](), Counter[int]()
+        self._trained: dict[int, torch.Size] = {}
+        KERNELS.ran = number_for(kernel_switches(device.type == "cpu"))
+
+    def on_call(
+        self, func: Any, run: Callable[..., Any], args: Sequence[Any], kwargs: dict[str, Any]
+    ) -> Any:
+        """Is given every product, attention and collective."""
+        if func in collectives.OPERATORS:
+            call = collectives.Collective(func, args, kwargs)
+            return self._collective(call, partial(run, *args, **kwargs))
+        if func in products.OPERATORS:
+            return self._product(Call(operator_of(func), args, kwargs))
+        return self._attention(Call(operator_of(func), args, kwargs))
+
+    def on_gradient(self, weight: int, is_matrix: bool, gradient: Tensor) -> None:
+        """Is given each weight's gradient, before it is added to any other."""
+        self._seen.clear()
+        if is_matrix:
+            self._trained[weight] = local(gradient).shape
+        with internals.unwatched():
+            for part in map(local, plain_parts({"": internals.arrived(gradient)}).values()):
+                self._add(Entry.GRADIENT, weight, part := internals.arrived(part))
+                if part.is_floating_point() and part.numel() and self._level.checksums:
+                    self._weights.append(weight)
+                    ends = torch.aminmax(part)
+                    self._extremes += map(float if part.is_cpu else Tensor.double, ends)
+
+    def resolve(self, *others: list[Fingerprint]) -> None:
+        lists = self.claim.values, self._failed, self._extremes, self._tolerances
+        resolve(*lists, self.exchange.fingerprints, *others)
+
+    def alarm(self) -> str:
+        """Why the chip seems to have contradicted itself, or ""."""
+        if self.failed_a_check():
+            return self.evidence[0].reason if self.evidence else "a product failed its checksum"
+        return self.recomputation_alarm()
+
+    def failed_a_check(self) -> bool:
+        return any(self._failed)
+
+    def recomputation_alarm(self) -> str:
+        return self._recomputation.alarm(self.claim)
+
+    @property
+    def evidence_is_complete(self) -> bool:
+        """Whether witnesses of single calls can settle all of its alarms."""
+        return sum(map(bool, self._failed)) == len(self.evidence) and not self.recomputation_alarm()
+
+    def largest(self) -> dict[int, float]:
+        """The largest magnitude in each weight's gradients. NaN counts as infinite."""
+        found: dict[int, float] = {}
+        for weight, *ends in zip(self._weights, self._extremes[::2], self._extremes[1::2]):  # noqa: B905
+            size = max(abs(end) if end == end else float("inf") for end in ends)
+            found[weight] = max(float(size), found.get(weight, 0))
+        return found
+
+    def checked_share(self) -> float:
+        unmatched = self._recomputation.unmatched(self.claim) | {-1}
+        return 1 - sum(self._unchecked[place] for place in unmatched) / max(1, self._arithmetic)
+
+    def seen_share(self) -> float:
+        """The share of the trained matrices whose products came through here, both ways."""
+        trained, (forward, backward) = Counter[int](), self._matrices
+        for shape in self._trained.values():
+            trained[shape[-2] * shape[-1]] += shape.numel()
+        return (trained & forward & backward).total() / trained.total() if +trained else 1.0
+
+    def tolerance(self) -> float:
+        return float(statistics.median_low(self._tolerances or [0]))
+
+    def _product(self, call: Call) -> Any:
+        func, level, learned = call.operator.func, self._level, self._recomputation
+        a, b = call.args[products.OPERATORS[func][1] :][:2]
+        # The number of tokens is left out, so that it may change from step to step.
+        form = number_for(b.shape[-2:], b.stride(-1) == 1, a.stride(-1) == 1, a.dim())
+        backward, place = internals.in_backward(), -1
+        if backward:
+            twice = form in learned.trusted and form in self._forward_forms
+            if a.stride(-1) != 1 and b.shape in self._saved_shapes:
+                self._add(Entry.REREAD, 0, b)
+        else:
+            twice = (form, self._seen[form]) in learned.twice
+            if learned.twice and not twice:
+                self._saved_shapes.add(a.shape)
+                self._add(Entry.SAVED, form, a)
+        call.checksum = level.checksums if level.everything or not twice else ""
+        result, checked = self._checked(call) if call.checksum else (self._run(call)[0], False)
+        if not backward or form in self._forward_forms:
+            place = self._add_result(form, backward, [result])
+        matrix = result if backward else b
+        self._matrices[backward][matrix.shape[-2] * matrix.shape[-1]] += matrix.numel()
+        self._arithmetic += (arithmetic := products.arithmetic(func, call.args))
+        if not (checked or (backward and twice)):
+            self._unchecked[-1 if backward else place] += arithmetic
+        return result
+
+    def _attention(self, call: Call) -> Any:
+        twice = self._level.everything and not _drops_out(call)
+        result = self._twice(call)[0] if twice else self._run(call)[0]
+        if "backward" not in call.operator.name:
+            # The second output is the log-sum-exp, which feeds no product.
+            self._add_result(number_for(call.operator.name), internals.in_backward(), result[:2])
+        return result
+
+    def _checked(self, call: Call) -> tuple[Any, bool]:
+        """Runs a product with its checksum, or twice if it has none."""
+        written = {id(each.untyped_storage()) for each in call.written()}
+        if written and any(
+            id(t.untyped_storage()) in written for t in call.args if torch.is_tensor(t)
+        ):
+            return self._twice(call)  # Its result overwrites an input.
+        result, made = self._run(call)
+        if not made:
+            return self._twice(call, result)
+        self._failed.append(wrong := made.check()[0])
+        self._tolerances.append(made.tolerance)  # type: ignore[arg-type]
+        if self._is_evidence(call, wrong):
+            reason = f"{call.operator.name} failed its checksum"
+            self.evidence.append(Evidence.of(call, [result], reason=reason, failed_checksum=True))
+        return result, True
+
+    def _twice(self, call: Call, result: Any = None) -> tuple[Any, bool]:
+        """Runs a call a second time, on copies of what it writes. `result` is that of the first."""
+        if not call.can_be_copied():
+            return (self._run(call)[0] if result is None else result), False
+        before = call.copy(only_written=True)
+        result = self._run(call)[0] if result is None else result
+        second = before.copy(only_written=True)
+        outputs, again = call.outputs(result), second.outputs(self._run(second)[0])
+        pairs = zip(map(fingerprint, outputs), map(fingerprint, again), strict=True)
+        self._failed.append(wrong := sum(x != y for x, y in pairs))
+        if self._is_evidence(call, wrong):
+            reason, other = f"{call.operator.name} gave two results", (None, result_of(again))
+            self.evidence.append(Evidence.of(before, outputs, reason=reason, other=other))
+        return result, True
+
+    def _is_evidence(self, call: Call, wrong: Fingerprint) -> bool:
+        """Not if its inputs are NumPy's too, since another thread may have been writing them."""
+        is_known = type(wrong) is int and wrong and len(self.evidence) < MAX_EVIDENCE
+        return bool(is_known) and all(t.untyped_storage().resizable() for t in call.tensors())
+
+    def _collective(self, call: collectives.Collective, launch: Callable[[], Any]) -> Any:
+        ranks, claim = dist.get_process_group_ranks(call.group), self.claim
+        places = range(0)
+        if call.moves_activations or sum(rank in self._peers for rank in ranks) < 2:
+            self.partners.update(ranks if call.moves_activations else ())
+            for each in call.sent:
+                self._add(Entry.SENT, 0, each)
+            # What it will receive has its place now, since it may arrive on another thread.
+            places = range(len(claim.values), len(claim.values) + len(call.received))
+            for _ in places:
+                self._add(Entry.RECEIVED, 0, None)
+        elif call.scale and internals.in_backward():
+            self._summands(call)
+
+        def note_receipt() -> None:
+            for place, each in zip(places, call.received, strict=False):
+                claim.values[place] = fingerprint(each)
+
+        return self.exchange.run(call, launch, note_receipt)
+
+    def _summands(self, call: collectives.Collective) -> None:
+        """Claims what goes into a sum over replicas, unless it holds the result of an earlier one.
+
+        That result's bits depend on which replica had which batch.
+        """
+        buffers = {id(each.untyped_storage()) for each in call.sent}
+        self.all_reduces_compare &= call.pattern == "reduce" and not buffers & self._reduced
+        self._reduced |= buffers
+        for each in call.sent if call.pattern == "scatter" or self.all_reduces_compare else ():
+            self._add(Entry.SUMMAND, 0, each)
+
+    def _add_result(self, form: int, backward: bool, outputs: Sequence[Tensor]) -> int:
+        for index, each in enumerate(outputs):
+            self._add(Entry.RECOMPUTED if backward else Entry.FORWARD, form + index, each)
+            if not backward:
+                self._seen[form + index] += 1
+        if not backward:
+            self._forward_forms.add(form)
+        return len(self.claim.values) - 1
+
+    def _add(self, kind: Entry, form: int, tensor: Tensor | None) -> None:
+        claim = self.claim
+        claim.kinds.append(kind.value)
+        claim.forms.append(form)
+        claim.codes.append(KERNELS.ran)
+        claim.values.append(0 if tensor is None else fingerprint(_in_memory_order(tensor)))
+
+
+def _in_memory_order(tensor: Tensor) -> Tensor:
+    """A view that is contiguous if the tensor is dense, so that it is hashed without a copy."""
+    if tensor.is_contiguous():
+        return tensor
+    with internals.unwatched():
+        return tensor.detach().permute(sorted(range(tensor.dim()), key=tensor.stride, reverse=True))
+
+
+def _drops_out(call: Call) -> bool:
+    names = (each.name for each in internals.schema_of(call.operator.func).arguments)
+    return bool((dict(zip(names, call.args, strict=False)) | call.kwargs).get("dropout_p"))

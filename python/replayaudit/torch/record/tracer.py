@@ -1,0 +1,70 @@
+"""A dispatch mode that hands every operator and compiled kernel to a function, as a `Call`.
+
+It is too slow for a sound step's gradient. It watches the update, which has few operators, and the
+runs of a gradient that an inquest looks into.
+"""
+
+from collections.abc import Callable
+from typing import Any
+
+from replayaudit.torch import internals
+from replayaudit.torch.check.fingerprint import is_wrapper, tensors_in
+from replayaudit.torch.record import overrides
+from replayaudit.torch.record.call import Call
+from replayaudit.torch.record.compiled import KERNELS
+from replayaudit.torch.record.operator import Operator, operator_of
+
+#: Runs a call, and returns its result.
+Runner = Callable[[Call], Any]
+
+
+class Tracer(internals.TorchDispatchMode):
+    """Without `runner` it only passes calls on.
+
+    A mode lies above the overridden kernels. So the tracer hands their calls to the recorder
+    itself, and a mode beneath it, such as a fault injector's, is then beneath the recorder too.
+    """
+
+    supports_higher_order_operators = True
+
+    def __init__(
+        self, installed: overrides.Overrides, runner: Runner | None, zero_buffers: bool = False
+    ) -> None:
+        super().__init__()  # type: ignore[no-untyped-call]
+        self._overrides, self._runner, self._zero_buffers = installed, runner, zero_buffers
+
+    @classmethod
+    def ignore_compile_internals(cls) -> bool:
+        return True  # or `torch.compile` would be off
+
+    def start(self) -> None:
+        self.__enter__()  # type: ignore[no-untyped-call]
+        KERNELS.tracer = self._kernel if self._runner else None
+        KERNELS.zero_buffers = self._zero_buffers
+
+    def stop(self) -> None:
+        """The script may have entered modes of its own since `start`. Those stay."""
+        KERNELS.tracer, KERNELS.zero_buffers = None, False
+        with internals.beneath_modes_above(internals.depth_of(self)):
+            self.__exit__(None, None, None)  # type: ignore[no-untyped-call]
+
+    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
+        kwargs = kwargs or {}
+        if internals.is_compiling():
+            return func(*args, **kwargs)
+        if any(map(is_wrapper, types)):
+            return NotImplemented  # A DTensor, say, comes back with its local tensors.
+        if func in overrides.OPERATORS:
+            return self._overrides.hand_over(func, func, args, kwargs)
+        if not (self._runner and isinstance(func, internals.OpOverload)):
+            return func(*args, **kwargs)
+        result = self._runner(Call(operator := operator_of(func), args, kwargs))
+        if operator.allocates and self._zero_buffers:
+            with internals.unwatched():
+                for each in filter(internals.is_plain, tensors_in(result)):
+                    each.untyped_storage().fill_(0)  # type: ignore[attr-defined]
+        return result
+
+    def _kernel(self, operator: Operator, args: Any) -> Any:
+        assert self._runner
+        return self._runner(Call(operator, args, {}))

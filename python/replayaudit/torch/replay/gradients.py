@@ -1,0 +1,191 @@
+"""Decides whether a step's gradient may be applied: it takes samples, and acts on what is found.
+
+A *sample* is a step in which every replica also computes another replica's micro-batch. It sees any
+bit, also one that the chip gets wrong every time. A job with one replica has a second run of its
+own traced instead, and other hosts replay a share of those calls.
+"""
+
+import logging
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+
+from replayaudit.digest import draw
+from replayaudit.evidence_pb2 import Claim, Grade
+from replayaudit.group import rendezvous
+from replayaudit.manager import StoppedError
+from replayaudit.replay.inquest import Finding, reasons_in
+from replayaudit.torch.check.held import Recheck
+from replayaudit.torch.check.outliers import Outliers
+from replayaudit.torch.record.claim import Difference
+from replayaudit.torch.record.evidence import Evidence, Sampler, Trace
+from replayaudit.torch.replay.disputes import CallInquest
+from replayaudit.torch.replay.inquest import FIRST_RUN, StepInquest
+from replayaudit.torch.replay.rerun import Gradient
+from replayaudit.torch.replay.response import Response
+from replayaudit.torch.replay.runner import Run, Runner, exchange_failed
+from replayaudit.torch.replay.witness import Witness
+from replayaudit.torch.settings import TorchSettings
+
+#: The share of steps that are sampled, unless `replay_share` is set.
+DEFAULT_SHARE = 0.01
+#: How often a step's gradient is run before giving up on repairing it. Each run costs an inquest.
+MAX_REPAIR_RUNS = 5
+#: After this many samples in a row that the script spoilt, replicas stop replaying each other.
+MAX_UNREPEATABLE = 2
+
+log = logging.getLogger("replayaudit")
+
+
+@dataclass(slots=True)
+class Sample:
+    runs: list[Run] = field(default_factory=list)
+    #: This rank's calls that another host replayed, and its own replay of another's if that
+    #: differed.
+    calls: Sequence[Evidence] = ()
+    dispute: Claim | None = None
+    #: Whether any rank found a difference, and whether all of them could compare their work.
+    failed: bool = False
+    complete: bool = False
+
+
+class GradientAudit:
+    """All ranks make the same calls, in the same order."""
+
+    def __init__(
+        self, witness: Witness, runner: Runner, response: Response, settings: TorchSettings
+    ) -> None:
+        self._world, self._witness, self._runner = witness.world, witness, runner
+        self._response, self._settings = response, settings
+        self._period = round(1 / (settings.replay_share or DEFAULT_SHARE))
+        self._key, self.outliers = self._world.folder.key(), Outliers(1 / self._period)
+        self._world.note_replay_share(1 / self._period)
+        self._owed, self._unrepeatable, self._offered_bytes = True, 0, 0
+        #: Claims about gradients that a crash left undecided.
+        self.saved: list[Claim] = []
+        #: Whether the newest step is sampled, and whether every chip's work was matched in it.
+        self.sampled = self.passed = False
+
+    @property
+    def replicas_replay(self) -> bool:
+        return self._runner.pairing.count > 1 and self._unrepeatable < MAX_UNREPEATABLE
+
+    def check(
+        self, gradient: Gradient, run: Run, changed: Sequence[Recheck], intact: Callable[[], bool]
+    ) -> tuple[Run, bool]:
+        """Returns the run to train on, and whether it is wrong. Raises StoppedError if need be.
+
+        `changed` is state that changed at rest, and `intact` says whether all of it is right again.
+        """
+        world, step, repairs = self._world, gradient.step, dict[int, bytes]()
+        due = draw(self._key, "sample", step // self._period) % self._period == step % self._period
+        outlier = 0 < 2 * run.sums["outliers"] <= world.group.size
+        self.sampled = self._owed = self._owed or due
+        self.passed, largest = False, run.recorder.largest()
+        for _ in range(MAX_REPAIR_RUNS):
+            finding, redo = self._examine(gradient, run, changed, repairs, self._owed or outlier)
+            if not finding.spoiled:
+                self._response.to(finding, repairable=True)
+                self.outliers.learn(largest, outlier)
+                return run, False
+            # A run of DDP's first step would now round differently from an unaudited job's.
+            same_sums = step > 1 or self._runner.sums_repeat
+            repairable = gradient.repeatable and same_sums and intact()
+            if not (redo and repairable):
+                self._response.to(finding, repairable)
+                if self._settings.on_error != "repair":
+                    return run, True
+            rendezvous.begin_attempt(world)  # The recorded cases are about the wrong run.
+            tracing = world.tally.take(repairs=bool(repairs))["repairs"]
+            again = self._runner.again(gradient, 0, Trace(repairs=repairs) if tracing else None)
+            assert again
+            run, changed, self._owed = again, (), True
+        self._response.manager.rescue(last_chance=True)
+        raise StoppedError(finding)
+
+    def _examine(
+        self,
+        gradient: Gradient,
+        run: Run,
+        changed: Sequence[Recheck],
+        repairs: dict[int, bytes],
+        wants_sample: bool,
+    ) -> tuple[Finding, bool]:
+        """Returns what was found, and whether to run the step again whatever `on_error` says."""
+        world, sums = self._world, run.sums
+        signs = {
+            "alarms": sums["alarms"] or sums.get("changed"),
+            "exchange": exchange_failed(sums),
+            "reopened": (saved := [c for c in self.saved if c.work.step == gradient.step]),
+        }
+        if self._response.manager.inquests_paused:
+            return Finding(spoiled=any(signs.values())), False
+        if not (any(signs.values()) or (wants_sample and gradient.repeatable)):
+            return Finding(), False
+        run.note_outputs(gradient)
+        with gradient.aside():
+            sample = Sample() if any(signs.values()) else self._sample(gradient, run)
+            if not (reasons := reasons_in(signs | {"disputes": sample.failed})):
+                self.passed, self._unrepeatable = sample.complete, self._unrepeatable_after(sample)
+                return Finding(), False
+            calls = CallInquest(self._witness, reasons[0])
+            inquest = StepInquest(calls, self._runner, gradient, repairs)
+            calls.examine_samples(sample.calls, sample.dispute)
+            if sums.get("changed"):  # All that the step computed may follow from that.
+                calls.examine_memory(changed)
+            else:
+                inquest.examine(run, sample.runs, saved)
+            self.saved = [each for each in self.saved if each not in saved]
+            finding = self._response.close(calls)
+            policy, tainted = self._settings.on_error, world.lineage.grade == Grade.tainted
+            matters = policy == "continue" or (policy == "stop" and not finding.convicted)
+            can_tell = gradient.repeatable and not (tainted or sums.get("changed") or sample.calls)
+            if finding.spoiled and matters and can_tell and inquest.showed_no_harm(run):
+                rendezvous.begin_attempt(world)  # The recorded case is about the first run.
+                finding = Finding(convicted=finding.convicted)
+        if finding.spoiled and policy == "repair":
+            repairs |= calls.repairs()
+        if inquest.unrepeatable:
+            self._note_unrepeatable(inquest.unrepeatable)
+        return finding, inquest.merely_odd and not tainted
+
+    def _sample(self, gradient: Gradient, first: Run) -> Sample:
+        runner, sample, self._owed = self._runner, Sample(), False
+        seed = draw(self._key, "pairing", gradient.step)
+        if self.replicas_replay:
+            sample.runs += filter(None, [runner.again(gradient, runner.pairing.shifts(seed)[0])])
+        if not (complete := bool(sample.runs)):
+            sampler = Sampler(self._settings.max_sample_bytes, self._offered_bytes, seed)
+            runner.again(gradient, 0, Trace(sampler=sampler))
+            self._offered_bytes, sample.calls = sampler.offered_bytes, sampler.kept
+            sample.dispute, complete = self._witness.cross_check(sampler.kept, seed), True
+        differs = bool(sample.dispute)
+        # Only a second try sees an error in the sum over replicas, which no claim covers.
+        if self._period == 1 and not self._unrepeatable and (own := runner.again(gradient)):
+            comparable = runner.sums_repeat and not first.compiled
+            differs |= comparable and own.outputs != first.outputs
+            sample.runs.append(own)
+        for run in sample.runs:
+            difference = first.about_me.compare(run.about_me)
+            differs |= run.alarmed or difference is not Difference.NONE
+            if difference is Difference.CODE and not first.compiled:
+                differs = complete = False
+        sums = self._world.tally.take(differs=differs, incomplete=not complete)
+        sample.failed, sample.complete = bool(sums["differs"]), not sums["incomplete"]
+        return sample
+
+    def _unrepeatable_after(self, sample: Sample) -> int:
+        return 0 if sample.complete and self.replicas_replay else self._unrepeatable
+
+    def _note_unrepeatable(self, where: str) -> None:
+        self._unrepeatable += 1
+        self._owed = True  # The next step will show whether it happened only once.
+        given_up = self._unrepeatable >= MAX_UNREPEATABLE
+        if self._world.rank == 0 and (given_up or where != FIRST_RUN):
+            log.warning(
+                "replayaudit: a replay of step %d differs because of the script, and no chip is "
+                "accused. The first difference is in %s. Does the gradient depend on the rank, a "
+                "counter or a random generator of its own? Pass such things as arguments.%s",
+                self._world.step,
+                where,
+                " From now on samples replay only single calls." * given_up,
+            )

@@ -1,0 +1,269 @@
+"""The inquest into a step's gradient, by replays of whole micro-batches.
+
+Every rank runs its own batch again (the second try), and then two other replicas run it. A chip
+whose claim differs from the others' has either
+
+- kept to its claim. The step is then traced, and the first call that gives another result for the
+  same inputs goes to witnesses. If there is no such call, the script is the cause.
+- or contradicted itself. It is named if an alarm of its own fired too, or if it is its second case.
+  Otherwise it is a suspect, since a cache that grows looks just like that, once.
+"""
+
+import json
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+
+from replayaudit.digest import draw
+from replayaudit.evidence_pb2 import Chip, Claim, Work
+from replayaudit.replay.inquest import already_convicted
+from replayaudit.torch import internals
+from replayaudit.torch.check.recomputation import Recomputation
+from replayaudit.torch.record.claim import Difference, StepClaim
+from replayaudit.torch.record.evidence import Trace
+from replayaudit.torch.replay.disputes import CallInquest
+from replayaudit.torch.replay.rerun import Gradient
+from replayaudit.torch.replay.runner import Run, Runner, exchange_failed
+
+#: The differences for which the chip that made a claim may have to answer.
+ANSWERABLE = Difference.VALUE, Difference.PATH
+#: `StepInquest.unrepeatable` for a script that does some things only once, such as filling a cache.
+FIRST_RUN = "its first run of the step"
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Statement:
+    """What one chip got in one run of this rank's batch."""
+
+    chip: Chip
+    claim: StepClaim
+    alarmed: bool
+    replay: bool = True
+    shift: int = 0
+
+
+class StepInquest:
+    """All ranks call each method together, within `Gradient.aside`."""
+
+    def __init__(
+        self, calls: CallInquest, runner: Runner, gradient: Gradient, repairs: dict[int, bytes]
+    ) -> None:
+        """`repairs` are the outputs that an earlier inquest into this step put right."""
+        self._calls, self._runner, self._gradient, self._repairs = calls, runner, gradient, repairs
+        self._world = calls.witness.world
+        self._statements: list[Statement] = []
+        self._second_try: Run | None = None
+        self._traced = False
+        #: Where the script does something that a replay cannot repeat, if that was the cause.
+        self.unrepeatable = ""
+        #: Whether all that is known is that the first run, which raised no alarm, was not repeated.
+        self.merely_odd = False
+
+    def examine(self, first: Run, samples: Sequence[Run], saved: Sequence[Claim] = ()) -> None:
+        """`first` was made for training. `saved` are claims that a crash left open in this step."""
+        world, calls = self._world, self._calls
+        kept = self._keep(first) if first.recorder.recomputation_alarm() else None
+        calls.examine_calls(first.recorder.evidence)
+        calls.examine_calls([each for run in samples for each in run.recorder.evidence], True)
+        known = world.chip.serial in calls.convicted or already_convicted(world, [world.chip])
+        unexplained = first.alarmed and not (known or first.recorder.evidence_is_complete)
+        if exchange_failed(first.sums):  # No chip answers for what it made of a damaged message.
+            calls.blame_exchange(first.recorder.exchange)
+        elif not self._gradient.repeatable:
+            calls.suspect(first.recorder.alarm() * unexplained)
+        elif calls.anyone(unexplained or saved) or (samples and not calls.explained):
+            self._statements = [replace(self._statement(first), replay=False)]
+            self._statements += map(self._statement, samples)
+            self._examine_claims(first)
+            self._reopen(saved)
+        if kept:  # Its case is about to be recorded, if there is one.
+            world.folder.close_claim(kept)
+
+    def is_harmless(self, first: Run) -> bool:
+        """Whether a second try passes its checks, and leaves the very same gradients."""
+        again = self._second_try or self._own_run()
+        sound = not (again.sums["alarms"] or exchange_failed(again.sums))
+        return sound and not self._calls.anyone(again.outputs != first.outputs)
+
+    def showed_no_harm(self, first: Run) -> bool:
+        """Whether the job may go on from a first run that a case is about."""
+        # A chip that keeps to a wrong claim leaves the same gradients in every run.
+        return not self._traced and self.is_harmless(first)
+
+    def hear_witnesses(self) -> list[Statement]:
+        """Runs the second try and the witnesses. Returns their statements about this batch."""
+        world, runs = self._world, [self._own_run()]
+        shifts = self._runner.pairing.shifts(draw(world.folder.key(), world.step))
+        for shift in shifts:
+            owner = world.roster.chips[self._runner.pairing.owner(shift)]
+            world.notify("replay_started", of=owner.name)
+            runs += filter(None, [self._runner.again(self._gradient, shift)])
+        if len(runs) == 1:
+            runs.append(self._own_run())
+        return [self._statement(run) for run in runs if not exchange_failed(run.sums)]
+
+    def accuse(self, accused: Sequence[Claim], right: Sequence[Statement]) -> None:
+        """Opens a case for this rank's batch, if any claims about it are `accused`."""
+        replays = {each.chip.serial: each for each in right if each.replay}.values()
+        claims = [self.claim_for(each, accused[0].work) for each in replays] if accused else []
+        self._calls.add_cases([*accused, *claims])
+
+    def claim_for(self, statement: Statement, work: Work | None = None) -> Claim:
+        world = self._world
+        if work is None:
+            batch = self._gradient.digest()
+            work = self._calls.witness.work(draw(world.lineage.state, batch), world.rank)
+            work.kind = Work.gradient
+        claim = self._calls.witness.claim(work, statement.claim.digest(), statement.replay)
+        claim.chip.CopyFrom(statement.chip)
+        return claim
+
+    def _examine_claims(self, first: Run) -> None:
+        calls, mine = self._calls, self._statements[0]
+        self._statements += (replays := self.hear_witnesses())
+        right, wrong = self._dissent()
+        self._trace([each for each in wrong if not _wavered(each, right)], not first.sums["alarms"])
+        right, wrong = self._dissent()
+        harmless = self.is_harmless(first)
+        # An alarm that every run raises is the script's doing.
+        alarmed = mine.alarmed and not all(each.alarmed for each in replays)
+        # Memory that is never written may hold anything, unless PyTorch fills it.
+        counts = alarmed and (internals.fills_new_memory() or not harmless)
+        if self._on_most_replicas(mine in wrong and not counts):
+            self.unrepeatable = self.unrepeatable or FIRST_RUN
+        if self.unrepeatable or harmless:
+            wrong = [s for s in wrong if (counts if s is mine else not self.unrepeatable)]
+        assert self._second_try
+        self._judge(wrong, right, batch_was_steady=first.inputs == self._second_try.inputs)
+        if calls.anyone(mine in wrong):
+            calls.finding.spoiled = True
+        elif not (harmless or calls.explained or calls.note or self.unrepeatable):
+            self._suspect_the_rest(first)
+        self.merely_odd = not (first.sums["alarms"] or calls.convicted or calls.set_up_in_doubt)
+
+    def _dissent(self) -> tuple[list[Statement], list[Statement]]:
+        """The statements that agree, and those of chips that must answer for differing."""
+        convicted = self._calls.convicted
+        open_ = [each for each in self._statements if each.chip.serial not in convicted]
+        right = agreed(open_[::-1] or self._statements)
+        open_ += self._statements[:1] * (self._statements[0] not in open_ and bool(open_))
+        return right, [each for each in open_ if each.claim.compare(right[0].claim) in ANSWERABLE]
+
+    def _judge(
+        self, wrong: list[Statement], right: list[Statement], batch_was_steady: bool
+    ) -> None:
+        """Names or suspects the chips whose claims stand alone."""
+        world, calls, accused = self._world, self._calls, []
+        wrong = [each for each in wrong if each.chip.serial not in calls.convicted]
+        hosts = {chip.host for chip in calls.gather("wrong" * bool(wrong), [s.chip for s in wrong])}
+        if wrong and len(hosts) == 1 and batch_was_steady and _wavered(first := wrong[0], right):
+            again = calls.was_suspected(first.chip, "a sample", str(world.step))
+            if first.alarmed or again:
+                accused.append(self.claim_for(first))
+                accused[0].found_by_sample = not first.alarmed
+        self.accuse(accused, right)
+        wrong = [each for each in wrong if each.chip.serial not in calls.convicted]
+        for alarmed in True, False:
+            chips = [each.chip for each in wrong if each.alarmed == alarmed]
+            reason = "it got another result for a micro-batch than replays did"
+            calls.suspect(reason * bool(chips), chips, by_sample=not alarmed)
+
+    def _suspect_the_rest(self, first: Run) -> None:
+        """For two runs that left other gradients, although no chip's claim stands alone."""
+        calls, again = self._calls, self._second_try
+        assert again
+        other_code = first.compiled or first.about_me.compare(again.about_me) is Difference.CODE
+        if calls.anyone(other_code) or not self._runner.sums_repeat:
+            calls.suspect(first.recorder.alarm() * first.recorder.failed_a_check())
+        else:
+            reason = "its gradients changed after its claim, in the exchange or later"
+            calls.suspect(reason * (first.outputs != again.outputs))
+
+    def _trace(self, lasting: list[Statement], by_sample: bool) -> None:
+        """Looks for the call at which chips part that keep to their different claims."""
+        world, calls, runner = self._world, self._calls, self._runner
+        for shift in sorted({each.shift for each in self._statements} - {0}) or [0]:
+            if not calls.anyone(any(each.shift in (0, shift) for each in lasting)):
+                continue
+            self._traced = True
+            if not (theirs := runner.again(self._gradient, shift, Trace(repairs=self._repairs))):
+                continue
+            assert theirs.recorder.trace
+            results = json.dumps(list(theirs.recorder.trace.results.items())).encode()
+            witness = runner.pairing.owner(-shift)
+            expected = dict(json.loads(runner.swap(results, witness)))
+            trace = Trace(expected, world.roster.chips[witness], self._repairs)
+            ours = runner.again(self._gradient, 0, trace)
+            assert ours
+            if calls.anyone(trace.differing) and not self._on_most_replicas(self._is_odd(trace)):
+                calls.examine_calls(list(filter(None, [trace.differing])), by_sample=by_sample)
+                return
+            if calls.anyone(ours.about_me.compare(theirs.about_me) in ANSWERABLE):
+                where = trace.differing.call.operator.name if trace.differing else trace.parted_at
+                where = world.side_channel.all_reduce(where.encode(), max).decode()
+                self.unrepeatable = where or "an unknown place"
+                return
+
+    def _is_odd(self, trace: Trace) -> bool:
+        """Whether the call that differs seems not to depend on its inputs alone."""
+        witness, evidence = self._calls.witness, trace.differing
+        if not evidence:
+            return False
+        claim = witness.claim(witness.offer(evidence.call), evidence.result)
+        return not evidence.call.operator.own or witness.result_here(claim) != evidence.result
+
+    def _on_most_replicas(self, mine: bool) -> bool:
+        """What happens to most replicas at once is the script's doing, and not a chip's."""
+        return self._world.tally.take(most=mine)["most"] > max(1, self._runner.pairing.count // 2)
+
+    def _keep(self, first: Run) -> Claim:
+        """Saves this chip's claim, so that its case is decided if the step recurs after a crash."""
+        claim = self.claim_for(replace(self._statement(first), replay=False))
+        learned = json.dumps(self._runner.recomputation.pack())
+        self._calls.witness.keep(
+            claim, claim=first.about_me.pack().encode(), learned=learned.encode()
+        )
+        return claim
+
+    def _reopen(self, saved: Sequence[Claim]) -> None:
+        """Decides a claim that `_keep` saved, if it was about this very work."""
+        world, runner = self._world, self._runner
+        work = self.claim_for(self._statements[0]).work if saved else Work()
+        mine = [c for c in saved if (c.work.rank, c.work.inputs) == (work.rank, work.inputs)]
+        parts = self._calls.witness.kept(mine[0]) if mine else {}
+        if len(self._calls.gather("saved" * bool(parts))) == 1:
+            learned = runner.recomputation
+            if parts:
+                runner.recomputation = Recomputation.unpack(json.loads(parts["learned"]))
+            replays, runner.recomputation = self.hear_witnesses(), learned
+            right = agreed(replays)
+            sound = parts and len(right) == len(replays) and not any(s.alarmed for s in replays)
+            was = StepClaim.unpack(parts["claim"]).portable() if parts else StepClaim()
+            differs = sound and was.compare(right[0].claim.portable()) is Difference.VALUE
+            self.accuse(mine[:1] if differs else [], right)
+        for claim in mine:
+            world.folder.close_claim(claim)
+
+    def _own_run(self) -> Run:
+        trace = Trace(repairs=self._repairs) if self._calls.anyone(self._repairs) else None
+        run = self._runner.again(self._gradient, 0, trace)
+        assert run
+        self._second_try = self._second_try or run
+        return run
+
+    def _statement(self, run: Run) -> Statement:
+        chip = self._world.roster.chips[self._runner.pairing.owner(-run.shift)]
+        return Statement(chip, run.about_me, run.alarmed, shift=run.shift)
+
+
+def agreed(statements: Sequence[Statement]) -> list[Statement]:
+    """Those with the claim that the most hosts made, or else that was made most often."""
+    groups = [
+        [other for other in statements if each.claim.compare(other.claim) is Difference.NONE]
+        for each in statements
+    ]
+    return max(groups, key=lambda group: (len({each.chip.host for each in group}), len(group)))
+
+
+def _wavered(statement: Statement, right: Sequence[Statement]) -> bool:
+    """Whether its chip also made the claim that others agree on."""
+    return len(right) > 1 and any(each.chip == statement.chip for each in right)

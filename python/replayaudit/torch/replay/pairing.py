@@ -1,0 +1,84 @@
+"""Finds the ranks that can replay each other's micro-batches, and pairs them.
+
+A replica is all the ranks that exchange activations. In a replay every replica takes the batch of
+the one that is `shift` places after it. All do so at once, so the job's collectives run as ever,
+and no weights need be sent.
+"""
+
+import json
+from collections.abc import Collection
+
+import torch.distributed as dist
+
+from replayaudit.digest import draw
+from replayaudit.group.world import World
+from replayaudit.torch import internals
+from replayaudit.torch.check.fingerprint import combine, fingerprint
+from replayaudit.torch.checkpoint.state import State, resolved
+
+#: How many shifts are compared, to find those that pair different hosts.
+CANDIDATES = 16
+
+
+class Pairing:
+    """All ranks construct it together, and call `learn` and `shifts` together."""
+
+    def __init__(self, world: World, state: State) -> None:
+        self._world = world
+        #: The ranks that compute with the same weights as this one, which is among them.
+        self.peers = set(ranks := _data_parallel_ranks(world, state))
+        #: Those of them that have this rank's place in their replica, in the order of the replicas.
+        self._ranks = ranks
+        #: The number of replicas that can replay each other.
+        self.count = 1
+
+    def learn(self, partners: Collection[int]) -> None:
+        """After the first step. Under expert parallelism, several peers make up one replica."""
+        world = self._world
+        block = [rank for rank in self._ranks if rank in partners or rank == world.rank]
+        places = world.group.gather(b"%d" % block.index(world.rank))
+        self._ranks = [rank for rank in self._ranks if places[rank] == places[world.rank]]
+        counts = {int(each) for each in world.group.gather(b"%d" % len(self._ranks))}
+        self.count = counts.pop() if len(counts) == 1 else 1
+
+    def owner(self, shift: int) -> int:
+        """The rank whose batch this one runs. With `-shift`, the rank that runs this one's."""
+        ranks = self._ranks
+        return ranks[(ranks.index(self._world.rank) + shift) % len(ranks)]
+
+    def shifts(self, seed: int) -> list[int]:
+        """Up to two shifts, which put a chip and its witnesses on three hosts if any can."""
+        world, chosen, chips = self._world, list[int](), self._world.roster.chips
+        # Neighbouring ranks share hosts, so the thirds and the half of the ring are the likeliest.
+        candidates = [self.count * k // 6 for k in (2, 4, 3)]
+        candidates = [draw(seed, i) % self.count for i in range(CANDIDATES)] + candidates
+        candidates = list(dict.fromkeys([*filter(None, candidates), *range(1, min(self.count, 4))]))
+
+        def objections(shift: int) -> int:
+            taken = {chips[self.owner(-each)].host for each in (0, *chosen)}
+            return chips[self.owner(-shift)].host in taken
+
+        while candidates and len(chosen) < 2:
+            mine = json.dumps(list(map(objections, candidates))).encode()
+            totals = json.loads(world.side_channel.all_reduce(mine, _add))
+            chosen.append(candidates.pop(totals.index(min(totals))))
+        return chosen
+
+
+def _data_parallel_ranks(world: World, state: State) -> list[int]:
+    """By FSDP2's mesh or DDP's group. Without either, the ranks whose weights are all equal."""
+    groups = (group for module in state.modules for group in internals.fsdp_groups(module))
+    meshes = [group.mesh_info.mesh for group in groups if group.mesh_info]
+    weights = combine(resolved([fingerprint(each) for each in state.parameters.values()]))
+    everyones = world.group.gather(b"%d" % weights)
+    if meshes:
+        return max(meshes, key=lambda mesh: mesh.size()).mesh.flatten().tolist()  # type: ignore[no-any-return]
+    if len(state.replica_ranks) > 1:
+        return list(state.replica_ranks)
+    return [
+        rank for rank in range(dist.get_world_size()) if everyones[rank] == everyones[world.rank]
+    ]
+
+
+def _add(items: list[bytes]) -> bytes:
+    return json.dumps(list(map(sum, zip(*map(json.loads, items), strict=True)))).encode()

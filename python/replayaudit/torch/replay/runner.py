@@ -1,0 +1,274 @@
+"""Runs a step's gradient under a recorder and takes its tally, in training and in replays."""
+
+import contextlib
+import logging
+import os
+import threading
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+
+from replayaudit.group.world import World
+from replayaudit.torch import internals
+from replayaudit.torch.check.exchange import Exchange
+from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, resolve
+from replayaudit.torch.check.levels import Level
+from replayaudit.torch.check.recomputation import Recomputation
+from replayaudit.torch.checkpoint.state import State, ddp_wrappers
+from replayaudit.torch.record.claim import StepClaim
+from replayaudit.torch.record.compiled import KERNELS
+from replayaudit.torch.record.evidence import Trace
+from replayaudit.torch.record.operator import number_for
+from replayaudit.torch.record.overrides import Listener, Overrides
+from replayaudit.torch.record.recorder import Recorder
+from replayaudit.torch.record.tracer import Runner as CallRunner
+from replayaudit.torch.record.tracer import Tracer
+from replayaudit.torch.replay.pairing import Pairing
+from replayaudit.torch.replay.rerun import Gradient
+from replayaudit.torch.replay.script import Attributes
+
+#: For fault injectors: given the step, and "train", "update" or "replay", returns a context to
+#: enter beneath the audit. "replay" is work that is done for another chip.
+InnerMode = Callable[[int, str], contextlib.AbstractContextManager[object]]
+#: The exit code of a rank whose replay did not end in time.
+STALLED = 75
+
+log = logging.getLogger("replayaudit")
+
+
+@dataclass(slots=True)
+class Run:
+    """One run of a gradient on all ranks, as this rank saw it."""
+
+    recorder: Recorder
+    shift: int = 0
+    #: What each field of its tally came to. The same on every rank.
+    sums: dict[str, int] = field(default_factory=dict)
+    #: The claim that was made in this run about this rank's own batch, here or by its witness.
+    about_me: StepClaim = field(default_factory=StepClaim)
+    #: Whether the chip that made that claim raised an alarm.
+    alarmed: bool = False
+    #: Whether graphs were compiled in it. Their kernels are missing from its claim's `codes`.
+    compiled: bool = False
+    #: Fingerprints of its arguments and of its gradients, as it left them. See `Run.note_outputs`.
+    inputs: list[Fingerprint] = field(default_factory=list)
+    outputs: list[Fingerprint] = field(default_factory=list)
+
+    def note_outputs(self, gradient: Gradient) -> None:
+        self.inputs, self.outputs = gradient.inputs(), list(map(fingerprint, gradient.outputs()))
+        resolve(self.inputs, self.outputs)
+
+
+class Runner:
+    """All ranks make the same calls, in the same order."""
+
+    def __init__(
+        self, world: World, state: State, level: Level, inner_mode: InnerMode, deadline_s: float
+    ) -> None:
+        self._world, self._state, self._level = world, state, level
+        self._inner_mode, self._deadline_s = inner_mode, deadline_s
+        self.overrides = Overrides(state.device)
+        self.pairing, self.recomputation = Pairing(world, state), Recomputation()
+        # DDP gives every replica rank 0's buffers, whichever batch that rank has.
+        shared = any(each.broadcast_buffers for each in ddp_wrappers(state.models))
+        self._attributes = Attributes(state.modules, buffers_travel=not shared)
+        self._recorder: Recorder | None = None
+        self._rounds = 0
+        #: Whether a run added to gradients that the last update had used. Is on the device.
+        self.added_to: list[Fingerprint] = []
+        self._stale: Callable[[], list[Tensor]] | None = None
+        self._hooks: dict[int, Any] = {}
+        self._unhooked = _weights_that_autograd_sees(state)
+        self._lookups = {
+            id(m.weight) for m in state.modules if isinstance(m, nn.Embedding | nn.EmbeddingBag)
+        }
+        self._is_first_step = True
+
+    def close(self) -> None:
+        self.overrides.remove()
+        while self._hooks:
+            self._hooks.popitem()[1].remove()
+
+    @contextlib.contextmanager
+    def watching(
+        self, step: int, during: str, listener: Listener | None, runner: CallRunner | None = None
+    ) -> Iterator[None]:
+        """Hands products and collectives to `listener`, and all other calls to any `runner`."""
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(self._inner_mode(step, during))
+            if runner or internals.mode_count():
+                tracer = Tracer(
+                    self.overrides, runner, zero_buffers=bool(runner) and during != "update"
+                )
+                tracer.start()
+                stack.callback(tracer.stop)
+            self.overrides.listen(listener)
+            stack.callback(self.overrides.listen, None)
+            yield
+
+    @contextlib.contextmanager
+    def recording(
+        self,
+        gradient: Gradient,
+        shift: int = 0,
+        trace: Trace | None = None,
+        recomputation: Recomputation | None = None,
+    ) -> Iterator[Run]:
+        KERNELS.wrap_new_graphs()
+        learned = recomputation or self.recomputation
+        recorder = Recorder(self._level, self._state.device, learned, self.pairing.peers, trace)
+        # DDP has other buckets in its first step than in a replay of it.
+        recorder.all_reduces_compare = gradient.began_empty and not self._is_first_step
+        self._hook_weights()
+        run, self._recorder, self._stale = Run(recorder, shift), recorder, gradient.stale
+        tracing = (lambda call: trace.run(call)[0]) if trace else None
+        try:
+            with self.watching(
+                gradient.step, "replay" if shift else "train", self._listener(), tracing
+            ):
+                yield run
+        finally:
+            self._recorder = self._stale = None
+        run.compiled = KERNELS.wrap_new_graphs()
+
+    def in_micro_batch(self, inside: bool) -> None:
+        """What the job does between micro-batches is not replayed, and so not claimed."""
+        assert self._recorder
+        self.overrides.listen(self._listener() if inside else self._recorder.exchange.on_call)
+
+    @property
+    def sums_repeat(self) -> bool:
+        """False in DDP's first step, after which its buckets add in another order."""
+        return not (self._is_first_step and ddp_wrappers(self._state.models))
+
+    def end_step(self) -> None:
+        self._is_first_step = False
+
+    def count(self, run: Run, tally: Callable[..., dict[str, int]], **fields: int) -> None:
+        """Takes the tally of a run whose recorder has been resolved."""
+        recorder, alarm = run.recorder, run.recorder.alarm()
+        if alarm:
+            log.warning("%s, step %d: %s", self._world.chip.name, self._world.step, alarm)
+        run.sums = tally(alarms=bool(alarm), **fields)
+        run.about_me, run.alarmed = recorder.claim, bool(alarm)
+
+    def again(self, gradient: Gradient, shift: int = 0, trace: Trace | None = None) -> Run | None:
+        """Runs the step again, each rank on the batch of the replica `shift` places after its own.
+
+        Returns None, on every rank, if a batch could not be taken on.
+        """
+        world, pairing, script, learned = self._world, self.pairing, None, None
+        gradient.rewind()
+        if shift:
+            mine = gradient.pack(self._attributes, self.recomputation.pack())
+            try:
+                script, note = gradient.unpack(
+                    self.swap(mine, pairing.owner(shift)), self._attributes
+                )
+                learned = Recomputation.unpack(note)
+            except (KeyError, ValueError) as error:
+                log.warning("%s cannot take on another rank's batch: %r", world.chip.name, error)
+            if world.tally.take(unfit=script is None)["unfit"]:
+                return None
+        # A new graph would stay in the cache, and might change the bits of later steps.
+        stance = (
+            torch.compiler.set_stance("eager_on_recompile") if shift else contextlib.nullcontext()
+        )
+        with self._deadline(), stance, self.recording(gradient, shift, trace, learned) as run:
+            gradient.run(script)
+        run.recorder.resolve(wrong := [run.recorder.exchange.sums.wrong()])
+        self.count(run, world.tally.take, **exchange_fields(run.recorder.exchange, wrong))
+        if shift:
+            theirs = self.swap(
+                b"%d%s" % (run.alarmed, run.about_me.pack().encode()), pairing.owner(-shift)
+            )
+            run.alarmed, run.about_me = theirs[:1] == b"1", StepClaim.unpack(theirs[1:])
+        else:
+            run.note_outputs(gradient)
+        return run
+
+    def swap(self, mine: bytes, source: int) -> bytes:
+        """Offers `mine` to other ranks, and gets what `source` offers."""
+        self._rounds += 1
+        self._world.side_channel.post(f"swap/{self._rounds}", mine)
+        return self._world.side_channel.fetch(source, f"swap/{self._rounds}")
+
+    @contextlib.contextmanager
+    def _deadline(self) -> Iterator[None]:
+        """Ends this process if a replay stalls.
+
+        It may be in a collective that nothing can interrupt.
+        """
+
+        def give_up() -> None:
+            log.critical(
+                "replayaudit: a replay has not ended in %g s (deadline_s)", self._deadline_s
+            )
+            os._exit(STALLED)
+
+        timer = threading.Timer(self._deadline_s, give_up)
+        timer.daemon = True
+        timer.start()
+        try:
+            yield
+        finally:
+            timer.cancel()
+
+    def _listener(self) -> Listener:
+        assert self._recorder
+        return self._hooking if self._unhooked and self._is_first_step else self._recorder.on_call
+
+    def _hooking(self, *call: Any) -> Any:
+        """A listener for the first step, in which FSDP2 makes the weights that autograd sees."""
+        assert self._recorder
+        self._hook_weights()
+        return self._recorder.on_call(*call)
+
+    def _hook_weights(self) -> None:
+        for name, (weight, whole) in list(self._unhooked.items()):
+            if (leaf := whole()) is not None and leaf.requires_grad:
+                is_matrix = leaf.dim() > 1 and id(weight) not in self._lookups
+                hook = partial(self._on_gradient, number := number_for(name), is_matrix)
+                self._hooks[number] = leaf.register_hook(hook)
+                del self._unhooked[name]
+
+    def _on_gradient(self, weight: int, is_matrix: bool, gradient: Tensor | None) -> None:
+        if not self._recorder or gradient is None:
+            return
+        if self._stale:
+            with internals.unwatched():
+                self.added_to, self._stale = [each.any() for each in self._stale()], None
+        self._recorder.on_gradient(weight, is_matrix, gradient)
+
+
+def exchange_fields(exchange: Exchange, wrong_sums: list[Fingerprint]) -> dict[str, int]:
+    """The fields of a tally that `exchange_failed` reads."""
+    return {
+        "exchange": exchange.imbalance().total() + int(wrong_sums[0]),
+        "unanswered": exchange.unanswered,
+        "in flight": exchange.is_incomplete(),
+    }
+
+
+def exchange_failed(sums: dict[str, int]) -> bool:
+    """A message that is still on its way has no term yet, so then nothing can be said."""
+    return bool(sums["exchange"]) and not (sums["unanswered"] or sums["in flight"])
+
+
+def _weights_that_autograd_sees(state: State) -> dict[str, tuple[Tensor, Callable[[], Any]]]:
+    """Each weight, and a function that gives the leaf that gets its gradient, or None for now."""
+    groups = (group for module in state.modules for group in internals.fsdp_groups(module))
+    sharded = {id(each.sharded_param): each for group in groups for each in group.fsdp_params}
+    return {
+        name: (
+            each,
+            partial(internals.gathered, sharded[id(each)])
+            if id(each) in sharded
+            else partial(lambda w: w, each),
+        )
+        for name, each in state.parameters.items()
+    }

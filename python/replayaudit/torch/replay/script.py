@@ -1,0 +1,166 @@
+"""What a run of the gradient function may change besides the gradients, and how to put that back.
+
+A replay must leave no trace, and must begin where the batch's owner began. So this covers buffers,
+the plain attributes of modules, and the variables that the function itself names: counters, running
+sums, lists of losses, generators. Anything deeper is out of reach, and the first sample shows it.
+"""
+
+import contextlib
+import functools
+import inspect
+import random
+from collections.abc import Callable, Iterable
+from functools import partial
+from types import CodeType, NoneType
+from typing import Any
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+from torch.nn.parallel import DistributedDataParallel
+
+from replayaudit.torch import internals
+from replayaudit.torch.check.fingerprint import local
+
+#: Larger tensors and containers, such as a data set, are taken to be constant. Buffers never are.
+MAX_BYTES, MAX_ITEMS = 1 << 20, 4096
+NUMBERS = NoneType, bool, int, float, str
+#: What a variable is bound to again. Functions and other objects may be a library's own business.
+_DATA = (*NUMBERS, Tensor, np.generic, tuple, list, dict)
+_OF_EVERY_MODULE = frozenset(vars(nn.Module())) - {"training"}
+
+
+class Snapshot:
+    """Those variables as they are now. `restore` may be called any number of times."""
+
+    def __init__(self, modules: Iterable[nn.Module], functions: Iterable[Any]) -> None:
+        self._undo: list[Callable[[], object]] = []
+        for module in modules:
+            if isinstance(module, DistributedDataParallel):  # The rest follows its reducer.
+                self._keep(vars(module), {"require_forward_param_sync"})
+            else:
+                self._keep(vars(module), None)
+                if buffers := internals.buffers_of(module):
+                    self._keep(buffers, None, any_size=True)
+        for function in functions:
+            self._keep_named_by(function)
+
+    def restore(self) -> None:
+        with internals.unwatched(), torch.no_grad():
+            for undo in self._undo:
+                undo()
+
+    def _keep_named_by(self, function: Any) -> None:
+        while isinstance(function, partial):
+            function = function.func
+        owner, function = getattr(function, "__self__", None), inspect.unwrap(function)
+        if not hasattr(function, "__code__"):
+            return
+        names = _names_in(function.__code__)
+        self._keep(function.__globals__, names)
+        if hasattr(owner, "__dict__") and not isinstance(owner, type):
+            self._keep(vars(owner), names)
+        for cell in function.__closure__ or ():
+            with contextlib.suppress(ValueError):  # It is empty.
+                if isinstance(value := cell.cell_contents, _DATA):
+                    self._undo.append(partial(setattr, cell, "cell_contents", value))
+                self._keep_contents(value, any_size=False)
+
+    def _keep(self, space: dict[str, Any], names: Any, any_size: bool = False) -> None:
+        """Without `names` it keeps all of a module's, and also undoes new ones."""
+        keys = space.keys() - _OF_EVERY_MODULE if names is None else space.keys() & names
+        values = {key: space[key] for key in keys}
+        self._undo.append(partial(_rebind, space, values, names is None))
+        for value in values.values():
+            if not isinstance(value, NUMBERS):
+                self._keep_contents(value, any_size)
+
+    def _keep_contents(self, value: Any, any_size: bool) -> None:
+        undo = self._undo.append
+        if isinstance(value, Tensor):
+            if is_variable(part := local(value)) and (any_size or part.nbytes <= MAX_BYTES):
+                with internals.unwatched():
+                    undo(partial(put_back, part, alias := part.detach(), alias.clone()))
+        elif isinstance(value, torch.Generator):
+            undo(partial(value.set_state, value.get_state()))
+        elif type(value) is random.Random:
+            undo(partial(value.setstate, value.getstate()))
+        elif isinstance(value, np.random.RandomState):
+            undo(partial(value.set_state, value.get_state()))
+        elif isinstance(value, np.random.Generator):
+            undo(partial(setattr, value.bit_generator, "state", value.bit_generator.state))
+        elif type(value) is list and len(value) > MAX_ITEMS:
+            undo(partial(value.__delitem__, slice(len(value), None)))
+        elif type(value) in (list, dict) and len(value) <= MAX_ITEMS:
+            undo(partial(_refill, value, value.copy()))
+
+
+class Attributes:
+    """The buffers and attributes of modules that travel with a batch.
+
+    A number travels only once it has changed. One that never has may be a rank's own place in the
+    job.
+    """
+
+    def __init__(self, modules: Iterable[nn.Module], buffers_travel: bool) -> None:
+        spaces = [vars(m) for m in modules if not isinstance(m, DistributedDataParallel)]
+        self._spaces = spaces + [space["_buffers"] for space in spaces if buffers_travel]
+        self._first = [
+            {key: value for key, value in space.items() if isinstance(value, NUMBERS)}
+            for space in self._spaces
+        ]
+
+    def take(self) -> list[tuple[int, str, Any]]:
+        return [
+            (place, key, value)
+            for place, (space, first) in enumerate(zip(self._spaces, self._first, strict=True))
+            for key, value in space.items()
+            if is_variable(value) or (type(value) in NUMBERS and first.get(key, ()) != value)
+        ]
+
+    def put(self, taken: list[tuple[int, str, Any]]) -> None:
+        """Makes them another rank's, until a `Snapshot` is restored."""
+        for space, first in zip(self._spaces, self._first, strict=True):
+            space.update(first)
+        for place, key, value in taken:
+            own = self._spaces[place].get(key)
+            fits = is_variable(value) and is_variable(own) and own.nbytes <= MAX_BYTES
+            if fits and (own.shape, own.dtype) == (value.shape, value.dtype):
+                with internals.unwatched():  # in place, since other variables may share it
+                    put_back(own, own, value)
+            else:
+                self._spaces[place][key] = value
+
+
+def is_variable(value: Any) -> bool:
+    """Whether it is a plain tensor, and not a weight or a part of autograd's graph."""
+    plain = type(value) is Tensor and internals.is_plain(value)
+    return plain and not (value.requires_grad or value.is_inference())
+
+
+def put_back(tensor: Tensor, alias: Tensor, values: Tensor) -> None:
+    """Restores a tensor in place, and in its old memory. It writes only if it must."""
+    if not tensor.is_set_to(alias):
+        tensor.data = alias
+    flat = (each.flatten().clone(memory_format=torch.contiguous_format) for each in (alias, values))
+    if alias.numel() and not torch.equal(*(each.view(torch.uint8) for each in flat)):
+        once = tuple(slice(None if step else 1) for step in alias.stride())  # It may be expanded.
+        alias.data[once].copy_(values[once])
+
+
+def _rebind(space: dict[str, Any], values: dict[str, Any], drop_others: bool) -> None:
+    for key in space.keys() - _OF_EVERY_MODULE - values.keys() if drop_others else ():
+        if isinstance(space[key], _DATA):  # a cache that the run has made
+            del space[key]
+    space.update({key: value for key, value in values.items() if isinstance(value, _DATA)})
+
+
+def _refill(container: Any, items: Any) -> None:
+    container.clear()
+    (container.extend if isinstance(container, list) else container.update)(items)
+
+
+@functools.lru_cache(64)
+def _names_in(code: CodeType) -> frozenset[str]:
+    inner = (_names_in(each) for each in code.co_consts if isinstance(each, CodeType))
+    return frozenset(code.co_names).union(*inner)

@@ -1,0 +1,134 @@
+"""Decides whether a step's update was right, and acts if it was not.
+
+An update overwrites its inputs, so it cannot be run again. A call that gave two results goes to
+witnesses. Where replicas on three hosts make the same update, they vote on it instead. To repair
+it, the faulty rank copies the state of a healthy replica.
+"""
+
+from collections.abc import Callable, Sequence
+
+import torch
+
+from replayaudit.digest import digest, draw
+from replayaudit.evidence_pb2 import Claim, Work
+from replayaudit.group import rendezvous
+from replayaudit.replay.inquest import Finding
+from replayaudit.torch import internals
+from replayaudit.torch.check.fingerprint import Fingerprint, combine, local
+from replayaudit.torch.check.held import Held, Recheck
+from replayaudit.torch.check.update import UpdateCheck
+from replayaudit.torch.checkpoint.state import State, fingerprints_of, resolved
+from replayaudit.torch.preflight import SetupError
+from replayaudit.torch.replay.disputes import CallInquest
+from replayaudit.torch.replay.replicas import Replicas
+from replayaudit.torch.replay.response import Response
+from replayaudit.torch.replay.witness import Witness
+
+
+class Ballot:
+    """Fingerprints of all that goes into an optimizer's step, and of all that comes out."""
+
+    def __init__(self, state: State, held: Held, optimizer: torch.optim.Optimizer) -> None:
+        self._state, self._held = state, held
+        # A gradient scaler passes these two to a fused optimizer.
+        scaling = [getattr(optimizer, name, None) for name in ("grad_scale", "found_inf")]
+        self.inputs = self._of_state() + [held.hold(local(each)) for each in state.gradients()]
+        self.inputs += fingerprints_of([state.settings(), state.counters(), scaling])
+        self.outputs: list[Fingerprint] = []
+
+    @staticmethod
+    def fits(state: State) -> bool:
+        """Whether the step is PyTorch's own code, which depends on nothing else."""
+        [optimizer, *others] = state.optimizers or [None]  # type: ignore[list-item]
+        plain = type(optimizer).__module__.startswith("torch.optim.") and not others
+        return plain and not internals.has_other_step_hooks(optimizer)
+
+    def close(self) -> None:
+        self.outputs = self._of_state()
+
+    def _of_state(self) -> list[Fingerprint]:
+        return [self._held.hold(local(each)) for each in self._state.tensors().values()]
+
+
+class UpdateInquest:
+    """All ranks construct it, and call `hold`, after an update has failed its tally."""
+
+    def __init__(
+        self, witness: Witness, state: State, replicas: Replicas, response: Response
+    ) -> None:
+        self._world, self._witness, self._state = witness.world, witness, state
+        self._replicas, self._response = replicas, response
+        self._dissenters: set[int] = set()
+
+    def hold(
+        self,
+        reasons: Sequence[str],
+        check: UpdateCheck,
+        ballot: Ballot | None,
+        dispute: Claim | None,
+        changed: Sequence[Recheck],
+        never_agreed: bool,
+    ) -> Finding:
+        """`never_agreed` says that this was the job's first update."""
+        world, calls, failed = self._world, CallInquest(self._witness, reasons[0]), check.failed()
+        calls.examine_calls(list(filter(None, failed))[:1])
+        calls.examine_samples(check.sampler.kept if check.sampler else (), dispute)
+        calls.examine_memory(() if world.chip.serial in calls.convicted else changed[:2])
+        calls.suspect("a call of its update gave two results" * bool(failed and not any(failed)))
+        if "replicas" in reasons:
+            differs = self._replicas.dissents()
+            if not calls.explained and not calls.anyone(not ballot):
+                assert ballot
+                calls.vote(self._claim(ballot), self._replicas.ranks)
+            if never_agreed and list(reasons) == ["replicas"] and not calls.explained:
+                advice = "replicas differ; sync their gradients inside the audited function"
+                raise SetupError(calls.note or advice)
+            reason = "its state differs from its replicas'" * differs
+            chips = calls.gather(reason) if calls.explained else calls.suspect(reason)
+            self._dissenters = {world.roster.rank_of[chip.serial] for chip in chips}
+        if "exchange" in reasons:
+            calls.blame_exchange(check.exchange)
+        return self._response.close(calls)
+
+    def reopen(self, claims: Sequence[Claim], ballot: Ballot | None) -> Finding:
+        """Finishes the votes that a crash cut short, now that their step has run again."""
+        calls = CallInquest(self._witness, "reopened")
+        if not calls.anyone(not ballot):
+            assert ballot
+            calls.vote(self._claim(ballot), self._replicas.ranks, claims)
+        return calls.close()
+
+    def repair(
+        self,
+        finding: Finding,
+        may_copy: bool,
+        unsafe: bool,
+        fingerprints: Callable[[], list[Fingerprint]],
+    ) -> bool:
+        """Copies a healthy replica's state to those that differ. Returns whether all is right now.
+
+        `unsafe` says that the error may have spread beyond that state.
+        """
+        world, state, replicas, dissenters = (
+            self._world,
+            self._state,
+            self._replicas,
+            self._dissenters,
+        )
+        proved = {world.roster.rank_of.get(serial) for serial in finding.convicted}
+        unsafe |= bool(dissenters) and not (may_copy and dissenters <= proved)
+        unsafe |= bool(state.extra_tensors() or state.stateful_modules()) or not replicas.can_vote
+        numbers = combine(resolved(fingerprints_of([state.settings(), state.counters()])))
+        if not any(world.tally.take(unsafe=unsafe, numbers=replicas.vote_on(numbers)).values()):
+            replicas.restore(dissenters)
+            if not world.tally.take(replicas=replicas.vote(fingerprints()))["replicas"]:
+                rendezvous.begin_attempt(world)
+                return True
+        replicas.split_off(dissenters)
+        return False
+
+    def _claim(self, ballot: Ballot) -> Claim:
+        # This kind tells the judge that each replica's claim is a replay of the others'.
+        inputs = digest(combine(resolved(ballot.inputs)), "update")
+        work = self._world.work(Work.update, inputs)
+        return self._witness.claim(work, draw(combine(resolved(ballot.outputs))))
