@@ -42,7 +42,8 @@ class Overrides:
         self._job_thread, self._thread = 0, _Thread()
         self._libraries = {name: torch.library.Library(name, "IMPL") for name in ("aten", "c10d")}
         key = device.type.upper()
-        for func in OPERATORS:
+        # On a CPU only the checksums have those overloads, and use them.
+        for func in (each for each in OPERATORS if key != "CPU" or ".dtype" not in str(each)):
             try:
                 kernel = torch.library.get_kernel(func, key)
             except RuntimeError:  # This type of device lacks the operator.
@@ -84,4 +85,8 @@ class Overrides:
             self._thread.inside = was
 
     def _override(self, func: Any, kernel: Any, keys: Any, /, *args: Any, **kwargs: Any) -> Any:
-        return self.hand_over(func, functools.partial(kernel, keys), args, kwargs)
+        if not internals.mode_count():
+            return self.hand_over(func, functools.partial(kernel, keys), args, kwargs)
+        # With any mode about, PyTorch would call this override in place of a Python `kernel`.
+        with internals.beneath_modes_above(0):
+            return self.hand_over(func, functools.partial(kernel, keys), args, kwargs)
