@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from replayaudit.evidence_pb2 import Grade, Screening
 from replayaudit.group.world import World
+from replayaudit.record.screening import weakest
 from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.recomputation import Recomputation
 from replayaudit.torch.record.recorder import Recorder
@@ -86,11 +87,11 @@ class Coverages:
                 arithmetic=statistics.fmean(each.arithmetic for each in steps),
                 # The median, since a step whose gradients are all but 0 has no typical value.
                 tolerance=statistics.median_low(each.tolerance for each in steps),
-                # UNSEEN unseen=steps[-1].unseen,
+                unseen=steps[-1].unseen,
             )
             known = [mine, lineage.screening] if lineage.HasField("screening") else [mine]
             worst = self._world.side_channel.all_reduce(
-                _worst(each.SerializeToString() for each in known), _worst
+                weakest(each.SerializeToString() for each in known), weakest
             )
             lineage.screening.CopyFrom(Screening.FromString(worst))
 
@@ -112,13 +113,3 @@ class Coverages:
         yield "until the next sample, an error outside products that the chip always repeats"
         yield "a small error in a sum over ranks"
         yield "errors in what the script computes outside the gradient and the update"
-
-
-def _worst(items: Iterable[bytes]) -> bytes:
-    figures = [Screening.FromString(item) for item in items]
-    return Screening(
-        coverage=min(each.coverage for each in figures),
-        arithmetic=min(each.arithmetic for each in figures),
-        tolerance=max(each.tolerance for each in figures),
-        # UNSEEN unseen=dict.fromkeys(phrase for each in figures for phrase in each.unseen),
-    ).SerializeToString()
