@@ -10,7 +10,6 @@ import warnings
 from contextlib import contextmanager
 from pathlib import Path
 
-import old_engine  # noqa: F401  It must come before replayaudit.
 import torch
 import torch.distributed as dist
 
@@ -23,7 +22,7 @@ MODELS, MODES = ["dense", "moe", "float8"], ["eager", "compiled"]
 os.environ.setdefault("GLOO_SOCKET_IFNAME", "lo")
 os.environ.setdefault("TORCHINDUCTOR_COMPILE_THREADS", "1")
 logging.getLogger("replayaudit").setLevel(logging.ERROR)
-warnings.filterwarnings("ignore", module="torch._dynamo")
+warnings.filterwarnings("ignore", module="torch._dynamo|transformers")
 
 
 def arguments(about, width, rows, length):
@@ -35,7 +34,10 @@ def arguments(about, width, rows, length):
     parser.add_argument("--dtype", default="bfloat16", choices=["bfloat16", "float32"])
     parser.add_argument("--modes", nargs="+", default=MODES, choices=MODES)
     parser.add_argument("--level", help="of the self-check; the shipped one by default")
-    parser.add_argument("--fused", action=argparse.BooleanOptionalAction, help="AdamW")
+    parser.add_argument("--recompute", action=argparse.BooleanOptionalAction, default=True)
+    parser.add_argument(
+        "--fused", action=argparse.BooleanOptionalAction, help="AdamW", default=True
+    )
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--out", type=Path, help="also append the results to this file, as JSON")
     return parser
@@ -51,12 +53,15 @@ def record(options, **results):
 
 
 class Job:
-    def __init__(self, options, model="dense", wrap=lambda model: model):
+    def __init__(self, options, model="dense", wrap=lambda model: model, dtype=None):
+        """`dtype` is that of the weights, if they are wider than the arithmetic."""
         self.options = options
         torch.use_deterministic_algorithms(True)
-        dtype, experts = getattr(torch, options.dtype), llama.EXPERTS * (model == "moe")
+        dtype, experts = dtype or getattr(torch, options.dtype), llama.EXPERTS * (model == "moe")
         whole = llama.model(options.width, options.layers, dtype, options.seed, experts).train()
         self.layers = whole.model.layers
+        if options.recompute:
+            whole.gradient_checkpointing_enable({"use_reentrant": False})
         if model == "float8":
             llama_float8.convert(self.layers)
         self.model = wrap(whole)
@@ -79,10 +84,10 @@ class Job:
         self.optimizer.zero_grad()
 
     def audit(self, folder, **keys):
-        """Each rank stands for a host. Only checkpoint 0 is written."""
+        """Each rank stands for a host, and has an agent. Only checkpoint 0 is written."""
         host = f"h{dist.get_rank()}"
         keys |= {"screen": self.options.level} if self.options.level else {}
-        keys |= {"chip": Chip(host=host, name=host, serial=host), "spool": folder / host}
+        keys |= {"chip": Chip(host=host, name=host, serial=host), "embedded": True}
         keys |= {"run": "bench", "folder": folder / "run", "checkpoint_every": 10**9}
         return Audit(self.model, self.optimizer, **keys)
 

@@ -20,7 +20,10 @@ if __name__ == "__main__":
     for mode in options.modes:
         rounds = {}
         for options.layers in DEPTHS:
-            with turns.jobs(options, "fsdp", mode) as (plain, audited):
+            with (
+                turns.job(options, "fsdp", mode, False) as plain,
+                turns.job(options, "fsdp", mode, True) as audited,
+            ):
                 steps = [(plain(), audited()) for _ in range(WARM_STEPS + options.rounds)]
             rounds[options.layers] = steps[WARM_STEPS:]
         for clock in "wall_s", "cpu_s":

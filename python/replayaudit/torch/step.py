@@ -119,7 +119,8 @@ class Stepper:
             self._commit(self._update, rechecks=False)
         elif self._world.step == self._first_step:
             self._begin_attempt()
-        self.current = Gradient(self._state, self._world.step)
+        step = self._world.step
+        self.current = Gradient(self._state, step, self._gradients.is_due(step))
         self.current.add(function, call)
         learned = self._verifier and self._verifier.recomputation()
         self._runner.recomputation = learned or self._runner.recomputation

@@ -1,7 +1,7 @@
 """A gradient that is far larger than usual has its step sampled, before the update.
 
 In a large job some sound rank trips any fixed rule in every step. So the bar rises after each false
-alarm and sinks slowly, which keeps these samples about as rare as the usual ones.
+alarm and sinks slowly, which keeps these samples as rare as `share`.
 """
 
 import math

@@ -5,6 +5,7 @@ update vote on its result instead, which costs only a fingerprint (../replay/rep
 """
 
 from collections.abc import Callable, Iterator, Sequence
+from itertools import repeat
 from typing import Any
 
 import torch
@@ -19,8 +20,11 @@ from replayaudit.torch.record.call import Call, digest_of
 from replayaudit.torch.record.evidence import Evidence, Sampler
 from replayaudit.torch.record.operator import operator_of
 
-#: A call on lists of tensors is split into parts of about this size, so that its copies stay small.
+#: On a GPU, a call on lists of tensors is split into parts of this size, to keep its copies small.
 PART_BYTES = 16 << 20
+#: On a CPU, each thread gets this many elements of a large tensor at a time, which stay in its
+#: cache.
+SLICE_ELEMENTS = 1 << 17
 
 
 class UpdateCheck:
@@ -65,7 +69,7 @@ class UpdateCheck:
             if not any(id(each.untyped_storage()) in self.only for each in written):
                 return call.run()[0]
         parts = list(_parts(call)) if call.operator.for_each and self.twice else [call]
-        results = list(map(self._run_part, parts))
+        results = list(map(self._run_in_slices, parts))
         if len(results) == 1 or results[0] is None:
             return results[0]
         return [each for part in results for each in part]
@@ -86,36 +90,49 @@ class UpdateCheck:
     def changed(self) -> list[Recheck]:
         return [each for each in self._rechecks if each.changed]
 
+    def _run_in_slices(self, call: Call) -> Any:
+        if not (self.twice and (slices := _slices(call))):
+            return self._run_part(call)
+        with internals.unwatched():
+            self._recheck(call.tensors())
+        with self._held.writing(written := call.written()):
+            for part in slices:
+                self._run_twice(part)
+        for each in written:
+            self._held.hold(each, spare=self._spares)
+        return None if call.operator.for_each else written[0]
+
     def _run_part(self, call: Call) -> Any:
         with internals.unwatched():
-            tensors = [each for each in call.tensors() if internals.is_plain(each)]
-            for each in tensors:
-                if self.sampler or id(each.untyped_storage()) in self._gradients:
-                    self._recheck(each)
-            twice = self.twice and not call.operator.may_draw and call.can_be_copied()
-            before = call.copy(only_written=True) if twice else None
+            self._recheck(call.tensors())
         with self._held.writing(call.written()):
-            result = call.run()[0]
-        if not before:
-            return result
+            if not self.twice or call.operator.may_draw or not call.can_be_copied():
+                return call.run()[0]
+            result, outputs = self._run_twice(call)
+        for tensor, known, twin in outputs if self.sampler or call.operator.written else ():
+            self._held.hold(tensor, known, self._spares and twin)
+        return result
+
+    def _run_twice(self, call: Call) -> tuple[Any, list[tuple[Tensor, Fingerprint, Tensor]]]:
+        """Returns its result, and each output with its fingerprint and the second run's."""
+        before = call.copy(only_written=True)
         second = before.copy(only_written=True)
+        result = call.run()[0]
         twins = second.outputs(second.run()[0])
-        again = list(map(fingerprint, twins))
         with internals.unwatched():
             outputs = call.outputs(result)
-            first = list(map(fingerprint, outputs))
-            for tensor, known, twin in zip(outputs, first, twins, strict=True):
-                if self.sampler or call.operator.written:
-                    self._held.hold(tensor, known, self._spares and twin)
+            first, again = (list(map(fingerprint, each)) for each in (outputs, twins))
             self._compare(before, outputs, first, again)
             if self.sampler and outputs:
                 self.sampler.offer(before, first)
-        return result
+        return result, list(zip(outputs, first, twins, strict=True))
 
-    def _recheck(self, tensor: Tensor) -> None:
-        found = self._held.recheck(tensor)
-        if found and (not tensor.is_cpu or found.changed):
-            self._rechecks.append(found)
+    def _recheck(self, tensors: list[Tensor]) -> None:
+        for each in filter(internals.is_plain, tensors):
+            if self.sampler or id(each.untyped_storage()) in self._gradients:
+                found = self._held.recheck(each)
+                if found and (not each.is_cpu or found.changed):
+                    self._rechecks.append(found)
 
     def _compare(
         self,
@@ -147,10 +164,11 @@ def _parts(call: Call) -> Iterator[Call]:
     ):
         yield call
         return
+    part_bytes = 4 * SLICE_ELEMENTS if lists and lists[0].is_cpu else PART_BYTES
     start = size_bytes = 0
     for stop, tensor in enumerate(tensors_in(lists), 1):
         size_bytes += tensor.nbytes
-        if size_bytes >= PART_BYTES or stop == len(lists):
+        if stop == len(lists) or max(size_bytes, lists[stop].nbytes) > part_bytes:
             args = [
                 each[start:stop]
                 if isinstance(each, list | tuple) and len(each) == len(lists)
@@ -159,3 +177,22 @@ def _parts(call: Call) -> Iterator[Call]:
             ]
             yield Call(call.operator, args, call.kwargs)
             start, size_bytes = stop, 0
+
+
+def _slices(call: Call) -> list[Call]:
+    """Cuts a large call that works in place on each element alike. Any other gives nothing.
+
+    A kernel may round the elements that do not fill a vector differently, so there must be none.
+    """
+    large, threads = [each for each in call.tensors() if each.dim()], torch.get_num_threads()
+    if not (call.operator.elementwise and large and large[0].is_cpu and call.can_be_copied()):
+        return []
+    length, count = SLICE_ELEMENTS * threads, large[0].numel()
+    alike = all(each.shape == large[0].shape and each.is_contiguous() for each in large)
+    apart = len({id(each.untyped_storage()) for each in large}) == len(large)
+    even = count % (128 * threads) == 0 and (threads == 1 or count % length % (1 << 15) == 0)
+    if not (alike and apart and even and count > length and all(map(Tensor.dim, call.written()))):
+        return []
+    with internals.unwatched():
+        cut = [t.detach().view(-1).split(length) if t.dim() else repeat(t) for t in call.tensors()]
+    return [call.on(tensors) for tensors in zip(*cut, strict=False)]

@@ -44,8 +44,10 @@ class Call:
         return list(tensors_in([self.args, list(self.kwargs.values())]))
 
     def written(self) -> list[Tensor]:
-        named = *enumerate(self.args), *self.kwargs.items()
-        return list(tensors_in([value for name, value in named if name in self.operator.written]))
+        named, written = (*enumerate(self.args), *self.kwargs.items()), self.operator.written
+        if "grads" in written and self.operator.for_each and self.kwargs.get("grad_scale") is None:
+            written = written - {1}  # A fused optimizer writes them only to unscale them.
+        return list(tensors_in([value for name, value in named if name in written]))
 
     def can_be_copied(self) -> bool:
         def known(value: Any) -> bool:
@@ -75,16 +77,17 @@ class Call:
         made = (each for each in tensors_in(result) if not any(each is w for w in written))
         return [each for each in (*written, *made) if internals.is_plain(each)]
 
-    def copy(self, only_written: bool = False, surround: int | None = None) -> "Call":
-        """The same call on copies of its tensors. See `parcel.copy_tensors` for `surround`."""
-        tensors = self.tensors()
-        twins = iter(
-            parcel.copy_tensors(tensors, self.written() if only_written else None, surround)
-        )
-        args, values = _replaced([self.args, list(self.kwargs.values())], twins)
+    def on(self, tensors: Sequence[Tensor]) -> "Call":
+        """The same call on other tensors, in the order of `tensors()`."""
+        args, values = _replaced([self.args, list(self.kwargs.values())], iter(tensors))
         kwargs = dict(zip(self.kwargs, values, strict=True))
         switches = self.switches or _switches(tensors)
         return Call(self.operator, args, kwargs, self.checksum, self.random_state, switches)
+
+    def copy(self, only_written: bool = False, surround: int | None = None) -> "Call":
+        """The same call on copies of its tensors. See `parcel.copy_tensors` for `surround`."""
+        only = self.written() if only_written else None
+        return self.on(parcel.copy_tensors(self.tensors(), only, surround))
 
     def work(self) -> int:
         """A hash of all that its result depends on. It waits for the device."""

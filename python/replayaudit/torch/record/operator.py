@@ -37,6 +37,7 @@ class Operator:
     allocates: bool = False
     may_draw: bool = False  #: from a random generator
     for_each: bool = False  #: it does the same to each tensor of its lists
+    elementwise: bool = False  #: it works in place, on each element by itself
     outputs: int = 0  #: if not 0, its further outputs may never be written
     func: Any = None  #: as the dispatcher knows it
     source: Any = None  #: for a compiled kernel, what another rank needs to build it
@@ -56,6 +57,7 @@ def operator_of(func: Any) -> Operator:
             written |= {place, formal.name}
     allocates = own and bool(_ALLOCATING.fullmatch(name))
     idle = func.is_view or torch.Tag.inplace_view in func.tags or _IDLE.fullmatch(name)
+    in_lists = own and name.startswith(("_foreach_", "_fused_adam", "_fused_sgd"))
     return Operator(
         str(func),
         func,
@@ -64,7 +66,8 @@ def operator_of(func: Any) -> Operator:
         computes=not (idle or allocates or func.namespace in _OTHER_NAMESPACES),
         allocates=allocates,
         may_draw=torch.Tag.nondeterministic_seeded in func.tags,
-        for_each=own and name.startswith(("_foreach_", "_fused_adam", "_fused_sgd")),
+        for_each=in_lists,
+        elementwise=own and name.endswith("_") and (in_lists or torch.Tag.pointwise in func.tags),
         # Those of attention are for dropout.
         outputs=2 if own and name.startswith("_scaled_dot") and "backward" not in name else 0,
         func=func,

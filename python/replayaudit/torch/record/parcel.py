@@ -62,6 +62,9 @@ def copy_tensors(
             if wanted is None or any(id(tensors[place]) in wanted for place in places):
                 first = tensors[places[0]]
                 offset = margin + _skew(first)
+                if len(places) == 1 and not offset and first.is_contiguous():  # only quicker
+                    twins[places[0]] = first.detach().clone()
+                    continue
                 room = torch.UntypedStorage(offset + stop - start + margin, device=first.device)
                 if surround is not None:
                     bytes_of(room, 0, room.nbytes()).fill_(surround)

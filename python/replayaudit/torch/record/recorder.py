@@ -50,6 +50,7 @@ class Recorder:
         self._failed: list[Fingerprint] = []
         #: Whether this rank's own part of an all-reduce would be the same in any replica.
         self.all_reduces_compare = False
+        self.claims_summands = False
         #: The ranks that it exchanged activations with, other than in sums and gathers.
         self.partners: set[int] = set()
         #: The weights whose gradients came, and the lowest and highest value of each gradient.
@@ -216,7 +217,7 @@ class Recorder:
             places = range(len(claim.values), len(claim.values) + len(call.received))
             for _ in places:
                 self._add(Entry.RECEIVED, 0, None)
-        elif call.scale and internals.in_backward():
+        elif call.scale and self.claims_summands and internals.in_backward():
             self._summands(call)
 
         def note_receipt() -> None:

@@ -57,9 +57,11 @@ class GradientAudit:
         self._world, self._witness, self._runner = witness.world, witness, runner
         self._response, self._settings = response, settings
         self._period = round(1 / (settings.replay_share or DEFAULT_SHARE))
-        self._key, self.outliers = self._world.folder.key(), Outliers(1 / self._period)
+        self._key, self.outliers = self._world.folder.key(), Outliers(0.5 / self._period)
         self._world.note_replay_share(1 / self._period)
         self._owed, self._unrepeatable, self._offered_bytes = True, 0, 0
+        #: Whether an outlier has had the sample that would be drawn next.
+        self._prepaid = False
         #: Claims about gradients that a crash left undecided.
         self.saved: list[Claim] = []
         #: Whether the newest step is sampled, and whether every chip's work was matched in it.
@@ -69,6 +71,10 @@ class GradientAudit:
     def replicas_replay(self) -> bool:
         return self._runner.pairing.count > 1 and self._unrepeatable < MAX_UNREPEATABLE
 
+    def is_due(self, step: int) -> bool:
+        """Whether a step will be sampled, whatever its alarms say."""
+        return self._owed or (self._is_drawn(step) and not self._prepaid)
+
     def check(
         self, gradient: Gradient, run: Run, changed: Sequence[Recheck], intact: Callable[[], bool]
     ) -> tuple[Run, bool]:
@@ -77,12 +83,13 @@ class GradientAudit:
         `changed` is state that changed at rest, and `intact` says whether all of it is right again.
         """
         world, step, repairs = self._world, gradient.step, dict[int, bytes]()
-        due = draw(self._key, "sample", step // self._period) % self._period == step % self._period
         outlier = 0 < 2 * run.sums["outliers"] <= world.group.size
-        self.sampled = self._owed = self._owed or due
+        due = self.is_due(step)
+        self._prepaid = (self._prepaid and not self._is_drawn(step)) or (outlier and not due)
+        self.sampled = self._owed = due or outlier
         self.passed, largest = False, run.recorder.largest()
         for _ in range(MAX_REPAIR_RUNS):
-            finding, redo = self._examine(gradient, run, changed, repairs, self._owed or outlier)
+            finding, redo = self._examine(gradient, run, changed, repairs)
             if not finding.spoiled:
                 self._response.to(finding, repairable=True)
                 self.outliers.learn(largest, outlier)
@@ -108,7 +115,6 @@ class GradientAudit:
         run: Run,
         changed: Sequence[Recheck],
         repairs: dict[int, bytes],
-        wants_sample: bool,
     ) -> tuple[Finding, bool]:
         """Returns what was found, and whether to run the step again whatever `on_error` says."""
         world, sums = self._world, run.sums
@@ -119,7 +125,7 @@ class GradientAudit:
         }
         if self._response.manager.inquests_paused:
             return Finding(spoiled=any(signs.values())), False
-        if not (any(signs.values()) or (wants_sample and gradient.repeatable)):
+        if not (any(signs.values()) or (self._owed and gradient.repeatable)):
             return Finding(), False
         run.note_outputs(gradient)
         with gradient.aside():
@@ -147,6 +153,10 @@ class GradientAudit:
         if inquest.unrepeatable:
             self._note_unrepeatable(inquest.unrepeatable)
         return finding, inquest.merely_odd and not tainted
+
+    def _is_drawn(self, step: int) -> bool:
+        window, place = divmod(step, self._period)
+        return draw(self._key, "sample", window) % self._period == place
 
     def _sample(self, gradient: Gradient, first: Run) -> Sample:
         runner, sample, self._owed = self._runner, Sample(), False

@@ -23,8 +23,9 @@ Script = list[tuple[Any, Callable[[], Any], dict[str, Any]]]
 class Gradient:
     """One step's micro-batches, with all that they change as it was before the first."""
 
-    def __init__(self, state: State, step: int) -> None:
-        self._state, self.step = state, step
+    def __init__(self, state: State, step: int, sampled: bool = False) -> None:
+        """Only a step that is known to be `sampled` claims what it adds to sums over replicas."""
+        self._state, self.step, self.sampled = state, step, sampled
         self._batches: list[Batch] = []
         self._script: Script = []
         self._before: Snapshot | None = None

@@ -121,6 +121,7 @@ class Runner:
         KERNELS.wrap_new_graphs()
         learned = recomputation or self.recomputation
         recorder = Recorder(self._level, self._state.device, learned, self.pairing.peers, trace)
+        recorder.claims_summands = gradient.sampled
         # DDP has other buckets in its first step than in a replay of it.
         recorder.all_reduces_compare = gradient.began_empty and not self._is_first_step
         self._hook_weights()
