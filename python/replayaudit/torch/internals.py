@@ -22,7 +22,7 @@ __all__ = ["OpOverload", "TorchDispatchMode"]
 
 #: A context that keeps the audit's own operators out of every dispatch mode.
 unwatched = torch._C._DisableTorchDispatch
-mode_count = torch._C._len_torch_dispatch_stack
+mode_count, push_mode, pop_mode = torch._C._len_torch_dispatch_stack, _push_mode, _pop_mode
 group_named: Any = _resolve_process_group
 #: Sets a storage's copy-on-write flag. Nothing is ever copied, as the clone is dropped at once.
 set_copy_on_write, is_copy_on_write = torch._lazy_clone, torch._C._is_cow_tensor
@@ -109,11 +109,6 @@ def beneath_modes_above(depth: int) -> Iterator[None]:
     finally:
         for mode in reversed(above):
             _push_mode(mode)
-
-
-def depth_of(mode: TorchDispatchMode) -> int:
-    """How many dispatch modes there are up to this one, which must be active."""
-    return 1 + [torch._C._get_dispatch_stack_at(i) for i in range(mode_count())].index(mode)
 
 
 def fsdp_groups(module: nn.Module) -> list[Any]:

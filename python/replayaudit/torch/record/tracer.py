@@ -38,15 +38,13 @@ class Tracer(internals.TorchDispatchMode):
         return True  # or `torch.compile` would be off
 
     def start(self) -> None:
-        self.__enter__()  # type: ignore[no-untyped-call]
+        internals.push_mode(self)  # not `__enter__`, whose global flags must be undone in order
         KERNELS.tracer = self._kernel if self._runner else None
         KERNELS.zero_buffers = self._zero_buffers
 
     def stop(self) -> None:
-        """The script may have entered modes of its own since `start`. Those stay."""
         KERNELS.tracer, KERNELS.zero_buffers = None, False
-        with internals.beneath_modes_above(internals.depth_of(self)):
-            self.__exit__(None, None, None)  # type: ignore[no-untyped-call]
+        internals.pop_mode()
 
     def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
         kwargs = kwargs or {}

@@ -71,7 +71,7 @@ class Runner:
     ) -> None:
         self._world, self._state, self._level = world, state, level
         self._inner_mode, self._deadline_s = inner_mode, deadline_s
-        self.overrides = Overrides(state.device)
+        self.overrides, self._earlier_modes = Overrides(state.device), internals.mode_count()
         self.pairing, self.recomputation = Pairing(world, state), Recomputation()
         # DDP gives every replica rank 0's buffers, whichever batch that rank has.
         shared = any(each.broadcast_buffers for each in ddp_wrappers(state.models))
@@ -97,8 +97,12 @@ class Runner:
     def watching(
         self, step: int, during: str, listener: Listener | None, runner: CallRunner | None = None
     ) -> Iterator[None]:
-        """Hands products and collectives to `listener`, and all other calls to any `runner`."""
-        with contextlib.ExitStack() as stack:
+        """Hands products and collectives to `listener`, and all other calls to any `runner`.
+
+        Its modes go beneath those that the script has entered since the audit began. The script may
+        leave those at any time, and leaving a mode removes the topmost, whichever that is.
+        """
+        with internals.beneath_modes_above(self._earlier_modes), contextlib.ExitStack() as stack:
             stack.enter_context(self._inner_mode(step, during))
             if runner or internals.mode_count():
                 tracer = Tracer(
@@ -108,7 +112,12 @@ class Runner:
                 stack.callback(tracer.stop)
             self.overrides.listen(listener)
             stack.callback(self.overrides.listen, None)
+            depth, close = internals.mode_count(), stack.pop_all().close
+        try:
             yield
+        finally:
+            with internals.beneath_modes_above(depth):
+                close()
 
     @contextlib.contextmanager
     def recording(

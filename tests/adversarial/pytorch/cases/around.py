@@ -16,9 +16,12 @@ from .unseen import Stages
 
 
 class FlopsCountedOnce(Job):
-    """One rank measures one step. Leaving that mode pops the topmost, which is the audit's."""
+    """One rank measures one step. Leaving that mode pops the topmost, even the audit's."""
 
-    options: ClassVar = {"deadline_s": 30}  # for which the others wait, if that one is refused
+    def check(self, run):
+        if run.unaudited() != run.train():
+            yield "the audit changed or stopped the job"
+        yield from innocents(run)
 
     def build(self):
         self.model = fully_shard(self.layers())
