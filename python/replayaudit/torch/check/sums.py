@@ -33,11 +33,13 @@ class Sums:
             for tensor in tensors:
                 total, size = _fold(tensor.detach().reshape(split, -1)).to(self._device)
                 # The collective rounds once for each rank, and the two folds once for each row.
-                limits, terms = torch.finfo(tensor.dtype), tensor.numel() // _BUCKETS + split
+                real, terms = tensor.is_floating_point(), tensor.numel() // _BUCKETS + split
+                limits = torch.finfo(tensor.dtype if real else torch.float32)
+                most = (limits if real else torch.iinfo(tensor.dtype)).max
                 rows = min(terms, _CHUNK_ROWS)
                 rounding = (ranks + 1) * limits.eps + 2 * rows * torch.finfo(torch.float32).eps
                 bound = size * rounding + terms * ranks * limits.tiny
-                bound.masked_fill_(~(size < limits.max / 2 / ranks), torch.inf)
+                bound.masked_fill_(~(size < most / 2 / ranks), torch.inf)
                 self._balance_of(group).add_(torch.stack([total, bound]))
 
     def received(

@@ -29,7 +29,7 @@ OPERATORS: dict[Any, tuple[str, int | None, int | None]] = {
     }.items()
     for name in names.split()
 }
-_SUM, _AVERAGE = 0, 1
+_SUM, _AVERAGE, _MIN, _MAX = 0, 1, 3, 4
 
 
 class Collective:
@@ -50,10 +50,14 @@ class Collective:
         self._fills_pieces = func is torch.ops.c10d.allgather_.default
         self.sent_sizes = named.get("input_split_sizes")
         self.received_sizes = named.get("output_split_sizes")
-        #: What undoes an average. None unless this is a floating-point sum.
-        self.scale: int | None = None
-        if self.pattern in ("reduce", "scatter") and all(map(Tensor.is_floating_point, self.sent)):
-            self.scale = {_SUM: 1, _AVERAGE: self.size}.get(named["reduce_op"].op())
+        how = named["reduce_op"].op() if self.pattern in ("reduce", "scatter") else -1
+        floats = all(map(Tensor.is_floating_point, self.sent))
+        #: What undoes an average. None unless this is a sum of real numbers.
+        self.scale = {_SUM: 1, _AVERAGE: self.size}.get(how) if floats else None
+        if how == _SUM and all(each.dtype in (torch.int32, torch.int64) for each in self.sent):
+            self.scale = 1
+        #: Whether its result is the same whichever rank gives which part, as a maximum is.
+        self.is_exact = self.pattern == "reduce" and (not floats or how in (_MIN, _MAX))
 
     @property
     def moves_activations(self) -> bool:

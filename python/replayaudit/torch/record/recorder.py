@@ -209,9 +209,10 @@ class Recorder:
     def _collective(self, call: collectives.Collective, launch: Callable[[], Any]) -> Any:
         ranks, claim = dist.get_process_group_ranks(call.group), self.claim
         places = range(0)
-        if call.moves_activations or sum(rank in self._peers for rank in ranks) < 2:
+        in_replica = call.moves_activations or sum(rank in self._peers for rank in ranks) < 2
+        if in_replica or call.is_exact:
             self.partners.update(ranks if call.moves_activations else ())
-            for each in call.sent:
+            for each in call.sent if in_replica else ():
                 self._add(Entry.SENT, 0, each)
             # What it will receive has its place now, since it may arrive on another thread.
             places = range(len(claim.values), len(claim.values) + len(call.received))
