@@ -185,7 +185,8 @@ class Stepper:
         self._watching.close()
         if self._update:
             self._state.pending = bool(self._update.to_step)
-            self.held.drop(list(map(local, self._state.gradients())))
+            if not self._state.pending:
+                self.held.drop(list(map(local, self._state.gradients())))
 
     def tally_state(self) -> None:
         """Verifies the state, and commits the last update, for a checkpoint or the job's end."""
@@ -227,7 +228,7 @@ class Stepper:
     def _tally_gradient(self, run: Run) -> list[Recheck]:
         """Returns the state that has changed at rest since the last tally."""
         recorder, runner, gradient = run.recorder, self._runner, self.current
-        rechecks, wrong_sums = self._recheck_state(), [recorder.exchange.sums.wrong()]
+        rechecks, wrong_sums = self._recheck(self._lasting()), [recorder.exchange.sums.wrong()]
         waiting = gradient.fingerprints, runner.added_to, *(each.fingerprints for each in rechecks)
         recorder.resolve(wrong_sums, *waiting)
         changed = [each for each in rechecks if each.changed]
@@ -270,6 +271,8 @@ class Stepper:
         check = UpdateCheck(state.device, self.held, gradients, twice, limit, spares, sampler)
         self._update = Update(check, entry, grade, set(map(id, state.optimizers)))
         self._update.buffers = fingerprints_of(state.buffers())
+        for each in self._carried().values():
+            self.held.hold(each)
         self._watching.enter_context(
             self._runner.watching(step, "update", check.on_call, check.run)
         )
@@ -277,7 +280,9 @@ class Stepper:
     def _commit(self, update: Update, rechecks: bool) -> None:
         """Takes the update's tally, deals with what that shows, and advances the lineage."""
         world, check, replicas, dispute = self._world, update.check, self._replicas, None
-        found, wrong_sums = self._recheck_state() if rechecks else [], [check.exchange.sums.wrong()]
+        # Otherwise the next gradient's tally rechecks the state, but not what that has written.
+        found = self._recheck((self._lasting() if rechecks else {}) | self._carried())
+        wrong_sums = [check.exchange.sums.wrong()]
         self._hold_state()
         waiting = self.state_fingerprints, update.buffers, *(each.fingerprints for each in found)
         check.resolve(wrong_sums, *waiting)
@@ -354,11 +359,12 @@ class Stepper:
         """This rank's parts of the tensors that last from step to step, `state.tensors()` first."""
         state = self._state
         others = state.buffers() | {f"extra.{i}": t for i, t in enumerate(state.extra_tensors())}
-        others = {name: local(each) for name, each in others.items()}
-        plain = {
-            n: t for n, t in others.items() if internals.is_plain(t) and not is_wrapper(type(t))
-        }
-        return {name: local(each) for name, each in state.tensors().items()} | plain
+        return {name: local(each) for name, each in state.tensors().items()} | _plain(others)
+
+    def _carried(self) -> dict[str, Tensor]:
+        """What one gradient leaves for the next to write: buffers, and gradients not yet used."""
+        gradients = self._state.named_gradients() if self._state.pending else {}
+        return _plain(self._state.buffers() | {f"{n}.grad": t for n, t in gradients.items()})
 
     def _has_room_for_spares(self, gradients: Sequence[Tensor] = ()) -> bool:
         tensors = *map(local, self._state.tensors().values()), *gradients
@@ -369,8 +375,8 @@ class Stepper:
         held = [self.held.hold(each, spare=spares) for each in self._lasting().values()]
         self.state_fingerprints = held[: len(self._state.tensors())]
 
-    def _recheck_state(self) -> list[Recheck]:
-        found = (self.held.recheck(each, name) for name, each in self._lasting().items())
+    def _recheck(self, tensors: dict[str, Tensor]) -> list[Recheck]:
+        found = (self.held.recheck(each, name) for name, each in tensors.items())
         return list(filter(None, found))
 
     def _is_intact(self) -> bool:
@@ -394,3 +400,9 @@ class Stepper:
             self.save(self.state_fingerprints, self.small_state, path, rescue)
         self.step_log = replace(step_log, previous=path.name, began=world.lineage.state, entries=[])
         return True
+
+
+def _plain(tensors: dict[str, Tensor]) -> dict[str, Tensor]:
+    """This rank's parts of those that can be held."""
+    parts = {name: local(each) for name, each in tensors.items()}
+    return {n: t for n, t in parts.items() if internals.is_plain(t) and not is_wrapper(type(t))}
