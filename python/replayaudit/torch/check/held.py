@@ -50,11 +50,20 @@ class Recheck:
     def changed(self) -> bool:
         return bool(self.fingerprints[0] != self.fingerprints[1])
 
-    def flipped_bits(self) -> int:
-        """How many bits differ from the spare copy's."""
+    def is_stray_bit(self) -> bool:
+        """Whether at most one bit differs from the spare copy's, and no script would change that.
+
+        A script may well change a single bit of a flag or a count, or a sign.
+        """
         assert self.spare is not None
         now, then = (np.frombuffer(packed([each]), np.uint8) for each in (self.tensor, self.spare))
-        return int(np.unpackbits((now ^ then)[now != then]).sum())
+        places, tensor = np.flatnonzero(now != then), self.tensor
+        if len(places) != 1:
+            return not len(places)
+        bits = int(now[places[0]] ^ then[places[0]])
+        is_sign = bits == 0x80 and (places[0] + 1) % tensor.element_size() == 0
+        is_flag_or_count = tensor.numel() == 1 or not tensor.is_floating_point()
+        return bits.bit_count() == 1 and not (is_sign or is_flag_or_count)
 
     def wrong_fingerprint(self) -> Fingerprint:
         """The one that is not the spare copy's. The chip may have erred in taking either."""

@@ -112,7 +112,7 @@ class CallInquest(Inquest):
             alone = len(hosts) == len(changed) == 1 and not each.exposed
             if alone and each.spare is not None:
                 again = self.was_suspected(world.chip, "memory", each.name)
-                if again or each.flipped_bits() <= 1:
+                if again or each.is_stray_bit():
                     wrong = each.wrong_fingerprint()
                     reason = "a tensor changed in its memory"
                     evidence = [Evidence(Call(HOLD, [each.spare], {}), [wrong], reason)]
