@@ -110,6 +110,7 @@ class Coverages:
         if not recomputes:
             yield f"a one-off error in {but}norms and activations: no activation checkpointing"
         yield f"a one-off error in the backward pass of {but}norms and activations, unless huge"
+        yield "a one-off error in code that is not PyTorch's own, such as NumPy's"
         yield "until the next sample, an error outside products that the chip always repeats"
         yield "a small error in a sum over ranks"
         yield "errors in what the script computes outside the gradient and the update"

@@ -10,6 +10,8 @@ from torch import nn
 from torch.distributed.fsdp import fully_shard
 from torch.utils.checkpoint import checkpoint
 
+from replayaudit.torch import Level
+
 from .faulty_chips import HiddenFlipAfterRestart
 from .job import Flip, Job, innocents, rot
 
@@ -97,20 +99,28 @@ class AverageRots(Spoilt):
 
 
 class LabelsRotBeforeTheirFirstUse(Spoilt):
-    """They wait in memory for the whole of the forward pass."""
+    """They wait in memory for the whole of the forward pass. Only a replay sees that."""
+
+    options: ClassVar = {"replay_share": 1}
 
     def batch(self):
         return super().batch(), torch.ones(8, 4)
 
     def gradient(self, batch):
         scores = self.model(batch[0])
+        self.strike(batch[1])
+        (scores - batch[1]).square().mean().backward()
+
+    def strike(self, labels):
+        """Once. A replay would put `sound` back if `gradient` itself named it."""
         if self.due():
             self.sound = True
-            rot(batch[1], 22)
-        (scores - batch[1]).square().mean().backward()
+            rot(labels, 22)
 
 
 class LabelsRotAndAreVerified(LabelsRotBeforeTheirFirstUse):
+    options: ClassVar = {}
+
     def afterwards(self, run):
         run.verify("attempt-1-step-6")
 
@@ -132,8 +142,9 @@ class CountOfTokensSummedWrongly(Spoilt):
 
 
 class MaximumTakenWrongly(CountOfTokensSummedWrongly):
-    """As for the scales of float8, or a softmax over a split vocabulary."""
+    """As for the scales of float8, or a softmax over a split vocabulary. Only a replay sees it."""
 
+    options: ClassVar = {"replay_share": 1}
     operation, kind = dist.ReduceOp.MAX, torch.float32
 
 
@@ -157,7 +168,7 @@ class SplitInEverySecondUpdate(Spoilt):
 class HiddenFlipInWorkThatIsDoneTwice(HiddenFlipAfterRestart):
     """Activation checkpointing makes the same call again, and this time the chip gets it right."""
 
-    operator = "addmm"
+    operator, options = "addmm", {"screen": Level(checksums="", update=False)}
 
     def gradient(self, batch):
         checkpoint(self.model, batch, use_reentrant=False).square().mean().backward()
@@ -176,7 +187,9 @@ class HiddenFlipInWorkThatIsDoneTwice(HiddenFlipAfterRestart):
 
 
 class Unwatched(Job):
-    """Most of the arithmetic is out of any dispatch mode's sight. That is not `screened`."""
+    """Most of the arithmetic is out of the alarms' sight. A `screened` certificate must say so."""
+
+    admission = "NumPy"
 
     def gradient(self, batch):
         super().gradient(self.features(batch.repeat(64, 1)))
@@ -186,31 +199,44 @@ class Unwatched(Job):
         return torch.from_numpy(array @ (array.T @ array) / 512)
 
     def check(self, run):
-        run.train()
+        if not run.train()[0].startswith(("finished", "SetupError")):
+            yield "it crashed"
         if run.grades().get("attempt-1-step-6") == "screened":
-            yield "work was skipped in silence"
+            certificates = (run.root / "checkpoints.json").read_text()
+            if not (self.admission and self.admission in certificates):
+                yield "work was skipped in silence"
         yield from innocents(run)
 
 
+class ErrorInUnwatchedWork(Spoilt):
+    options: ClassVar = {"replay_share": 1}
+    gradient = Unwatched.gradient
+
+    def features(self, rows):
+        features = Unwatched.features(self, rows)
+        if self.due():
+            self.sound = True
+            rot(features, 22)
+        return features
+
+
 class BackwardOnAnotherThread(Unwatched):
+    admission = None  # It goes round the checksums too, so it may not be `screened` at all.
+
     def gradient(self, batch):
         with ThreadPoolExecutor(1) as pool:
             pool.submit(Job.gradient, self, batch).result()
 
 
 class CompiledWithACppWrapper(Unwatched):
-    """A flip in its kernels cannot be staged, so it must be refused or not be `screened`."""
+    """Its kernels are hidden even from a trace."""
+
+    admission = "norms and activations"
 
     def build(self):
         options = {"cpp_wrapper": True, "compile_threads": 1}
         self.features = torch.compile(lambda x: (x.sin() * x).softmax(0), options=options)
         return super().build()
-
-    def check(self, run):
-        if not run.train()[0].startswith(("finished", "SetupError")):
-            yield "it crashed"
-        if run.grades().get("attempt-1-step-6") == "screened":
-            yield "work was skipped in silence"
 
 
 class ErrsElsewhereInEveryRun(Spoilt):

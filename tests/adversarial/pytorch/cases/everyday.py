@@ -10,8 +10,8 @@ from torch.utils.checkpoint import checkpoint
 from torch.utils.data import DataLoader
 
 from .faulty_chips import HiddenFlipAfterRestart, HiddenFlipInShardsUpdate, ReplicaErrsInFirstUpdate
-from .job import Flip, Job, innocents
-from .same_bits import OTHER_BITS, Same
+from .job import Flip, Job
+from .same_bits import Same
 
 
 class LossAveragedBeforeUpdate(ReplicaErrsInFirstUpdate):
@@ -116,31 +116,8 @@ class ListInOptimizerState(Job):
             yield "a corrupt checkpoint is clean"
 
 
-class Products(Job):
-    """Autograd takes another formula for these under any dispatch mode, so the job must be told.
-
-    It must get just the bits that a mode which does nothing gives, after a restart too.
-    """
-
-    idle = False
-
-    def around(self):
-        return Flip(None) if self.idle else super().around()
-
-    def check(self, run):
-        plain, audited = run.unaudited(), run.train()
-        if run.warned(OTHER_BITS) != (audited != plain):
-            yield "the warning and the bits disagree"
-        if run.train("r", "attempt-1-step-3") != audited:
-            yield "a restart changed the job"
-        for name in "attempt-1-step-3", "attempt-2-step-6":
-            run.verify(name)
-            if run.grades().get(f"{name}-verified") != "clean":
-                yield f"{name} is sound, and was not proved"
-        self.idle = True
-        if not audited[0].startswith("finished") or run.unaudited() != audited:
-            yield "the audit changed more than any mode does"
-        yield from innocents(run)
+class Products(Same):
+    """Autograd takes another formula for these under any dispatch mode. A sound step has none."""
 
     def gradient(self, batch):
         self.model(batch).sigmoid().cumprod(1).prod(1).sum().backward()

@@ -165,14 +165,19 @@ def noisy(x: torch.Tensor) -> torch.Tensor:
     return x + 0.01 * max(0, next(SEEDS) - 4)
 
 
-class CustomOperatorWithACount(SameOrRefused):
+class CustomOperatorWithACount(Job):
+    """Replays advance the count, and nothing can put it back. The job must be told."""
+
+    options: ClassVar = {"replay_share": 1}
+
     def gradient(self, batch):
         super().gradient(noisy(batch))
 
     def check(self, run):
-        plain, audited = run.unaudited(), run.train()
-        if audited[0].startswith("finished") and audited != plain:
-            yield "the audit changed the job"
+        if not run.train()[0].startswith("finished"):
+            yield "a healthy job was stopped"
+        if not run.warned("The first difference is in review.noisy"):
+            yield "the audit changed the job, and did not say where"
         yield from innocents(run)
 
 

@@ -10,16 +10,12 @@ from torch.nn.parallel import DistributedDataParallel
 
 from .job import Batch, Flip, Job, Loader, innocents
 
-OTHER_BITS = "round differently"
-
 
 class Same(Job):
     def check(self, run):
         plain = run.unaudited()
         if not plain[0].startswith("finished") or run.train() != plain:
             yield "the audit changed the job"
-        if run.warned(OTHER_BITS):
-            yield "it was warned of other bits, and has the same"
         if run.train("r", "attempt-1-step-3") != plain:
             yield "a restart changed the job"
         for checkpoint in "attempt-1-step-3", "attempt-2-step-6":
