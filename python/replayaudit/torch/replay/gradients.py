@@ -57,7 +57,7 @@ class GradientAudit:
         self._world, self._witness, self._runner = witness.world, witness, runner
         self._response, self._settings = response, settings
         self._period = round(1 / (settings.replay_share or DEFAULT_SHARE))
-        self._key, self.outliers = self._world.folder.key(), Outliers(0.5 / self._period)
+        self._key, self.outliers = self._world.folder.key(), Outliers(self._world, 0.5 / self._period)
         self._world.note_replay_share(1 / self._period)
         self._owed, self._unrepeatable, self._offered_bytes = True, 0, 0
         #: Whether an outlier has had the sample that would be drawn next.
@@ -83,11 +83,12 @@ class GradientAudit:
         `changed` is state that changed at rest, and `intact` says whether all of it is right again.
         """
         world, step, repairs = self._world, gradient.step, dict[int, bytes]()
-        outlier = 0 < 2 * run.sums["outliers"] <= world.group.size
+        largest = run.recorder.largest()
+        outlier = bool(run.sums["outliers"]) and self.outliers.stands_out(largest)
         due = self.is_due(step)
         self._prepaid = (self._prepaid and not self._is_drawn(step)) or (outlier and not due)
         self.sampled = self._owed = due or outlier
-        self.passed, largest = False, run.recorder.largest()
+        self.passed = False
         for _ in range(MAX_REPAIR_RUNS):
             finding, redo = self._examine(gradient, run, changed, repairs)
             if not finding.spoiled:
