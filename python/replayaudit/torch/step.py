@@ -102,6 +102,10 @@ class Stepper:
         #: Writes and reports a checkpoint, given `state_fingerprints`, `small_state`, its path in
         #: the run's folder, and whether it is a rescue. A framework puts its own in its place.
         self.save: Callable[..., object] = partial(saving.save, world, state)
+        #: This rank's parts of the tensors that last from step to step, as of the last tally, and
+        #: the room that is left beside their spare copies.
+        self._lasting: dict[str, Tensor] = {}
+        self._spare_bytes = 0
         self._run: Run | None = None
         self._update: Update | None = None
         #: Is open while a gradient or an update is being watched.
@@ -177,7 +181,7 @@ class Stepper:
             return
         # Master weights are yet to be copied to the model, and averages of weights to be updated.
         if update.check.sampler or self._state.has_masters() or self._state.extra_tensors():
-            update.check.only = {id(each.untyped_storage()) for each in self._lasting().values()}
+            update.check.only = {id(each.untyped_storage()) for each in self._lasting.values()}
         else:
             self._watching.close()
 
@@ -228,7 +232,7 @@ class Stepper:
     def _tally_gradient(self, run: Run) -> list[Recheck]:
         """Returns the state that has changed at rest since the last tally."""
         recorder, runner, gradient = run.recorder, self._runner, self.current
-        rechecks, wrong_sums = self._recheck(self._lasting()), [recorder.exchange.sums.wrong()]
+        rechecks, wrong_sums = self._recheck(self._lasting), [recorder.exchange.sums.wrong()]
         waiting = gradient.fingerprints, runner.added_to, *(each.fingerprints for each in rechecks)
         recorder.resolve(wrong_sums, *waiting)
         changed = [each for each in rechecks if each.changed]
@@ -267,7 +271,7 @@ class Stepper:
             sampler = Sampler(self._settings.max_sample_bytes, self._sampled_bytes, seed)
         twice, limit = self._level.update or bool(sampler), self._settings.max_spare_bytes
         gradients = list(map(local, state.gradients()))
-        spares = self._has_room_for_spares(gradients)
+        spares = sum(each.nbytes for each in gradients) <= self._spare_bytes
         check = UpdateCheck(state.device, self.held, gradients, twice, limit, spares, sampler)
         self._update = Update(check, entry, grade, set(map(id, state.optimizers)))
         self._update.buffers = fingerprints_of(state.buffers())
@@ -281,7 +285,7 @@ class Stepper:
         """Takes the update's tally, deals with what that shows, and advances the lineage."""
         world, check, replicas, dispute = self._world, update.check, self._replicas, None
         # Otherwise the next gradient's tally rechecks the state, but not what that has written.
-        found = self._recheck((self._lasting() if rechecks else {}) | self._carried())
+        found = self._recheck((self._lasting if rechecks else {}) | self._carried())
         wrong_sums = [check.exchange.sums.wrong()]
         self._hold_state()
         waiting = self.state_fingerprints, update.buffers, *(each.fingerprints for each in found)
@@ -337,7 +341,7 @@ class Stepper:
         )
 
         def fingerprints() -> list[Fingerprint]:
-            self.held.drop(list(self._lasting().values()))
+            self.held.drop(list(self._lasting.values()))
             self._hold_state()
             return resolved(self.state_fingerprints)
 
@@ -355,25 +359,19 @@ class Stepper:
         """The fingerprint of this rank's state and buffers."""
         return combine([*self.state_fingerprints, *update.buffers])
 
-    def _lasting(self) -> dict[str, Tensor]:
-        """This rank's parts of the tensors that last from step to step, `state.tensors()` first."""
+    def _hold_state(self) -> None:
         state = self._state
+        own = {name: local(each) for name, each in state.tensors().items()}
         others = state.buffers() | {f"extra.{i}": t for i, t in enumerate(state.extra_tensors())}
-        return {name: local(each) for name, each in state.tensors().items()} | _plain(others)
+        self._lasting = own | _plain(others)
+        self._spare_bytes = self._settings.max_spare_bytes - sum(t.nbytes for t in own.values())
+        held = [self.held.hold(t, spare=self._spare_bytes >= 0) for t in self._lasting.values()]
+        self.state_fingerprints = held[: len(own)]
 
     def _carried(self) -> dict[str, Tensor]:
         """What one gradient leaves for the next to write: buffers, and gradients not yet used."""
         gradients = self._state.named_gradients() if self._state.pending else {}
         return _plain(self._state.buffers() | {f"{n}.grad": t for n, t in gradients.items()})
-
-    def _has_room_for_spares(self, gradients: Sequence[Tensor] = ()) -> bool:
-        tensors = *map(local, self._state.tensors().values()), *gradients
-        return sum(each.nbytes for each in tensors) <= self._settings.max_spare_bytes
-
-    def _hold_state(self) -> None:
-        spares = self._has_room_for_spares()
-        held = [self.held.hold(each, spare=spares) for each in self._lasting().values()]
-        self.state_fingerprints = held[: len(self._state.tensors())]
 
     def _recheck(self, tensors: dict[str, Tensor]) -> list[Recheck]:
         found = (self.held.recheck(each, name) for name, each in tensors.items())

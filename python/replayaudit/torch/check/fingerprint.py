@@ -74,12 +74,15 @@ def is_wrapper(kind: type[Tensor]) -> bool:
     return kind.__torch_dispatch__ is not Tensor.__torch_dispatch__
 
 
-def tensors_in(value: Any) -> Iterator[Tensor]:
-    if isinstance(value, Tensor):
-        yield value
-    elif isinstance(value, SEQUENCES):
-        for item in value:
-            yield from tensors_in(item)
+def tensors_in(value: Any) -> list[Tensor]:
+    """Those in nested lists."""
+    found: list[Tensor] = []
+    for item in value if isinstance(value, SEQUENCES) else [value]:
+        if isinstance(item, Tensor):
+            found.append(item)
+        elif isinstance(item, SEQUENCES):
+            found += tensors_in(item)
+    return found
 
 
 def fingerprint(tensor: Tensor) -> Fingerprint:

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 from weakref import WeakKeyDictionary
 
 import numpy as np
+import torch
 from torch import Tensor, UntypedStorage
 
 from replayaudit.torch import internals
@@ -109,9 +110,7 @@ class Held:
             return None
         now = fingerprint(tensor)
         _set_flag(tensor, memory)  # PyTorch before 2.12 has no pointer for reading only.
-        return Recheck(
-            tensor, [value.fingerprint, now], value.spare, memory.exposed, name or str(tensor.shape)
-        )
+        return Recheck(tensor, [value.fingerprint, now], value.spare, memory.exposed, name)
 
     def drop(self, tensors: list[Tensor]) -> None:
         """For tensors that the job is about to write in the usual way."""
@@ -151,12 +150,15 @@ class Held:
 
     def _memory_of(self, tensor: Tensor, empty_too: bool = False) -> _Memory | None:
         """None for memory that cannot be held, such as NumPy's or a mapped file's."""
-        if not (internals.is_plain(tensor) and (empty_too or tensor.numel())):
+        if tensor.layout is not torch.strided or not (empty_too or tensor.numel()):
             return None
         storage = tensor.untyped_storage()
         if not (storage.resizable() and storage.nbytes()):
             return None
-        memory = self._memories.get(storage) or self._memories.setdefault(storage, _Memory())
+        if not (memory := self._memories.get(storage)):
+            if not internals.is_plain(tensor):
+                return None
+            memory = self._memories[storage] = _Memory()
         if memory.values and not internals.is_copy_on_write(tensor):
             memory.values, memory.exposed = {}, True
         return memory

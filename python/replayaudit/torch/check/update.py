@@ -128,8 +128,10 @@ class UpdateCheck:
         return result, list(zip(outputs, first, twins, strict=True))
 
     def _recheck(self, tensors: list[Tensor]) -> None:
-        for each in filter(internals.is_plain, tensors):
-            if self.sampler or id(each.untyped_storage()) in self._gradients:
+        for each in tensors:
+            if each.layout is torch.strided and (
+                self.sampler or id(each.untyped_storage()) in self._gradients
+            ):
                 found = self._held.recheck(each)
                 if found and (not each.is_cpu or found.changed):
                     self._rechecks.append(found)
@@ -184,15 +186,17 @@ def _slices(call: Call) -> list[Call]:
 
     A kernel may round the elements that do not fill a vector differently, so there must be none.
     """
-    large, threads = [each for each in call.tensors() if each.dim()], torch.get_num_threads()
-    if not (call.operator.elementwise and large and large[0].is_cpu and call.can_be_copied()):
+    if not (call.operator.elementwise and call.tensors() and call.tensors()[0].is_cpu):
         return []
-    length, count = SLICE_ELEMENTS * threads, large[0].numel()
+    threads, count = torch.get_num_threads(), call.tensors()[0].numel()
+    if count <= (length := SLICE_ELEMENTS * threads) or not call.can_be_copied():
+        return []
+    large = [each for each in call.tensors() if each.dim()]
     alike = all(each.shape == large[0].shape and each.is_contiguous() for each in large)
     apart = len({id(each.untyped_storage()) for each in large}) == len(large)
     even = count % (128 * threads) == 0 and (threads == 1 or count % length % (1 << 15) == 0)
-    if not (alike and apart and even and count > length and all(map(Tensor.dim, call.written()))):
+    if not (alike and apart and even and all(map(Tensor.dim, call.written()))):
         return []
     with internals.unwatched():
         cut = [t.detach().view(-1).split(length) if t.dim() else repeat(t) for t in call.tensors()]
-    return [call.on(tensors) for tensors in zip(*cut, strict=False)]
+    return [call.on(list(tensors)) for tensors in zip(*cut, strict=False)]

@@ -16,13 +16,21 @@ from torch import Tensor
 from replayaudit.digest import draw
 from replayaudit.torch import internals
 from replayaudit.torch.check import products
-from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, resolve, tensors_in
+from replayaudit.torch.check.fingerprint import (
+    SEQUENCES,
+    Fingerprint,
+    fingerprint,
+    resolve,
+    tensors_in,
+)
 from replayaudit.torch.record import parcel
 from replayaudit.torch.record.compiled import KERNELS
 from replayaudit.torch.record.operator import HOLD, Operator, kernel_switches, operator_of
 
-_CONSTANTS = NoneType, bool, int, float, complex, str, torch.dtype, torch.layout, torch.device
-_CONSTANTS += (torch.memory_format,)  # type: ignore[assignment]
+_KNOWN = (
+    *(Tensor, NoneType, bool, int, float, complex, str),
+    *(torch.dtype, torch.layout, torch.device, torch.memory_format),
+)
 
 
 @dataclass(slots=True)
@@ -39,25 +47,29 @@ class Call:
     random_state: Tensor | None = None
     #: `kernel_switches` as the call was made, in a copy that is kept for later.
     switches: str = ""
+    _tensors: list[Tensor] | None = None
 
     def tensors(self) -> list[Tensor]:
-        return list(tensors_in([self.args, list(self.kwargs.values())]))
+        if self._tensors is None:
+            self._tensors = tensors_in([*self.args, *self.kwargs.values()])
+        return self._tensors
 
     def written(self) -> list[Tensor]:
+        if not self.operator.written:
+            return []
         named, written = (*enumerate(self.args), *self.kwargs.items()), self.operator.written
         if "grads" in written and self.operator.for_each and self.kwargs.get("grad_scale") is None:
             written = written - {1}  # A fused optimizer writes them only to unscale them.
-        return list(tensors_in([value for name, value in named if name in written]))
+        return tensors_in([value for name, value in named if name in written])
 
     def can_be_copied(self) -> bool:
         def known(value: Any) -> bool:
-            if isinstance(value, list | tuple):
-                return all(map(known, value))
-            if isinstance(value, Tensor):
-                return internals.is_plain(value) and parcel.has_memory(value)
-            return isinstance(value, _CONSTANTS)
+            if isinstance(value, SEQUENCES):  # A list's items are all of one kind.
+                return not value or known(value[0])
+            return isinstance(value, _KNOWN)
 
-        return known([self.args, list(self.kwargs.values())])
+        plain = (internals.is_plain(each) and parcel.has_memory(each) for each in self.tensors())
+        return all(map(known, (*self.args, *self.kwargs.values()))) and all(plain)
 
     def run(self) -> tuple[Any, products.Product | None]:
         """Returns its result, and the means to check that if it has a checksum."""
@@ -77,12 +89,14 @@ class Call:
         made = (each for each in tensors_in(result) if not any(each is w for w in written))
         return [each for each in (*written, *made) if internals.is_plain(each)]
 
-    def on(self, tensors: Sequence[Tensor]) -> "Call":
+    def on(self, tensors: list[Tensor]) -> "Call":
         """The same call on other tensors, in the order of `tensors()`."""
         args, values = _replaced([self.args, list(self.kwargs.values())], iter(tensors))
         kwargs = dict(zip(self.kwargs, values, strict=True))
         switches = self.switches or _switches(tensors)
-        return Call(self.operator, args, kwargs, self.checksum, self.random_state, switches)
+        return Call(
+            self.operator, args, kwargs, self.checksum, self.random_state, switches, tensors
+        )
 
     def copy(self, only_written: bool = False, surround: int | None = None) -> "Call":
         """The same call on copies of its tensors. See `parcel.copy_tensors` for `surround`."""
@@ -173,8 +187,8 @@ def _operator_named(name: str, source: list[Any] | None) -> Operator:
 
 def _replaced(value: Any, others: Iterator[Any]) -> Any:
     """Puts the next of `others` in place of each tensor, in nested lists."""
-    if isinstance(value, list | tuple):
-        return [_replaced(each, others) for each in value]
+    if isinstance(value, SEQUENCES):
+        return [next(others) if isinstance(v, Tensor) else _replaced(v, others) for v in value]
     if isinstance(value, torch.device):  # Its index is this rank's own.
         return torch.device(value.type)
-    return next(others) if isinstance(value, Tensor) else value
+    return value

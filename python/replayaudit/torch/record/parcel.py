@@ -5,6 +5,7 @@ So what is copied is the stretch of memory that they lie in. Nothing here is eve
 """
 
 import json
+from collections import Counter
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -40,7 +41,7 @@ def span_of(tensor: Tensor) -> tuple[int, int]:
 
 def has_memory(tensor: Tensor) -> bool:
     """False for a weight whose storage FSDP2 has freed."""
-    return not tensor.numel() or span_of(tensor)[1] <= tensor.untyped_storage().nbytes()
+    return bool(tensor.untyped_storage().nbytes()) or not tensor.numel()
 
 
 def describe(tensor: Tensor) -> tuple[object, ...]:
@@ -58,13 +59,15 @@ def copy_tensors(
     twins, wanted = list(tensors), None if only is None else set(map(id, only))
     margin = 0 if surround is None else _MARGIN_BYTES
     with internals.unwatched():
+        chosen, shared = tensors if only is None else only, Counter(map(_storage_of, tensors))
+        apart = all(shared[_storage_of(each)] == 1 for each in chosen)
+        if apart and not margin and all(t.is_contiguous() and not _skew(t) for t in chosen):
+            # This is only quicker.
+            return [t.detach().clone() if wanted is None or id(t) in wanted else t for t in tensors]
         for start, stop, places in _stretches(tensors):
             if wanted is None or any(id(tensors[place]) in wanted for place in places):
                 first = tensors[places[0]]
                 offset = margin + _skew(first)
-                if len(places) == 1 and not offset and first.is_contiguous():  # only quicker
-                    twins[places[0]] = first.detach().clone()
-                    continue
                 room = torch.UntypedStorage(offset + stop - start + margin, device=first.device)
                 if surround is not None:
                     bytes_of(room, 0, room.nbytes()).fill_(surround)
@@ -143,6 +146,10 @@ def _stretches(tensors: Sequence[Tensor]) -> list[_Stretch]:
             stretches.append(_Stretch(start, stop, [place]))
         last_storage = storage
     return stretches
+
+
+def _storage_of(tensor: Tensor) -> int:
+    return id(tensor.untyped_storage())
 
 
 def _skew(tensor: Tensor) -> int:

@@ -57,7 +57,10 @@ class GradientAudit:
         self._world, self._witness, self._runner = witness.world, witness, runner
         self._response, self._settings = response, settings
         self._period = round(1 / (settings.replay_share or DEFAULT_SHARE))
-        self._key, self.outliers = self._world.folder.key(), Outliers(self._world, 0.5 / self._period)
+        self._key, self.outliers = (
+            self._world.folder.key(),
+            Outliers(self._world, 0.5 / self._period),
+        )
         self._world.note_replay_share(1 / self._period)
         self._owed, self._unrepeatable, self._offered_bytes = True, 0, 0
         #: Whether an outlier has had the sample that would be drawn next.

@@ -42,6 +42,8 @@ class Replicas:
 
     def vote(self, state_fingerprints: list[Fingerprint]) -> int:
         """This rank's term for the tally, given the fingerprints of `state.tensors()`."""
+        if len(self.ranks) == 1 and not self._shared:
+            return 0
         by_name = dict(zip(self._state.tensors(), state_fingerprints, strict=True))
         replicated = self._state.replicated() if len(self.ranks) > 1 else {}
         self._replicated_fingerprint = combine([by_name[name] for name in replicated])
