@@ -39,7 +39,7 @@ class Overrides:
 
     def __init__(self, device: torch.device) -> None:
         self._listener: Listener | None = None
-        self._job_thread, self._thread = 0, _Thread()
+        self._device, self._job_thread, self._thread = device, 0, _Thread()
         self._libraries = {name: torch.library.Library(name, "IMPL") for name in ("aten", "c10d")}
         key = device.type.upper()
         # On a CPU only the checksums have those overloads, and use them.
@@ -60,6 +60,15 @@ class Overrides:
     def listen(self, listener: Listener | None) -> None:
         """Sends it the calls of this thread and of autograd's, but not those of a data loader's."""
         self._listener, self._job_thread = listener, threading.get_ident()
+
+    def would_get(self, func: Any, args: Sequence[Any]) -> bool:
+        """Whether a call ends in an override. One on meta or sparse tensors, say, does not."""
+        if func not in OPERATORS:
+            return False
+        tensors = (each for each in args if isinstance(each, torch.Tensor))
+        return all(
+            t.device.type == self._device.type and t.layout is torch.strided for t in tensors
+        )
 
     def hand_over(
         self, func: Any, run: Callable[..., Any], args: Sequence[Any], kwargs: dict[str, Any]

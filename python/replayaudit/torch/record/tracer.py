@@ -52,7 +52,7 @@ class Tracer(internals.TorchDispatchMode):
             return func(*args, **kwargs)
         if any(map(is_wrapper, types)):
             return NotImplemented  # A DTensor, say, comes back with its local tensors.
-        if func in overrides.OPERATORS:
+        if self._overrides.would_get(func, args):
             return self._overrides.hand_over(func, func, args, kwargs)
         if not (self._runner and isinstance(func, internals.OpOverload)):
             return func(*args, **kwargs)
