@@ -101,7 +101,7 @@ lock:
 	$(PYTHON) -m venv --clear build/lock
 	build/lock/bin/pip install -q '.[dev]' hatchling editables
 	build/lock/bin/pip freeze --exclude replayaudit > requirements.lock
-	build/lock/bin/pip install -q '.[torch,llama,trainer]' sdcguard
+	build/lock/bin/pip install -q '.[torch,llama,trainer]' sdcguard torchao
 	build/lock/bin/pip freeze --exclude replayaudit | grep -viE '^(nvidia|cuda|triton)' \
 		| grep -vxFf requirements.lock > requirements-torch.lock
 

@@ -295,7 +295,6 @@ def test_a_wrong_auditor_is_named_instead_of_the_chip_that_it_audits(tmp_path, s
 
 
 def test_it_takes_two_replays_to_name_the_auditor_of_a_sharded_update(tmp_path, service):
-    fix_key(tmp_path / "run", 0)
     job = Job(tmp_path, service, "fsdp", steps=2, replay_share=1, on_named="continue")
     spools, job.service = tmp_path / "spools", Mock()  # so that the evidence stays to be read
     every_replay = {"during": "replay", "replay_rate": 1, "on_recompute": "identical"}
@@ -313,93 +312,30 @@ def test_an_auditor_that_always_errs_alike_is_not_taken_for_a_mixed_fleet(tmp_pa
     assert job.named == [("h2w0", 1)]
 
 
-#: Only a replay on another chip can see it.
-ALIKE_FROM_STEP_1 = fault("h1w0", 1, during="both", on_recompute="identical", **LOWEST)
-
-
-def test_a_chip_that_errs_alike_from_step_1_is_named_on_three_hosts(tmp_path, service):
-    job = Job(tmp_path, service, "ddp", replay_share=1)
-    assert (job.train(ALIKE_FROM_STEP_1).codes, job.named) == ({STOPPED}, [("h1w0", 1)])
-
-
-@pytest.mark.parametrize(("key", "is_sampled"), [(0, False), (1, True), (2, True)])
-def test_the_usual_sample_names_such_a_chip_if_it_meets_the_fault(
-    tmp_path, service, key, is_sampled
-):
-    """It takes one call in eight, and so misses this fault for about one key in twelve."""
+@pytest.mark.parametrize("key", [None, 0])  # A sample of one call in eight missed it with key 0.
+def test_a_chip_that_errs_alike_from_step_1_is_named_on_three_hosts(tmp_path, service, key):
     job = Job(tmp_path, service, "ddp")
-    fix_key(tmp_path / "run", key)
-    record = job.train(ALIKE_FROM_STEP_1)
-    if is_sampled:
-        assert (record.codes, job.named) == ({STOPPED}, [("h1w0", 1)])
-    else:
-        assert all(line["during"] == "train" for line in record.of("injected"))
-        assert job.named == [] and set(job.grades.values()) == {"screened"}
+    if key is not None:
+        fix_key(tmp_path / "run", key)
+    wrong = fault("h1w0", 1, during="both", on_recompute="identical", **LOWEST)
+    assert (job.train(wrong).codes, job.named) == ({STOPPED}, [("h1w0", 1)])
 
 
-def test_wrong_prints_in_every_step_spoil_nothing(tmp_path, service):
-    job = Job(tmp_path, service, "tp", steps=6, on_named="continue")
-    wrong = {"id": "c", "chips": ["h1w0"], "output": "evidence", "every": 1}
-    assert final(job.train(wrong | {"on_recompute": "correct"})) == job.unaudited()
+@pytest.mark.parametrize(
+    ("parallel", "on_named", "again"),
+    [
+        ("tp", "repair", "identical"),
+        ("tp", "continue", "correct"),
+        ("ddp", "continue", "identical"),
+        ("fsdp", "continue", "identical"),
+    ],
+)
+def test_wrong_prints_in_every_step_spoil_nothing(tmp_path, service, parallel, on_named, again):
+    job = Job(tmp_path, service, parallel, steps=6, on_named=on_named)
+    wrong = {"id": "c", "chips": ["h1w0"], "output": "evidence", "every": 1, "on_recompute": again}
+    assert final(job.train(wrong)) == job.unaudited()
     assert [grade for name, grade in job.grades.items() if name.endswith("-6")] == ["screened"]
     assert [chip for chip, _ in job.named] == ["h1w0"]
-
-
-#: Every fingerprint of the chip is wrong from step 1 on, and alike in every run of a call. Nothing
-#: on the chip tells that from a wrong value. The run's key decides which check meets it first.
-REPEATED_WRONG_FINGERPRINT = {
-    **{"id": "c", "chips": ["h1w0"], "output": "evidence"},
-    **{"every": 1, "on_recompute": "identical"},
-}
-
-
-@pytest.mark.parametrize("key", range(3))
-@pytest.mark.parametrize(
-    ("parallel", "on_named"), [("tp", "repair"), ("ddp", "continue"), ("fsdp", "continue")]
-)
-def test_a_wrong_print_that_repeats_counts_as_a_wrong_value(
-    tmp_path, service, parallel, on_named, key
-):
-    """Nothing on its chip tells the two apart. So it may cost steps, but never a right answer."""
-    fix_key(tmp_path / "run", key)
-    job = Job(tmp_path, service, parallel, steps=6, on_named=on_named)
-    try:
-        record = job.train(REPEATED_WRONG_FINGERPRINT)
-    except AssertionError as error:
-        # In step 1 it cannot be told from another kernel either, and the job must not begin.
-        assert "SetupError: h1w0: its result for" in str(error)
-        service.catch_up(tmp_path / "spools")
-        assert (job.named, list(job.grades)) == ([], ["attempt-1-step-0"])
-        return
-    assert [chip for chip, _ in job.named] == ["h1w0"]
-    if on_named == "continue" or record.codes != {STOPPED}:
-        assert final(record) == job.unaudited()
-
-
-@pytest.mark.parametrize(("parallel", "on_named"), [("tp", "repair"), ("ddp", "continue")])
-def test_a_repeated_wrong_fingerprint_that_the_preflight_samples_refuses_the_job(
-    tmp_path, service, parallel, on_named
-):
-    """There it cannot be told from another kernel either, so nobody is named."""
-    fix_key(tmp_path / "run", 0)
-    job = Job(tmp_path, service, parallel, steps=6, on_named=on_named)
-    with pytest.raises(AssertionError, match="SetupError: h1w0: its result for"):
-        job.train(REPEATED_WRONG_FINGERPRINT)
-    service.catch_up(tmp_path / "spools")
-    assert (job.named, job.grades) == ([], {"attempt-1-step-0": "screened"})
-
-
-@pytest.mark.parametrize(("parallel", "key"), [("ddp", 2), ("fsdp", 0)])
-def test_a_repeated_wrong_fingerprint_otherwise_counts_as_a_wrong_value(
-    tmp_path, service, parallel, key
-):
-    """So it costs steps, but never a right answer."""
-    fix_key(tmp_path / "run", key)
-    job = Job(tmp_path, service, parallel, steps=6, on_named="continue")
-    record = job.train(REPEATED_WRONG_FINGERPRINT)
-    assert job.named == [("h1w0", 1)]
-    assert list(job.grades.values()) == ["tainted"] * 3 + ["screened"]
-    assert final(record) == job.unaudited()
 
 
 @pytest.mark.parametrize("on_named", ["continue", "replace_and_resume"])

@@ -73,9 +73,9 @@ def job(rank, coordinator, root, flaw, resume=None):
         inner.compile()
     torch.manual_seed(rank)
 
-    if flaw == "misprints" and rank == 1:  # every third fingerprint of one weight
+    if flaw == "misprints" and rank == 1:  # every other fingerprint of one weight
         address = inner[0].weight.data_ptr()
-        spoil_fingerprints(lambda start: start == address and next(calls) % 3 == 0)
+        spoil_fingerprints(lambda start: start == address and next(calls) % 2 == 0)
 
     def forward_backward(batch):
         batch = batch + batch if "defect" in flaw else double(batch)
@@ -113,6 +113,7 @@ def job(rank, coordinator, root, flaw, resume=None):
                 inner[0].weight.data.clamp_(-9, 9)
     except (ValueError, RuntimeError) as error:
         return str(error)
+    assert flaw != "misprints" or audit.lineage.grade == Grade.screened
     assert 2.0**119 < scaler.get_scale() < 2.0**127  # some steps were skipped, and some not
     return {name: local(each).tolist() for name, each in inner.state_dict().items()}
 
@@ -143,8 +144,15 @@ def test_it_needs_no_refusal_and_raises_no_alarm(tmp_path, habit):
         assert Evidence.FromString(path.read_bytes()[8:]).HasField("report")
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its kernel has never matched another host's"
+)
+def test_a_defect_that_always_repeats_is_not_taken_for_another_kernel(tmp_path):
+    assert on_ranks(3, job, tmp_path, "defect") == ["replays went against h1/cpu1"] * 3
+
+
 def test_a_defect_that_repeats_from_the_start_is_pointed_at(tmp_path):
-    """Nothing tells it from another kernel, so it is not named."""
+    """The same job as above, whose expected failure could hide a wrong answer."""
     for error in on_ranks(3, job, tmp_path, "defect"):
         assert error.startswith("h1/cpu1: its result for aten.add.Tensor differs")
 

@@ -153,7 +153,6 @@ def test_a_checkpoint_gives_each_kind_of_job_back_bit_for_bit(tmp_path):
 
 @pytest.mark.parametrize("library", LIBRARIES)
 def test_so_it_does_with_a_library(tmp_path, library):
-    pytest.importorskip(library)
     on_ranks(RANKS, restart_each, tmp_path, LIBRARIES[library])
 
 

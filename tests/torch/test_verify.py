@@ -37,7 +37,7 @@ class FlipOnce(TorchDispatchMode):
             if func.namespace == "c10d":
                 dist.Work.unbox(result[1]).wait()
                 out = args[0][0]
-            out.view(torch.int32).view(-1)[1] ^= 1 if func._opname == "mm" else 1 << 12
+            out.view(torch.int32).view(-1)[1] ^= 1
         return result
 
 
@@ -91,7 +91,7 @@ def job(rank, coordinator, root, flaw, verify=0):
     try:
         for done in audit.steps(4):
             audited(torch.randn(8, 8), done + 1)
-            dist.all_reduce(model.bias.grad)
+            dist.all_reduce(model.weight.grad.sum(0))
             optimizer.step()
             optimizer.zero_grad()
     except StoppedError as stop:

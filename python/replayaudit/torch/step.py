@@ -129,7 +129,7 @@ class Stepper(ABC):
         #: Why the job must be refused. It is raised at the tally, on all ranks together.
         self._misuse = ""
         self._has_updated = False
-        #: Until this step, take every fingerprint twice (see `Rehashing`). That is done in the
+        #: Until this step, take every fingerprint again (see `Rehashing`). That is done in the
         #: first step, which cannot always be run again, and after an alarm, when more are likely.
         self._rehash_until_step = world.step
         #: While an update is under way: the context that `inner_mode` gave, and the `id`s of the
@@ -334,7 +334,8 @@ class Stepper(ABC):
         """Decides whether a step keeps sampled calls for another host to replay."""
         plan = Plan(draws=random.Random(draw(self._key, "calls", step)))
         if step == self._first_step or self._sampling.at(step):
-            plan.sample_share = self._sample_share
+            # All of step 1, so that a chip which is broken for good is found at once.
+            plan.sample_share = 1.0 if step == 1 else self._sample_share
             plan.sample_bytes = self._settings.max_sample_bytes
             plan.tried = set(self._witness.proven)
         return plan
@@ -393,7 +394,12 @@ class Stepper(ABC):
             phase.log.add_pending()
             if phase.sampled:
                 pairing = draw(self._key, "pairing", phase.step)
+                # Rehashing hides an auditor's own errors, which a sample should find too. A
+                # gradient needs it all the same, since its rerun counts only without a dispute.
+                rehashing = Rehashing.enabled
+                Rehashing.enabled &= name == "gradient" or phase.step == self._first_step
                 phase.dispute = self._witness.cross_check(phase.log.samples, phase.step, pairing)
+                Rehashing.enabled = rehashing
             for alarm in phase.log.alarms[:1]:
                 where = f"{world.chip.name}, step {phase.step}, {alarm.operator.name}"
                 log.warning("%s: %s", where, alarm.reason)

@@ -395,14 +395,14 @@ def conduct(campaign, seeds):
     return sorted(set(broken_promises(campaign, record)))
 
 
-@pytest.mark.timed
+@pytest.mark.slow
 @pytest.mark.seeds(short="1-8", long="1-24")
 @pytest.mark.parametrize("again", [0, 0.9])
 def test_jobs_with_their_own_loop(tmp_path, seeds, again):
     assert isolated(conduct, Campaign(tmp_path, again=again), seeds) == []
 
 
-@pytest.mark.timed
+@pytest.mark.slow
 @pytest.mark.seeds(short="1-2", long="1-6")
 def test_a_stock_script_under_the_launcher(tmp_path, seeds):
     """It writes over its checkpoints, so its weights and moments at the end are compared."""

@@ -219,7 +219,8 @@ def inference_mode(x):
 @script
 def optimizers(x):
     weights = []
-    for kind in torch.optim.Optimizer.__subclasses__():
+    kinds = torch.optim.Optimizer.__subclasses__()  # also those of whatever else was imported
+    for kind in (each for each in kinds if each.__module__.startswith("torch.")):
         for how in {"foreach": False}, {"foreach": True}, {"fused": True}, {}:
             weight = nn.Parameter(x.detach().clone())
             try:

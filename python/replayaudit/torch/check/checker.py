@@ -387,7 +387,8 @@ class Checker(TorchDispatchMode):
             if self._waits or plan.waits or sampled:
                 if not self._on_cpu:
                     resolve(*entry.waiting())
-                if not replaying and (sampled or self._attentive or not log.add_if_sound(entry)):
+                slow = sampled or self._attentive or execution.misprinted
+                if not replaying and (slow or not log.add_if_sound(entry)):
                     self._examine(execution, sampled)
             else:
                 log.pending.append(entry)
@@ -431,7 +432,12 @@ class Checker(TorchDispatchMode):
     def _examine(self, execution: Execution, sampled: bool) -> None:
         """The slow path, for a call that failed or whose evidence may be wanted."""
         log, plan, entry = self.log, self.plan, execution.entry
-        slip = None if entry.sound else execution.take_fingerprints_again()
+        if entry.sound:
+            slip = execution.confirm_outputs() if sampled else None
+        else:
+            slip = execution.take_fingerprints_again()
+        if slip is None and execution.misprinted and entry.sound:
+            slip = ~entry.result()  # stands for what the wrong fingerprint would have given
         if entry.as_written != entry.found and log.alarm_count < MAX_ALARMS:
             execution.note_other_writers()
         work, result = entry.work, entry.result()

@@ -26,7 +26,9 @@ from replayaudit.torch.check.calls import READ, Call
 from replayaudit.torch.check.evidence import Evidence
 from replayaudit.torch.check.fingerprint import (
     Fingerprint,
+    Rehashing,
     bytes_of,
+    misprints,
     packed,
     resolve,
     tensors_in,
@@ -60,6 +62,8 @@ class Execution:
     shadow_outputs: list[Tensor] = []  # noqa: RUF012
     #: The bytes of each input that was found changed, by its place.
     damaged: dict[int, Tensor] = {}  # noqa: RUF012
+    #: Whether rehashing put a fingerprint of its outputs right.
+    misprinted = False
     #: The random state after it, if it may draw.
     state_after: Tensor | None = None
     #: For a replay, which leaves the job's generators alone: the state that its own one reached.
@@ -184,6 +188,7 @@ class Execution:
         If so, it corrects the entry, and returns the result that the wrong fingerprint gave. The
         chip has still made an error, but training is unharmed.
         """
+        Rehashing.enabled = True  # The tally of this alarm would soon do that anyway.
         entry, was = self.entry, replace(self.entry, found=list(self.entry.found))
         for index, place in enumerate(self._read):
             if entry.as_written[index] != entry.found[index] and self._has_input(place):
@@ -199,6 +204,20 @@ class Execution:
         if not entry.sound:
             return None
         return was.result(was.shadow if was.result() == entry.result() else None)
+
+    def confirm_outputs(self) -> int | None:
+        """The same for a sample that passed its checks, whose auditor sees only fingerprints."""
+        if Rehashing.enabled or not self.made:
+            return None
+        entry, Rehashing.enabled = self.entry, True
+        outputs, shadow = self._fingerprint_made(), self._fingerprint_shadow_outputs()
+        resolve(outputs, shadow)
+        # Another thread may write to an argument, so there the shadow must bear it out.
+        if outputs == entry.outputs or (self.changing and outputs != shadow):
+            Rehashing.enabled = False
+            return None
+        slip, entry.outputs, entry.shadow = entry.result(), outputs, entry.shadow and outputs
+        return slip
 
     def evidence(self, usual_kernels: bool) -> Evidence | None:
         """Packs the call up for a replay. None if its inputs, as they were written, are gone."""
@@ -268,7 +287,10 @@ class Execution:
 
         Others may be writing to the same blocks.
         """
-        fingerprints = list(map(self._tracker.written, self.made))
+        before, fingerprints = misprints.count, list(map(self._tracker.written, self.made))
+        # Nobody else can be writing to a new tensor, so there it is the chip that erred.
+        if misprints.count != before and self.call.operator.own and not self.changing:
+            self.misprinted = True
         for place, view in enumerate(self.made):
             if not view.whole:
                 fingerprints[place] = view.fingerprint()

@@ -76,6 +76,7 @@ static inline uint64_t mix(uint64_t x) {
 #define MULTIPLY_AVX2(a, b) _mm256_mul_epu32((__m256i)(a), (__m256i)(b))
 #define MULTIPLY_AVX512(a, b) _mm512_mul_epu32((__m512i)(a), (__m512i)(b))
 
+DEFINE_HASH(hash_scalar, 8, MULTIPLY_PLAIN)
 DEFINE_HASH(hash_plain, 16, MULTIPLY_PLAIN)
 #ifdef __x86_64__
 __attribute__((target("avx2"))) DEFINE_HASH(hash_avx2, 32, MULTIPLY_AVX2)
@@ -122,6 +123,7 @@ struct piece {
 struct scan {
     const uint8_t *bytes;
     uint64_t size, *table;
+    block_function *hash;
     int in_parallel;
     uint64_t before, after;
     const struct piece *pieces; // If there are any, they stand for `bytes`, one after another.
@@ -152,7 +154,7 @@ static void scan_blocks(void *shared) {
     uint8_t room[piece ? BLOCK_BYTES : 1];
     for (uint64_t i = first; i < end; i++) {
         uint64_t start = i * BLOCK_BYTES, size = job->size - start < BLOCK_BYTES ? job->size - start : BLOCK_BYTES;
-        uint64_t now = hash_block(piece ? gather(&piece, start, size, room) : job->bytes + start, size);
+        uint64_t now = job->hash(piece ? gather(&piece, start, size, room) : job->bytes + start, size);
         after += mix(now + i * ODD);
         if (job->table) {
             before += mix((job->table[i] ? job->table[i] : now) + i * ODD);
@@ -166,14 +168,19 @@ static void scan_blocks(void *shared) {
 // Returns the fingerprint of `size` bytes. If there is a `table`, the blocks' own fingerprints
 // replace its entries from `first_entry` on, and table[0] gets what the old entries added up to.
 // The bytes lie at `address`, or in `pieces` if those are given.
-int64_t scan(uintptr_t address, uint64_t size, int64_t *table, uint64_t first_entry, const uint64_t *pieces) {
+//
+// A chip may repeat its error whenever the same instructions meet the same data. So each `retry`
+// takes the next width of vector, and returns the fingerprint times (2 * retry + 1).
+int64_t scan(uintptr_t address, uint64_t size, int64_t *table, uint64_t first_entry, const uint64_t *pieces,
+             uint64_t retry) {
+    block_function *widths[] = {hash_block, hash_plain, hash_scalar};
     uint64_t *entries = table ? (uint64_t *)table + first_entry : 0;
-    struct scan job = {(const uint8_t *)address, address || pieces ? size : 0, entries,
+    struct scan job = {(const uint8_t *)address, address || pieces ? size : 0, entries, widths[retry % 3],
                        parallel && size >= PARALLEL_BYTES, 0, 0, (const struct piece *)pieces};
     job.in_parallel ? parallel(scan_blocks, &job, 0, 0) : scan_blocks(&job);
     if (table)
         table[0] = job.before;
-    return job.after;
+    return job.after * (2 * retry + 1);
 }
 
 // Returns what `scan` would for blocks whose fingerprints are these, or 0 if one is missing.

@@ -8,6 +8,7 @@ import ctypes
 import functools
 import importlib
 import math
+import threading
 from collections.abc import Iterator, Sequence
 from itertools import accumulate
 from pathlib import Path
@@ -26,6 +27,8 @@ Fingerprint = int | Tensor
 Table = Any
 
 BLOCK_BYTES = 1 << 16
+#: How often a fingerprint is taken again, at most, in search of two results that agree.
+MAX_RETRIES = 5
 #: `list | tuple` would be built again at each use.
 SEQUENCES = list, tuple
 
@@ -35,7 +38,7 @@ unwatched = torch._C._DisableTorchDispatch
 _ffi = cffi.FFI()
 _ffi.cdef("""
     void prepare(uintptr_t, uintptr_t, uintptr_t);
-    int64_t scan(uintptr_t, uint64_t, int64_t *, uint64_t, const uint64_t *);
+    int64_t scan(uintptr_t, uint64_t, int64_t *, uint64_t, const uint64_t *, uint64_t);
     int64_t recall(const int64_t *, uint64_t, uint64_t);
     void fold(uintptr_t, uint64_t, uint64_t, uintptr_t);
 """)
@@ -50,12 +53,20 @@ _storage_address = torch.UntypedStorage.data_ptr  # as it is before memory.py wr
 
 
 class Rehashing:
-    """A switch for taking every fingerprint twice.
+    """A switch for taking every fingerprint until two results agree.
 
     The chip that hashes may itself be faulty, and a wrong fingerprint looks like a wrong value.
     """
 
     enabled = False
+
+
+class _Misprints(threading.local):
+    #: How often this thread got two fingerprints for what should be the same bytes.
+    count = 0
+
+
+misprints = _Misprints()
 
 
 @functools.cache
@@ -134,7 +145,7 @@ def scan(
     first = 1 + start // BLOCK_BYTES
     if type(table) is not Tensor:
         address, size_bytes = _storage_address(storage) + start, stop - start
-        now = _native.scan(address, size_bytes, table, first, _NULL)
+        now = _native.scan(address, size_bytes, table, first, _NULL, 0)
         before = table[0]
         return before, _again(now, address, size_bytes, table, first) if Rehashing.enabled else now
     if start == stop:
@@ -237,14 +248,20 @@ def combine(fingerprints: list[Fingerprint]) -> int:
 
 
 def _of_host(address: int, size_bytes: int, pieces: Any = _NULL) -> int:
-    now: int = _native.scan(address, size_bytes, _NULL, 0, pieces)
+    now: int = _native.scan(address, size_bytes, _NULL, 0, pieces, 0)
     return _again(now, address, size_bytes, _NULL, 0, pieces) if Rehashing.enabled else now
 
 
 def _again(
     now: int, address: int, size_bytes: int, table: Table, first: int, pieces: Any = _NULL
 ) -> int:
-    """Takes a fingerprint a second time, and a third if the first two differ."""
-    if now != _native.scan(address, size_bytes, table, first, pieces):
-        now = _native.scan(address, size_bytes, table, first, pieces)
+    """Takes a fingerprint again, each time in another way, until two results agree."""
+    seen = set[int]()
+    for retry in range(1, MAX_RETRIES + 1):
+        seen.add(now)
+        scaled = _native.scan(address, size_bytes, table, first, pieces, retry)
+        now = (scaled * pow(2 * retry + 1, -1, 2**64) + 2**63) % 2**64 - 2**63
+        if now in seen:
+            break
+    misprints.count += len(seen) > 1
     return now

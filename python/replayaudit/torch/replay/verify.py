@@ -83,7 +83,7 @@ class Proof:
 class Verifier(RecoveringStepper):
     """Runs steps again, and compares each with the step log.
 
-    A proof needs only the same state after each step, so the verifier's own alarms do not stop it.
+    The verifier's own alarms stop a proof only in a step that also differs from the log.
 
     If a step differs, the error may be the original's or the verifier's. The first call that
     differs is replayed by witnesses, who check its inputs against the logged fingerprints. So
@@ -131,10 +131,11 @@ class Verifier(RecoveringStepper):
         self.world.lineage.attempt = entry.attempt
         inquest = CallInquest(self._witness, "diverged", update.step)
         self._resolve_contradictions(inquest, step_log, entry, [gradient.log, update.log])
-        if not (inquest.decided or inquest.note):
+        own_doubts = inquest.anyone(bool({*gradient.reasons, *update.reasons} - {"diverged"}))
+        if not (inquest.decided or inquest.note or own_doubts):
             self._find_untraced_error(inquest, step_log, entry, [gradient, update])
         if not (inquest.decided or inquest.note):
-            if not inquest.anyone(self._reached_another_state(update.step)):
+            if not (own_doubts or inquest.anyone(self._reached_another_state(update.step))):
                 return False
             why = "the job's data, random state or code is not what it was, or a verifier erred"
             reason = f"step {update.step} differs from the original run: {why}. Nothing is recorded"
@@ -175,9 +176,6 @@ class Verifier(RecoveringStepper):
 
         It counts only if the verifiers' own step passed all of its checks.
         """
-        own_doubts = any(set(phase.reasons) - {"diverged"} for phase in phases)
-        if inquest.anyone(own_doubts):
-            return
         gave_other, got_other = set(), set()
         for index, (phase, original) in enumerate(zip(phases, entry.exchanges, strict=True)):
             for group, own in phase.exchanges.record().items():

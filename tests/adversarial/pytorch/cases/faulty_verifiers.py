@@ -58,7 +58,6 @@ class VerifierSumsWronglyOnceInUpdate(VerifierSumsWronglyOnce):
     def update(self):
         norms = torch.stack([each.grad.norm() for each in self.model.parameters()])
         dist.all_reduce(norms)
-        self.optimizer.param_groups[0]["lr"] = float(norms[1].view(torch.int32) % 7 + 1) / 700
         super().update()
 
 
