@@ -30,7 +30,7 @@ from replayaudit.standin.plan import OUTPUTS
 
 HOSTS, CHIPS, STEPS = 4, 2, 6
 HARMLESS = ("evidence", "tally", "checkpoint", "checker")
-#: One of these accuses a link, and it takes a second to name a chip.
+#: One of these accuses a link, and it takes three to name a chip.
 MESSAGES = ("sent", "received")
 BIT_RANGES = [(0, 0), (1, 7), (8, 15), (16, 22), (23, 30), (31, 31)]
 
@@ -60,7 +60,7 @@ class Trial:
         """A key that is damaged after the last step's gradient has no claim left to fail."""
         keys = [h for h in self.injected if h["output"] == "checker" and h["step"] < STEPS]
         hits = [
-            h for h in self.in_training if h["output"] not in MESSAGES or len(self.injected) > 1
+            h for h in self.in_training if h["output"] not in MESSAGES or len(self.injected) > 2
         ]
         return {hit["chip"] for hit in hits + keys}
 
@@ -109,10 +109,12 @@ def inject(root: Path, seed: int, outputs: list[str], written: int, number: int)
         "on_recompute": rng.choice(["correct", "identical", "different"]),
     }
     if output in MESSAGES:
-        fault["steps"] = sorted(rng.sample(range(2, STEPS + 1), 2))
+        fault["steps"] = sorted(rng.sample(range(2, STEPS + 1), 3))
         fault["peers"] = rng.choice([1, 1, 2, 3, 7]) if output == "sent" else 1
-    record = train(job, root / "spools", [fault], seed=number)
-    if any(not stop["convicted"] for stop in record.of("stopped")) and output in MESSAGES:
+    record = resumed = train(job, root / "spools", [fault], seed=number)
+    for _ in range(2 if output in MESSAGES else 0):
+        if all(stop["convicted"] for stop in resumed.of("stopped")):
+            break
         rescue = Path(record.of("checkpoint")[-1]["path"])
         resumed = train(job, root / "spools", [fault], seed=number, resume=rescue)
         record = Record(resumed.codes, record.lines + resumed.lines)

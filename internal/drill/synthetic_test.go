@@ -30,16 +30,16 @@ func TestSyntheticLinks(t *testing.T) {
 		service = { ledger_nodes = 1 }
 		run = [{ id = "job", hosts = 16, steps = 40, step_s = 0.1, checkpoint_every = 10, on_named = "repair" }]
 		corruption = [
-			{ worker = "h2w0", output = "sent", peers = 3, steps = [5, 15] },
-			{ worker = "h9w0", output = "received", steps = [8, 25] },
-			{ worker = "h12w0", output = "sent", steps = [30] },
+			{ worker = "h2w0", output = "sent", peers = 3, steps = [5, 15, 20] },
+			{ worker = "h9w0", output = "received", steps = [8, 25, 28] },
+			{ worker = "h12w0", output = "sent", steps = [30, 35] },
 		]`)
 	if err != nil {
 		t.Fatal(err)
 	}
 	summary, _ := play(t, s)
-	if got := summary.Runs[0]; !slices.Equal(got.Named, []string{"h2w0", "h9w0"}) || got.Unresolved != 1 || got.NewestClean.Step != 40 {
-		t.Errorf("%+v; want h2w0 and h9w0 named, one link accused, and checkpoint 40 clean", got)
+	if got := summary.Runs[0]; !slices.Equal(got.Named, []string{"h2w0", "h9w0"}) || got.Unresolved != 2 || got.NewestClean.Step != 40 {
+		t.Errorf("%+v; want h2w0 and h9w0 named, two links accused, and checkpoint 40 clean", got)
 	}
 }
 

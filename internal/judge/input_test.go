@@ -78,11 +78,14 @@ func TestRederiveRefusesDoctoredVerdicts(t *testing.T) {
 
 func TestRederiveRefusesDoctoredVerdictsOnLinks(t *testing.T) {
 	s := newSession(t)
-	s.send(relayed(parseLinks("h2w1 h3w0 1/9 receiver 1/5\nh2w1 h0w0 1/5", []string{"h0w0", "h1w0"}), "h0", "h1")...)
+	s.send(relayed(parseLinks("h2w1 h3w0 1/9 receiver 1/7\nh2w1 h4w0 1/7 receiver 1/5\nh2w1 h0w0 1/5", []string{"h0w0", "h1w0"}), "h0", "h1")...)
 	for name, doctor := range map[string]func(*pb.Verdict){
 		"the other end":               func(v *pb.Verdict) { v.Claims[0].Chip, v.Chip, v.Host = v.Links[0].Receiver, "h3w0", "h3" },
 		"no links":                    func(v *pb.Verdict) { v.Links = nil },
 		"one link":                    func(v *pb.Verdict) { v.Links = v.Links[:1] },
+		"two links":                   func(v *pb.Verdict) { v.Links = v.Links[:2] },
+		"one chip on two hosts":       func(v *pb.Verdict) { v.Links[2].Receiver.Serial = v.Links[1].Receiver.Serial },
+		"only one relay":              func(v *pb.Verdict) { v.Links[1].ReceiverChosen = nil },
 		"two links to one host":       func(v *pb.Verdict) { v.Links[1].Receiver = chipNamed("h3w1") },
 		"a peer that was not chosen":  func(v *pb.Verdict) { v.Links[0].ReceiverChosen = nil },
 		"a claim that did not arrive": func(v *pb.Verdict) { v.Claimed, v.Claims[0].Fingerprint = "ODD", "ODD" },

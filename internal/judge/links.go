@@ -9,8 +9,8 @@ import (
 )
 
 // A message that arrived different from how it was sent accuses a link: either end may be faulty. The workers
-// then route that end's messages through a relay, a chip on another host, so that a second fault shows which
-// end it is. See "Links" in docs/protocol.md.
+// then route that end's messages through a relay, a chip on another host, and after its next fault through
+// another. A fault on that third link shows which end it is. See "Links" in docs/protocol.md.
 //
 // A link's case file lists that link first, and then the other accused links around it. So the case needs no
 // earlier record, and it does not matter in what order case files arrive, whether an earlier one was lost, or
@@ -28,9 +28,21 @@ func (r role) other() role { return 1 - r }
 
 func (r role) of(l *pb.Link) *pb.Chip { return [...]*pb.Chip{l.Sender, l.Receiver}[r] }
 
-// relayChosen says when the far end was chosen as this end's relay. It is nil if it was not.
+// relayChosen says when the far end was chosen as this end's relay. It is nil if it was not, or if it does
+// not count: a relay must be on another host, and be chosen before the fault.
 func (r role) relayChosen(l *pb.Link) *pb.Point {
-	return [...]*pb.Point{l.ReceiverChosen, l.SenderChosen}[r]
+	chosen := [...]*pb.Point{l.ReceiverChosen, l.SenderChosen}[r]
+	if chosen == nil || pointOf(chosen).compare(pointOf(l.At)) >= 0 || l.Sender.Host == l.Receiver.Host {
+		return nil
+	}
+	return chosen
+}
+
+// apart reports whether the far ends of two links are on different hosts. A chip that was moved to another
+// host still counts once.
+func (r role) apart(a, b *pb.Link) bool {
+	x, y := r.other().of(a), r.other().of(b)
+	return x.Host != y.Host && x.Serial != y.Serial
 }
 
 // farHosts counts the hosts at the other end of a chip's links in one role.
@@ -44,23 +56,30 @@ func (r role) farHosts(chip *pb.Chip, links []*pb.Link) int {
 	return len(hosts)
 }
 
-// firstAccusation returns the newest earlier link that, with links[0], singles out this end of
-// links[0], or nil. The far end of links[0] must be a relay that was chosen after that link was
-// accused, and on another host than that link's far end. Both far ends must be accused on fewer
-// hosts than this end is, or they might be the faulty ones.
+// firstAccusation looks for three links that single out this end of links[0], the third of them. It returns
+// the newest link that can be the first, or nil.
+//
+// Their far ends must be on three hosts, so two faulty chips cannot frame a healthy one. The second and third
+// must be relays that were chosen after the first was accused, so three can do it only by being drawn. And
+// each must be accused on fewer hosts than this end is, or it might be the faulty one.
 func (r role) firstAccusation(links []*pb.Link) (first *pb.Link) {
-	second := links[0]
-	chip, relay, chosen := r.of(second), r.other().of(second), r.relayChosen(second)
+	third := links[0]
+	chip := r.of(third)
 	spread := r.farHosts(chip, links)
-	against := func(l *pb.Link) bool {
-		return keyOfChip(r.of(l)) == keyOfChip(chip) && spread > r.other().farHosts(r.other().of(l), links)
-	}
-	if chosen == nil || pointOf(chosen).compare(pointOf(second.At)) >= 0 || relay.Host == chip.Host || !against(second) {
+	against := slices.DeleteFunc(slices.Clone(links), func(l *pb.Link) bool {
+		return keyOfChip(r.of(l)) != keyOfChip(chip) || spread <= r.other().farHosts(r.other().of(l), links)
+	})
+	if !slices.Contains(against, third) {
 		return nil
 	}
-	for _, l := range links[1:] {
+	for _, l := range against {
+		follows := func(later *pb.Link) bool {
+			chosen := r.relayChosen(later)
+			return chosen != nil && pointOf(l.At).compare(pointOf(chosen)) <= 0 && r.apart(l, later)
+		}
+		isSecond := func(second *pb.Link) bool { return follows(second) && r.apart(second, third) }
 		newer := first == nil || pointOf(l.At).compare(pointOf(first.At)) > 0
-		if newer && pointOf(l.At).compare(pointOf(chosen)) <= 0 && r.other().of(l).Host != relay.Host && against(l) {
+		if newer && follows(third) && slices.ContainsFunc(against, isSecond) {
 			first = l
 		}
 	}
@@ -72,7 +91,7 @@ type linkConviction struct {
 	// accused is the claim attributed to that end: the fingerprint of what arrived.
 	accused   *pb.Claim
 	witnesses []*pb.Claim
-	// first is the earlier link that accused the same chip.
+	// first is the earliest of the three links.
 	first *pb.Link
 	// links are the case's links, except those that another named chip explains.
 	links []*pb.Link
@@ -106,13 +125,13 @@ func (j *Judge) decideLink(c *pb.Case) (findings []*pb.Entry) {
 	if found == nil {
 		if link := c.Links[0]; c.Outcome == pb.Case_open {
 			c.Outcome, c.Reason = pb.Case_unresolved, fmt.Sprintf(
-				"a message from %s reached %s damaged; it takes a fault on another link to tell which is faulty",
+				"a message from %s reached %s damaged; it takes faults on three links to tell which is faulty",
 				link.Sender.Name, link.Receiver.Name)
 		}
 		return nil
 	}
 	c.Outcome, c.Reason = pb.Case_convicted, ""
-	// To name a repaired chip again, both faults must be later than the repair. So test the earlier one.
+	// To name a repaired chip again, all three faults must be later than the repair. So test the first.
 	firstFault := &pb.Claim{Chip: found.accused.Chip, Work: &pb.Work{Attempt: found.first.At.Attempt, Step: found.first.At.Step}}
 	if follows, ok := j.mayName(firstFault); ok {
 		findings = append(findings, &pb.Entry{Body: &pb.Entry_Verdict{Verdict: found.verdict(j.run, follows, c)}})

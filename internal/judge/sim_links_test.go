@@ -101,15 +101,27 @@ func farEnd(l *pb.Link, chip string, sent bool) (far *pb.Chip, chosen *pb.Point)
 	return nil, nil
 }
 
-// followsAnother reports whether a link of a chip goes to a host that was chosen after another link
-// of it, to another host, was accused.
-func followsAnother(second *pb.Link, chip string, all []*pb.Link) bool {
-	sent := second.Sender.Name == chip
-	relay, chosen := farEnd(second, chip, sent)
-	return chosen != nil && second.Sender.Host != second.Receiver.Host && slices.ContainsFunc(all, func(first *pb.Link) bool {
+// isThirdLink reports whether a chip has two other links, all three to different hosts, such that this link
+// and one of those go to relays that were chosen after the remaining one was accused.
+func isThirdLink(third *pb.Link, chip string, all []*pb.Link) bool {
+	sent := third.Sender.Name == chip
+	for _, first := range all {
 		far, _ := farEnd(first, chip, sent)
-		return far != nil && far.Host != relay.Host && pointOf(first.At).compare(pointOf(chosen)) <= 0
-	})
+		relayHosts := map[string]bool{}
+		follows := func(l *pb.Link) bool {
+			relay, chosen := farEnd(l, chip, sent)
+			if far == nil || chosen == nil || l.Sender.Host == l.Receiver.Host || relay.Host == far.Host || pointOf(first.At).compare(pointOf(chosen)) > 0 {
+				return false
+			}
+			relayHosts[relay.Host] = true
+			return true
+		}
+		isSecond := func(l *pb.Link) bool { return l.At.Step <= third.At.Step && follows(l) && len(relayHosts) > 1 }
+		if follows(third) && slices.ContainsFunc(all, isSecond) {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *world) checkLinkVerdict(v *pb.Verdict, d *dispute) {
@@ -117,17 +129,17 @@ func (w *world) checkLinkVerdict(v *pb.Verdict, d *dispute) {
 	for _, other := range w.disputes {
 		all = append(all, other.link)
 	}
-	w.require(followsAnother(d.link, v.Chip, all), "promise 1: %s is named without a second link to a host that was chosen later", v.Chip)
+	w.require(isThirdLink(d.link, v.Chip, all), "promise 1: %s is named without two more links, to hosts that were chosen after its first", v.Chip)
 	if !w.chipOf(v.Chip).faulty() {
-		// Two links are all that the rule asks for, so faulty chips on two hosts can frame a third.
+		// Three links are all that the rule asks for, so faulty chips on three hosts can frame a fourth.
 		hosts := map[string]bool{}
 		for _, c := range w.chips {
 			if c.faulty() {
 				hosts[c.Host] = true
 			}
 		}
-		w.require(len(hosts) > 1, "promise 1: the healthy %s is named for the messages of one faulty host", v.Chip)
-		w.tally["healthy chip named: its relay was a second faulty chip"]++
+		w.require(len(hosts) > 2, "promise 1: the healthy %s is named for the messages of %d faulty hosts", v.Chip, len(hosts))
+		w.tally["healthy chip named: both its relays were faulty too"]++
 	}
 }
 
@@ -135,7 +147,7 @@ func (w *world) checkLinkVerdict(v *pb.Verdict, d *dispute) {
 func (w *world) checkNamedByLinks(c *chip, all []*pb.Link) {
 	for _, d := range w.disputes {
 		healthy := func(claim *pb.Claim) bool { return claim.Chip.Name != c.Name }
-		if followsAnother(d.link, c.Name, all) && hostsWith(w.onlyCaseFile(d), c.Host, healthy) >= 2 {
+		if isThirdLink(d.link, c.Name, all) && hostsWith(w.onlyCaseFile(d), c.Host, healthy) >= 2 {
 			w.tally["due: a naming by links"]++
 			w.require(w.namings[c.Name] != nil, "promise 3: %s was never named for %s", c.Name, pointOf(d.work))
 		}

@@ -50,7 +50,7 @@ func showCase(c *pb.Case) *api.Case {
 		}
 	}
 	// The ends of a damaged link are never a lone suspect, even if they share a host. They must stay in the
-	// job so that the next fault can name one of them.
+	// job so that later faults can name one of them.
 	if len(c.Links) == 0 && len(c.Suspects) > 0 && !slices.ContainsFunc(c.Suspects, func(chip *pb.Chip) bool { return chip.Host != c.Suspects[0].Host }) {
 		shown.LoneSuspect = c.Suspects[0].Host
 	}

@@ -32,9 +32,6 @@ class Settings:
         honour_pin: Also keep older checkpoints that the service may recommend resuming from. With
             False, `checkpoint_keep` can delete the last clean one.
         rescue: On an alarm, also checkpoint the last finished step, so that no good work is lost.
-        links_to_name: To or from how many hosts a chip must have damaged messages before it is
-            named: 2 or 3. With 2 its second fault names it, but two faulty chips can occasionally
-            get a healthy third one named. With 3 they cannot.
         deadline_s: How many seconds to wait for another rank before giving it up for lost. It must
             be well over the time of a step.
 
@@ -53,7 +50,6 @@ class Settings:
     checkpoint_keep: int = 0
     honour_pin: bool = True
     rescue: bool = True
-    links_to_name: int = 2
     deadline_s: float = 300.0
 
     def __post_init__(self) -> None:
@@ -63,7 +59,5 @@ class Settings:
             raise ValueError(f"replay_share {self.replay_share}: give a share from 0 to 1")
         if self.on_error not in ("stop", "continue", "repair"):
             raise ValueError(f"on_error {self.on_error!r}: give stop, continue or repair")
-        if self.links_to_name not in (2, 3):
-            raise ValueError(f"links_to_name {self.links_to_name}: give 2 or 3")
         if self.checkpoint_every < 1 or self.checkpoint_keep < 0:
             raise ValueError("checkpoint_every must be at least 1, and checkpoint_keep at least 0")

@@ -97,8 +97,8 @@ class Run:
             outputs = {i["output"] for i in self.injected if i["chip"] == v["chip"]}
             if outputs and outputs <= MESSAGES:
                 struck = {p for output in outputs for p in self.damaged_steps(v["chip"], output)}
-                if point(v) == min(struck):
-                    yield f"{who} on its first damaged message"
+                if point(v) in sorted(struck)[:2]:
+                    yield f"{who} before its third damaged message"
             if len({w["host"] for w in v["witnesses"]} - {v["host"]}) < 2:
                 yield f"{who} without two other hosts"
             prints = {w["fingerprint"] for w in v["witnesses"]}
@@ -166,10 +166,10 @@ class Run:
         yield from self.durability()
 
     def culprits_named(self):
-        """One damaged message accuses only a link. The chip's second one must name it."""
+        """One damaged message accuses only a link. The chip's third must name it, given 4 hosts."""
         named = {v["chip"] for _, v in self.verdicts().values()}
         for i in self.tainting:
-            if i["output"] in MESSAGES and len(self.damaged_steps(i["chip"], i["output"])) < 2:
+            if i["output"] in MESSAGES and len(self.damaged_steps(i["chip"], i["output"])) < 3:
                 continue
             if i["chip"] not in named:
                 yield f"P3: {i['chip']} corrupted its {i['output']} and was never named"

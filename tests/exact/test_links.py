@@ -1,4 +1,4 @@
-"""Faults in the messages between chips: a link is accused, and its next fault names one end."""
+"""Faults in the messages between chips: a link is accused, and the third names one end."""
 
 import itertools
 import json
@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from replayaudit import Relays
-from replayaudit.evidence_pb2 import Work
+from replayaudit.evidence_pb2 import Chip, Link, Point, Work
 from replayaudit.group.connection import Connection
 from replayaudit.group.side_channel import SideChannel
 from replayaudit.replay import links
@@ -64,7 +64,7 @@ def test_a_sender_that_damages_three_peers_is_named_and_they_are_not(
 ):
     def three_copies_of_its_sum(group, outgoing, _):
         one_sum = len({id(each) for each in outgoing.values()}) == 1
-        return list(outgoing)[: 3 * (one_sum and group.rank == 5 and group._step in (6, 9))], ()
+        return list(outgoing)[: 3 * (one_sum and group.rank == 5 and group._step in (3, 6, 9))], ()
 
     damage_in_transit(monkeypatch, three_copies_of_its_sum)
     job = {"hosts": 8, "workers_per_host": 1, "on_named": "continue"}
@@ -75,7 +75,7 @@ def test_a_bad_receive_buffer_is_named(tmp_path, service, monkeypatch):
     struck = set()
 
     def first_arrival(group, _, incoming):
-        due = group.rank == 5 and group._step in (6, 9) and group._step not in struck and incoming
+        due = group.rank == 5 and group._step in (3, 6, 9) and group._step not in struck and incoming
         return (), [struck.add(group._step) or min(incoming)] if due else ()
 
     damage_in_transit(monkeypatch, first_arrival)
@@ -84,11 +84,11 @@ def test_a_bad_receive_buffer_is_named(tmp_path, service, monkeypatch):
 
 @pytest.mark.parametrize("policy", ["continue", "repair", "replace_and_resume"])
 @pytest.mark.parametrize(("output", "peers"), [("received", 1), ("sent", 1), ("sent", 7)])
-def test_the_second_fault_names_the_chip(tmp_path, service, fault_free, output, peers, policy):
-    twice = fault(output, steps=[6, 9], peers=peers)
-    run, named = judged(tmp_path, service, twice, on_named=policy)
+def test_the_third_fault_names_the_chip(tmp_path, service, fault_free, output, peers, policy):
+    thrice = fault(output, steps=[6, 8, 9], peers=peers)
+    run, named = judged(tmp_path, service, thrice, on_named=policy)
     assert named == [("h2w1", 9)]
-    assert len(accused(run)) == peers + 1
+    assert len(accused(run)) == peers + 2
     clean = [name for name, grade in service.grades(run.name).items() if grade == "clean"]
     newest = max(int(name.rpartition("-")[2]) for name in clean)
     assert newest == {"continue": 5, "repair": 12, "replace_and_resume": 8}[policy]
@@ -108,20 +108,60 @@ def test_one_fault_names_nobody_and_lists_both_ends(tmp_path, service, fault_fre
     assert run.sha256 == fault_free
 
 
+def expect_suspects(service, run):
+    """Nobody is named, and both ends of every accused link are shown to the operator."""
+    ends = {end for _, *pair in accused(run) for end in pair}
+    status = json.loads(service.command("status", run.name, "--json").stdout)["runs"][0]
+    assert {chip["name"] for case in status["unresolved"] for chip in case["suspects"]} == ends
+    assert not run.convicted
+    machines = service.command("machines").stdout
+    assert machines.count(f"suspect   in run {status['run']} ") >= len(accused(run))
+    return service.command("status", run.name).stdout
+
+
+@pytest.mark.parametrize(("output", "peers"), [("received", 1), ("sent", 1), ("sent", 7)])
+def test_two_faults_name_nobody_and_list_the_suspects(tmp_path, service, output, peers):
+    twice = fault(output, steps=[6, 9], peers=peers)
+    run, named = judged(tmp_path, service, twice, on_named="repair")
+    assert not named
+    assert len(accused(run)) == peers + 1
+    assert "h2w1" in expect_suspects(service, run)
+
+
 @pytest.mark.parametrize("output", ["received", "sent"])
-@pytest.mark.parametrize(("hosts", "chips"), [(3, 1), (3, 8), (16, 1)])
+@pytest.mark.parametrize(("hosts", "chips"), [(4, 1), (4, 8), (16, 1)])
 def test_it_is_named_in_jobs_of_every_shape(tmp_path, service, output, hosts, chips):
     job = {"hosts": hosts, "workers_per_host": chips, "steps": 4, "on_named": "repair"}
-    run, named = judged(tmp_path, service, fault(output, ["h1w0"], steps=[2, 3]), **job)
-    assert named == [("h1w0", 3)]
+    run, named = judged(tmp_path, service, fault(output, ["h1w0"], steps=[2, 3, 4]), **job)
+    assert named == [("h1w0", 4)]
     assert run.record.codes == {FINISHED}
 
 
-FRAMED = pytest.mark.xfail(strict=True, reason="two links cannot tell one faulty chip from two")
+@pytest.mark.parametrize("output", ["received", "sent"])
+@pytest.mark.parametrize("chips", [1, 8])
+def test_three_hosts_are_too_few_to_name_it(tmp_path, service, output, chips):
+    job = {"hosts": 3, "workers_per_host": chips, "steps": 6, "on_named": "repair"}
+    run, named = judged(tmp_path, service, fault(output, ["h1w0"], steps=[2, 3, 4, 5, 6]), **job)
+    assert not named
+    assert "too few hosts for three links" in expect_suspects(service, run)
+    assert run.record.codes == {FINISHED}
 
 
-@pytest.mark.parametrize("links_to_name", [3, pytest.param(2, marks=FRAMED)])
-def test_two_bad_senders_never_frame_a_receiver(tmp_path, service, monkeypatch, links_to_name):
+def test_a_chip_that_was_moved_to_another_host_counts_once():
+    def link(step, host, serial):
+        return Link(
+            at=Point(attempt=step, step=step),
+            sender=Chip(host=host, serial=serial),
+            receiver=Chip(host="healthy", serial="healthy"),
+            sender_chosen=Point(attempt=step, step=step - 1),
+        )
+
+    earlier = [link(2, "b", "second"), link(1, "a", "first")]
+    assert links.singled_out([link(3, "c", "third"), *earlier], ()).serial == "healthy"
+    assert links.singled_out([link(3, "c", "first"), *earlier], ()) is None
+
+
+def test_two_bad_senders_never_frame_a_receiver(tmp_path, service, monkeypatch):
     """The second of them is the worst that it could be: the relay that rank 0 is given."""
     senders, reroute = [3], Butterfly.reroute
 
@@ -136,7 +176,7 @@ def test_two_bad_senders_never_frame_a_receiver(tmp_path, service, monkeypatch, 
 
     monkeypatch.setattr(Butterfly, "reroute", watch)
     damage_in_transit(monkeypatch, to_lowest_rank)
-    job = {"hosts": 8, "workers_per_host": 1, "steps": 20, "links_to_name": links_to_name}
+    job = {"hosts": 8, "workers_per_host": 1, "steps": 20}
     run, named = judged(tmp_path, service, on_named="repair", **job)
     assert accused(run) >= {(3, "h3w0", "h0w0"), (5, f"h{senders[1]}w0", "h0w0")}
     assert {chip for chip, _ in named} == {f"h{rank}w0" for rank in senders}
@@ -242,7 +282,8 @@ def test_values_that_go_bad_after_the_side_channel_has_verified_them_do_no_harm(
         return raw
 
     monkeypatch.setattr(SideChannel, "fetch", faulty)
-    run, named = judged(tmp_path, service, fault(output, steps=[6, 9]), on_named="repair")
+    steps = [6, 8, 9] if output == "sent" else [6, 9]
+    run, named = judged(tmp_path, service, fault(output, steps=steps), on_named="repair")
     assert struck
     assert {chip for chip, _ in named} == {"h2w1"}
     if run.record.codes == {STOPPED}:  # a repair that does not add up is not applied
@@ -295,7 +336,7 @@ def test_a_damaged_greeting_gives_no_chip_the_name_of_another(tmp_path, service,
 
 def test_a_link_is_forgotten_when_its_fault_stays_away(tmp_path, service, monkeypatch):
     monkeypatch.setattr(links, "REMEMBERED_STEPS", 3)
-    run, named = judged(tmp_path, service, fault("sent", steps=[3, 7]), on_named="repair")
+    run, named = judged(tmp_path, service, fault("sent", steps=[3, 7, 11]), on_named="repair")
     assert not named
     assert [len(h.links) for h in run.case_files] == [1] * len(run.case_files)
 

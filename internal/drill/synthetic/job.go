@@ -65,7 +65,7 @@ type Job struct {
 	convictionStep         int
 	onDisk                 []saved // Oldest first.
 
-	accusedLinks map[linkEnd][]*pb.Link // Those of its last fault.
+	accusedLinks map[linkEnd][]*pb.Link // Those of its last two faults, newest first.
 	linksOf      map[linkEnd]int        // How many it has had in all.
 }
 

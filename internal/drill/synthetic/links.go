@@ -15,7 +15,8 @@ type linkEnd struct {
 func (s injection) onLink() bool { return s.output == "sent" || s.output == "received" }
 
 // accuseLinks returns the case files of the messages that a chip damaged. The first time, its peers
-// are on the hosts that follow its own. After that it has a relay, and witnesses are called.
+// are on the hosts that follow its own. After that it has a new relay each time, and from the third time
+// witnesses are called.
 func (j *Job) accuseLinks(step int, s injection) (caseFiles []*caseFile) {
 	end, at := linkEnd{s.chip, s.output}, &pb.Point{Attempt: j.lineage.Attempt, Step: uint32(step)}
 	earlier, peers := j.accusedLinks[end], max(s.peers, 1)
@@ -41,11 +42,12 @@ func (j *Job) accuseLinks(step int, s injection) (caseFiles []*caseFile) {
 			Links:    slices.Concat(links[i:], links[:i], earlier),
 			Suspects: []*pb.Chip{link.Sender, link.Receiver},
 		}}
-		if len(earlier) > 0 {
+		if len(earlier) > 0 && earlier[0].At != earlier[len(earlier)-1].At {
 			file.accused = []injection{s}
 		}
 		caseFiles = append(caseFiles, file)
 	}
-	j.accusedLinks[end], j.linksOf[end] = links, j.linksOf[end]+len(links)
+	earlier = slices.DeleteFunc(slices.Clone(earlier), func(l *pb.Link) bool { return l.At != earlier[0].At })
+	j.accusedLinks[end], j.linksOf[end] = append(links, earlier...), j.linksOf[end]+len(links)
 	return caseFiles
 }

@@ -192,7 +192,7 @@ class Audit:
         holds = rendezvous.describe_state(self._origin, held) if intact else None
         parts = group, side_channel, self._spool, chip, settings, self._observer
         formed, holders = rendezvous.form_world(*parts, held, holds, job.assignment(1, 0))
-        world = ExactWorld.of(formed, job, settings.links_to_name)
+        world = ExactWorld.of(formed, job)
         share_state(world, holders)
         world.named.update(world.lineage.convicted)
         world.note_replay_share(self._sampling.share)

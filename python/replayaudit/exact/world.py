@@ -23,9 +23,9 @@ class ExactWorld(World):
     key: bytes  #: the run's
 
     @classmethod
-    def of(cls, world: World, job: Job, links_to_name: int) -> "ExactWorld":
+    def of(cls, world: World, job: Job) -> "ExactWorld":
         shared = {each.name: getattr(world, each.name) for each in fields(world)}
-        links = AccusedLinks.load(world, links_to_name)
+        links = AccusedLinks.load(world)
         return cls(job=job, links=links, key=world.folder.key(), **shared)
 
     def gradient_work(self, rank: int, part: int | None = None) -> Work:

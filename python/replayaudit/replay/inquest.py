@@ -12,7 +12,7 @@ from replayaudit.digest import digest
 from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Grade, Work
 from replayaudit.group.world import World
 from replayaudit.replay.doubts import doubts_about
-from replayaudit.replay.links import AccusedLinks
+from replayaudit.replay.links import HOSTS_TO_NAME, AccusedLinks
 from replayaudit.replay.ruling import REPLICATED, Ruling, rule
 from replayaudit.replay.witnesses import WitnessPool, cases_of
 
@@ -75,6 +75,8 @@ class Inquest:
         )
         if world.roster.host_count < 3:
             finding.unresolved = case.note = "too few hosts to be witnesses"
+        elif world.roster.host_count < HOSTS_TO_NAME:
+            case.note = "this job has too few hosts for three links"
         if any(already_convicted(world, [end]) for end in (link.sender, link.receiver)):
             return
         if chip := links.blamed(world, case):

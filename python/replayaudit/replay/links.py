@@ -3,11 +3,13 @@
 A *link* is a sender and a receiver. When a message leaves as one thing and arrives as another,
 either of them may be at fault, and that one message cannot say which. So each end is given a
 *relay* on another host, through which all its traffic then passes. The faulty end's next error
-falls on the link to its relay, and that names it. See docs/protocol.md.
+falls on the link to its relay. So does an error of a faulty relay, and therefore the suspect gets a
+second relay, and is named only when that link fails too. See docs/protocol.md.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from itertools import combinations
 
 from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import CaseFile, Chip, Link, Point
@@ -21,6 +23,8 @@ MAX_LINKS = 4096
 #: The judge takes no more in one case file.
 MAX_LINKS_IN_CASE = 512
 CANDIDATES = 64
+#: A suspect's own host, and one for each of its three links.
+HOSTS_TO_NAME = 4
 
 SENDER, RECEIVER = range(2)
 
@@ -46,21 +50,33 @@ def _far_hosts(links: Iterable[Link]) -> dict[tuple[str, int], set[str]]:
     return hosts
 
 
-def singled_out(links: Sequence[Link], named: Collection[str], hosts: int = 2) -> Chip | None:
+def _relay_chosen(link: Link, role: int) -> tuple[int, int] | None:
+    """When the far end became this end's relay, or None if it was not its relay."""
+    field = "sender_chosen" if role == RECEIVER else "receiver_chosen"
+    chosen = _order(link.sender_chosen if role == RECEIVER else link.receiver_chosen)
+    relayed = link.HasField(field) and link.sender.host != link.receiver.host
+    return chosen if relayed and chosen < _order(link.at) else None
+
+
+def _apart(chips: Iterable[Chip]) -> bool:
+    """Whether no two share a host. A chip that was moved to another host still counts once."""
+    return all(a.host != b.host and a.serial != b.serial for a, b in combinations(chips, 2))
+
+
+def singled_out(links: Sequence[Link], named: Collection[str]) -> Chip | None:
     """Returns the end of `links[0]` that is to blame, or None. The judge applies the same rule.
 
-    A chip is to blame only if all of these hold:
+    A chip is to blame only if it has three links, in one direction, such that:
 
-    - Its links to at least `hosts` hosts have damaged a message. The judge asks for two.
-    - This link's other end is a relay, chosen after an earlier such link to yet another host.
-    - The other ends of both links are accused from fewer hosts than the chip is. Otherwise they
-      might be the faulty ones.
+    - Their other ends are three chips on three hosts.
+    - Two of those, this link's among them, were its relays, chosen after the first was accused.
+    - Each of those is accused from fewer hosts than the chip is. Otherwise it might be faulty.
 
     A link to a chip that is already named is explained by that, and counts against nobody else.
     """
-    link = links[0]
-    for role, field in (SENDER, "receiver_chosen"), (RECEIVER, "sender_chosen"):
-        chip, relay = _end(link, role), _end(link, 1 - role)
+    third = links[0]
+    for role in SENDER, RECEIVER:
+        chip = _end(third, role)
         unexplained = [
             each
             for each in links
@@ -71,14 +87,18 @@ def singled_out(links: Sequence[Link], named: Collection[str], hosts: int = 2) -
             each
             for each in unexplained
             if _end(each, role) == chip
-            and len(far[chip.serial, role]) >= hosts
             and len(far[chip.serial, role]) > len(far[_end(each, 1 - role).serial, 1 - role])
         ]
-        chosen = _order(getattr(link, field))
-        if relay.host != chip.host and link in against and chosen < _order(link.at):
-            earlier = (each for each in against if _order(each.at) <= chosen)
-            if any(_end(each, 1 - role).host != relay.host for each in earlier):
-                return chip
+        if third not in against or not (third_chosen := _relay_chosen(third, role)):
+            continue
+        if any(
+            _order(first.at) <= min(second_chosen, third_chosen)
+            and _apart(_end(each, 1 - role) for each in (first, second, third))
+            for second in against
+            if (second_chosen := _relay_chosen(second, role))
+            for first in against
+        ):
+            return chip
     return None
 
 
@@ -88,11 +108,8 @@ class AccusedLinks:
     Every rank has an equal copy, and makes the same calls. They are also saved in the run's folder.
     """
 
-    def __init__(
-        self, links: Iterable[Link], links_to_name: int, groups: Groups | None = None
-    ) -> None:
+    def __init__(self, links: Iterable[Link], groups: Groups | None = None) -> None:
         self._groups = groups
-        self._links_to_name = links_to_name
         self._links = list(links)  # oldest first
         self.relays = Relays({}, {})
         self._chosen = Point()
@@ -100,10 +117,10 @@ class AccusedLinks:
         self._named_count = self._choose_at_step = 0
 
     @classmethod
-    def load(cls, world: World, links_to_name: int, groups: Groups | None = None) -> "AccusedLinks":
+    def load(cls, world: World, groups: Groups | None = None) -> "AccusedLinks":
         saved = CaseFile(links=world.folder.accused_links() if world.rank == 0 else [])
         links = CaseFile.FromString(world.side_channel.all_reduce(saved.SerializeToString())).links
-        return cls(links, min(links_to_name, max(2, world.roster.host_count - 1)), groups)
+        return cls(links, groups)
 
     def arrange_relays(self, world: World, step: int) -> None:
         """Call it before each step's exchange. It does nothing unless something has changed."""
@@ -170,7 +187,7 @@ class AccusedLinks:
 
         Witnesses must confirm it.
         """
-        return singled_out(case.links, world.named, self._links_to_name)
+        return singled_out(case.links, world.named)
 
     def _keep(self, world: World, links: list[Link]) -> None:
         if world.rank == 0 and links != self._links:
@@ -196,7 +213,7 @@ class AccusedLinks:
     def _choose_relays(self, world: World) -> Relays:
         """Prefers chips that are not suspects, since a faulty relay could get its suspect named."""
         roster, chosen = world.roster, (dict[int, int](), dict[int, int]())
-        if not self._links or roster.host_count < 3:  # it takes three hosts to name a chip
+        if not self._links or roster.host_count < HOSTS_TO_NAME:
             return Relays(*chosen)
         far, load = _far_hosts(self._links), Counter[int]()
         accused_hosts = {end.host for x in self._links for end in (x.sender, x.receiver)}
@@ -209,6 +226,11 @@ class AccusedLinks:
         for serial, role in self._suspects(world.named):
             if (suspect := roster.rank_of.get(serial)) is None:
                 continue
+            tried = {
+                _end(x, 1 - role).host
+                for x in self._links
+                if _end(x, role).serial == serial and _relay_chosen(x, role)
+            }
             start = draw(serial, role, world.lineage.digest)
             ranks = groups.get(suspect, roster.interleaved)
             stride = max(1, min(roster.host_count, len(ranks)) // CANDIDATES)
@@ -216,6 +238,7 @@ class AccusedLinks:
             objections = {
                 rank: (
                     chip.serial in world.named,
+                    chip.host in tried,
                     chip.host in far[serial, role],
                     len(far[chip.serial, 1 - role]),
                     chip.host in accused_hosts,

@@ -40,7 +40,6 @@ _RANGES = {
     "layers": (1, 256),
     "rows": (1, MAX_OPERAND_SIDE),
     "checkpoint_every": (1, 1 << 62),
-    "links_to_name": (2, 3),
     "checkpoint_keep": (0, 1 << 62),
 }
 
@@ -72,7 +71,6 @@ class Config:
     checkpoint_every: int = 100
     checkpoint_keep: int = 3
     rescue: bool = True
-    links_to_name: int = 2
     retention: str = "honour_pin"
     on_named: str = "replace_and_resume"
     on_worker_loss: str = "rejoin"

@@ -103,7 +103,6 @@ class BaseWorker:
             checkpoint_keep=config.checkpoint_keep,
             honour_pin=config.retention == "honour_pin",
             rescue=config.rescue,
-            links_to_name=config.links_to_name,
         )
 
 

@@ -8,6 +8,7 @@ from tests.adversarial.history import MESSAGES, Run, point
 
 KILLS_THE_JOB = {"crash", "power_loss", "remap_ranks"}
 DURING_REPLAYS = {"replay_started", "first_replay_done"}
+STEPS = [[101], [98, 99, 100], [1, 150, 200], [100, 237, 300, 350], [60, 130, 200, 270, 340]]
 
 
 def scenario(seed):
@@ -16,8 +17,10 @@ def scenario(seed):
     output = r.choice(["sent", "sent", "received", "received", "checker", "any"])
     if output != "any":
         fault = {k: v for k, v in fault.items() if k not in ("steps", "onset", "every", "rate")}
-        steps = r.choice([[101], [99, 100], [1, 200], [100, 237, 300], [60, 130, 200, 270, 340]])
+        steps = r.choice(STEPS)
         fault |= {"steps": steps, "during": ["train"]}
+    if output in MESSAGES:  # three links take four hosts
+        drawn["run"][0]["hosts"] = max(drawn["run"][0]["hosts"], 4)
     if output == "sent":
         fault["peers"] = r.choice([1, 1, 2, 3])
     return drawn | {"name": f"messages-{seed}", "corruption": [fault | {"output": output}]}
@@ -33,9 +36,9 @@ def excuses(scenario, outcome):
             if is_last_before_damaged_keys(run, checkpoint):
                 yield re.escape(f"r: live: clean ends at {point(checkpoint)},")
     triggers = {e.get("on") for e in scenario["event"] if e["kind"] in KILLS_THE_JOB}
-    two_messages = fault["output"] in MESSAGES and len(fault["steps"]) == 2
-    if two_messages and triggers & DURING_REPLAYS and second_case_cut_short(run):
-        # It then takes a third fault, as in link-case-cut-short.toml.
+    three_messages = fault["output"] in MESSAGES and len(fault["steps"]) == 3
+    if three_messages and triggers & DURING_REPLAYS and third_case_cut_short(run):
+        # It then takes a fourth fault, as in link-case-cut-short.toml.
         yield f"^r: P3: {fault['worker']} corrupted its {fault['output']} "
 
 
@@ -53,16 +56,16 @@ def is_last_before_damaged_keys(run, checkpoint):
     return checkpoint["step"] >= max(before, default=0)
 
 
-def second_case_cut_short(run):
-    """Whether the job was killed in the attempt of the second damaged message, and after it."""
+def third_case_cut_short(run):
+    """Whether the job was killed in the attempt of the last damaged message, and after it."""
     if not run.injected:
         return False
-    second = max(run.injected, key=lambda line: line["t"])
-    restarts = (a["t"] for a in run.lines["attempt"] if a["attempt"] > second["attempt"])
+    last = max(run.injected, key=lambda line: line["t"])
+    restarts = (a["t"] for a in run.lines["attempt"] if a["attempt"] > last["attempt"])
     end = min(restarts, default=0)
     got_past = any(
-        c["attempt"] == second["attempt"] and c["step"] > second["step"]
+        c["attempt"] == last["attempt"] and c["step"] > last["step"]
         for c in run.lines["checkpoint"]
     )
     blows = (e for e in run.lines["event"] if e["event"] in KILLS_THE_JOB and not e.get("skipped"))
-    return not got_past and any(second["t"] <= blow["t"] < end for blow in blows)
+    return not got_past and any(last["t"] <= blow["t"] < end for blow in blows)
