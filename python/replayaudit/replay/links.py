@@ -195,19 +195,12 @@ class AccusedLinks:
         self._links = links
 
     def _suspects(self, named: Collection[str]) -> list[tuple[str, int]]:
-        """The serial and role of each link's more often accused end, or of both ends in a tie."""
-        far = _far_hosts(
-            x
-            for x in self._links
-            if x.sender.serial not in named and x.receiver.serial not in named
-        )
+        """The serial and role of both ends of each link, or of its named end if it has one."""
         suspects = []
         for link in self._links:
             ends = [(_end(link, role).serial, role) for role in (SENDER, RECEIVER)]
             # A named chip that stays in the job keeps a relay, in case the service missed its case.
-            most = max(len(far[end]) for end in ends)
-            likelier = [end for end in ends if len(far[end]) == most]
-            suspects += [end for end in ends if end[0] in named] or likelier
+            suspects += [end for end in ends if end[0] in named] or ends
         return list(dict.fromkeys(suspects))
 
     def _choose_relays(self, world: World) -> Relays:
