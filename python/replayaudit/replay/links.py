@@ -195,12 +195,31 @@ class AccusedLinks:
         self._links = links
 
     def _suspects(self, named: Collection[str]) -> list[tuple[str, int]]:
-        """The serial and role of both ends of each link, or of its named end if it has one."""
+        """The serial and role of the ends that need a relay.
+
+        Both ends of a link do, until one is accused more often and has failed with a relay too.
+        """
+        unexplained = [
+            x
+            for x in self._links
+            if x.sender.serial not in named and x.receiver.serial not in named
+        ]
+        far = _far_hosts(unexplained)
+        failed_with_relay = {
+            (_end(x, role).serial, role)
+            for x in unexplained
+            for role in (SENDER, RECEIVER)
+            if _relay_chosen(x, role)
+        }
         suspects = []
         for link in self._links:
             ends = [(_end(link, role).serial, role) for role in (SENDER, RECEIVER)]
             # A named chip that stays in the job keeps a relay, in case the service missed its case.
-            suspects += [end for end in ends if end[0] in named] or ends
+            most = max(len(far[end]) for end in ends)
+            likelier = [end for end in ends if len(far[end]) == most]
+            if failed_with_relay.isdisjoint(likelier):
+                likelier = ends
+            suspects += [end for end in ends if end[0] in named] or likelier
         return list(dict.fromkeys(suspects))
 
     def _choose_relays(self, world: World) -> Relays:
