@@ -195,30 +195,18 @@ class AccusedLinks:
         self._links = links
 
     def _suspects(self, named: Collection[str]) -> list[tuple[str, int]]:
-        """The serial and role of the ends that need a relay.
-
-        Both ends of a link do, until one is accused more often and has failed with a relay too.
-        """
-        unexplained = [
+        """The serial and role of each link's more often accused end, or of both ends in a tie."""
+        far = _far_hosts(
             x
             for x in self._links
             if x.sender.serial not in named and x.receiver.serial not in named
-        ]
-        far = _far_hosts(unexplained)
-        failed_with_relay = {
-            (_end(x, role).serial, role)
-            for x in unexplained
-            for role in (SENDER, RECEIVER)
-            if _relay_chosen(x, role)
-        }
+        )
         suspects = []
         for link in self._links:
             ends = [(_end(link, role).serial, role) for role in (SENDER, RECEIVER)]
             # A named chip that stays in the job keeps a relay, in case the service missed its case.
             most = max(len(far[end]) for end in ends)
             likelier = [end for end in ends if len(far[end]) == most]
-            if failed_with_relay.isdisjoint(likelier):
-                likelier = ends
             suspects += [end for end in ends if end[0] in named] or likelier
         return list(dict.fromkeys(suspects))
 
