@@ -12,7 +12,7 @@ Within the fault model, no fault of one chip gave a wrong `clean` or named a hea
 | | finding | now |
 |---|---|---|
 | 1 | **One member could have a healthy chip named.** It wrote a hearing into two other hosts' second spools, and their agents sent it under their credentials. The fix for full spools had undone the one for membership | Such a record needs a tag that only its host can make |
-| 2 | **Two chips that damage messages can have a third named**, at the shipped settings. The test for this passed because it set `links_to_name = 3` | **Open.** The test now also runs with 2, and is marked as failing |
+| 2 | **Two chips that damage messages can have a third named**, at the shipped settings. The test for this passed because it set `links_to_name = 3` | Fixed later: [it always takes three links](telling-a-links-ends-apart.md#two-faulty-chips) |
 | 3 | A run that had stopped, as after every naming, and was resumed with hung agents, stayed "ended". `status` exited 0 at step 100 while training was at 2,372 | Trouble |
 | 4 | An agent with a wrong credential kept its spool for good, even after the job was started again with the right one | It is replaced, and a credential that is plainly wrong is refused at the start |
 | 5 | `resume` for a copied folder gave a checkpoint in the original, even one newer than the copy | Mended |

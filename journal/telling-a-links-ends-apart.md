@@ -57,17 +57,40 @@ So this is 0.2 to 0.4% of the benchmark's step, which is not nothing. In return,
 
 Our first test of two bad senders named their healthy receiver: the second sender had been drawn as its relay. No rule that names on two links
 can avoid this. A bad receiver with two healthy peers, and two bad senders with one healthy peer, leave the same records.
-We narrow it: a chip must be accused on more hosts than either far end is, and chips with accused links are the last choice as relays.
-`bench/two_bad_links.py --jobs 150` runs jobs of 8 chips in which two take turns to damage a message, four times each:
+Until 9d861bf we named at the second link all the same, and offered three as a setting. That named a healthy chip in 6 of 150 jobs. Waiting costs time, and
+a wrong name is the worst that we can do, so **it now always takes three links**, in the judge as well as in the workers.
 
-| `links_to_name` | both convicted, and no other | a healthy chip convicted | one of the two missed |
+The old setting was not enough to keep. Only the workers knew of it, it fell back to two links in a job of three hosts, and it counted hosts: a faulty chip that
+had been moved to another host counted twice. Now the far ends must differ in both host and serial, and the last two must be relays, each chosen after the fault before.
+Two chips cannot supply that. A job of three hosts cannot either, so its cases stay unresolved, with their suspects.
+
+`bench/two_bad_links.py --jobs 150` runs jobs of 8 chips in which some take turns to damage a message:
+
+| rule | faulty chips | faults each | all convicted, and no other | a healthy chip convicted | one missed |
+|---|---|---|---|---|---|
+| two links (9d861bf) | 2 | 4 | 144 | **6** | 0 |
+| **three links** | 2 | 4 | 144 | 0 | 6 |
+| | 2 | 8 | 150 | 0 | 0 |
+| | 3 | 4 | 82 | 0 | 68 |
+| | 3 | 8 | 148 | 0 | 2 |
+| three, and both ends of every link get a relay (@A@) | 2 | 4 | 134 | 0 | 16 |
+| three, and both do until one fails with its relay (@B@) | 2 | 4 | 140 | 0 | 10 |
+
+We expected more relays to waste fewer faults. They did not, so only a link's more often accused end gets one, as before.
+
+**Three faulty chips can still frame a fourth,** on three hosts, if the other two are drawn as its relays and strike its messages before any other's. We never saw it.
+The draw alone has odds of about 2/n² among n chips: 1 in 15 with 8, and 1 in 8 million with 4,096. Any fixed number of links has such a case.
+
+**What it does to promise 3.** A regular fault of 1 step in 5,000 is named by step 15,000. One that comes at random strikes a Poisson number of times in 20,000 steps, 4 on average:
+
+| faults needed | named within 20,000 steps | median, steps | 99% by step |
 |---|---|---|---|
-| **2**, the default | 144 | **6** | 0 |
-| 3 | 142 | 0 | 8 |
+| 1, as for wrong arithmetic | 98.2% | 3,500 | 23,000 |
+| 2 | 90.8% | 8,400 | 36,000 |
+| **3** | **76.2%** | 13,400 | 53,000 |
 
-The risk with 2 is the chance of drawing the other faulty chip as the relay, so it falls with the size of the job: among 4,096 chips it is under
-1 in 4,000, and only while a second such fault is present and has never shown. With 3, every naming waits for one more fault. We kept 2 as the default.
-A small job on doubtful hardware should set 3.
+The last two columns allow for links being forgotten, and are from 400,000 draws. For 99% within 20,000 steps, the rate must be 1 in 2,400. So promise 3 does not hold for
+random faults in messages. Nothing is certified wrongly meanwhile: each such fault is caught in its own step, and the suspects are shown.
 
 ## Errors that cancel
 
@@ -76,6 +99,8 @@ the time. The sum is right, so nothing looks at the messages. Seeing that would 
 lets each chip draw its own messages.
 
 ## Results
+
+These are from the rule of two links. With three, the last row gave 128 of 128.
 
 | run | result |
 |---|---|

@@ -28,14 +28,17 @@ func (r role) other() role { return 1 - r }
 
 func (r role) of(l *pb.Link) *pb.Chip { return [...]*pb.Chip{l.Sender, l.Receiver}[r] }
 
-// relayChosen says when the far end was chosen as this end's relay. It is nil if it was not, or if it does
-// not count: a relay must be on another host, and be chosen before the fault.
+// relayChosen says when the far end was chosen as this end's relay. It is nil if it was not.
 func (r role) relayChosen(l *pb.Link) *pb.Point {
-	chosen := [...]*pb.Point{l.ReceiverChosen, l.SenderChosen}[r]
-	if chosen == nil || pointOf(chosen).compare(pointOf(l.At)) >= 0 || l.Sender.Host == l.Receiver.Host {
-		return nil
-	}
-	return chosen
+	return [...]*pb.Point{l.ReceiverChosen, l.SenderChosen}[r]
+}
+
+// follows reports whether the far end of l is a relay on another host, which was chosen after earlier was
+// accused and before l was.
+func (r role) follows(l, earlier *pb.Link) bool {
+	chosen := r.relayChosen(l)
+	return chosen != nil && l.Sender.Host != l.Receiver.Host && r.apart(l, earlier) &&
+		pointOf(earlier.At).compare(pointOf(chosen)) <= 0 && pointOf(chosen).compare(pointOf(l.At)) < 0
 }
 
 // apart reports whether the far ends of two links are on different hosts. A chip that was moved to another
@@ -60,8 +63,8 @@ func (r role) farHosts(chip *pb.Chip, links []*pb.Link) int {
 // the newest link that can be the first, or nil.
 //
 // Their far ends must be on three hosts, so two faulty chips cannot frame a healthy one. The second and third
-// must be relays that were chosen after the first was accused, so three can do it only by being drawn. And
-// each must be accused on fewer hosts than this end is, or it might be the faulty one.
+// must be relays, each chosen after the link before was accused, so three can do it only by being drawn.
+// And each must be accused on fewer hosts than this end is, or it might be the faulty one.
 func (r role) firstAccusation(links []*pb.Link) (first *pb.Link) {
 	third := links[0]
 	chip := r.of(third)
@@ -73,13 +76,9 @@ func (r role) firstAccusation(links []*pb.Link) (first *pb.Link) {
 		return nil
 	}
 	for _, l := range against {
-		follows := func(later *pb.Link) bool {
-			chosen := r.relayChosen(later)
-			return chosen != nil && pointOf(l.At).compare(pointOf(chosen)) <= 0 && r.apart(l, later)
-		}
-		isSecond := func(second *pb.Link) bool { return follows(second) && r.apart(second, third) }
+		isSecond := func(second *pb.Link) bool { return r.follows(second, l) && r.follows(third, second) }
 		newer := first == nil || pointOf(l.At).compare(pointOf(first.At)) > 0
-		if newer && follows(third) && slices.ContainsFunc(against, isSecond) {
+		if newer && r.apart(l, third) && slices.ContainsFunc(against, isSecond) {
 			first = l
 		}
 	}

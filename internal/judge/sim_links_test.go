@@ -101,27 +101,19 @@ func farEnd(l *pb.Link, chip string, sent bool) (far *pb.Chip, chosen *pb.Point)
 	return nil, nil
 }
 
-// isThirdLink reports whether a chip has two other links, all three to different hosts, such that this link
-// and one of those go to relays that were chosen after the remaining one was accused.
+// isThirdLink reports whether a link of a chip ends a series of three, to different hosts, in which each
+// later one goes to a relay that was chosen after the one before was accused.
 func isThirdLink(third *pb.Link, chip string, all []*pb.Link) bool {
 	sent := third.Sender.Name == chip
-	for _, first := range all {
-		far, _ := farEnd(first, chip, sent)
-		relayHosts := map[string]bool{}
-		follows := func(l *pb.Link) bool {
-			relay, chosen := farEnd(l, chip, sent)
-			if far == nil || chosen == nil || l.Sender.Host == l.Receiver.Host || relay.Host == far.Host || pointOf(first.At).compare(pointOf(chosen)) > 0 {
-				return false
-			}
-			relayHosts[relay.Host] = true
-			return true
-		}
-		isSecond := func(l *pb.Link) bool { return l.At.Step <= third.At.Step && follows(l) && len(relayHosts) > 1 }
-		if follows(third) && slices.ContainsFunc(all, isSecond) {
-			return true
-		}
+	follows := func(later, earlier *pb.Link) bool {
+		relay, chosen := farEnd(later, chip, sent)
+		far, _ := farEnd(earlier, chip, sent)
+		return far != nil && chosen != nil && later.Sender.Host != later.Receiver.Host && far.Host != relay.Host &&
+			pointOf(earlier.At).compare(pointOf(chosen)) <= 0
 	}
-	return false
+	return slices.ContainsFunc(all, func(second *pb.Link) bool {
+		return follows(third, second) && slices.ContainsFunc(all, func(first *pb.Link) bool { return follows(second, first) && follows(third, first) })
+	})
 }
 
 func (w *world) checkLinkVerdict(v *pb.Verdict, d *dispute) {

@@ -248,7 +248,7 @@ class Relays:
     """Detours for the exchange, which show which end of a faulty link is to blame.
 
     A damaged message may be the sender's fault or the receiver's. So each suspect's traffic is
-    routed through a relay on another host. The next fault then involves only the guilty one.
+    routed through a relay on another host. Later faults then involve only the guilty one.
 
     Attributes:
         outgoing: By a suspect's rank, the relay that all its messages go to first.

@@ -75,7 +75,9 @@ def test_a_bad_receive_buffer_is_named(tmp_path, service, monkeypatch):
     struck = set()
 
     def first_arrival(group, _, incoming):
-        due = group.rank == 5 and group._step in (3, 6, 9) and group._step not in struck and incoming
+        due = (
+            group.rank == 5 and group._step in (3, 6, 9) and group._step not in struck and incoming
+        )
         return (), [struck.add(group._step) or min(incoming)] if due else ()
 
     damage_in_transit(monkeypatch, first_arrival)
@@ -184,7 +186,7 @@ def test_two_bad_senders_never_frame_a_receiver(tmp_path, service, monkeypatch):
 
 def test_a_second_link_that_was_not_chosen_names_nobody(tmp_path, service, monkeypatch):
     def to_lowest_rank(group, outgoing, _):
-        due = group.rank in (3, 5) and group._step in (3, 7, 11)
+        due = group.rank in (3, 5) and group._step in (3, 7, 11, 12)
         return [min(outgoing)] if due and outgoing else (), ()
 
     damage_in_transit(monkeypatch, to_lowest_rank)

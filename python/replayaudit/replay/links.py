@@ -8,7 +8,7 @@ second relay, and is named only when that link fails too. See docs/protocol.md.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from itertools import combinations
 
 from replayaudit.digest import draw
@@ -28,10 +28,6 @@ HOSTS_TO_NAME = 4
 
 SENDER, RECEIVER = range(2)
 
-#: For a job whose messages stay within groups of ranks. All ranks call it, with the two ranks of
-#: each accused link. It gives each of those ranks the group that its relay must be in.
-Groups = Callable[[list[tuple[int, int]]], Mapping[int, Sequence[int]]]
-
 
 def _end(link: Link, role: int) -> Chip:
     return link.receiver if role == RECEIVER else link.sender
@@ -50,12 +46,19 @@ def _far_hosts(links: Iterable[Link]) -> dict[tuple[str, int], set[str]]:
     return hosts
 
 
-def _relay_chosen(link: Link, role: int) -> tuple[int, int] | None:
+def _relay_chosen(link: Link, role: int) -> Point | None:
     """When the far end became this end's relay, or None if it was not its relay."""
-    field = "sender_chosen" if role == RECEIVER else "receiver_chosen"
-    chosen = _order(link.sender_chosen if role == RECEIVER else link.receiver_chosen)
-    relayed = link.HasField(field) and link.sender.host != link.receiver.host
-    return chosen if relayed and chosen < _order(link.at) else None
+    if role == RECEIVER:
+        return link.sender_chosen if link.HasField("sender_chosen") else None
+    return link.receiver_chosen if link.HasField("receiver_chosen") else None
+
+
+def _follows(link: Link, earlier: Link, role: int) -> bool:
+    """Whether the far end is a relay on another host, chosen between the two links' faults."""
+    chosen = _relay_chosen(link, role)
+    if chosen is None or link.sender.host == link.receiver.host:
+        return False
+    return _order(earlier.at) <= _order(chosen) < _order(link.at)
 
 
 def _apart(chips: Iterable[Chip]) -> bool:
@@ -69,8 +72,8 @@ def singled_out(links: Sequence[Link], named: Collection[str]) -> Chip | None:
     A chip is to blame only if it has three links, in one direction, such that:
 
     - Their other ends are three chips on three hosts.
-    - Two of those, this link's among them, were its relays, chosen after the first was accused.
-    - Each of those is accused from fewer hosts than the chip is. Otherwise it might be faulty.
+    - The second, and then this link's, were its relays, each chosen after the fault before.
+    - Each of the three is accused from fewer hosts than the chip is. Otherwise it might be faulty.
 
     A link to a chip that is already named is explained by that, and counts against nobody else.
     """
@@ -89,13 +92,11 @@ def singled_out(links: Sequence[Link], named: Collection[str]) -> Chip | None:
             if _end(each, role) == chip
             and len(far[chip.serial, role]) > len(far[_end(each, 1 - role).serial, 1 - role])
         ]
-        if third not in against or not (third_chosen := _relay_chosen(third, role)):
-            continue
-        if any(
-            _order(first.at) <= min(second_chosen, third_chosen)
+        if third in against and any(
+            _follows(second, first, role)
             and _apart(_end(each, 1 - role) for each in (first, second, third))
             for second in against
-            if (second_chosen := _relay_chosen(second, role))
+            if _follows(third, second, role)
             for first in against
         ):
             return chip
@@ -108,8 +109,7 @@ class AccusedLinks:
     Every rank has an equal copy, and makes the same calls. They are also saved in the run's folder.
     """
 
-    def __init__(self, links: Iterable[Link], groups: Groups | None = None) -> None:
-        self._groups = groups
+    def __init__(self, links: Iterable[Link]) -> None:
         self._links = list(links)  # oldest first
         self.relays = Relays({}, {})
         self._chosen = Point()
@@ -117,10 +117,10 @@ class AccusedLinks:
         self._named_count = self._choose_at_step = 0
 
     @classmethod
-    def load(cls, world: World, groups: Groups | None = None) -> "AccusedLinks":
+    def load(cls, world: World) -> "AccusedLinks":
         saved = CaseFile(links=world.folder.accused_links() if world.rank == 0 else [])
         links = CaseFile.FromString(world.side_channel.all_reduce(saved.SerializeToString())).links
-        return cls(links, groups)
+        return cls(links)
 
     def arrange_relays(self, world: World, step: int) -> None:
         """Call it before each step's exchange. It does nothing unless something has changed."""
@@ -217,23 +217,17 @@ class AccusedLinks:
             return Relays(*chosen)
         far, load = _far_hosts(self._links), Counter[int]()
         accused_hosts = {end.host for x in self._links for end in (x.sender, x.receiver)}
-        ends = (
-            [roster.rank_of.get(_end(x, role).serial) for role in (SENDER, RECEIVER)]
-            for x in self._links
-        )
-        pairs = [(a, b) for a, b in ends if a is not None and b is not None]
-        groups = self._groups(pairs) if self._groups else {}
         for serial, role in self._suspects(world.named):
             if (suspect := roster.rank_of.get(serial)) is None:
                 continue
             tried = {
                 _end(x, 1 - role).host
                 for x in self._links
-                if _end(x, role).serial == serial and _relay_chosen(x, role)
+                if _end(x, role).serial == serial and _relay_chosen(x, role) is not None
             }
             start = draw(serial, role, world.lineage.digest)
-            ranks = groups.get(suspect, roster.interleaved)
-            stride = max(1, min(roster.host_count, len(ranks)) // CANDIDATES)
+            ranks = roster.interleaved
+            stride = max(1, roster.host_count // CANDIDATES)
             places = range(start, start + min(CANDIDATES, len(ranks)) * stride, stride)
             objections = {
                 rank: (

@@ -372,7 +372,9 @@ def test_only_an_operator_lifts_a_halt_and_it_stays_lifted(site):
 
 
 def test_a_faulty_sender_is_named(site):
-    job = Job(site, broken={"h5": at("send", 30, 60, 90, peers=3)}, hosts=8, on_named="repair").wait()
+    job = Job(
+        site, broken={"h5": at("send", 30, 60, 90, peers=3)}, hosts=8, on_named="repair"
+    ).wait()
     expect_named(site, "job", "h5w0")
     expect_offer(site, "job", job, 200)
 
