@@ -21,7 +21,7 @@ func (w *world) playFaultyLinks() {
 	w.buildService()
 	w.restart(nil)
 	var accused []*pb.Link
-	for range 5 + w.IntN(25) {
+	for range 10 + w.IntN(50) {
 		accused = w.damageMessages(accused)
 		w.state.lineage.Step++
 		w.report(nil)
@@ -49,8 +49,8 @@ func (w *world) damageMessages(accused []*pb.Link) []*pb.Link {
 			if !sends {
 				link.Sender, link.Receiver = link.Receiver, link.Sender
 			}
-			// Either end may be the other's relay, chosen at any time before.
-			chosen := &pb.Point{Attempt: l.Attempt, Step: uint32(w.IntN(int(l.Step) + 1))}
+			// Either end may be the other's relay, chosen just now or at any time before.
+			chosen := &pb.Point{Attempt: l.Attempt, Step: pick(w, l.Step, uint32(w.IntN(int(l.Step)+1)))}
 			link.SenderChosen, link.ReceiverChosen = pick(w, nil, chosen), pick(w, nil, chosen)
 			if peer != c {
 				accused = append(accused, link)
