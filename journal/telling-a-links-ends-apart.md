@@ -78,8 +78,8 @@ Two chips cannot supply that. A job of three hosts cannot either, so its cases s
 
 We expected more relays to waste fewer faults. They did not, so only a link's more often accused end gets one, as before.
 
-**Three faulty chips can still frame a fourth,** on three hosts, if the other two are drawn as its relays and strike its messages before any other's. We never saw it.
-The draw alone has odds of about 2/n² among n chips: 1 in 15 with 8, and 1 in 8 million with 4,096. Any fixed number of links has such a case.
+**Three faulty chips can still frame a fourth,** on three hosts, if the other two are drawn as its relays and strike its messages before any other's. No job of ours showed it.
+The judge's simulation, whose workers pick relays carelessly, did in 1 of 10,000 schedules. The draw alone has odds of about 2/n² among n chips: 1 in 15 with 8, and 1 in 8 million with 4,096. Any fixed number of links has such a case.
 
 **What it does to promise 3.** A regular fault of 1 step in 5,000 is named by step 15,000. One that comes at random strikes a Poisson number of times in 20,000 steps, 4 on average:
 

@@ -54,7 +54,7 @@ func printVerdicts(out io.Writer, verdicts []*api.Verdict) {
 		}
 		action := "computed a wrong " + strings.ReplaceAll(v.Work.GetKind().String(), "_", "-")
 		if v.Work.GetKind() == pb.Work_message {
-			action = "damaged a message, for the second time and with another peer,"
+			action = "damaged a message, on its third link,"
 		}
 		fmt.Fprintf(out, "%s on host %s %s at %s, while %s.\n", v.Chip, v.Host, action, describeStep(v), doing)
 		table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
