@@ -73,8 +73,8 @@ Two chips cannot supply that. A job of three hosts cannot either, so its cases s
 | | 2 | 8 | 150 | 0 | 0 |
 | | 3 | 4 | 82 | 0 | 68 |
 | | 3 | 8 | 148 | 0 | 2 |
-| three, and both ends of every link get a relay (@A@) | 2 | 4 | 134 | 0 | 16 |
-| three, and both do until one fails with its relay (@B@) | 2 | 4 | 140 | 0 | 10 |
+| three, and both ends of every link get a relay (6bb025d) | 2 | 4 | 134 | 0 | 16 |
+| three, and both do until one fails with its relay (584dbe0) | 2 | 4 | 140 | 0 | 10 |
 
 We expected more relays to waste fewer faults. They did not, so only a link's more often accused end gets one, as before.
 
