@@ -56,6 +56,12 @@ def expect_named(site, run, *chips):
     assert site.eventually(lambda: site.named(run) == set(chips), 15), site.named(run)
 
 
+def repair_once_named(site, chip):
+    """Until then no job starts on it."""
+    expect_named(site, "job", chip)
+    assert site.ask("repair", chip, "--note", "mended").returncode == 0
+
+
 def expect_trouble(site, run, job):
     in_trouble = eventually(lambda: site.ask("status", run).returncode, SILENCE_S)
     assert in_trouble, f"status exits 0 at step {job.step}:\n{site.ask('status', run).stdout}"
@@ -113,8 +119,7 @@ def test_deleted_attempts_leave_no_taint_behind(site):
     """rm -r run/attempt*, which also matches the folder `attempts`."""
     Job(site, broken={"h2": at("product", 70)}, on_named="continue").wait()
     site.offers("job", 69)
-    expect_named(site, "job", "h2w0")
-    assert site.ask("repair", "h2w0", "--note", "mended").returncode == 0
+    repair_once_named(site, "h2w0")
     for each in (site.home / "run").glob("attempt*"):
         shutil.rmtree(each)
     expect_offer(site, "job", Job(site, model_seed=2).wait(), 200)
@@ -347,6 +352,7 @@ def test_a_chip_is_named_with_spools_and_folder_on_one_full_disk(site, small_dis
     job.wait()
     expect_trouble(site, "job", job)
     (site.spools / "filler").unlink()
+    repair_once_named(site, "h2w0")
     job = Job(site, site.resume("job"), **keys).wait()
     expect_offer(site, "job", job, 400)
     expect_named(site, "job", "h2w0")
