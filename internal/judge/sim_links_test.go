@@ -21,7 +21,7 @@ func (w *world) playFaultyLinks() {
 	w.buildService()
 	w.restart(nil)
 	var accused []*pb.Link
-	for range 5 + w.IntN(25) {
+	for range 10 + w.IntN(50) {
 		accused = w.damageMessages(accused)
 		w.state.lineage.Step++
 		w.report(nil)
@@ -49,8 +49,8 @@ func (w *world) damageMessages(accused []*pb.Link) []*pb.Link {
 			if !sends {
 				link.Sender, link.Receiver = link.Receiver, link.Sender
 			}
-			// Either end may be the other's relay, chosen at any time before.
-			chosen := &pb.Point{Attempt: l.Attempt, Step: uint32(w.IntN(int(l.Step) + 1))}
+			// Either end may be the other's relay, chosen just now or at any time before.
+			chosen := &pb.Point{Attempt: l.Attempt, Step: pick(w, l.Step, uint32(w.IntN(int(l.Step)+1)))}
 			link.SenderChosen, link.ReceiverChosen = pick(w, nil, chosen), pick(w, nil, chosen)
 			if peer != c {
 				accused = append(accused, link)
@@ -101,14 +101,18 @@ func farEnd(l *pb.Link, chip string, sent bool) (far *pb.Chip, chosen *pb.Point)
 	return nil, nil
 }
 
-// followsAnother reports whether a link of a chip goes to a host that was chosen after another link
-// of it, to another host, was accused.
-func followsAnother(second *pb.Link, chip string, all []*pb.Link) bool {
-	sent := second.Sender.Name == chip
-	relay, chosen := farEnd(second, chip, sent)
-	return chosen != nil && second.Sender.Host != second.Receiver.Host && slices.ContainsFunc(all, func(first *pb.Link) bool {
-		far, _ := farEnd(first, chip, sent)
-		return far != nil && far.Host != relay.Host && pointOf(first.At).compare(pointOf(chosen)) <= 0
+// isThirdLink reports whether a link of a chip ends a series of three, to different hosts, in which each
+// later one goes to a relay that was chosen after the one before was accused.
+func isThirdLink(third *pb.Link, chip string, all []*pb.Link) bool {
+	sent := third.Sender.Name == chip
+	follows := func(later, earlier *pb.Link) bool {
+		relay, chosen := farEnd(later, chip, sent)
+		far, _ := farEnd(earlier, chip, sent)
+		return far != nil && chosen != nil && later.Sender.Host != later.Receiver.Host && far.Host != relay.Host &&
+			pointOf(earlier.At).compare(pointOf(chosen)) <= 0
+	}
+	return slices.ContainsFunc(all, func(second *pb.Link) bool {
+		return follows(third, second) && slices.ContainsFunc(all, func(first *pb.Link) bool { return follows(second, first) && follows(third, first) })
 	})
 }
 
@@ -117,17 +121,17 @@ func (w *world) checkLinkVerdict(v *pb.Verdict, d *dispute) {
 	for _, other := range w.disputes {
 		all = append(all, other.link)
 	}
-	w.require(followsAnother(d.link, v.Chip, all), "promise 1: %s is named without a second link to a host that was chosen later", v.Chip)
+	w.require(isThirdLink(d.link, v.Chip, all), "promise 1: %s is named without two more links, to hosts that were chosen after its first", v.Chip)
 	if !w.chipOf(v.Chip).faulty() {
-		// Two links are all that the rule asks for, so faulty chips on two hosts can frame a third.
+		// Three links are all that the rule asks for, so faulty chips on three hosts can frame a fourth.
 		hosts := map[string]bool{}
 		for _, c := range w.chips {
 			if c.faulty() {
 				hosts[c.Host] = true
 			}
 		}
-		w.require(len(hosts) > 1, "promise 1: the healthy %s is named for the messages of one faulty host", v.Chip)
-		w.tally["healthy chip named: its relay was a second faulty chip"]++
+		w.require(len(hosts) > 2, "promise 1: the healthy %s is named for the messages of %d faulty hosts", v.Chip, len(hosts))
+		w.tally["healthy chip named: both its relays were faulty too"]++
 	}
 }
 
@@ -135,7 +139,7 @@ func (w *world) checkLinkVerdict(v *pb.Verdict, d *dispute) {
 func (w *world) checkNamedByLinks(c *chip, all []*pb.Link) {
 	for _, d := range w.disputes {
 		healthy := func(claim *pb.Claim) bool { return claim.Chip.Name != c.Name }
-		if followsAnother(d.link, c.Name, all) && hostsWith(w.onlyCaseFile(d), c.Host, healthy) >= 2 {
+		if isThirdLink(d.link, c.Name, all) && hostsWith(w.onlyCaseFile(d), c.Host, healthy) >= 2 {
 			w.tally["due: a naming by links"]++
 			w.require(w.namings[c.Name] != nil, "promise 3: %s was never named for %s", c.Name, pointOf(d.work))
 		}

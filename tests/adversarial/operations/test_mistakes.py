@@ -56,6 +56,12 @@ def expect_named(site, run, *chips):
     assert site.eventually(lambda: site.named(run) == set(chips), 15), site.named(run)
 
 
+def repair_once_named(site, chip):
+    """Until then no job starts on it."""
+    expect_named(site, "job", chip)
+    assert site.ask("repair", chip, "--note", "mended").returncode == 0
+
+
 def expect_trouble(site, run, job):
     in_trouble = eventually(lambda: site.ask("status", run).returncode, SILENCE_S)
     assert in_trouble, f"status exits 0 at step {job.step}:\n{site.ask('status', run).stdout}"
@@ -113,8 +119,7 @@ def test_deleted_attempts_leave_no_taint_behind(site):
     """rm -r run/attempt*, which also matches the folder `attempts`."""
     Job(site, broken={"h2": at("product", 70)}, on_named="continue").wait()
     site.offers("job", 69)
-    expect_named(site, "job", "h2w0")
-    assert site.ask("repair", "h2w0", "--note", "mended").returncode == 0
+    repair_once_named(site, "h2w0")
     for each in (site.home / "run").glob("attempt*"):
         shutil.rmtree(each)
     expect_offer(site, "job", Job(site, model_seed=2).wait(), 200)
@@ -347,6 +352,7 @@ def test_a_chip_is_named_with_spools_and_folder_on_one_full_disk(site, small_dis
     job.wait()
     expect_trouble(site, "job", job)
     (site.spools / "filler").unlink()
+    repair_once_named(site, "h2w0")
     job = Job(site, site.resume("job"), **keys).wait()
     expect_offer(site, "job", job, 400)
     expect_named(site, "job", "h2w0")
@@ -372,7 +378,9 @@ def test_only_an_operator_lifts_a_halt_and_it_stays_lifted(site):
 
 
 def test_a_faulty_sender_is_named(site):
-    job = Job(site, broken={"h5": at("send", 30, 90, peers=3)}, hosts=8, on_named="repair").wait()
+    job = Job(
+        site, broken={"h5": at("send", 30, 60, 90, peers=3)}, hosts=8, on_named="repair"
+    ).wait()
     expect_named(site, "job", "h5w0")
     expect_offer(site, "job", job, 200)
 
@@ -383,7 +391,10 @@ def test_a_faulty_receiver_is_named_across_restarts(site):
     expect_offer(site, "job", job, 29)
     expect_named(site, "job")
     others = ["h3", "h2", "h7", "h0"]
-    Job(site, site.resume("job"), {"h2": at("receive", 90)}, on=others).wait()
+    job = Job(site, site.resume("job"), {"h2": at("receive", 60)}, on=others).wait()
+    expect_offer(site, "job", job, 59)
+    expect_named(site, "job")
+    Job(site, site.resume("job"), {"h2": at("receive", 90)}, on=others[::-1]).wait()
     expect_named(site, "job", "h2w0")
 
 
