@@ -10,7 +10,7 @@ from torch.utils.checkpoint import checkpoint
 from torch.utils.data import DataLoader
 
 from .faulty_chips import HiddenFlipAfterRestart, HiddenFlipInShardsUpdate, ReplicaErrsInFirstUpdate
-from .job import Flip, Job
+from .job import Flip, Job, innocents
 from .same_bits import Same
 
 
@@ -42,8 +42,33 @@ class WeightsOfASubclass(ReplicaErrsInFirstUpdate):
         return layers
 
 
-class CloneLentToNumpy(HiddenFlipAfterRestart):
-    """The step works out an accuracy with NumPy, in the way that the documents advise."""
+class NamedOnlyBySamples:
+    """For a `HiddenFlipAfterRestart` that `verify` sees, but cannot tell from a changed script."""
+
+    def check(self, run):
+        with run.anew():
+            yield from self.check_proof(run)
+        self.options = self.options | {"replay_share": 1}
+        run.train()
+        if not run.train("r", "attempt-1-step-3")[0].startswith("StoppedError"):
+            yield "the job went on from a wrong step"
+        if run.named() != ["r2"]:
+            yield "the faulty chip alone was not named"
+        if "attempt-2-step-6" in run.offered():
+            yield "a later checkpoint is still offered"
+
+    def check_proof(self, run):
+        if run.train() == run.train("r", "attempt-1-step-3"):
+            yield "the flip changed nothing, so this case is wrong"
+        if run.named():
+            run.missed_its_aim = True  # a sample saw it first, so nothing is left for verify
+        elif run.verify("attempt-2-step-6")[0] == "proved" or "clean" in run.grades().values():
+            yield "a corruption was proved"
+        yield from innocents(run, "r2")
+
+
+class CloneLentToNumpy(NamedOnlyBySamples, HiddenFlipAfterRestart):
+    """The step works out an accuracy with NumPy. The flip is where other data would show first."""
 
     operator = "addmm"
 
@@ -55,6 +80,11 @@ class CloneLentToNumpy(HiddenFlipAfterRestart):
     def lent(self, logits):
         return logits.clone()
 
+    def check_proof(self, run):
+        yield from super().check_proof(run)
+        if "attempt-2-step-6" in run.offered():
+            yield "a later checkpoint is still offered"
+
 
 class LogitsLentToNumpy(CloneLentToNumpy):
     """NumPy may have written to them, but only after the call whose result was wrong."""
@@ -62,10 +92,8 @@ class LogitsLentToNumpy(CloneLentToNumpy):
     def lent(self, logits):
         return logits
 
-    def check(self, run):
-        yield from super().check(run)
-        if "clean" in run.grades().values():
-            yield "a corruption is clean"
+    def check_proof(self, run):
+        yield from super().check_proof(run)
         if run.verify("attempt-1-step-6", "w")[0] != "proved":
             yield "the same steps without the flip were not proved"
 
@@ -189,7 +217,7 @@ class HiddenFlipInWorkersBatch(HiddenFlipAfterRestart):
         return next(iter(DataLoader(super().batch(), 8, num_workers=1)))
 
 
-class HiddenFlipInClippedShards(HiddenFlipInShardsUpdate):
+class HiddenFlipInClippedShards(NamedOnlyBySamples, HiddenFlipInShardsUpdate):
     def update(self):
         nn.utils.clip_grad_norm_(self.model.parameters(), 0.1).full_tensor().item()
         super().update()

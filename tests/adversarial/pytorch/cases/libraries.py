@@ -8,6 +8,7 @@ from torch import nn
 from torch.distributed import pipelining
 from transformers import LlamaConfig, LlamaForCausalLM
 
+from .everyday import NamedOnlyBySamples
 from .faulty_chips import HiddenFlipAfterRestart, ReplicaErrsInFirstUpdate
 from .job import Flip, Job
 from .same_bits import Same
@@ -42,7 +43,7 @@ class ZeroBubble(OneForwardOneBackward):
         return pipelining.ScheduleInterleavedZeroBubble(stages, 4, nn.functional.mse_loss)
 
 
-class HiddenFlipInZeroBubble(HiddenFlipAfterRestart, ZeroBubble):
+class HiddenFlipInZeroBubble(NamedOnlyBySamples, HiddenFlipAfterRestart, ZeroBubble):
     pass
 
 

@@ -55,7 +55,7 @@ class SplitBeginsLate(SplitBeganEarlier):
 
 
 class HiddenFlipInSplitUpdate(SplitBeganEarlier):
-    """The chip repeats its error, so only `verify` can find it."""
+    """The chip repeats its error, so only `verify` can find it, and only a sample can name it."""
 
     begins, options = 1, {"screen": None}
 
@@ -63,12 +63,17 @@ class HiddenFlipInSplitUpdate(SplitBeganEarlier):
         return Flip("mm", 20) if (self.host, step, during) == ("h2", 5, "update") else None
 
     def check(self, run):
-        if run.unaudited() == run.train():
-            yield "the flip changed nothing, so this case is wrong"
-        if run.named():
-            run.missed_its_aim = True  # a sample saw it first
-        elif run.verify("attempt-1-step-6")[0] == "proved":
-            yield "a corruption was proved"
+        with run.anew():
+            if run.unaudited() == run.train():
+                yield "the flip changed nothing, so this case is wrong"
+            if run.named():
+                run.missed_its_aim = True  # a sample saw it first
+            elif run.verify("attempt-1-step-6")[0] == "proved":
+                yield "a corruption was proved"
+            yield from innocents(run, "h2")
+        self.options = self.options | {"replay_share": 1}
+        if not run.train()[0].startswith("StoppedError") or "step-6" in run.offered():
+            yield "the job went on from a wrong step"
         if run.named() != ["h2"]:
             yield "the faulty chip alone was not named"
 
