@@ -259,8 +259,7 @@ class Stepper:
     def _run_again_after_restart(self, first: Run) -> Run:
         if first.sums["alarms"] or first.sums["changed"] or exchange_failed(first.sums):
             return first
-        again = self._runner.again(self.current)
-        assert again
+        again = self._runner.retry(self.current, {})
         again.sums = first.sums | again.sums
         return again
 

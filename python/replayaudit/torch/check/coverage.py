@@ -100,6 +100,7 @@ class Coverages:
         if not samples:
             yield "between samples of single calls, most errors: no other replica replays its steps"
         elif self._samples_every_step:
+            yield "a small error in a sum over ranks that the chip always repeats"
             yield "errors in what the script computes outside the gradient and the update"
             return
         if not level.checksums or self.short:

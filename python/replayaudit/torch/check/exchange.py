@@ -110,7 +110,7 @@ class Exchange:
 
     def _add(self, call: Collective, tensors: Sequence[torch.Tensor], weight: int) -> None:
         self.fingerprints += map(fingerprint, tensors)
-        self._weights += [(call.group.group_name, weight)] * len(tensors)
+        self._weights += [(call.party, weight)] * len(tensors)
 
 
 def _route(call: Collective, sender: int, receiver: int) -> int:

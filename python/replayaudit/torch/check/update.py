@@ -88,7 +88,9 @@ class UpdateCheck:
         return [evidence for _, evidence in failed]
 
     def changed(self) -> list[Recheck]:
-        return [each for each in self._rechecks if each.changed]
+        """Each change once, however many calls read it."""
+        changes = {tuple(each.fingerprints): each for each in self._rechecks if each.changed}
+        return list(changes.values())
 
     def _run_in_slices(self, call: Call) -> Any:
         if not (self.twice and (slices := _slices(call))):
@@ -133,6 +135,8 @@ class UpdateCheck:
                 self.sampler or id(each.untyped_storage()) in self._gradients
             ):
                 found = self._held.recheck(each)
+                if found and each.is_cpu and found.changed:  # The update may write it next.
+                    found.tensor = each.detach().clone()
                 if found and (not each.is_cpu or found.changed):
                     self._rechecks.append(found)
 

@@ -41,6 +41,10 @@ class Collective:
         named = dict(zip(names, args, strict=False)) | kwargs
         self.group = dist.ProcessGroup.unbox(named["process_group"])
         self.size, self.index = self.group.size(), self.group.rank()
+        #: Names the ranks that take part: the group, and the two ends if it is a single message.
+        self.party: str = self.group.group_name
+        if (other := named.get("dst", named.get("src"))) is not None:
+            self.party += f"/{min(self.index, other)}-{max(self.index, other)}"
         if self.pattern == "broadcast" and self.index != named["root_rank"]:
             source = None
         self.sent = [] if source is None else list(tensors_in(args[source]))

@@ -103,7 +103,7 @@ class Trace:
             self.differing.other, self.differing.drew = (self.witness, others[0]), drew
         elif self.expected and work not in self.expected and not self.parted_at:
             self.parted_at = _place_in_script(call)
-        if self.sampler and outputs and call.operator.own:
+        if self.sampler and outputs and call.operator.own and work not in self.repairs:
             self.sampler.offer(before, list(map(fingerprint, outputs)), drew)
         return result, made
 

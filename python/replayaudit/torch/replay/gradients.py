@@ -106,10 +106,7 @@ class GradientAudit:
                 if self._settings.on_error != "repair":
                     return run, True
             rendezvous.begin_attempt(world)  # The recorded cases are about the wrong run.
-            tracing = world.tally.take(repairs=bool(repairs))["repairs"]
-            again = self._runner.again(gradient, 0, Trace(repairs=repairs) if tracing else None)
-            assert again
-            run, changed, self._owed = again, (), True
+            run, changed, self._owed = self._runner.retry(gradient, repairs), (), True
         self._response.manager.rescue(last_chance=True)
         raise StoppedError(finding)
 
@@ -133,9 +130,11 @@ class GradientAudit:
             return Finding(), False
         run.note_outputs(gradient)
         with gradient.aside():
-            sample = Sample() if any(signs.values()) else self._sample(gradient, run)
+            sample = Sample() if any(signs.values()) else self._sample(gradient, run, repairs)
             if not (reasons := reasons_in(signs | {"disputes": sample.failed})):
-                self.passed, self._unrepeatable = sample.complete, self._unrepeatable_after(sample)
+                self.passed = sample.complete
+                if sample.complete and sample.runs:
+                    self._unrepeatable = 0
                 return Finding(), False
             calls = CallInquest(self._witness, reasons[0])
             inquest = StepInquest(calls, self._runner, gradient, repairs)
@@ -162,33 +161,36 @@ class GradientAudit:
         window, place = divmod(step, self._period)
         return draw(self._key, "sample", window) % self._period == place
 
-    def _sample(self, gradient: Gradient, first: Run) -> Sample:
+    def _sample(self, gradient: Gradient, first: Run, repairs: dict[int, bytes]) -> Sample:
         runner, sample, self._owed = self._runner, Sample(), False
         seed = draw(self._key, "pairing", gradient.step)
         if self.replicas_replay:
             sample.runs += filter(None, [runner.again(gradient, runner.pairing.shifts(seed)[0])])
         if not (complete := bool(sample.runs)):
             sampler = Sampler(self._settings.max_sample_bytes, self._offered_bytes, seed)
-            runner.again(gradient, 0, Trace(sampler=sampler))
+            runner.again(gradient, 0, Trace(repairs=repairs, sampler=sampler))
             self._offered_bytes, sample.calls = sampler.offered_bytes, sampler.kept
             sample.dispute, complete = self._witness.cross_check(sampler.kept, seed), True
         differs = bool(sample.dispute)
         # Only a second try sees an error in the sum over replicas, which no claim covers.
-        if self._period == 1 and not self._unrepeatable and (own := runner.again(gradient)):
-            comparable = runner.sums_repeat and not first.compiled
+        comparable = runner.sums_repeat and not first.compiled
+        if self._period == 1 and self._unrepeatable < MAX_UNREPEATABLE:
+            sample.runs.append(own := runner.retry(gradient, repairs))
             differs |= comparable and own.outputs != first.outputs
-            sample.runs.append(own)
         for run in sample.runs:
+            if runner.is_by_named_witness(run):
+                complete = False
+                continue
             difference = first.about_me.compare(run.about_me)
+            # A first run may do more, as a pipeline's does to learn shapes. Then gradients decide.
+            if comparable and not run.shift and run.about_me.kinds != first.about_me.kinds:
+                difference = Difference.NONE
             differs |= run.alarmed or difference is not Difference.NONE
             if difference is Difference.CODE and not first.compiled:
                 differs = complete = False
         sums = self._world.tally.take(differs=differs, incomplete=not complete)
         sample.failed, sample.complete = bool(sums["differs"]), not sums["incomplete"]
         return sample
-
-    def _unrepeatable_after(self, sample: Sample) -> int:
-        return 0 if sample.complete and self.replicas_replay else self._unrepeatable
 
     def _note_unrepeatable(self, where: str) -> None:
         self._unrepeatable += 1

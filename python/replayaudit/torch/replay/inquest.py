@@ -142,8 +142,9 @@ class StepInquest:
 
     def _dissent(self) -> tuple[list[Statement], list[Statement]]:
         """The statements that agree, and those of chips that must answer for differing."""
-        convicted = self._calls.convicted
-        open_ = [each for each in self._statements if each.chip.serial not in convicted]
+        convicted, named = self._calls.convicted, self._world.named
+        heard = (s for s in self._statements if not (s.shift and s.chip.serial in named))
+        open_ = [each for each in heard if each.chip.serial not in convicted]
         right = agreed(open_[::-1] or self._statements)
         open_ += self._statements[:1] * (self._statements[0] not in open_ and bool(open_))
         return right, [each for each in open_ if each.claim.compare(right[0].claim) in ANSWERABLE]
@@ -244,9 +245,7 @@ class StepInquest:
             world.folder.close_claim(claim)
 
     def _own_run(self) -> Run:
-        trace = Trace(repairs=self._repairs) if self._calls.anyone(self._repairs) else None
-        run = self._runner.again(self._gradient, 0, trace)
-        assert run
+        run = self._runner.retry(self._gradient, self._repairs)
         self._second_try = self._second_try or run
         return run
 

@@ -201,6 +201,18 @@ class Runner:
             run.note_outputs(gradient)
         return run
 
+    def retry(self, gradient: Gradient, repairs: dict[int, bytes]) -> Run:
+        """Runs each rank's own batch again, with `repairs` in place of those calls' outputs."""
+        tracing = self._world.tally.take(repairs=bool(repairs))["repairs"]
+        run = self.again(gradient, 0, Trace(repairs=repairs) if tracing else None)
+        assert run
+        return run
+
+    def is_by_named_witness(self, run: Run) -> bool:
+        """Whether a chip that is known to be faulty ran this rank's batch for it."""
+        chip = self._world.roster.chips[self.pairing.owner(-run.shift)]
+        return bool(run.shift) and chip.serial in self._world.named
+
     def swap(self, mine: bytes, source: int) -> bytes:
         """Offers `mine` to other ranks, and gets what `source` offers."""
         self._rounds += 1
