@@ -79,6 +79,20 @@ class Call:
             made = products.multiply(func, self.args, self.kwargs, wide=False, sums=on_sums)
         return (made.result if made else self.operator.run(*self.args, **self.kwargs)), made
 
+    def stand_in(self, right: list[Tensor]) -> Any:
+        """Returns its result, with a witness's outputs. It is run only if those do not suffice."""
+        func, made = self.operator.func, self.written() or right
+        returns = [str(each.type) for each in internals.schema_of(func).returns] if func else []
+        suffice = len(made) == len(right) and returns in ([], ["Tensor"] * len(right))
+        if self.operator.may_draw or not suffice:
+            made = self.outputs(result := self.run()[0])
+        else:
+            result = None if not returns else made[0] if len(made) == 1 else tuple(made)
+        with internals.unwatched():
+            for mine, theirs in zip(made, right, strict=True):
+                mine.data.copy_(theirs)
+        return result
+
     def outputs(self, result: Any) -> list[Tensor]:
         """The tensors that it wrote or made."""
         written = self.written()

@@ -11,7 +11,8 @@ from torch import Tensor
 
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.torch.check import products
-from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, unpack
+from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint
+from replayaudit.torch.record import parcel
 from replayaudit.torch.record.call import Call, digest_of, generator_for, result_of
 
 _TORCH, _AUDIT = str(Path(torch.__file__).parent), str(Path(__file__).parents[2])
@@ -73,7 +74,7 @@ class Trace:
     #: Another chip's trace of the same batch.
     expected: dict[int, list[int]] = field(default_factory=dict)
     witness: Chip | None = None
-    #: Outputs to put in place of this chip's own, from `fingerprint.packed`.
+    #: Outputs to put in place of this chip's own, from `parcel.pack`.
     repairs: dict[int, bytes] = field(default_factory=dict)
     sampler: Sampler | None = None
     results: dict[int, list[int]] = field(default_factory=dict)
@@ -88,11 +89,9 @@ class Trace:
         if call.operator.may_draw:
             call.random_state = generator_for(call).get_state()
         work, before = call.work(), call.copy(only_written=True)
-        result, made = call.run()
+        repair = self.repairs.get(work)
+        result, made = (call.stand_in(parcel.unpack(repair)[1]), None) if repair else call.run()
         outputs, state = call.outputs(result), call.random_state
-        if work in self.repairs:
-            unpack(self.repairs[work], outputs)
-            made = None
         drew = state is not None and not torch.equal(state, generator_for(call).get_state())
         got = result_of(outputs)
         self.results.setdefault(work, []).append(got := ~got if made and made.check()[0] else got)
@@ -103,7 +102,7 @@ class Trace:
             self.differing.other, self.differing.drew = (self.witness, others[0]), drew
         elif self.expected and work not in self.expected and not self.parted_at:
             self.parted_at = _place_in_script(call)
-        if self.sampler and outputs and call.operator.own and work not in self.repairs:
+        if self.sampler and outputs and call.operator.own and not repair:
             self.sampler.offer(before, list(map(fingerprint, outputs)), drew)
         return result, made
 

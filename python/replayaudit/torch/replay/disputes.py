@@ -17,8 +17,8 @@ from replayaudit.replay.inquest import MAX_SUSPECTS, Finding, Inquest
 from replayaudit.replay.ruling import Ruling, rule
 from replayaudit.replay.witnesses import announce_replay, cases_of
 from replayaudit.torch.check.exchange import Exchange
-from replayaudit.torch.check.fingerprint import packed
 from replayaudit.torch.check.held import Recheck
+from replayaudit.torch.record import parcel
 from replayaudit.torch.record.call import Call
 from replayaudit.torch.record.evidence import Evidence
 from replayaudit.torch.record.operator import HOLD
@@ -202,7 +202,7 @@ class CallInquest(Inquest):
             if world.rank == source:
                 result, outputs = self.witness.replay(case.work) or (0, [])
                 agrees = self.witness.claim(case.work, result).result == ruling.right[0].result
-                world.side_channel.post(key, packed(outputs) if agrees else b"")
+                world.side_channel.post(key, parcel.pack("", outputs) if agrees else b"")
             elif world.rank == case.work.rank and (values := world.side_channel.fetch(source, key)):
                 right[number_of(case.work)] = values
         return right
