@@ -208,7 +208,7 @@ class Recorder:
 
     def _collective(self, call: collectives.Collective, launch: Callable[[], Any]) -> Any:
         ranks, claim = dist.get_process_group_ranks(call.group), self.claim
-        places = range(0)
+        places, summands = range(0), list[Tensor]()
         in_replica = call.moves_activations or sum(rank in self._peers for rank in ranks) < 2
         if in_replica or call.is_exact:
             self.partners.update(ranks if call.moves_activations else ())
@@ -219,24 +219,30 @@ class Recorder:
             for _ in places:
                 self._add(Entry.RECEIVED, 0, None)
         elif call.scale and self.claims_summands and internals.in_backward():
-            self._summands(call)
+            summands = self._summands(call)
 
         def note_receipt() -> None:
             for place, each in zip(places, call.received, strict=False):
                 claim.values[place] = fingerprint(each)
 
-        return self.exchange.run(call, launch, note_receipt)
+        # A summand is claimed as late as it can be: after the launch, unless the sum overwrites it.
+        filled = {id(each.untyped_storage()) for each in call.received}
+        while any(id(each.untyped_storage()) in filled for each in summands):
+            self._add(Entry.SUMMAND, 0, summands.pop())
+        result = self.exchange.run(call, launch, note_receipt)
+        for each in summands:
+            self._add(Entry.SUMMAND, 0, each)
+        return result
 
-    def _summands(self, call: collectives.Collective) -> None:
-        """Claims what goes into a sum over replicas, unless it holds the result of an earlier one.
+    def _summands(self, call: collectives.Collective) -> list[Tensor]:
+        """What goes into a sum over replicas, unless it holds the result of an earlier one.
 
         That result's bits depend on which replica had which batch.
         """
         buffers = {id(each.untyped_storage()) for each in call.sent}
         self.all_reduces_compare &= call.pattern == "reduce" and not buffers & self._reduced
         self._reduced |= buffers
-        for each in call.sent if call.pattern == "scatter" or self.all_reduces_compare else ():
-            self._add(Entry.SUMMAND, 0, each)
+        return list(call.sent) if call.pattern == "scatter" or self.all_reduces_compare else []
 
     def _add_result(self, form: int, backward: bool, outputs: Sequence[Tensor]) -> int:
         for index, each in enumerate(outputs):

@@ -198,7 +198,9 @@ class StepInquest:
             if calls.anyone(trace.differing) and not self._on_most_replicas(self._is_odd(trace)):
                 calls.examine_calls(list(filter(None, [trace.differing])), by_sample=by_sample)
                 return
-            if calls.anyone(ours.about_me.compare(theirs.about_me) in ANSWERABLE):
+            # If only a summand differs, the gradients were right, and the script is not the cause.
+            claims = ours.about_me.portable(), theirs.about_me.portable()
+            if calls.anyone(claims[0].compare(claims[1]) in ANSWERABLE):
                 where = trace.differing.call.operator.name if trace.differing else trace.parted_at
                 where = world.side_channel.all_reduce(where.encode(), max).decode()
                 self.unrepeatable = where or "an unknown place"
