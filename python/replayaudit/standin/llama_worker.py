@@ -31,8 +31,7 @@ class LlamaWorker(BaseWorker):
         super().__init__(config, host, index, output)
         plan = json.loads(host.faults.read_text()) if host.faults else {}
         self._outputs = {each.get("output") for each in plan.get("corruptions") or ()}
-        self._injector = TorchInjector(host.faults, self.chip.name, host.name, self._struck)
-        self._at_work = False
+        self._injector = TorchInjector(host.faults, self.chip.name, host.name, self.injected)
         torch.set_num_threads(1)  # a chip is one core
         os.environ.setdefault("TORCHINDUCTOR_COMPILE_THREADS", "1")
         torch.use_deterministic_algorithms(True)
@@ -90,18 +89,10 @@ class LlamaWorker(BaseWorker):
             raise _Stopped from None
         self.finished(lambda: _sha256(state))
 
-    def _struck(self, **fields: Any) -> None:
-        # Between steps the audit fingerprints the state, which is evidence about the step before.
-        if fields["output"] == "evidence" and not self._at_work:
-            fields["step"] = max(1, fields["step"] - 1)
-        self.injected(**fields)
-
     @contextlib.contextmanager
     def _inner_mode(self, step: int, during: str) -> Iterator[None]:
         with contextlib.ExitStack() as stack:
             stack.enter_context(self._injector.working(step, during))
-            stack.callback(setattr, self, "_at_work", self._at_work)
-            self._at_work = True
             if during == "train" and self._outputs & MESSAGES:
                 stack.enter_context(FaultyMessages(self._injector))
             for table in audit_tables() if "checker" in self._outputs else ():

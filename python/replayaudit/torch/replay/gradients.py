@@ -139,7 +139,8 @@ class GradientAudit:
             calls = CallInquest(self._witness, reasons[0])
             inquest = StepInquest(calls, self._runner, gradient, repairs)
             calls.examine_samples(sample.calls, sample.dispute)
-            if sums.get("changed"):  # All that the step computed may follow from that.
+            if sums.get("changed"):  # All else may follow from that, but no failed checksum.
+                calls.examine_calls(() if changed else run.recorder.evidence)
                 calls.examine_memory(changed)
             else:
                 inquest.examine(run, sample.runs, saved)
