@@ -173,9 +173,10 @@ class GradientAudit:
             self._offered_bytes, sample.calls = sampler.offered_bytes, sampler.kept
             sample.dispute, complete = self._witness.cross_check(sampler.kept, seed), True
         differs = bool(sample.dispute)
-        # Only a second try sees an error in the sum over replicas, which no claim covers.
+        # Only a second try sees an error in the sum over replicas, or a lone replica's outlier.
+        tries_twice = self._period == 1 or (self._prepaid and not sample.runs)
         comparable = runner.sums_repeat and not first.compiled
-        if self._period == 1 and self._unrepeatable < MAX_UNREPEATABLE:
+        if tries_twice and self._unrepeatable < MAX_UNREPEATABLE:
             sample.runs.append(own := runner.retry(gradient, repairs))
             differs |= comparable and own.outputs != first.outputs
         for run in sample.runs:
