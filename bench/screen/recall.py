@@ -4,8 +4,8 @@ The model is SmolLM2-135M in bfloat16, on prose and code. A fault strikes one ca
 product, attention or another operator, mixed 5:2:3. Half are single flips, a quarter bursts of 32
 values, and a quarter sprays of one value in 1,000. Only those that change the gradient count.
 
-The job has one rank, so no replica helps, and no step is sampled unless it is an outlier. Each trial
-is a fork of the job, taken between two steps.
+The job has one rank, so no replica helps, and no step is sampled unless it is an outlier. Each
+trial is a fork of the job, taken between two steps.
 """
 
 import argparse

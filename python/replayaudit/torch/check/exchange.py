@@ -6,7 +6,7 @@ and the tally sums those. A sum over ranks is checked against an error bound ins
 """
 
 import threading
-from collections import Counter, deque
+from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -19,9 +19,6 @@ from replayaudit.torch.check.sums import Sums
 from replayaudit.torch.record import parcel
 from replayaudit.torch.record.collectives import OPERATORS, Collective, WatchedWork
 
-#: Keeps handles alive that the job may wait for after the tally.
-_IN_FLIGHT = deque[WatchedWork](maxlen=256)
-
 
 class Exchange:
     """This rank's terms for the collectives of one run of the gradient, or of one update."""
@@ -30,15 +27,12 @@ class Exchange:
         self.sums = Sums(device)
         self.fingerprints: list[Fingerprint] = []
         self._weights: list[tuple[str, int]] = []
-        self._handles: list[WatchedWork] = []
+        #: How many collectives there were, and the handles of those that were not done at the last.
+        self.count, self._handles = 0, list[WatchedWork]()
         self._lock = threading.Lock()  # DDP's sums arrive on other threads.
         #: Messages sent, less messages received. The terms cancel only if this does too.
         self.unanswered = 0
         self._unread = False
-
-    @property
-    def count(self) -> int:
-        return len(self._handles)
 
     def on_call(
         self, func: Any, run: Callable[..., Any], args: Sequence[Any], kwargs: dict[str, Any]
@@ -64,13 +58,14 @@ class Exchange:
             self._leaving(call)
         call.sent = []  # or the job could not free them
         result, handle = WatchedWork.put_in(launch(), arrived)
-        self._handles.append(handle)
+        self._handles = [each for each in (*self._handles, handle) if not each.has_arrived]
+        self.count += 1
         return result
 
     def is_incomplete(self) -> bool:
         """Whether the job has not waited for all its collectives, so that none can be judged."""
-        _IN_FLIGHT.extend(late := [each for each in self._handles if not each.has_arrived])
-        return self._unread or bool(late)
+        self._handles = [each for each in self._handles if not each.has_arrived]
+        return self._unread or bool(self._handles)
 
     def imbalance(self) -> Counter[str]:
         """This rank's term for each group. A group's terms sum to 0 if its copies were exact."""

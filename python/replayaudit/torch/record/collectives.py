@@ -3,8 +3,9 @@
 Functional collectives, DTensor, DDP and FSDP2 all end in these operators of `c10d`.
 """
 
+from collections import deque
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, ClassVar
 
 import torch
 import torch.distributed as dist
@@ -88,6 +89,8 @@ class WatchedWork(dist.Work):
     The job decides when to wait, so communication still overlaps with computation.
     """
 
+    _dropped: ClassVar[deque["WatchedWork"]] = deque(maxlen=4096)
+
     def __init__(self, work: Any, on_arrival: Callable[[], None]) -> None:
         super().__init__()
         self._work = work
@@ -95,7 +98,10 @@ class WatchedWork(dist.Work):
 
     @classmethod
     def put_in(cls, result: Any, on_arrival: Callable[[], None]) -> tuple[Any, "WatchedWork"]:
-        """Replaces the handle in an operator's result. The caller must keep the new one alive."""
+        """Replaces the handle in an operator's result.
+
+        The caller keeps the new one till it is done.
+        """
         *values, boxed = result if isinstance(result, tuple) else [result]
         # NCCL gives no handle for a call that is already in the order of the caller's stream.
         watched = cls(dist.Work.unbox(boxed), on_arrival)
@@ -109,7 +115,7 @@ class WatchedWork(dist.Work):
         return self._on_arrival is None
 
     def wait(self, *args: Any, **kwargs: Any) -> bool:
-        done: bool = self._work.wait(*args, **kwargs)
+        done: bool = not self._work or self._work.wait(*args, **kwargs)
         self._arrive()
         return done
 
@@ -125,6 +131,11 @@ class WatchedWork(dist.Work):
         if name in vars(dist.Work) and name not in ("wait", "get_future", "boxed"):
             return getattr(self._work, name)
         return super().__getattribute__(name)
+
+    def __del__(self) -> None:
+        """C++ may still hold it, and wait again. So it lives on, but lets go of the buffers."""
+        self._work = None if self.has_arrived else self._work
+        self._dropped.append(self)
 
     def _arrive(self) -> None:
         on_arrival, self._on_arrival = self._on_arrival, None
