@@ -101,13 +101,17 @@ class Witness:
 
         All ranks call it, each offering its own `samples`.
         """
-        mine = [(number_of(self.offer(each.call)), each.result) for each in samples]
-        audited = self.world.roster.audited_by(self.world.rank, pairing)
+        world, offered, dispute = self.world, [self.offer(each.call) for each in samples], None
+        mine = [(number_of(work), each.result) for work, each in zip(offered, samples, strict=True)]
+        audited = world.roster.audited_by(world.rank, pairing)
         for number, result in json.loads(self._runner.swap(json.dumps(mine).encode(), audited)):
             work = self.work(number, audited)
-            if (replay := self.replay(work)) and replay[0] != result:
-                return self.claim(work, replay[0], replay=True)
-        return None
+            if not dispute and (replay := self.replay(work)) and replay[0] != result:
+                dispute = self.claim(work, replay[0], replay=True)
+        world.side_channel.barrier()
+        for work in offered:  # to free their memory
+            world.side_channel.post(f"call/{work.inputs}", b"")
+        return dispute
 
     def keep(self, claim: Claim, /, **parts: bytes) -> None:
         """Saves a claim and its evidence, so that the next job can decide it if this one dies."""
