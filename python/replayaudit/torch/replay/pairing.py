@@ -66,11 +66,11 @@ class Pairing:
 
 
 def _data_parallel_ranks(world: World, state: State) -> list[int]:
-    """By FSDP2's mesh or DDP's group. Without either, the ranks whose weights are all equal."""
+    """By FSDP2's mesh or DDP's group. Without either, the ranks with the same weights and names."""
     groups = (group for module in state.modules for group in internals.fsdp_groups(module))
     meshes = [group.mesh_info.mesh for group in groups if group.mesh_info]
     weights = combine(resolved([fingerprint(each) for each in state.parameters.values()]))
-    everyones = world.group.gather(b"%d" % weights)
+    everyones = world.group.gather(b"%d" % draw(weights, *state.parameters))
     if meshes:
         return max(meshes, key=lambda mesh: mesh.size()).mesh.flatten().tolist()  # type: ignore[no-any-return]
     if len(state.replica_ranks) > 1:
