@@ -1,10 +1,12 @@
-"""Runs one call under the checker, with a wrong value in its result or without."""
+"""Runs one call under the checks, with a wrong value in its result or without."""
 
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 
-from replayaudit.torch.check.checker import Checker, Plan
+from replayaudit.torch.check.held import Held
 from replayaudit.torch.check.levels import LEVELS
+from replayaudit.torch.check.update import UpdateCheck
+from tests.adversarial.pytorch.single_calls import CPU, recorded, watching
 
 LAYOUTS = {
     "plain": lambda x: x,
@@ -14,26 +16,25 @@ LAYOUTS = {
 
 
 class Spoil(TorchDispatchMode):
-    def __init__(self, place, value, once):
+    def __init__(self, place, value):
         super().__init__()
-        self.place, self.value, self.once = place, value, once
+        self.place, self.value = place, value
 
     def __torch_dispatch__(self, func, types, args=(), kwargs=None):
         result = func(*args, **(kwargs or {}))
         if self.value is not None and not func.is_view:
             result[..., self.place[0], self.place[1]] = self.value
-            self.value = None if self.once else self.value
         return result
 
 
-def checked(work, *args, place=(0, 0), value=None, once=False):
-    checker = Checker(LEVELS["standard"], torch.device("cpu"))
-    log, checker.guarded = checker.begin(Plan()), None
-    with Spoil(place, value, once), checker:
+def alarms(work, *args, place=(0, 0), value=None):
+    with Spoil(place, value), recorded(LEVELS["standard"]) as recorder:
         work(*args)
-    log.add_pending()
-    return log
+    return bool(recorder.alarm())
 
 
-def alarms(work, *args, **fault):
-    return bool(checked(work, *args, **fault).alarms)
+def alarms_in_update(work, *args):
+    check = UpdateCheck(CPU, Held(), args, twice=True, spare_bytes=0, spares=False, sampler=None)
+    with watching(check.on_call, check.run):
+        work(*args)
+    return bool(check.failed() or check.changed())

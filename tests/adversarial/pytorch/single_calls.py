@@ -1,24 +1,36 @@
-"""Runs small pieces of work under the checker, on a healthy chip and without a job.
+"""Runs small pieces of work as a gradient, on a healthy chip and without a job.
 
-There must be no alarm, the bits must stay, and each call's evidence must give the same result.
+There must be no alarm, and the bits must stay. In a trace, each call's evidence must give the same
+result again.
 """
 
+import contextlib
+import functools
 import warnings
 
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 
-from replayaudit.torch.check import compiled
-from replayaudit.torch.check.checker import Checker, Plan
+from replayaudit.torch import internals
 from replayaudit.torch.check.levels import LEVELS
+from replayaudit.torch.check.recomputation import Recomputation
+from replayaudit.torch.record.call import Call
+from replayaudit.torch.record.compiled import KERNELS
+from replayaudit.torch.record.evidence import Sampler, Trace
+from replayaudit.torch.record.overrides import Overrides
+from replayaudit.torch.record.recorder import Recorder
+from replayaudit.torch.record.tracer import Tracer
 from tests.adversarial.pytorch.isolation import FORK, isolated
 
 PATIENCE_S = 120
+CPU = torch.device("cpu")
+#: They are slow to register, so they stay for the life of a test's process.
+overrides_for = functools.cache(Overrides)
 
 
 class Idle(TorchDispatchMode):
-    """Autograd takes other formulas for a few operators under any mode. The audit warns of it."""
+    """Autograd takes other formulas for a few operators under any mode, and so in a trace."""
 
     supports_higher_order_operators = True
 
@@ -28,6 +40,29 @@ class Idle(TorchDispatchMode):
 
     def __torch_dispatch__(self, func, types, args=(), kwargs=None):
         return func(*args, **(kwargs or {}))
+
+
+@contextlib.contextmanager
+def watching(listener, runner):
+    """As `Runner.watching` does in a job."""
+    with contextlib.ExitStack() as stack:
+        overrides = overrides_for(CPU)
+        if runner or internals.mode_count():
+            tracer = Tracer(overrides, runner, zero_buffers=bool(runner))
+            tracer.start()
+            stack.callback(tracer.stop)
+        overrides.listen(listener)
+        stack.callback(overrides.listen, None)
+        yield
+
+
+@contextlib.contextmanager
+def recorded(level, trace=None):
+    KERNELS.wrap_new_graphs()
+    recorder = Recorder(level, CPU, Recomputation(), [0], trace)
+    with watching(recorder.on_call, trace and (lambda call: trace.run(call)[0])):
+        yield recorder
+    recorder.resolve()
 
 
 def with_gradients(function, *args):
@@ -49,46 +84,59 @@ def bits(tensors):
     return [each.view(torch.uint8).numpy().tobytes() for each in flat]
 
 
-def findings(work, must_run=False):
-    """`work` returns tensors, and must do the same each time."""
+def unaudited(work, context):
+    """Its bits, or its error if it does not run on a CPU, or not deterministically."""
     try:
-        with Idle():
-            plain = bits(work())
-    except Exception as error:  # It does not run on a CPU, or not deterministically.
-        yield from [f"this case is wrong: {error!r:.150}"] * must_run
-        return
-    checker = Checker(LEVELS["full"], torch.device("cpu"))
-    log, checker.guarded = checker.begin(Plan(sample_share=1, sample_bytes=1 << 30)), None
+        with context:
+            return bits(work())
+    except Exception as error:
+        return error
+
+
+def findings(work, plain, trace):
     try:
-        with checker:
+        with recorded(LEVELS["full"], trace) as recorder:
             audited = work()
     except Exception as error:
         yield f"crash: {type(error).__name__}: {str(error)[:150]}"
         return
     if bits(audited) != plain:
-        yield "other bits"
-    for alarm in log.alarms:
-        yield f"alarm: {alarm.operator.name}: {alarm.reason}{' (exposed)' * alarm.exposed}"
-    for sample in (each for each in log.samples if each.evidence):
+        yield "other bits in a trace" if trace else "other bits"
+    if recorder.alarm():
+        yield f"alarm: {recorder.alarm()}"
+    for sample in trace.sampler.kept if trace else ():
+        name = sample.call.operator.name
         try:
-            entry = checker.replay(sample.evidence).entry
+            call = Call.unpack(sample.call.pack())
+            work, (result, _) = call.work(), call.replay()
         except Exception as error:
-            yield f"no replay: {sample.operator.name}: {type(error).__name__}: {str(error)[:99]}"
+            yield f"no replay: {name}: {type(error).__name__}: {str(error)[:99]}"
             continue
-        if entry.work != sample.work:
-            yield f"no replay: {sample.operator.name}: it is other work"
-        elif entry.result() != sample.result:
-            yield f"a witness differs: {sample.operator.name}"
+        if work != sample.call.work():
+            yield f"no replay: {name}: it is other work"
+        elif result != sample.result:
+            yield f"a witness differs: {name}"
 
 
 def problems_with(works, must_run=False):
-    """Tries each of `works` in one forked process, and returns all that went wrong."""
+    """Tries each of `works` in one forked process, and returns all that went wrong.
+
+    Each returns tensors, and must do the same each time.
+    """
 
     def try_all():
         warnings.simplefilter("ignore")
         torch.set_num_threads(1)
-        compiled.install()
         torch.use_deterministic_algorithms(True)
-        return list(dict.fromkeys(each for work in works for each in findings(work, must_run)))
+        runs, found = [], []
+        for work in works:  # before any kernel is overridden
+            runs.append((work, unaudited(work, contextlib.nullcontext()), None))
+            runs.append((work, unaudited(work, Idle()), Trace(sampler=Sampler(1 << 30, 0, 0))))
+        for work, plain, trace in runs:
+            if isinstance(plain, Exception):
+                found += [f"this case is wrong: {plain!r:.150}"] * must_run
+            else:
+                found += findings(work, plain, trace)
+        return list(dict.fromkeys(found))
 
     return isolated(try_all, patience_s=PATIENCE_S, context=FORK)

@@ -1,4 +1,4 @@
-"""Every operator and module in PyTorch's own test suite, under the checker."""
+"""Every operator and module in PyTorch's own test suite, under the recorder and the tracer."""
 
 import itertools
 

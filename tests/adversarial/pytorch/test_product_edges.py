@@ -1,6 +1,6 @@
 """Checksums at the edges of their tiles: no alarm without a fault, and one for a large fault.
 
-The fault is in every run of the product, so that a shadow cannot see it.
+The fault is in every run of the product, so that running it twice cannot see it.
 """
 
 import itertools
@@ -9,7 +9,7 @@ import math
 import torch
 
 from tests.adversarial.pytorch.isolation import isolated
-from tests.adversarial.pytorch.products import LAYOUTS, alarms
+from tests.adversarial.pytorch.products import LAYOUTS, alarms, alarms_in_update
 
 SHAPES = [(1, 64, 64), (257, 1025, 128), (130, 2051, 193), (1100, 300, 2112), (513, 515, 64)]
 ELEMENTWISE = {
@@ -47,7 +47,7 @@ def findings():
                 yield f"missed {value} at {place}: {name} {dtype}" * missed
         for (name, work), layout in itertools.product(ELEMENTWISE.items(), LAYOUTS):
             x, y = (LAYOUTS[layout](torch.randn(700, 801).to(dtype)) for _ in range(2))
-            yield f"false alarm: {name} {layout} {dtype}" * alarms(work, x, y)
+            yield f"false alarm: {name} {layout} {dtype}" * alarms_in_update(work, x, y)
 
 
 def all_findings():
