@@ -44,6 +44,9 @@ class StepClaim:
     #: A hash of the compiled kernels that had run by then, and of the settings that choose kernels.
     codes: list[int] = field(default_factory=list)
     values: list[Fingerprint] = field(default_factory=list)
+    #: A hash of the global random state after each micro-batch. If that differs between two runs,
+    #: another thread may have taken random numbers from one of them.
+    draws: int = 0
 
     def digest(self) -> int:
         return draw(repr((self.kinds, self.values)))
@@ -72,7 +75,8 @@ class StepClaim:
         return Difference.VALUE if alike else Difference.PATH
 
     def pack(self) -> str:
-        return json.dumps([self.kinds, self.forms, self.codes, self.values], separators=",:")  # type: ignore[arg-type]
+        fields = self.kinds, self.forms, self.codes, self.values, self.draws
+        return json.dumps(fields, separators=(",", ":"))
 
     @classmethod
     def unpack(cls, text: str | bytes) -> "StepClaim":

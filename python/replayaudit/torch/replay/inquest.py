@@ -156,7 +156,9 @@ class StepInquest:
         world, calls, accused = self._world, self._calls, []
         wrong = [each for each in wrong if each.chip.serial not in calls.convicted]
         hosts = {chip.host for chip in calls.gather("wrong" * bool(wrong), [s.chip for s in wrong])}
-        if wrong and len(hosts) == 1 and batch_was_steady and _wavered(first := wrong[0], right):
+        same_draws = all(each.claim.draws == right[0].claim.draws for each in wrong)
+        steady = batch_was_steady and same_draws
+        if wrong and len(hosts) == 1 and steady and _wavered(first := wrong[0], right):
             again = calls.was_suspected(first.chip, "a sample", str(world.step))
             if first.alarmed or again:
                 accused.append(self.claim_for(first))
@@ -166,6 +168,7 @@ class StepInquest:
         for alarmed in True, False:
             chips = [each.chip for each in wrong if each.alarmed == alarmed]
             reason = "it got another result for a micro-batch than replays did"
+            reason += "" if same_draws else "; another thread may be drawing random numbers"
             calls.suspect(reason * bool(chips), chips, by_sample=not alarmed)
 
     def _suspect_the_rest(self, first: Run) -> None:

@@ -83,13 +83,14 @@ class Gradient:
             if gradient:
                 local(gradient[0]).copy_(local(gradient[1]))
 
-    def run(self, script: Script | None = None) -> None:
+    def run(self, script: Script | None, after_each: Callable[[], None]) -> None:
         """Runs all micro-batches again, or another rank's. Call `rewind` first."""
         self.results, self.replaying = [], True
         for function, arguments, rng_state in script or self._script:
             args, kwargs = arguments()  # only now, since a job may load all into one buffer
             self._state.set_rng_state(rng_state)
             self.results.append(function(*args, **kwargs))
+            after_each()
         self.replaying = False
 
     def pack(self, attributes: Attributes, note: Any) -> bytes:

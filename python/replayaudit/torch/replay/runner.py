@@ -12,10 +12,11 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
+from replayaudit.digest import draw
 from replayaudit.group.world import World
 from replayaudit.torch import internals
 from replayaudit.torch.check.exchange import Exchange
-from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, resolve
+from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, packed, resolve
 from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.recomputation import Recomputation
 from replayaudit.torch.checkpoint.state import State, ddp_wrappers
@@ -149,6 +150,8 @@ class Runner:
         """What the job does between micro-batches is not replayed, and so not claimed."""
         assert self._recorder
         self.overrides.listen(self._listener() if inside else self._recorder.exchange.on_call)
+        if not inside:
+            self._note_draws()
 
     @property
     def sums_repeat(self) -> bool:
@@ -189,7 +192,7 @@ class Runner:
             torch.compiler.set_stance("eager_on_recompile") if shift else contextlib.nullcontext()
         )
         with self._deadline(), stance, self.recording(gradient, shift, trace, learned) as run:
-            gradient.run(script)
+            gradient.run(script, self._note_draws)
         run.recorder.resolve(wrong := [run.recorder.exchange.sums.wrong()])
         self.count(run, world.tally.take, **exchange_fields(run.recorder.exchange, wrong))
         if shift:
@@ -239,6 +242,12 @@ class Runner:
             yield
         finally:
             timer.cancel()
+
+    def _note_draws(self) -> None:
+        assert self._recorder
+        claim, rng_state = self._recorder.claim, self._state.rng_state()
+        generators = packed(list(rng_state.pop("torch").values()))
+        claim.draws = draw(claim.draws, generators, repr(rng_state))
 
     def _listener(self) -> Listener:
         assert self._recorder
