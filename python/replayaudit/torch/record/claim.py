@@ -22,6 +22,7 @@ class Entry(IntEnum):
     SUMMAND = 5  #: what it adds to a sum over replicas
     SENT = 6  #: a message to other ranks of its replica
     RECEIVED = 7  #: a message from them
+    INPUT = 8  #: the input of a forward pass's first product, where other data shows first
 
 
 class Difference(Enum):

@@ -147,6 +147,8 @@ class Recorder:
                 self._add(Entry.REREAD, 0, b)
         else:
             twice = (form, self._seen[form]) in learned.twice
+            if not self._seen:
+                self._add(Entry.INPUT, 0, a)
             if learned.twice and not twice:
                 self._saved_shapes.add(a.shape)
                 self._add(Entry.SAVED, form, a)

@@ -133,10 +133,12 @@ class Verifier:
         if self._pending and self._original:
             calls, inquest, right = self._pending
             original, claim = self._original, right[0].claim.portable()
+            place = claim.first_difference(original.claim)
             wrong = original.claim.compare(claim) is Difference.VALUE
+            wrong = wrong and claim.kinds[place] != Kind.INPUT
             hosts = {chip.host for chip in calls.gather("wrong" * wrong, [original.chip])}
             if len(hosts) == 1 and self._runner.pairing.count > 1:
-                named = wrong and not _data_enters_at(claim, claim.first_difference(original.claim))
+                named = wrong and not _data_enters_at(claim, place)
                 inquest.accuse([inquest.claim_for(original)] if named else [], right)
                 reason = (
                     "other hosts get another result for its micro-batch, unless its data changed"
@@ -155,7 +157,8 @@ def _data_enters_at(claim: StepClaim, place: int) -> bool:
     Inputs and masks show as a forward pass begins, and labels as the backward pass does.
     """
     earlier = zip(claim.kinds[:place], claim.forms, strict=False)
-    before, form = [each for each in earlier if each[0] != Kind.SAVED], claim.forms[place]
+    before = [each for each in earlier if each[0] not in (Kind.SAVED, Kind.INPUT)]
+    form = claim.forms[place]
     if claim.kinds[place] in (Kind.FORWARD, Kind.SAVED):
         return (Kind.FORWARD, form) not in before or (Kind.FORWARD, form) == before[0]
     return not before or before[-1][0] == Kind.FORWARD
