@@ -23,6 +23,8 @@ __all__ = ["OpOverload", "TorchDispatchMode"]
 #: A context that keeps the audit's own operators out of every dispatch mode.
 unwatched = torch._C._DisableTorchDispatch
 mode_count, push_mode, pop_mode = torch._C._len_torch_dispatch_stack, _push_mode, _pop_mode
+#: The operator behind `Tensor.item`.
+item = torch.ops.aten._local_scalar_dense.default
 group_named: Any = _resolve_process_group
 #: Sets a storage's copy-on-write flag. Nothing is ever copied, as the clone is dropped at once.
 set_copy_on_write, is_copy_on_write = torch._lazy_clone, torch._C._is_cow_tensor

@@ -62,6 +62,8 @@ class UpdateCheck:
         return self.run(Call(operator_of(func), args, kwargs))
 
     def run(self, call: Call) -> Any:
+        if call.operator.func is internals.item:  # such as the count of steps
+            self._recheck(call)
         if not (call.operator.computes and call.operator.own):
             return call.run()[0]
         if self.only is not None:
@@ -95,8 +97,7 @@ class UpdateCheck:
     def _run_in_slices(self, call: Call) -> Any:
         if not (self.twice and (slices := _slices(call))):
             return self._run_part(call)
-        with internals.unwatched():
-            self._recheck(call.tensors())
+        self._recheck(call)
         with self._held.writing(written := call.written()):
             for part in slices:
                 self._run_twice(part)
@@ -105,8 +106,7 @@ class UpdateCheck:
         return None if call.operator.for_each else written[0]
 
     def _run_part(self, call: Call) -> Any:
-        with internals.unwatched():
-            self._recheck(call.tensors())
+        self._recheck(call)
         with self._held.writing(call.written()):
             if not self.twice or call.operator.may_draw or not call.can_be_copied():
                 return call.run()[0]
@@ -129,16 +129,21 @@ class UpdateCheck:
                 self.sampler.offer(before, first)
         return result, list(zip(outputs, first, twins, strict=True))
 
-    def _recheck(self, tensors: list[Tensor]) -> None:
-        for each in tensors:
-            if each.layout is torch.strided and (
-                self.sampler or id(each.untyped_storage()) in self._gradients
-            ):
-                found = self._held.recheck(each)
-                if found and each.is_cpu and found.changed:  # The update may write it next.
-                    found.tensor = each.detach().clone()
-                if found and (not each.is_cpu or found.changed):
-                    self._rechecks.append(found)
+    def _recheck(self, call: Call) -> None:
+        """Rechecks what a call reads, if it does not write that too.
+
+        A change that the next tally finds in the state is thus known to have done no harm.
+        """
+        written = set(map(id, call.written()))
+        with internals.unwatched():
+            for each in (each for each in call.tensors() if each.layout is torch.strided):
+                is_read = self.twice and id(each) not in written
+                if is_read or self.sampler or id(each.untyped_storage()) in self._gradients:
+                    found = self._held.recheck(each)
+                    if found and each.is_cpu and found.changed:  # The update may write it next.
+                        found.tensor = each.detach().clone()
+                    if found and (not each.is_cpu or found.changed):
+                        self._rechecks.append(found)
 
     def _compare(
         self,
