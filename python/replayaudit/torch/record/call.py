@@ -43,7 +43,8 @@ class Call:
     #: For a product: whether it has a checksum, and on its "sums" or on its "rounded" result. That
     #: may choose the kernel, and a witness must run exactly the code that the accused ran.
     checksum: str = ""
-    #: The state of the device's generator before the call, if it drew from that.
+    #: The states of the device's generator before and after the call, if it may draw from that. A
+    #: run that ends in another state is other work, since some other thread drew numbers too.
     random_state: Tensor | None = None
     #: `kernel_switches` as the call was made, in a copy that is kept for later.
     switches: str = ""
@@ -159,9 +160,12 @@ class Call:
         own = generator.get_state()
         try:
             if self.random_state is not None:
-                generator.set_state(self.random_state)
+                generator.set_state(self.random_state[0].clone())
             with torch.no_grad(), torch.autocast(generator.device.type, enabled=False):
                 result, made = self.run()
+            states = self.random_state
+            if states is not None and not torch.equal(states[1], generator.get_state()):
+                raise RuntimeError("another thread drew random numbers, here or at first")
         finally:
             generator.set_state(own)
         got = result_of(outputs := self.outputs(result))

@@ -10,6 +10,7 @@ import torch
 from torch import Tensor
 
 from replayaudit.evidence_pb2 import Chip
+from replayaudit.torch import internals
 from replayaudit.torch.check import products
 from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint
 from replayaudit.torch.record import parcel
@@ -29,8 +30,6 @@ class Evidence:
     #: A different result for the same call, and the chip that got it: None for this one.
     other: tuple[Chip | None, int] | None = None
     failed_checksum: bool = False
-    #: Whether it took random numbers, which another thread could have taken first.
-    drew: bool = False
     #: The values of its outputs, for the chip's vendor.
     values: list[Tensor] = field(default_factory=list)
 
@@ -59,12 +58,12 @@ class Sampler:
         self.offered_bytes = 0
         self.kept: list[Evidence] = []
 
-    def offer(self, before: Call, outputs: list[Fingerprint], drew: bool = False) -> None:
+    def offer(self, before: Call, outputs: list[Fingerprint]) -> None:
         size_bytes = sum(each.nbytes for each in before.tensors())
         self.offered_bytes += size_bytes
         if self._draws.random() < self._share and size_bytes <= self._left_bytes:
             self._left_bytes -= size_bytes
-            self.kept.append(Evidence(before.copy(), outputs, drew=drew))
+            self.kept.append(Evidence(before.copy(), outputs))
 
 
 @dataclass(slots=True)
@@ -87,23 +86,26 @@ class Trace:
         if not (call.operator.computes and call.can_be_copied()):
             return call.run()
         if call.operator.may_draw:
-            call.random_state = generator_for(call).get_state()
+            with internals.unwatched():
+                call.random_state = generator_for(call).get_state().repeat(2, 1)
         work, before = call.work(), call.copy(only_written=True)
         repair = self.repairs.get(work)
         result, made = (call.stand_in(parcel.unpack(repair)[1]), None) if repair else call.run()
-        outputs, state = call.outputs(result), call.random_state
-        drew = state is not None and not torch.equal(state, generator_for(call).get_state())
-        got = result_of(outputs)
+        if call.random_state is not None:
+            with internals.unwatched():
+                call.random_state[1] = generator_for(call).get_state()
+            work = before.work()
+        got = result_of(outputs := call.outputs(result))
         self.results.setdefault(work, []).append(got := ~got if made and made.check()[0] else got)
         others = [each for each in self.expected.get(work, ()) if each != got]
         if others and not self.differing:
             self.differing = Evidence.of(before, outputs)
             self.differing.failed_checksum = got < 0
-            self.differing.other, self.differing.drew = (self.witness, others[0]), drew
+            self.differing.other = self.witness, others[0]
         elif self.expected and work not in self.expected and not self.parted_at:
             self.parted_at = _place_in_script(call)
         if self.sampler and outputs and call.operator.own and not repair:
-            self.sampler.offer(before, list(map(fingerprint, outputs)), drew)
+            self.sampler.offer(before, list(map(fingerprint, outputs)))
         return result, made
 
 

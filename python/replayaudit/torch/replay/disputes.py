@@ -31,7 +31,6 @@ SCRIPT_MAY_HAVE_WRITTEN = (
     "neither, suspect this chip"
 )
 NOT_OWN = "its result for {} differs from other hosts', but that code is not PyTorch's own"
-DRAWS = "its result for {} differs from other hosts'; another thread may be drawing random numbers"
 READS_PAST = (
     "the result of {} depends on memory beyond its inputs, so it cannot be repeated, and the chip "
     "is probably healthy. Make the last dimension of its tensors a multiple of 16, or do not "
@@ -293,8 +292,6 @@ class CallInquest(Inquest):
         operator = evidence.call.operator
         if not operator.own:
             return NOT_OWN.format(operator.name)
-        if evidence.drew:
-            return DRAWS.format(operator.name)
         return READS_PAST.format(operator.name) * self.witness.reads_past_its_inputs(evidence.call)
 
 
