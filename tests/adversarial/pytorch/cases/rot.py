@@ -1,5 +1,6 @@
 """One bit of one chip's memory flips, in any tensor and between any two calls, in many set-ups.
 
+Every step is sampled, since the alarms alone do not see an activation that changes after its check.
 Only that chip may be named. A job that finishes must have the right weights, and so must one that
 resumes from the checkpoint on offer.
 For other flips: --seeds 1-10.
@@ -82,6 +83,7 @@ class Rotting(Job):
             draws = random.Random(f"{type(self).__name__} {run.seed} {flip}")
             self.when = draws.choice([2, 3, 4, 5]), draws.choice(["train", "update"])
             self.options = {"on_error": draws.choice(["stop", "repair"]), "deadline_s": 30}
+            self.options["replay_share"] = 1
             run.note(f"flip {flip}: {self.when} {self.options['on_error']}")
             with run.anew():
                 yield from (f"flip {flip}: {each}" for each in self.survives(run, plain, draws))
