@@ -38,6 +38,7 @@ from torch.utils._pytree import tree_flatten_with_path, tree_leaves
 
 from replayaudit import launch
 from replayaudit.torch import Audit
+from replayaudit.torch.check.held import _Value
 from tests.adversarial.pytorch.isolation import FORK, isolated
 from tests.support.service import BINARY
 
@@ -85,9 +86,7 @@ def storages(state):
         b for each in alive if nn.Module in type(each).__mro__ for b in each.buffers(False)
     ]
     held["buffer"] = [each for each in held["buffer"] if each.is_floating_point()]
-    for each in found:
-        if each.replayaudit_tracking and each.replayaudit_tracking.spare is not None:
-            kinds[each.replayaudit_tracking.spare] = "spare"
+    held["spare"] = [e.spare for e in alive if type(e) is _Value and e.spare is not None]
     for kind, tensors in held.items():
         kinds |= {getattr(each, "_local_tensor", each).untyped_storage(): kind for each in tensors}
     by_kind = defaultdict(list)
@@ -96,9 +95,7 @@ def storages(state):
     }
     for each in dict.fromkeys([*found, *kinds]):
         if each.device.type == "cpu" and each.nbytes() >= 4 and each not in tokens:
-            by_kind[kinds.get(each, "activation" if each.replayaudit_tracking else "other")].append(
-                each
-            )
+            by_kind[kinds.get(each, "activation")].append(each)
     return by_kind
 
 
@@ -216,6 +213,7 @@ def play(campaign, name, job, seed=None):
     root, draws = campaign.folder / name, random.Random(seed)
     root.mkdir()
     options = {"run": name, "folder": root / "run", "on_error": draws.choice(["stop", "repair"])}
+    options["replay_share"] = 1  # or an activation may change unseen
     if campaign.own_loop:  # A rescue checkpoint may be of any step.
         options["checkpoint_every"] = 1 if seed is None else draws.choice([1, 2])
     victim, (near, far) = draws.randrange(campaign.ranks), FORK.Pipe()

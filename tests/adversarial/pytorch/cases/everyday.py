@@ -9,8 +9,13 @@ from torch.distributed.fsdp import fully_shard
 from torch.utils.checkpoint import checkpoint
 from torch.utils.data import DataLoader
 
-from .faulty_chips import HiddenFlipAfterRestart, HiddenFlipInShardsUpdate, ReplicaErrsInFirstUpdate
-from .job import Flip, Job, innocents
+from .faulty_chips import (
+    HiddenFlipAfterRestart,
+    HiddenFlipInShardsUpdate,
+    NamedOnlyBySamples,
+    ReplicaErrsInFirstUpdate,
+)
+from .job import Flip, Job
 from .same_bits import Same
 
 
@@ -40,31 +45,6 @@ class WeightsOfASubclass(ReplicaErrsInFirstUpdate):
         layers = super().layers()
         layers[0].weight = Tagged(layers[0].weight.data)
         return layers
-
-
-class NamedOnlyBySamples:
-    """For a `HiddenFlipAfterRestart` that `verify` sees, but cannot tell from a changed script."""
-
-    def check(self, run):
-        with run.anew():
-            yield from self.check_proof(run)
-        self.options = self.options | {"replay_share": 1}
-        run.train()
-        if not run.train("r", "attempt-1-step-3")[0].startswith("StoppedError"):
-            yield "the job went on from a wrong step"
-        if run.named() != ["r2"]:
-            yield "the faulty chip alone was not named"
-        if "attempt-2-step-6" in run.offered():
-            yield "a later checkpoint is still offered"
-
-    def check_proof(self, run):
-        if run.train() == run.train("r", "attempt-1-step-3"):
-            yield "the flip changed nothing, so this case is wrong"
-        if run.named():
-            run.missed_its_aim = True  # a sample saw it first, so nothing is left for verify
-        elif run.verify("attempt-2-step-6")[0] == "proved" or "clean" in run.grades().values():
-            yield "a corruption was proved"
-        yield from innocents(run, "r2")
 
 
 class CloneLentToNumpy(NamedOnlyBySamples, HiddenFlipAfterRestart):
@@ -217,7 +197,7 @@ class HiddenFlipInWorkersBatch(HiddenFlipAfterRestart):
         return next(iter(DataLoader(super().batch(), 8, num_workers=1)))
 
 
-class HiddenFlipInClippedShards(NamedOnlyBySamples, HiddenFlipInShardsUpdate):
+class HiddenFlipInClippedShards(HiddenFlipInShardsUpdate):
     def update(self):
         nn.utils.clip_grad_norm_(self.model.parameters(), 0.1).full_tensor().item()
         super().update()

@@ -6,7 +6,7 @@ import torch
 from torch import nn
 from torch.distributed.fsdp import fully_shard
 
-from .job import Flip, Job
+from .job import Flip, Job, innocents
 
 
 class ReplicaErrsInFirstUpdate(Job):
@@ -51,8 +51,33 @@ class HiddenFlipAfterRestart(Job):
             yield "a later checkpoint is still offered"
 
 
+class NamedOnlyBySamples:
+    """For a `HiddenFlipAfterRestart` that `verify` sees, but cannot tell from a changed script."""
+
+    def check(self, run):
+        with run.anew():
+            yield from self.check_proof(run)
+        self.options = self.options | {"replay_share": 1}
+        run.train()
+        if not run.train("r", "attempt-1-step-3")[0].startswith("StoppedError"):
+            yield "the job went on from a wrong step"
+        if run.named() != ["r2"]:
+            yield "the faulty chip alone was not named"
+        if "attempt-2-step-6" in run.offered():
+            yield "a later checkpoint is still offered"
+
+    def check_proof(self, run):
+        if run.train() == run.train("r", "attempt-1-step-3"):
+            yield "the flip changed nothing, so this case is wrong"
+        if run.named():
+            run.missed_its_aim = True  # a sample saw it first, so nothing is left for verify
+        elif run.verify("attempt-2-step-6")[0] == "proved" or "clean" in run.grades().values():
+            yield "a corruption was proved"
+        yield from innocents(run, "r2")
+
+
 class RepeatedFlipBelowTheTolerance(HiddenFlipAfterRestart):
-    """At the default level. The shadows err alike, and the checksums cannot see so low a bit."""
+    """At the default level. Every run errs alike, and the checksums cannot see so low a bit."""
 
     options: ClassVar = {}
     bit = 4
@@ -62,14 +87,14 @@ class RepeatedFlipBelowTheTolerance(HiddenFlipAfterRestart):
             return Flip(self.operator, self.bit, repeats=True)
 
 
-class RepeatedFlipInShardsUpdate(RepeatedFlipBelowTheTolerance):
+class RepeatedFlipInShardsUpdate(NamedOnlyBySamples, RepeatedFlipBelowTheTolerance):
     operator, half, bit = "sqrt", "update", 12
 
     def wrap(self, layers):
         return fully_shard(layers)
 
 
-class HiddenFlipInShardsUpdate(HiddenFlipAfterRestart):
+class HiddenFlipInShardsUpdate(NamedOnlyBySamples, HiddenFlipAfterRestart):
     """The chip repeats its error when it does the update again."""
 
     operator, half, at = "sqrt", "update", 5

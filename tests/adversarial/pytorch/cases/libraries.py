@@ -8,8 +8,7 @@ from torch import nn
 from torch.distributed import pipelining
 from transformers import LlamaConfig, LlamaForCausalLM
 
-from .everyday import NamedOnlyBySamples
-from .faulty_chips import HiddenFlipAfterRestart, ReplicaErrsInFirstUpdate
+from .faulty_chips import HiddenFlipAfterRestart, NamedOnlyBySamples, ReplicaErrsInFirstUpdate
 from .job import Flip, Job
 from .same_bits import Same
 
