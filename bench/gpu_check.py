@@ -5,7 +5,6 @@ on the CPU, at a tiny size. It writes one report, and exits with 1 if anything f
 """
 
 import argparse
-import contextlib
 import json
 import os
 import statistics
@@ -22,14 +21,14 @@ import torch
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
-from torch.utils._python_dispatch import TorchDispatchMode
 
 from replayaudit import Chip
 from replayaudit.standin import gloo, llama
 from replayaudit.torch import Audit, StoppedError
-from replayaudit.torch.check import compiled, products
+from replayaudit.torch.check import products
 from replayaudit.torch.check.fingerprint import fingerprint, local
 from replayaudit.torch.check.levels import LEVELS
+from replayaudit.torch.record.compiled import KERNELS
 from tests.support import ranks
 
 ON_GPU = torch.cuda.device_count() > 0
@@ -89,45 +88,55 @@ def kernels(*_: Any) -> dict[str, Any]:
     return found
 
 
-class Fault(TorchDispatchMode):
-    """Once, it adds to one element that a product or a compiled kernel has made."""
+class FaultyChip:
+    """Adds to one element of a result, beneath the audit. All ranks have one, and it may be off.
 
-    supports_higher_order_operators = True
+    A "product" is wrong once. A compiled "kernel" is wrong for good, alike in every run.
+    """
 
-    def __init__(self, kind: str) -> None:
-        super().__init__()
-        self.kind = kind
-        for operator in compiled._kernels.values() if kind == "kernel" else ():
-            object.__setattr__(operator, "run", partial(self.kernel, operator.run, operator.roles))
+    def __init__(self) -> None:
+        self.kind, self._library = "", torch.library.Library("aten", "IMPL")
+        for func in torch.ops.aten.mm.default, torch.ops.aten.mm.out:
+            kernel = torch.library.get_kernel(func, key := DEVICE.type.upper())
+            with warnings.catch_warnings(action="ignore"):
+                self._library.impl(func, partial(self._product, kernel), key, with_keyset=True)
 
-    @classmethod
-    def ignore_compile_internals(cls) -> bool:
-        return True
+    def reach_kernels(self) -> None:
+        for operator in KERNELS._by_name.values():
+            object.__setattr__(operator, "run", partial(self._kernel, operator, operator.run))
 
-    def kernel(self, run: Any, roles: Any, *args: Any) -> None:
-        run(*args)
-        for written in (args[i] for i in roles if i < len(args) and torch.is_tensor(args[i])):
-            self.strike("kernel", written)
-
-    def __torch_dispatch__(self, func: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:
-        result = func(*args, **(kwargs or {}))
-        if getattr(func, "overloadpacket", None) is torch.ops.aten.mm:
-            self.strike("product", result)
+    def _product(self, kernel: Any, *args: Any, **kwargs: Any) -> Any:
+        result = kernel.call_boxed(*args, **kwargs)
+        if self.kind == "product":
+            self.kind = self._strike(result)
         return result
 
-    def strike(self, kind: str, tensor: torch.Tensor) -> None:
-        if kind == self.kind and tensor.is_floating_point():
-            self.kind = ""
-            tensor.data[(0,) * tensor.dim()] += 64
+    def _kernel(self, operator: Any, run: Any, *args: Any) -> None:
+        run(*args)
+        if self.kind == "kernel" and operator.written:
+            self._strike(args[max(operator.written)])
+
+    def _strike(self, tensor: torch.Tensor) -> str:
+        with torch._C._DisableTorchDispatch():
+            tensor.data[(0,) * tensor.dim()] += tensor.is_floating_point()
+        return ""
 
 
-def train(rank: int, root: Path, parallel: str, mode: str, how: str) -> tuple[Any, int]:
+def llama_of(width: int, compiled: bool) -> Any:
+    with DEVICE:
+        model = llama.model(width, 2, torch.bfloat16)
+    model.gradient_checkpointing_enable({"use_reentrant": False})
+    for layer in model.model.layers if compiled else ():
+        layer.compile()
+    return model
+
+
+def train(rank: int, root: Path, parallel: str, mode: str, chip: FaultyChip, how: str) -> Any:
     """Returns the last weights or the named chips, and a usual step's waits for the device."""
-    model = llama.model(256, 2, torch.bfloat16).to(DEVICE)
+    torch.compiler.reset()  # or it would soon reach its limit of recompilations
+    model = llama_of(256, mode == "compiled")
     for layer in model.model.layers:
         layer.self_attn.attention_dropout = 0.1 * (mode == "eager")
-        if mode == "compiled":
-            layer.compile()
     if parallel == "fsdp":
         for module in *model.model.layers, model:
             fully_shard(module, mesh=init_device_mesh(DEVICE.type, (3,)))
@@ -137,36 +146,43 @@ def train(rank: int, root: Path, parallel: str, mode: str, how: str) -> tuple[An
     def gradient(tokens: torch.Tensor) -> None:
         wrapped(tokens).logits.float().logsumexp(-1).mean().backward()
 
-    def inner_mode(step: int, during: str) -> Any:
-        due = (rank, step, during) == (1, FAULTY_STEP, "train") and faults
-        return Fault(faults.pop()) if due else contextlib.nullcontext()
-
-    faults, waits, steps = [how] * (how in ("product", "kernel")), [], range(STEPS)
+    waits, steps, host, options = [], range(STEPS), f"h{rank}", {"checkpoint_every": STEPS}
+    if how == "verify":
+        how, host = "audited", f"v{rank}"
+        options["verify"] = str(root / how / "run" / f"attempt-1-step-{STEPS}")
     if how != "plain":
-        audit = audit_of(wrapped, optimizer, root / how, f"h{rank}", inner_mode=inner_mode)
+        audit = audit_of(wrapped, optimizer, root / how, host, **options)
         steps, gradient = audit.steps(STEPS), audit.gradient(gradient)
     try:
         for step in steps:
             tokens = llama.batch(step, rank, 2, 128).to(DEVICE)
+            if (rank, step) == (1, {"product": FAULTY_STEP, "kernel": 0}.get(how)):
+                chip.kind = how
             with warnings.catch_warnings(record=True, action="always") as caught:
                 ON_GPU and torch.cuda.set_sync_debug_mode("warn")
                 gradient(tokens)
+                torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0)
                 optimizer.step()
                 optimizer.zero_grad()
                 ON_GPU and torch.cuda.set_sync_debug_mode("default")
             waits.append(sum("called a synchronizing" in str(each.message) for each in caught))
     except StoppedError as stop:
         return stop.convicted or str(stop), 0
+    except SystemExit:
+        return "proved", 0
     return [int(fingerprint(local(each).cpu())) for each in model.parameters()], min(waits)
 
 
 def job(rank: int, coordinator: Any, parallel: str, mode: str, root: Path) -> dict[str, Any]:
     set_up()
     gloo.connect(coordinator, rank, 3)
-    run = partial(train, rank, root / f"{parallel}-{mode}", parallel, mode)
+    run = partial(train, rank, root / f"{parallel}-{mode}", parallel, mode, chip := FaultyChip())
     (expected, own_waits), (weights, waits) = run("plain"), run("audited")
     assert weights == expected, f"the audit changed the job's bits, or stopped it: {weights}"
     found = {"same bits as unaudited": True, "waits added to a step": waits - own_waits}
+    found["verify"] = run("verify")[0]
+    assert found["verify"] == "proved", found
+    chip.reach_kernels()
     for fault in ["product"] + ["kernel"] * (mode == "compiled"):
         found[f"named for a wrong {fault}"] = named = run(fault)[0]
         assert named == ["h1"], found
@@ -174,17 +190,18 @@ def job(rank: int, coordinator: Any, parallel: str, mode: str, root: Path) -> di
 
 
 def overhead(_rank: int, coordinator: Any, root: Path) -> dict[str, Any]:
-    """Times the gradient of two compiled 70B layers. A large job's update is a tiny shard's."""
+    """Times the gradient of two compiled 70B layers, with activation checkpointing.
+
+    Only their norms are updated, since a large job's update is that of a tiny shard.
+    """
     width, length = (8192, 8192) if ON_GPU else (256, 128)
     gloo.connect(coordinator, 0, 1)
-    with DEVICE:
-        model = llama.model(width, 2, torch.bfloat16)
-    for layer in model.model.layers:
-        layer.compile()
+    model = llama_of(width, compiled=True)
     tokens, found = llama.batch(0, 0, 1, length).to(DEVICE), {}
 
     def timed(level: str = "") -> float:
-        optimizer, times, steps = torch.optim.SGD(model.parameters(), 1e-6), [], range(9)
+        norms = [each for each in model.parameters() if each.dim() == 1]
+        optimizer, times, steps = torch.optim.SGD(norms, 1e-6), [], range(9)
 
         def gradient() -> None:
             model(tokens).logits.float().logsumexp(-1).mean().backward()
@@ -202,13 +219,14 @@ def overhead(_rank: int, coordinator: Any, root: Path) -> dict[str, Any]:
             times.append(1e3 * (time.perf_counter() - began))
             peak_bytes = torch.cuda.max_memory_allocated()
             optimizer.step()
-            optimizer.zero_grad()
-        figures = {"ms": round(statistics.median(times[2:]), 1), "GB": round(peak_bytes / 1e9, 1)}
-        return figures | ({"checked": audit.report.describe()} if level else {})
+            model.zero_grad()
+        figures = {"ms": round(statistics.median(times[3:]), 1), "GB": round(peak_bytes / 1e9, 1)}
+        return figures | ({"checked": audit.report.arithmetic} if level else {})
 
     set_up(deterministic=False)
     found["unaudited"] = timed()
     set_up()
+    torch.utils.deterministic.fill_uninitialized_memory = False
     base = found["unaudited, deterministic"] = timed()
     base["overhead"] = f"{base['ms'] / found['unaudited']['ms'] - 1:.1%}"
     for level in LEVELS:

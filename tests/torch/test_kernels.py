@@ -6,6 +6,7 @@ Triton chooses between the two as it is imported, so each half runs in a process
 import os
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import pytest
 
@@ -48,9 +49,9 @@ def interpreted():
     from triton.runtime import interpreter
 
     from replayaudit.standin import kernel_trials
-    from replayaudit.torch.check import compiled
-    from replayaudit.torch.check.checker import Checker, Plan
-    from replayaudit.torch.check.levels import LEVELS
+    from replayaudit.torch import internals
+    from replayaudit.torch.record.call import Call, result_of
+    from replayaudit.torch.record.compiled import KERNELS
 
     # The interpreter would multiply bfloat16's bits as integers.
     builder, dot = interpreter.InterpreterBuilder, interpreter.InterpreterBuilder.create_dot
@@ -60,18 +61,16 @@ def interpreted():
     for trial in kernel_trials.ALL:
         trial(torch.device("cpu"))
 
-    # One of Inductor's kernels is a call, which a witness can build and run from its evidence.
-    checker, (x, y, z) = Checker(LEVELS["full"], torch.device("cpu")), torch.randn(3, 3000)
-    log, expected = checker.begin(Plan(sample_share=1, sample_bytes=1e9)), 2 * (x + y)
-    kernel = compiled.kernel_from(["triton", "triton_poi_0", GENERATED])
-    assert kernel.own and {0, 2} <= kernel.roles.keys() and 1 not in kernel.roles
-    checker.guarded = None
-    checker.call(kernel, (x, y, z, 3000), {})
-    (sample,) = log.samples
-    assert torch.equal(z, expected) and not log.alarms
-    compiled._kernels.clear()
-    replay = checker.replay(sample.evidence).entry
-    assert (replay.work, replay.result()) == (sample.work, sample.result)
+    # One of Inductor's kernels is a call, which a witness can run from what it is sent.
+    source, (x, y, z) = ["triton", "triton_poi_0", GENERATED], torch.randn(3, 3000)
+    torch.cuda.current_stream = lambda: SimpleNamespace(cuda_stream=0)
+    kernel = KERNELS._describe(source, internals.compile_kernel(*source))
+    assert kernel.own and kernel.written == {0, 2}
+    call, expected = Call(kernel, (x, y, z, 3000), {}), 2 * (x + y)
+    work, theirs = call.work(), Call.unpack(call.pack())
+    call.run()
+    assert torch.equal(z, expected)
+    assert (theirs.work(), theirs.replay()[0]) == (work, result_of([x, z]))
 
 
 def compiled():

@@ -11,6 +11,7 @@ from typing import Any
 from replayaudit.torch.check.levels import LEVELS
 from replayaudit.torch.estimate.device import Device, Rates
 from replayaudit.torch.estimate.job import Job, Shape
+from replayaudit.torch.replay.gradients import DEFAULT_SHARE
 
 _ROWS = {
     "python_s": ("Python time added, s", 1),
@@ -19,11 +20,9 @@ _ROWS = {
     "launches": ("kernels launched, thousands", 1e-3),
     "bytes_sent": ("sent, kB", 1e-3),
     "waits": ("waits for the device", 1),
-    "evidence_bytes": ("largest evidence, GB", 1e-9),
-    "arithmetic": ("arithmetic checked, %", 100),
-    "values": ("values checked, %", 100),
+    "arithmetic": ("products checked, %", 100),
     "device_overhead": ("PREDICTED device time added, %", 100),
-    "overhead": ("PREDICTED overhead, %", 100),
+    "overhead": ("PREDICTED overhead with samples, %", 100),
 }
 
 
@@ -42,14 +41,13 @@ def rehearse(job: Job, device: Device, level: str) -> dict[str, Any]:
         device.peak_bytes = 0
 
     gc.collect()
-    device.evidence_bytes = 0
-    coverage = job.train(level, 2, mark)  # The first step fills caches.
+    # The first steps fill caches, and show what is recomputed.
+    coverage = job.train(level, 3, mark)
     before, between, after = marks[-3:]
     return {
         "parts": [between - before, after - between],
         "step": after - before,
         "peak_bytes": max(peaks[-2:]),
-        "evidence_bytes": device.evidence_bytes,
         "coverage": coverage,
     }
 
@@ -64,14 +62,13 @@ def estimate(shape: Shape, rates: Rates, levels: list[str]) -> dict[str, Any]:
         audited = rehearse(job, device, level)
         added = audited["step"] - plain["step"]
         step_s = sum(max(part["host_s"], part["device_s"]) for part in audited["parts"])
+        step_s *= 1 + DEFAULT_SHARE  # A sample costs one more step.
         found[level] = {
             "python_s": added["host_s"],
             "device_bytes": max(0, audited["peak_bytes"] - plain["peak_bytes"]),
             "bytes_read": added["bytes"],
             **{name: added[name] for name in ("launches", "bytes_sent", "waits")},
-            "evidence_bytes": audited["evidence_bytes"],
             "arithmetic": audited["coverage"].arithmetic,
-            "values": audited["coverage"].values,
             "device_overhead": added["device_s"] / plain["step"]["device_s"],
             "overhead": step_s / plain_s - 1,
             "gradient": audited["parts"][0],

@@ -5,6 +5,7 @@ It permanently patches PyTorch's meta device and parts of the audit, so it needs
 
 import contextlib
 import functools
+import re
 import time
 import warnings
 import weakref
@@ -18,12 +19,13 @@ import numpy as np
 import torch
 from torch import Tensor
 
-from replayaudit.torch.check import calls, checker, fingerprint, memory, products, sums
-from replayaudit.torch.check.calls import Call, Kind
-from replayaudit.torch.check.execution import Execution
+from replayaudit.torch.check import fingerprint, products, sums
 from replayaudit.torch.check.fingerprint import tensors_in
+from replayaudit.torch.record.call import Call
+from replayaudit.torch.record.operator import Operator, operator_of
 
 _META = torch._C.DispatchKeySet(torch._C.DispatchKey.Meta)
+_OVERWRITES = re.compile("copy_|fill_|zero_")
 
 
 @dataclass(frozen=True)
@@ -46,7 +48,7 @@ class Device:
         #: `device_s`. `own_s` is the host time that the simulation itself took, less what real
         #: launches would take.
         self.counts: Any = Counter()
-        self.peak_bytes = self.evidence_bytes = self._live_bytes = 0
+        self.peak_bytes = self._live_bytes = 0
         self._sizes: dict[int, int] = {}
         self._known: dict[Any, Any] = {}
         self._busy = False
@@ -64,22 +66,26 @@ class Device:
         if has_kernel("CompositeImplicitAutograd"):
             return
         func = getattr(getattr(torch.ops.aten, packet), overload or "default")
-        if calls.operator_of(func).kind is Kind.COMPUTATION and packet != "_lazy_clone":
+        if operator_of(func).computes and packet != "_lazy_clone":
             boxed = functools.partial(torch.library.get_kernel(func, "Meta").call_boxed, _META)
             original = func.py_kernels.get(torch._C.DispatchKey.Meta, boxed)
             if packet in ("copy_", "clone"):  # Their Python versions call each other.
                 original = boxed
             with warnings.catch_warnings(action="ignore"):
-                run = functools.partial(self._run, calls.operator_of(func), original)
+                run = functools.partial(self._run, operator_of(func), original)
                 self._library.impl(func, run, "Meta", allow_override=True)
 
-    def _run(self, operator: calls.Operator, run: Any, /, *args: Any, **kwargs: Any) -> Any:
+    def _run(self, operator: Operator, run: Any, /, *args: Any, **kwargs: Any) -> Any:
         # An operator may call others, and DTensor any, just to work out a shape.
         if self._busy or torch._C._meta_in_tls_dispatch_include():
             return run(*args, **kwargs)
         with self._pretending():
             call = Call(operator, args, kwargs)
-            if (known := self._known.get(key := tuple(call._numbers))) is None:
+            if (
+                known := self._known.get(
+                    key := (operator.name, _outline([args, [*kwargs.items()]]))
+                )
+            ) is None:
                 # Only operators that are called from Python take numbers in place of tensors.
                 kinds = (str(each.type) for each in operator.func._schema.arguments)
                 pairs = zip(args, kinds, strict=False)
@@ -90,9 +96,9 @@ class Device:
                 known = self._known[key] = _describe(call, result)
             make, size_bytes, flops = known
             self._count(size_bytes, flops)
-            result = make([view.tensor for view in call.views])
-            for each in (*call.views, *map(memory.View, tensors_in(result))):
-                self._note(each.storage)
+            result = make(call.tensors())
+            for each in (*call.tensors(), *tensors_in(result)):
+                self._note(each.untyped_storage())
             return result
 
     def _count(self, size_bytes: int, flops: int) -> None:
@@ -121,7 +127,7 @@ class Device:
     def _stand_in_for_kernels(self) -> None:
         """Counts the audit's own Triton kernels and transfers too."""
         kernels, resize = fingerprint.device_kernels(), torch.UntypedStorage.resize_
-        check_inputs, unbalanced = Execution.check_inputs, sums._unbalanced
+        unbalanced = sums._unbalanced
 
         def launch(kernel: Any, _grid: Any, *args: Any, variant: Any = None) -> None:
             with self._pretending():
@@ -148,23 +154,12 @@ class Device:
             resize(storage, size_bytes)
             self._note(storage)
 
-        def checked(execution: Execution) -> None:
-            check_inputs(execution)
-            with self._pretending():
-                call = execution.call
-                if call.operator is not calls.CHECK_TENSOR:
-                    read = memory.stretches([call.views[place] for place in call.places_read()])
-                    size_bytes = sum(last - first for first, last, _ in read)
-                    self.evidence_bytes = max(self.evidence_bytes, size_bytes)
-
         for owner, name, replacement in (
             (kernels, "launch", launch),
             (fingerprint, "fetch", fetch),
             (sums, "_unbalanced", summed),
             (torch.UntypedStorage, "resize_", resized),
-            (Execution, "check_inputs", checked),
             (products.sums, "keeps_bits", lambda *_: True),
-            (calls, "default_generator", lambda _device: torch.default_generator),
             (Tensor, "is_meta", False),
         ):
             patch.object(owner, name, replacement).start()
@@ -172,7 +167,7 @@ class Device:
 
 def _describe(call: Call, result: Any) -> tuple[Callable[[list[Tensor]], Any], int, int]:
     """Returns a function that remakes the call's result, the bytes moved, and the flops."""
-    given, operator = [view.tensor for view in call.views], call.operator
+    given, operator = call.tensors(), call.operator.name
 
     def maker(value: Any) -> Callable[[list[Tensor]], Any]:
         if isinstance(value, list | tuple):
@@ -186,10 +181,23 @@ def _describe(call: Call, result: Any) -> tuple[Callable[[list[Tensor]], Any], i
         layout, dtype = (value.shape, value.stride()), value.dtype
         return lambda _: torch.empty_strided(*layout, dtype=dtype, device="meta")
 
-    read = [each for each, role in zip(given, call.roles, strict=True) if role != calls.OVERWRITE]
-    moved = [*read * (not operator.shapes_only), *call.outputs(result, given)]
-    flops = checker._arithmetic(call) // (2 if operator.attention else 1)  # It is causal.
-    return maker(result), sum(map(_bytes_in, moved)), flops
+    # An output that is passed in is not read, and some operators look only at shapes.
+    unread = call.written() * ("out" in call.kwargs or bool(_OVERWRITES.search(operator)))
+    read = [t for t in given if not any(t is each for each in unread) and "_like" not in operator]
+    flops = 0
+    if call.operator.func in products.OPERATORS:
+        flops = products.arithmetic(call.operator.func, call.args)
+    elif "attention" in operator:  # It is causal. Its backward pass has five products, not two.
+        queries, keys = given[1:3] if "backward" in operator else given[:2]
+        flops = (5 if "backward" in operator else 2) * queries.numel() * keys.shape[-2]
+    return maker(result), sum(map(_bytes_in, [*read, *call.outputs(result)])), flops
+
+
+def _outline(value: Any) -> Any:
+    """All of some arguments that decides the work, in a form that can be hashed."""
+    if isinstance(value, list | tuple):
+        return tuple(map(_outline, value))
+    return (value.shape, value.stride(), value.dtype) if isinstance(value, Tensor) else value
 
 
 def _bytes_in(tensor: Tensor) -> int:

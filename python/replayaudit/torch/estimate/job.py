@@ -22,9 +22,9 @@ from transformers import AttentionInterface, LlamaConfig, LlamaForCausalLM
 
 from replayaudit.manager import Manager
 from replayaudit.torch import Audit
-from replayaudit.torch.check.checker import Plan
-from replayaudit.torch.check.collectives import Exchanges
-from replayaudit.torch.step import Stepper
+from replayaudit.torch.check.exchange import Exchange
+from replayaudit.torch.replay.gradients import GradientAudit
+from replayaudit.torch.replay.pairing import Pairing
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -110,14 +110,15 @@ def _attention(_module: Any, *tensors: Any, scaling: float, **_: Any) -> tuple[A
 
 
 def _stand_in_for_other_ranks() -> None:
-    """The audit's own group is this rank alone. There are no checkpoints and no sampled replays."""
-    imbalance = Exchanges.imbalance
+    """The audit's own group is this rank alone. There are no checkpoints and no samples."""
+    imbalance = Exchange.imbalance
     alone = SimpleNamespace(rank=0, size=1, gather=lambda item: [item], barrier=lambda: None)
     alone.tally = lambda _phase, words: words
     patch("replayaudit.torch.step_audit.GlooGroup", lambda *_: alone).start()
-    patch.object(Exchanges, "imbalance", lambda self: imbalance(self) & Counter()).start()
+    patch.object(Exchange, "imbalance", lambda self: imbalance(self) & Counter()).start()
     patch.object(Manager, "checkpoint_is_due", lambda *_: False).start()
-    patch.object(Stepper, "_plan", lambda *_: Plan()).start()
+    patch.object(GradientAudit, "is_due", lambda *_: False).start()
+    patch.object(Pairing, "learn", lambda *_: None).start()
 
 
 def _allow_meta() -> None:

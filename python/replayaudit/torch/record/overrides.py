@@ -41,7 +41,7 @@ class Overrides:
         self._listener: Listener | None = None
         self._device, self._job_thread, self._thread = device, 0, _Thread()
         self._libraries = {name: torch.library.Library(name, "IMPL") for name in ("aten", "c10d")}
-        key = device.type.upper()
+        key = {"meta": "Meta"}.get(device.type, device.type.upper())
         # On a CPU only the checksums have those overloads, and use them.
         for func in (each for each in OPERATORS if key != "CPU" or ".dtype" not in str(each)):
             try:
