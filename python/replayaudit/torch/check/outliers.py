@@ -9,8 +9,8 @@ from collections.abc import Mapping
 
 from replayaudit.group.world import World
 
-#: The lowest bar, as a multiple of a gradient's recent largest value.
-MIN_RATIO = 2.0
+#: The lowest bar, as a multiple of a gradient's recent largest value. See journal/outliers.md.
+MIN_RATIO = 6.0
 #: A gradient that is not finite counts as this, so that the bar can rise beyond it too.
 MAX_RATIO = 1024.0
 #: How much of a gradient's record is left after a step.

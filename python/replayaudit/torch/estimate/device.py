@@ -183,7 +183,8 @@ def _describe(call: Call, result: Any) -> tuple[Callable[[list[Tensor]], Any], i
 
     # An output that is passed in is not read, and some operators look only at shapes.
     unread = call.written() * ("out" in call.kwargs or bool(_OVERWRITES.search(operator)))
-    read = [t for t in given if not any(t is each for each in unread) and "_like" not in operator]
+    unread = given if re.search(r"_like|\.new_", operator) else unread
+    read = [t for t in given if not any(t is each for each in unread)]
     flops = 0
     if call.operator.func in products.OPERATORS:
         flops = products.arithmetic(call.operator.func, call.args)
