@@ -143,13 +143,11 @@ plot: all
 	.venv/bin/python -m pip install -q --disable-pip-version-check matplotlib
 	.venv/bin/python bench/plot.py
 
-# Over 1,000 faults under load, on 3 and on 5 nodes. Each drill needs about three cores to meet its
-# recovery times, so three run at once for every eight cores, and at least one.
+# Over 1,000 faults under load, on 3 and on 5 nodes, in six drills at once. About 12 minutes on 8 cores.
 # One drill again: make chaos CHAOS='-seed 7 -seeds 1'
-CHAOS_PARALLEL ?= $(shell cores=$$(nproc); echo $$(( cores < 3 ? 1 : cores * 3 / 8 )))
 .PHONY: chaos
 chaos: all
-	go test -tags chaos -run Chaos -count 1 -timeout 3h -parallel $(CHAOS_PARALLEL) -v ./internal/drill $(CHAOS)
+	go test -tags chaos -run Chaos -count 1 -timeout 3h -v ./internal/drill $(CHAOS)
 
 # The PyTorch audit's benchmarks; see docs/screen.md. Each takes ARGS=--help.
 .PHONY: screen-flips screen-quiet python-time pytorch-overhead
@@ -201,17 +199,21 @@ ledger-faults:
 
 # Attacks on the promises; see tests/README.md. CI makes the short run.
 # For a part: make test-adversarial ONLY=threaded ARGS='--seeds 501-600'
-ADVERSARIAL = OPENBLAS_NUM_THREADS=1 OMP_WAIT_POLICY=PASSIVE $(UNSHARE) .venv/bin/pytest -q -rsx -n $(or $(JOBS),$$(( ($$(nproc) + 2) / 3 ))) \
-	--dist worksteal tests/adversarial/$(ONLY) $(ARGS)
-.PHONY: test-adversarial adversarial-long
+ADVERSARIAL = OPENBLAS_NUM_THREADS=1 OMP_WAIT_POLICY=PASSIVE $(UNSHARE) .venv/bin/pytest -q -rsx tests/adversarial/$(ONLY) $(LONG) $(ARGS)
+.PHONY: test-adversarial adversarial-long llama-drills
+# Tests that need an idle machine come last, by themselves. pytest exits 5 if there are none.
 test-adversarial: torch
-	$(ADVERSARIAL)
+	$(ADVERSARIAL) -m 'not alone' -n $(or $(JOBS),$$(( ($$(nproc) + 2) / 3 ))) --dist worksteal
+	$(ADVERSARIAL) -m alone || [ $$? = 5 ]
 
-# All seeds, and the tests that need an idle machine. A few hours on 8 cores. Linux only.
-adversarial-long: UNSHARE = $(shell unshare -rm true 2>/dev/null && echo unshare -rm)
+# All seeds, and the slow tests. A few hours on 8 cores. Linux only.
 adversarial-long: torch
 	.venv/bin/python -m pip install -q --disable-pip-version-check expecttest
-	$(ADVERSARIAL) --long
+	$(MAKE) test-adversarial LONG=--long UNSHARE="$$(unshare -rm true 2>/dev/null && echo unshare -rm)"
+
+# Of those, the Llama drills that are drawn from a seed, also compiled and with failing nodes.
+llama-drills:
+	$(MAKE) test-adversarial LONG=--long ONLY=drills/test_drawn_scenarios.py ARGS='-k test_llamas $(ARGS)'
 
 # The service under synthetic hosts; see docs/scale.md. About 25 minutes on 32 cores.
 .PHONY: scale

@@ -1,5 +1,7 @@
 # One test tree
 
+The short run's warnings and longer waits, described here, were a mistake. [They are gone](restoring-the-fault-tests.md), and so are the expected failures.
+
 **The problem.** Tests lay in five roots. The independent reviews had left 4,600 lines of scripts in `review/`, which found most
 of our real bugs and which CI never ran. Five of them worked by patching a sixth, and two more by changing another's globals.
 Nobody noticed when one began to fail: three had, and two more cases were left out of their make target.

@@ -10,12 +10,8 @@ import subprocess
 from importlib import metadata
 
 from replayaudit.evidence_pb2 import Chip
-from replayaudit.record.spool import find_command
+from replayaudit.record.spool import COMMAND_TIMEOUT_S, NODES_TIMEOUT, find_command
 from replayaudit.settings import Settings
-
-#: How long to wait for the service. Training must be able to start while it is down.
-NODES_TIMEOUT = "1s"
-COMMAND_TIMEOUT_S = 30
 
 log = logging.getLogger("replayaudit")
 

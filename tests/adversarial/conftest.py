@@ -1,6 +1,7 @@
-"""The options that choose between the short run, which CI makes, and the long one."""
+"""The options that choose between the short run, which CI makes, and the long one.
 
-import pytest
+They differ only in which tests and seeds they run. A test is equally strict in both.
+"""
 
 
 def pytest_addoption(parser):
@@ -8,7 +9,7 @@ def pytest_addoption(parser):
     group.addoption(
         "--long",
         action="store_true",
-        help="use the long ranges of seeds, and add the slow tests and those with time limits",
+        help="use the long ranges of seeds, and add the slow tests",
     )
     group.addoption("--seeds", metavar="FIRST-LAST", help="use these seeds in every seeded test")
 
@@ -17,7 +18,7 @@ def pytest_configure(config):
     for marker in (
         "seeds(short, long): the ranges, as FIRST-LAST, for a test that takes `seed` or `seeds`",
         "slow: takes too long for CI, so it runs only with --long",
-        "timed: a busy machine could fail it, so it runs only with --long",
+        "alone: needs an idle machine, so make runs it after the others, by itself",
     ):
         config.addinivalue_line("markers", marker)
 
@@ -41,14 +42,6 @@ def pytest_ignore_collect(collection_path, config):
 
 
 def pytest_collection_modifyitems(config, items):
-    def only_long(item):
-        return item.get_closest_marker("slow") or item.get_closest_marker("timed")
-
     if not config.option.long:
-        config.hook.pytest_deselected(items=[item for item in items if only_long(item)])
-        items[:] = [item for item in items if not only_long(item)]
-
-
-@pytest.fixture
-def long_run(request):
-    return request.config.option.long
+        config.hook.pytest_deselected(items=[i for i in items if i.get_closest_marker("slow")])
+        items[:] = [item for item in items if not item.get_closest_marker("slow")]

@@ -14,10 +14,9 @@ from collections.abc import Collection, Sequence
 from typing import Any
 
 from replayaudit import embedded
-from replayaudit.doctor import COMMAND_TIMEOUT_S, NODES_TIMEOUT
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.group.world import World
-from replayaudit.record.spool import find_command
+from replayaudit.record.spool import COMMAND_TIMEOUT_S, NODES_TIMEOUT, find_command
 from replayaudit.settings import Settings
 
 #: The most named chips that a message lists.

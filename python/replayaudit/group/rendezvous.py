@@ -122,7 +122,7 @@ def begin_attempt(world: World) -> None:
     """
     lineage, number = world.lineage, b""
     if world.rank == 0:
-        known = max(lineage.attempt, world.spool.feedback().attempt)
+        known = max(lineage.attempt, world.spool.newest_attempt())
         number = str(world.folder.new_attempt(world.data_order, after=known)).encode()
         if not world.first_attempt:
             world.folder.note_launch(int(number), world.roster.rank_of)

@@ -10,6 +10,7 @@ import errno
 import fcntl
 import hmac
 import io
+import json
 import logging
 import os
 import shutil
@@ -51,6 +52,9 @@ MAX_WAITING_RECORDS = 1024
 RETRY_S = 0.25
 DRAIN_S = 30
 MAX_LOG_BYTES = 1 << 20
+#: How long a starting job waits for the service. Training must be able to start while it is down.
+NODES_TIMEOUT = "1s"
+COMMAND_TIMEOUT_S = 30
 
 log = logging.getLogger("replayaudit")
 
@@ -85,6 +89,7 @@ class Spool:
         self._waiting: deque[tuple[Evidence, int]] = deque()
         self._retry_at_s = 0.0
         self._dropped = 0
+        self._has_asked_attempt = False
         for name in ("outbox", "claims"):  # private, since records hold the proof of membership
             with contextlib.suppress(OSError):  # every write reports it
                 (folder / name).mkdir(0o770, parents=True, exist_ok=True)
@@ -183,6 +188,21 @@ class Spool:
         # On a full disk the first agent may be unable to start, or to learn of the second spool.
         if self._overflow and self._overflowed:
             self._ensure_agent(self._overflow)
+
+    def newest_attempt(self) -> int:
+        """The run's newest attempt that the service is known to have heard of.
+
+        The first call also asks the service, since this host may have had no part in that attempt.
+        """
+        attempts = [self.feedback().attempt]
+        if self._service and not self._has_asked_attempt:
+            self._has_asked_attempt = True
+            command = [find_command(), "status", self._run, "--json", "--timeout", NODES_TIMEOUT]
+            command += ["--service", self._service]
+            with contextlib.suppress(OSError, ValueError, subprocess.TimeoutExpired):
+                done = subprocess.run(command, capture_output=True, timeout=COMMAND_TIMEOUT_S)
+                attempts += [r.get("attempt", 0) for r in json.loads(done.stdout).get("runs", ())]
+        return max(attempts)
 
     def _ensure_agent(self, folder: Path) -> None:
         if not self._service or (folder in self._agents and self._agents[folder].poll() is None):

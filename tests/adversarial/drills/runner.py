@@ -1,7 +1,6 @@
 """Runs a scenario with `replayaudit drill`, and checks its history independently."""
 
 import json
-import re
 import subprocess
 import tomllib
 from dataclasses import dataclass
@@ -12,8 +11,6 @@ from tests.support.service import BINARY
 #: The keys of a run that decide what it computes.
 MODEL = """hosts workers_per_host steps micro_batches model_seed width layers rows features workload
 dtype parallel model compile checkpoint_every checkpoint_keep""".split()  # noqa: SIM905
-#: Findings that say only that something had not happened when the scenario's time ran out.
-UNFINISHED = re.compile(r"^exit |^\S+: (P3: |live: (?!the job finished tainted))")
 
 _fault_free_states = {}
 

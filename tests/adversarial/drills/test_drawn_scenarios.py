@@ -9,6 +9,7 @@ from tests.adversarial.drills import (
     draw_messages,
     draw_piled,
 )
+from tests.adversarial.drills.draw_llamas import FAILING_NODES_FROM, READERS_FROM, REAL_MODELS_FROM
 from tests.adversarial.drills.runner import to_toml
 
 
@@ -35,5 +36,17 @@ def test_damaged_messages_keys_and_values_at_rest(check_drill, seed):
 @pytest.mark.slow
 @pytest.mark.seeds(short="1", long="1-10")
 def test_llamas(check_drill, seed):
-    """Higher seeds add failing nodes, readers, and compiled models; see draw_llamas.py."""
     check_drill(to_toml(draw_llamas.scenario(seed)), draw_llamas.excuses)
+
+
+@pytest.mark.slow
+@pytest.mark.seeds(short="0", long="0-4")
+@pytest.mark.parametrize("first_seed", [FAILING_NODES_FROM, READERS_FROM])
+def test_llamas_while_nodes_fail(check_drill, first_seed, seed):
+    check_drill(to_toml(draw_llamas.scenario(first_seed + seed)), draw_llamas.excuses)
+
+
+@pytest.mark.slow
+@pytest.mark.seeds(short="0", long="0-21")
+def test_llamas_that_may_be_compiled_or_have_experts(check_drill, seed):
+    check_drill(to_toml(draw_llamas.scenario(REAL_MODELS_FROM + seed)), draw_llamas.excuses)

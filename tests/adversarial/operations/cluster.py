@@ -21,8 +21,6 @@ from tests.support.service import BINARY
 HOSTS = [f"h{i}" for i in range(10)]
 JOB = {"hosts": 4, "workers_per_host": 1, "micro_batches": 1, "model_seed": 1, "steps": 200}
 JOB |= {"features": ["momentum"], "checkpoint_every": 20, "on_worker_loss": "resume_recommended"}
-#: How long the short run waits for what must happen, so that a busy machine does not fail it.
-PATIENCE_S = 300
 
 
 def sha256(model):
@@ -56,7 +54,7 @@ class Job:
     def __init__(self, site, resume=None, broken=(), on=HOSTS, posing_as=(), **keys):
         self.keys = JOB | {"id": "job", "folder": str(site.home / "run")} | keys
         self.folder, self.lines, self.processes = Path(self.keys["folder"]), [], []
-        self.site, address = site, loopback_address()
+        address = loopback_address()
         path = site.home / f"job-{address}.json"
         path.write_text(json.dumps(self.keys))
         self.log = path.with_suffix(".log")
@@ -85,13 +83,11 @@ class Job:
         return max((line["step"] for line in self.lines if line["kind"] == "step"), default=0)
 
     def reaches(self, step):
-        assert self.site.eventually(lambda: self.step >= step, 90), (
-            f"stuck at {self.step}: {self.log}"
-        )
+        assert eventually(lambda: self.step >= step, 90), f"stuck at {self.step}: {self.log}"
         return self
 
     def wait(self, within_s=120):
-        self.codes = {process.wait(self.site.limit(within_s)) for process in self.processes}
+        self.codes = {process.wait(within_s) for process in self.processes}
         for reader in self._readers:
             reader.join()
         return self
@@ -111,9 +107,8 @@ class Job:
 class Site(contextlib.ExitStack):
     """Uses the nodes in REPLAYAUDIT_SERVICE and the credentials in SECRETS, if they are set."""
 
-    def __init__(self, home, long_run):
+    def __init__(self, home):
         super().__init__()
-        self.long_run = long_run
         self.home, self.spools, self.address = home, home / "spools", loopback_address()
         self.secrets = Path(os.environ.get("SECRETS", home / "secrets"))
         self.service = os.environ.get("REPLAYAUDIT_SERVICE", "")
@@ -122,21 +117,7 @@ class Site(contextlib.ExitStack):
             self.service = ",".join(f"{self.address}:73{i}0" for i in range(3))
             self.issue(self.secrets)
             self.nodes = [self.serve(i) for i in range(3)]
-        assert self.eventually(lambda: self.ask("ledger", "verify").returncode == 0, 60)
-
-    def limit(self, seconds):
-        """Only the long run, on an idle machine, holds the system to a test's own limit."""
-        return seconds if self.long_run else max(seconds, PATIENCE_S)
-
-    def eventually(self, condition, within_s=30):
-        """For what must happen. For what must not, use the plain `eventually`."""
-        return eventually(condition, self.limit(within_s))
-
-    def settle(self, seconds, condition):
-        """Gives the service this long. The short run then also waits for the condition."""
-        time.sleep(seconds)
-        if not self.long_run:
-            eventually(condition, PATIENCE_S)
+        assert eventually(lambda: self.ask("ledger", "verify").returncode == 0, 60)
 
     def issue(self, folder):
         names = ["--node", "n0,n1,n2", "--host", ",".join(HOSTS), "--operator", "ana"]
@@ -172,19 +153,13 @@ class Site(contextlib.ExitStack):
         command = [BINARY, *map(str, words)]
         return subprocess.run(command, env=environment, capture_output=True, text=True)
 
-    def query(self, *words):
-        """What a query prints. The command's own limit is 5 s."""
-        return self.ask(*words, "--timeout", f"{self.limit(5)}s").stdout
-
     def json(self, *words):
-        return json.loads(self.query(*words, "--json") or "{}")
+        return json.loads(self.ask(*words, "--json").stdout or "{}")
 
     def resume(self, run):
-        return self.query("resume", run, "--accept", "clean").strip()
+        return self.ask("resume", run, "--accept", "clean").stdout.strip()
 
-    def offers(self, run, step, within_s=None):
-        """Give `within_s` where no offer is expected: both runs then wait just that long."""
-        within_s = within_s or self.limit(30)
+    def offers(self, run, step, within_s=30):
         return eventually(lambda: self.resume(run).endswith(f"-step-{step}"), within_s)
 
     def named(self, run):

@@ -50,7 +50,7 @@ def cluster(tmp_path_factory):
         node.wait()
 
 
-@pytest.mark.timed
+@pytest.mark.slow
 @pytest.mark.seeds(short="1", long="1-8")
 def test_a_repaired_chip_is_named_again_only_for_new_errors(seed, tmp_path, cluster):
     r, name = random.Random(seed), f"repairs-{seed}"

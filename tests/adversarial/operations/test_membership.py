@@ -80,7 +80,7 @@ class Cluster:
             self.nodes[leader].send_signal(signal.SIGCONT)
 
 
-@pytest.mark.timed
+@pytest.mark.slow
 @pytest.mark.seeds(short="1", long="1")
 def test_members_change_under_load_while_leaders_fail(tmp_path, seed):
     r, program = random.Random(seed), [sys.executable, "-m"]

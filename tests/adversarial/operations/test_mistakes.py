@@ -24,8 +24,8 @@ UNKNOWN_RUN = 4  # an exit code
 
 
 @pytest.fixture
-def site(tmp_path, long_run):
-    with Site(tmp_path, long_run) as site:
+def site(tmp_path):
+    with Site(tmp_path) as site:
         yield site
 
 
@@ -34,9 +34,7 @@ def small_disk(site):
     """Puts the site's spools on a disk of 8 MB."""
     site.spools.mkdir()
     mount = ["mount", "-t", "tmpfs", "-o", "size=8m", "small", site.spools]
-    if subprocess.run(mount, capture_output=True).returncode:
-        give_up = pytest.fail if site.long_run else pytest.skip
-        give_up("mounting a small disk needs `unshare -rm`")
+    assert not subprocess.run(mount).returncode, "mounting a small disk needs `unshare -rm`"
     yield
     subprocess.run(["umount", "--lazy", site.spools], check=True)
 
@@ -45,7 +43,7 @@ def at(kind, *steps, **more):
     return {"kind": kind, "steps": steps, **more}
 
 
-def expect_offer(site, run, job, step, within_s=None):
+def expect_offer(site, run, job, step, within_s=30):
     """The service offers this step, which is fault-free, and calls nothing clean that is not."""
     assert site.offers(run, step, within_s), site.ask("resume", run)
     assert job.is_fault_free(site.resume(run), step)
@@ -53,7 +51,7 @@ def expect_offer(site, run, job, step, within_s=None):
 
 
 def expect_named(site, run, *chips):
-    assert site.eventually(lambda: site.named(run) == set(chips), 15), site.named(run)
+    assert eventually(lambda: site.named(run) == set(chips), 15), site.named(run)
 
 
 def repair_once_named(site, chip):
@@ -90,14 +88,13 @@ def test_jobs_that_share_a_name_are_kept_apart(site):
     sick = Job(site, broken={"h2": at("product", 70)}, on_named="continue")
     healthy = Job(site, folder=str(site.home / "other"), model_seed=2, on=HOSTS[4:]).wait()
     sick.wait()
-    site.settle(3, lambda: site.resume(healthy.folder) and site.resume(sick.folder))
+    time.sleep(3)
     assert not site.resume("job"), f"the bare name gives {site.resume('job')}"
     expect_offer(site, healthy.folder, healthy, 200)
     expect_offer(site, sick.folder, sick, 69)
     expect_named(site, healthy.folder)
 
 
-@pytest.mark.timed
 def test_a_second_job_in_the_same_folder_is_noticed(site):
     """A script is submitted twice, the second time with another seed."""
     first = Job(site, steps=1500, checkpoint_keep=2).reaches(100)
@@ -125,11 +122,6 @@ def test_deleted_attempts_leave_no_taint_behind(site):
     expect_offer(site, "job", Job(site, model_seed=2).wait(), 200)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="on hosts that are new to the run, the attempt reuses a lost one's number",
-)
 def test_a_restored_folder_inherits_no_taint(site):
     """The storage comes back as it was before the second attempt, which had gone wrong.
 
@@ -145,11 +137,24 @@ def test_a_restored_folder_inherits_no_taint(site):
     shutil.rmtree(run)
     snapshot.rename(run)
     job = Job(site, start, steps=300, on=HOSTS[4:]).wait()
-    try:
-        expect_offer(site, "job", job, 300, within_s=30)
-    finally:
-        if wrong := site.wrongly_clean("job", job):
-            pytest.fail(f"wrongly clean, which is not the expected failure: {wrong}")
+    expect_offer(site, "job", job, 300)
+
+
+def test_a_restored_folder_inherits_no_certificate(site):
+    """The other way round: the lost attempt was sound, and the one that takes its place is not."""
+    run, snapshot = site.home / "run", site.home / "snapshot"
+    Job(site, steps=100).wait()
+    site.offers("job", 100)
+    start = site.resume("job")
+    shutil.copytree(run, snapshot)
+    Job(site, start).wait()
+    assert site.offers("job", 200)
+    shutil.rmtree(run)
+    snapshot.rename(run)
+    broken = {"h6": at("product", 130)}
+    job = Job(site, start, broken, steps=300, on=HOSTS[4:], on_named="continue").wait()
+    expect_named(site, "job", "h6w0")
+    expect_offer(site, "job", job, 129)
 
 
 def test_a_copied_folder_is_another_run(site):
@@ -165,18 +170,14 @@ def test_a_copied_folder_is_another_run(site):
 
 
 def test_a_moved_folder_is_offered_no_missing_path(site):
-    def offers_no_missing_path():
-        path = site.resume(site.home / "moved")
-        return not path or Path(path).exists()
-
     Job(site, steps=100).wait()
     site.offers("job", 100)
     (site.home / "run").rename(site.home / "moved")
-    site.settle(10, offers_no_missing_path)
-    assert offers_no_missing_path()
+    time.sleep(10)
+    path = site.resume(site.home / "moved")
+    assert not path or Path(path).exists()
 
 
-@pytest.mark.timed
 def test_a_copy_is_not_offered_the_originals_checkpoint(site):
     job = Job(site, steps=400, checkpoint_keep=0).reaches(50)
     shutil.copytree(job.folder, copy := site.home / "copy", ignore=shutil.ignore_patterns("*.tmp"))
@@ -199,30 +200,22 @@ def test_a_taint_follows_a_job_into_a_new_folder(site):
     Job(site, broken={"h2": at("product", 70)}, on_named="continue", steps=100).wait()
     job = Job(site, site.home / "run/attempt-1-step-100", on=HOSTS[4:], **new_folder(site)).wait()
     assert job.step == 200
-    site.settle(4, lambda: "-step-200" in site.query("checkpoints", "next", "--json"))
+    time.sleep(4)
     assert site.wrongly_clean("next", job) == []
 
 
-def test_another_hosts_credential_is_refused_at_the_start(site):
-    job = Job(site, posing_as={"h0": "host-h9"})
-    assert job.processes[0].wait(site.limit(30)) == 2
-    job.kill()
-    expect_offer(site, "job", Job(site).wait(), 200)
-
-
-@pytest.mark.timed
+@pytest.mark.alone
 def test_wrong_credentials_are_refused_at_the_start(site):
     """Only a node can show that h1's is of another authority, and a job waits 1 s for one."""
     site.issue(site.home / "other-authority")
     job = Job(site, posing_as={"h0": "host-h9", "h1": site.home / "other-authority/host-h1"})
-    assert site.eventually(lambda: [each.poll() for each in job.processes[:2]] == [2, 2]), (
+    assert eventually(lambda: [each.poll() for each in job.processes[:2]] == [2, 2]), (
         "a host with a wrong credential is not refused"
     )
     job.kill()
     expect_offer(site, "job", Job(site).wait(), 200)
 
 
-@pytest.mark.timed
 def test_wrong_credentials_certify_nothing_until_put_right(site):
     """The service is away at the start, so nobody notices. The operator leaves the agents alone."""
     site.issue(other := site.home / "other-authority")
@@ -256,10 +249,8 @@ def test_agents_with_other_hosts_credentials_certify_nothing_until_put_right(sit
     for host in "h2", "h3":
         start_agent(host, f"host-{host}")
     for log in site.home / "host-h9.log", site.home / "host-h8.log":
-        assert site.eventually(lambda log=log: "credential" in log.read_text(), 120), (
-            log.read_text()
-        )
-    assert site.eventually(lambda: site.ask("verdicts", "job").returncode != UNKNOWN_RUN, 120)
+        assert eventually(lambda log=log: "credential" in log.read_text(), 120), log.read_text()
+    assert eventually(lambda: site.ask("verdicts", "job").returncode != UNKNOWN_RUN, 120)
     assert not eventually(lambda: site.resume("job"), 5), "two hosts of four certified it"
     for host, impostor in zip(("h0", "h1"), impostors, strict=True):
         impostor.kill()
@@ -268,7 +259,6 @@ def test_agents_with_other_hosts_credentials_certify_nothing_until_put_right(sit
     expect_offer(site, "job", job, 200)
 
 
-@pytest.mark.timed
 def test_revoked_hosts_certify_nothing(site):
     job = Job(site, steps=100_000).reaches(100)
     for host in "h0", "h1":
@@ -306,7 +296,6 @@ def test_one_member_cannot_pose_as_two_hosts(site):
     )
 
 
-@pytest.mark.timed
 def test_hung_agents_show_as_trouble(site):
     job = Job(site, steps=100_000).reaches(100)
     site.signal_agents(signal.SIGSTOP)
@@ -317,7 +306,6 @@ def test_hung_agents_show_as_trouble(site):
     )
 
 
-@pytest.mark.timed
 def test_agents_that_hang_between_attempts_show_as_trouble(site):
     Job(site, steps=100).wait()
     site.offers("job", 100)
@@ -327,7 +315,7 @@ def test_agents_that_hang_between_attempts_show_as_trouble(site):
     expect_trouble(site, job.folder, job)
 
 
-@pytest.mark.timed
+@pytest.mark.slow
 def test_a_chip_is_named_after_the_spools_disk_fills(site, small_disk):
     job = Job(site, broken={"h2": at("product", 330)}, steps=400).reaches(40)
     fill(site.spools)
@@ -344,7 +332,7 @@ def test_a_chip_is_named_with_spools_full_from_the_start(site, small_disk):
     expect_offer(site, "job", job, 69)
 
 
-@pytest.mark.timed
+@pytest.mark.slow
 def test_a_chip_is_named_with_spools_and_folder_on_one_full_disk(site, small_disk):
     keys = {"folder": str(site.spools / "run"), "steps": 400}
     job = Job(site, broken={"h2": at("product", 330)}, **keys).reaches(60)
@@ -372,7 +360,7 @@ def test_only_an_operator_lifts_a_halt_and_it_stays_lifted(site):
         node.kill()
         node.wait()
     site.nodes = [site.serve(i) for i in range(3)]
-    site.eventually(lambda: site.resume("job"))
+    eventually(lambda: site.resume("job"))
     job = Job(site, site.resume("job"), on=HOSTS[4:], **keys).wait()
     expect_offer(site, "job", job, 200)
 
@@ -398,7 +386,6 @@ def test_a_faulty_receiver_is_named_across_restarts(site):
     expect_named(site, "job", "h2w0")
 
 
-@pytest.mark.timed
 def test_a_faulty_network_card_is_named(site):
     """It damages everything: the rendezvous, headers, tallies and the side channel too."""
     keys, resume = {"steps": 600, "on_named": "repair", "on_worker_loss": "rejoin"}, None

@@ -7,10 +7,10 @@ from tests.support.service import BINARY
 
 
 @pytest.fixture
-def courier(service, tmp_path, long_run):
+def courier(service, tmp_path):
     outbox = tmp_path / "courier/outbox"
     outbox.mkdir(parents=True)
     command = [BINARY, "agent", "--spool", outbox.parent, "--service", service.address]
     with subprocess.Popen(command, stderr=subprocess.DEVNULL) as agent:
-        yield Courier(service, outbox, long_run)
+        yield Courier(service, outbox)
         agent.kill()

@@ -15,17 +15,12 @@ from unittest import mock
 from replayaudit import PeerLostError
 from replayaudit.exact import Audit
 from replayaudit.group.side_channel import SideChannel
-from replayaudit.standin import local
 from replayaudit.standin.exchange import Butterfly
+from replayaudit.standin.local import train
 from tests.adversarial.faults import FEATURES
 
 STEPS = 8
 HUNG_S = 60
-#: A record whose peers were cut off stays in the outbox for good, so shipping gives up on it.
-#: This is for the short run. In the long one, each test has a tighter limit of its own.
-QUIET_S = 10
-
-_hang_limit = threading.Lock()
 
 
 def draw_job(r, shapes):
@@ -36,25 +31,13 @@ def draw_job(r, shapes):
 
 
 @contextlib.contextmanager
-def hang_limit(wanted=True):
-    """Threads cannot be killed, so work that hangs prints their stacks and ends the process.
-
-    Where these are nested, the outermost counts. The long run puts one around each whole seed.
-    """
-    if not wanted or not _hang_limit.acquire(blocking=False):
-        yield
-        return
+def hang_limit():
+    """Threads cannot be killed, so a seed that hangs prints their stacks and ends the process."""
     faulthandler.dump_traceback_later(HUNG_S, exit=True, file=sys.__stderr__)
     try:
         yield
     finally:
         faulthandler.cancel_dump_traceback_later()
-        _hang_limit.release()
-
-
-def train(*args, **options):
-    with hang_limit():
-        return local.train(*args, **options)
 
 
 def fault_free_state(job):
@@ -111,13 +94,14 @@ def losing_peers(delays, spared=()):
 class Courier:
     """One agent's outbox, through which the evidence of all hosts reaches the service."""
 
-    def __init__(self, service, outbox, long_run):
-        self.service, self.outbox, self.long_run = service, outbox, long_run
+    def __init__(self, service, outbox):
+        self.service, self.outbox = service, outbox
 
     def ship(self, spools, quiet_s=math.inf, in_all_s=math.inf):
-        """Gives up after `quiet_s` without progress, or `in_all_s`. Only the long run uses them."""
-        if not self.long_run:
-            quiet_s, in_all_s = QUIET_S, math.inf
+        """Gives up after `quiet_s` without progress, or after `in_all_s`.
+
+        A record whose peers were cut off stays in the outbox for good.
+        """
         for path in sorted(spools.glob("*/outbox/*.ev"), key=lambda path: path.name):
             path.rename(self.outbox / path.name)
         left, changed = None, time.monotonic()

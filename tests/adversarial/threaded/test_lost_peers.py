@@ -11,6 +11,7 @@ from dataclasses import dataclass
 import pytest
 
 from replayaudit.replay import witnesses
+from replayaudit.standin.local import train
 from tests.adversarial.faults import unscheduled_corruption
 from tests.adversarial.history import Run, point
 from tests.adversarial.threaded.jobs import (
@@ -19,7 +20,6 @@ from tests.adversarial.threaded.jobs import (
     fault_free_state,
     hang_limit,
     losing_peers,
-    train,
 )
 from tests.support.keys import fix_key
 
@@ -102,7 +102,7 @@ def hidden_by_its_checksum(injection, run, trial, _peers_lost):
 
 def check(folder, courier, seed, r, trial, limits=(lost_with_a_peer,)):
     """Runs a trial. Each faulty chip must be named, unless one of `limits` excuses each fault."""
-    with hang_limit(courier.long_run):
+    with hang_limit():
         run_and_check(folder, courier, seed, r, trial, limits)
 
 

@@ -13,6 +13,7 @@ import pytest
 from replayaudit import PeerLostError
 from replayaudit.evidence_pb2 import Work
 from replayaudit.replay.witnesses import WitnessPool
+from replayaudit.standin.local import train
 from replayaudit.standin.worker import Host
 from tests.adversarial.faults import unscheduled_corruption
 from tests.adversarial.history import Run, point
@@ -21,14 +22,13 @@ from tests.adversarial.threaded.jobs import (
     fault_free_state,
     hang_limit,
     losing_peers,
-    train,
 )
 from tests.support.keys import fix_key
 
 
 @pytest.fixture(autouse=True)
-def one_hang_limit_for_each_seed(courier):
-    with hang_limit(courier.long_run):
+def one_hang_limit_for_each_seed(service):
+    with hang_limit():
         yield
 
 
