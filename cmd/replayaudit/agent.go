@@ -10,6 +10,7 @@ import (
 
 	"github.com/replayaudit/replayaudit/internal/agent"
 	"github.com/replayaudit/replayaudit/internal/credential"
+	"github.com/replayaudit/replayaudit/internal/idle"
 )
 
 func init() {
@@ -30,6 +31,7 @@ says so and exits with 0.`,
 	cmd.Flags().BoolVar(&config.Shared, "shared", false, "the spool is a second spool, which other hosts can write to: ship only what this host has tagged")
 	cobra.CheckErr(cmd.MarkFlagRequired("spool"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		idle.UseOneCore()
 		if config.Service, err = service(); err != nil {
 			return err
 		}

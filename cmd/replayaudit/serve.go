@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/replayaudit/replayaudit/internal/idle"
 	"github.com/replayaudit/replayaudit/internal/ledger"
 	"github.com/replayaudit/replayaudit/internal/server"
 )
@@ -47,6 +48,7 @@ Start a node with the same flags every time, whatever state its disk is in.`,
 	hooks := hookFlags(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("data"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		idle.UseCoresAsNeeded(cmd.Context())
 		if node.Cluster, err = ledger.ParseCluster(cluster); err != nil {
 			return err
 		}

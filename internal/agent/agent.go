@@ -99,14 +99,14 @@ func Run(ctx context.Context, config Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	changed, interval := make(chan struct{}, 1), scanEvery
-	if err := a.announceChanges(ctx, changed); err != nil {
+	changed, overflowed, interval := make(chan struct{}, 1), make(chan struct{}, 1), scanEvery
+	if err := a.announceChanges(ctx, changed, overflowed); err != nil {
 		a.Log.Warn("polling the outbox, since it cannot be watched", "error", err)
 		interval = pollEvery
 	}
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
-	go spool.followOverflow(ctx, changed) // not waited for, in case it hangs
+	go spool.followOverflow(ctx, overflowed, changed) // not waited for, in case it hangs
 	a.resumeFeedback(ctx)
 	for busyAt := time.Now(); ; {
 		names, err := spool.list()
@@ -126,6 +126,7 @@ func Run(ctx context.Context, config Config) error {
 		select {
 		case <-changed:
 		case <-ticker.C:
+			signal(overflowed)
 		case <-ctx.Done():
 			return nil
 		}
@@ -176,8 +177,9 @@ func (a *agent) mayLeave(held []string) bool {
 	return slices.Equal(names, held) || takeLock(a.spool) != nil
 }
 
-// announceChanges signals changed whenever a record appears in the outbox.
-func (a *agent) announceChanges(ctx context.Context, changed chan<- struct{}) error {
+// announceChanges signals changed whenever a record appears in the outbox, and overflowed whenever a link to a
+// second spool is touched.
+func (a *agent) announceChanges(ctx context.Context, changed, overflowed chan<- struct{}) error {
 	watcher, err := fsnotify.NewWatcher()
 	if err != nil {
 		return err
@@ -186,12 +188,17 @@ func (a *agent) announceChanges(ctx context.Context, changed chan<- struct{}) er
 		watcher.Close()
 		return err
 	}
+	// On a full disk this may fail, and the links are then looked at with each scan.
+	_ = os.Mkdir(a.spool.overflowLinks, 0o770)
+	_ = watcher.Add(a.spool.overflowLinks)
 	a.running.Go(func() {
 		defer watcher.Close()
 		for {
 			select {
 			case event := <-watcher.Events:
-				if event.Has(fsnotify.Create) && strings.HasSuffix(event.Name, ".ev") {
+				if filepath.Dir(event.Name) == a.spool.overflowLinks {
+					signal(overflowed)
+				} else if event.Has(fsnotify.Create) && strings.HasSuffix(event.Name, ".ev") {
 					signal(changed)
 				}
 			case <-watcher.Errors:

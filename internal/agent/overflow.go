@@ -11,7 +11,6 @@ import (
 // A worker leaves a link to that in SPOOL/overflow when it starts, and touches the link whenever it
 // has had to use it, which needs no room. The agent ships both outboxes as one.
 const (
-	overflowPeriod = 250 * time.Millisecond
 	// overflowRescan is how often a second spool is listed if its link was not touched. It is long, because
 	// all hosts share that file system.
 	overflowRescan = time.Minute
@@ -25,11 +24,9 @@ type overflow struct {
 	records             []string
 }
 
-// followOverflow keeps the list of overflowed records up to date. It runs in a goroutine of its own, because
-// a shared file system may hang.
-func (s *spool) followOverflow(ctx context.Context, changed chan<- struct{}) {
-	ticker := time.NewTicker(overflowPeriod)
-	defer ticker.Stop()
+// followOverflow updates the list of overflowed records whenever it is told to look. It runs in a goroutine of
+// its own, because a shared file system may hang.
+func (s *spool) followOverflow(ctx context.Context, look <-chan struct{}, changed chan<- struct{}) {
 	for seen := map[string]overflow{}; ; {
 		var records []string
 		seen = s.lookAtOverflow(seen)
@@ -40,7 +37,7 @@ func (s *spool) followOverflow(ctx context.Context, changed chan<- struct{}) {
 			signal(changed)
 		}
 		select {
-		case <-ticker.C:
+		case <-look:
 		case <-ctx.Done():
 			return
 		}

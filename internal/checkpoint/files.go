@@ -115,12 +115,9 @@ func markedDamaged(folder string) error {
 }
 
 func hashFiles(c *pb.Checkpoint) error {
-	var totalBytes uint64
+	tooLarge := totalBytes(c) > MaxHashedBytes
 	for _, f := range c.Files {
-		totalBytes += f.SizeBytes
-	}
-	for _, f := range c.Files {
-		if totalBytes > MaxHashedBytes && f.Name != manifest {
+		if tooLarge && f.Name != manifest {
 			continue
 		}
 		digest, err := Digest(locate(c.Path, f.Name))
@@ -132,6 +129,13 @@ func hashFiles(c *pb.Checkpoint) error {
 		}
 	}
 	return nil
+}
+
+func totalBytes(c *pb.Checkpoint) (total uint64) {
+	for _, f := range c.Files {
+		total += f.SizeBytes
+	}
+	return total
 }
 
 // Digest returns a file's XXH3-128 in canonical hexadecimal.

@@ -28,9 +28,10 @@ const (
 	statRestFactor = 10
 	maxStatRest    = time.Second
 	// Silent corruption changes no metadata, so contents are hashed again now and then, using at most 1/200
-	// of the time.
-	hashRestFactor = 200
-	minHashRest    = 2 * time.Second
+	// of the time, and of the file system's bandwidth no more than rehashBytesPerS.
+	rehashBytesPerS = 4 << 20
+	hashRestFactor  = 200
+	minHashRest     = 2 * time.Second
 	// Change times come from a coarse clock: a write this soon after another may not move them.
 	clockTick = 20 * time.Millisecond
 )
@@ -149,6 +150,9 @@ func (m *Monitor) hash(stamps []stamp) hashResult {
 	start := time.Now()
 	err := hashFiles(m.checkpoint)
 	rest := max(hashRestFactor*time.Since(start), minHashRest)
+	if size := totalBytes(m.checkpoint); size <= MaxHashedBytes {
+		rest = max(rest, time.Duration(size/rehashBytesPerS)*time.Second)
+	}
 	if slices.ContainsFunc(stamps, func(s stamp) bool { return start.Sub(time.Unix(0, s.changedNs)).Abs() < clockTick }) {
 		stamps = nil
 	}

@@ -50,6 +50,10 @@ func (l *Ledger) routePeerPort() {
 	l.mux.Handle("/ledger/", l.AdminHandler())
 	l.mux.Handle("GET /ledger/report", handler(func(w http.ResponseWriter, _ *http.Request) error {
 		l.asked.Store(true)
+		select {
+		case l.justAsked <- struct{}{}:
+		default:
+		}
 		return json.NewEncoder(w).Encode(l.report())
 	}))
 	l.mux.Handle("GET /ledger/lifeline/{ticket}", handler(l.serveLiveness))

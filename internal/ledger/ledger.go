@@ -17,15 +17,16 @@ import (
 
 // Ledger is one node of the replicated ledger. Its methods are safe for concurrent use.
 type Ledger struct {
-	cfg     Config
-	disk    *disk
-	net     peerNet
-	mux     *http.ServeMux
-	client  *http.Client
-	stop    context.CancelFunc
-	done    chan struct{}
-	backups chan struct{} // one token for each backup being sent
-	asked   atomic.Bool   // a peer has fetched our report since we last polled as the leader
+	cfg       Config
+	disk      *disk
+	net       peerNet
+	mux       *http.ServeMux
+	client    *http.Client
+	stop      context.CancelFunc
+	done      chan struct{}
+	backups   chan struct{} // one token for each backup being sent
+	asked     atomic.Bool   // a peer has fetched our report since we last polled as the leader
+	justAsked chan struct{} // tells maintain of that
 
 	mu            sync.Mutex
 	changed       chan struct{}
@@ -60,7 +61,7 @@ func Open(ctx context.Context, cfg Config) (*Ledger, error) {
 	l := &Ledger{
 		cfg: cfg, net: peerNet{cfg.Credential}, mux: http.NewServeMux(), done: make(chan struct{}), changed: make(chan struct{}),
 		status: Status{Name: cfg.Name, Release: version.Release, Format: version.Ledger, Reason: "starting", Members: cfg.Cluster}, phase: busy,
-		backups: make(chan struct{}, maxBackups),
+		backups: make(chan struct{}, maxBackups), justAsked: make(chan struct{}, 1),
 	}
 	if l.client, err = l.net.client(cfg.Name); err != nil {
 		return nil, err

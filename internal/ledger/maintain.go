@@ -8,6 +8,8 @@ import (
 
 const (
 	runningPoll = 250 * time.Millisecond
+	// steadyPoll takes its place while there is a leader and nothing to do.
+	steadyPoll = time.Second
 	// A waiting node keeps fetching everyone's report, so the leader polls its peers whenever its own has
 	// been fetched. It also polls every idlePollInterval, to find a node that it can reach but that cannot
 	// reach it.
@@ -21,15 +23,16 @@ var errStoppedForColdStart = errors.New("stopping, to compare disks with the oth
 
 var firstPoll = time.Now()
 
-// untilPoll returns the time to the next tick of runningPoll. All of a node's loops wake on the same ticks,
+// untilTick returns the time to the next multiple of period. All of a node's loops wake on the same ticks,
 // because waking up is most of an idle node's cost.
-func untilPoll() time.Duration { return runningPoll - time.Since(firstPoll)%runningPoll }
+func untilTick(period time.Duration) time.Duration { return period - time.Since(firstPoll)%period }
 
 // maintain runs for as long as member m does. On the leader, it admits waiting nodes. When there is no
 // leader, it stops the member once this generation cannot recover, so that a cold start can follow.
 func (l *Ledger) maintain(m *member) {
 	lastLed, lastPoll := time.Now(), time.Time{}
-	for ; m.ctx.Err() == nil; sleep(m.ctx, untilPoll()) {
+	for steady := false; m.ctx.Err() == nil; l.rest(m, steady) {
+		steady = false
 		r, head, err := m.readRoster(m.ctx)
 		if err != nil {
 			continue // damage has already stopped the member
@@ -51,7 +54,7 @@ func (l *Ledger) maintain(m *member) {
 			if full {
 				l.handOver(m, r)
 			}
-			lastLed = time.Now()
+			lastLed, steady = time.Now(), err == nil && !full
 		case 0:
 			rs := l.pollPeers(m.ctx, r.peers())
 			stuck := time.Since(lastLed) > stuckAfter
@@ -67,9 +70,23 @@ func (l *Ledger) maintain(m *member) {
 				m.fail(errStoppedForColdStart)
 			}
 		default:
-			lastLed = time.Now()
+			lastLed, steady = time.Now(), true
 		}
 	}
+}
+
+// rest waits between two rounds of maintain. If all was steady it waits longer, unless the leader changes or a
+// peer fetches this node's report.
+func (l *Ledger) rest(m *member, steady bool) {
+	if steady {
+		select {
+		case <-time.After(untilTick(steadyPoll)):
+			return
+		case <-(*m.leaderCtx.Load()).Done():
+		case <-l.justAsked:
+		}
+	}
+	sleep(m.ctx, untilTick(runningPoll))
 }
 
 // admitWaiting replaces each waiting node's old raft ID in the roster by its new one. The roster was read

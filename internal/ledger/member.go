@@ -15,12 +15,12 @@ import (
 	"github.com/replayaudit/replayaudit/internal/ledger/etcd"
 )
 
-// electionTicks makes a follower call an election after 8 to 16 heartbeats of silence: 0.8 to 1.6 s. Only the
+// electionTicks makes a follower call an election after 5 to 9 heartbeats of silence: 1 to 1.8 s. Only the
 // tests of failover.go change it.
-var electionTicks = 8
+var electionTicks = 5
 
 const (
-	heartbeatMs    = 100
+	heartbeatMs    = 200
 	requestTimeout = 5 * time.Second
 	leaderPoll     = 25 * time.Millisecond
 	scrubEvery     = 10 * time.Minute
@@ -122,7 +122,7 @@ func (m *member) catchUp() {
 // copy skip appends that the others apply.
 func (m *member) scrub() {
 	releasedAtBytes := int64(0)
-	for last := time.Now(); m.ctx.Err() == nil; sleep(m.ctx, untilPoll()) {
+	for last := time.Now(); m.ctx.Err() == nil; sleep(m.ctx, untilTick(steadyPoll)) {
 		m.streams(m.ctx, math.MaxInt64)
 		if time.Since(last) > scrubEvery {
 			m.walk(func(string, Entry) error { return nil })
@@ -166,7 +166,7 @@ func (l *Ledger) watch(m *member) {
 			revision = now
 			l.update(func() { l.status.SizeBytes = m.etcd.BytesInUse() })
 		}
-		poll := untilPoll()
+		poll := untilTick(steadyPoll)
 		if unready != "" {
 			poll = leaderPoll
 		}

@@ -173,17 +173,19 @@ func (r *run) reached() *pb.Point {
 
 // watchActivity records changes in every run's activity, whenever this node is the leader.
 func (s *server) watchActivity(ctx context.Context) {
-	ticker := time.NewTicker(activityPeriod)
-	defer ticker.Stop()
 	var since, lookedAt time.Time
 	for {
 		select {
-		case <-ticker.C:
+		case <-time.After(activityPeriod):
 		case <-ctx.Done():
 			return
 		}
 		l := s.leader.Load()
-		if !l.here || s.mustBeCaughtUp() != nil {
+		if !l.here {
+			<-l.ctx.Done() // until the leader changes, or the node stops
+			continue
+		}
+		if s.mustBeCaughtUp() != nil {
 			continue
 		}
 		now := time.Now()

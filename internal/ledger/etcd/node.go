@@ -13,6 +13,7 @@ import (
 	"errors"
 	"net/http"
 	"time"
+	_ "unsafe" // for go:linkname
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
@@ -30,6 +31,14 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 )
+
+// watchResyncPeriod is how often etcd wakes to look for watches that have fallen behind. It has no setting,
+// and at its 100 ms that is a third of an idle node's cost. The ledger polls as well as watching.
+//
+//go:linkname watchResyncPeriod go.etcd.io/etcd/server/v3/storage/mvcc.watchResyncPeriod
+var watchResyncPeriod time.Duration
+
+func init() { watchResyncPeriod = 5 * time.Second }
 
 // TLS names the files of a credential. The zero value means none.
 type TLS = transport.TLSInfo
