@@ -29,6 +29,8 @@ HERE = Path(__file__).parent
 BINARY = Path(sys.executable).with_name("replayaudit")
 #: Checks on the method: unaudited jobs with this many seconds of work planted in every step.
 CONTROLS = {"off-again": 0, "planted-50ms": 0.05}
+#: The stand-in's, unless the scenario says.
+MICRO_BATCHES = 4
 TABLES = {"CPU s": "cpu_s", "peak MiB": "peak_mib", "a worker's CPU ms a step": "phases_ms"}
 #: Student's t for a 95% interval, from 2 rounds on.
 STUDENT = (12.71, 4.3, 3.18, 2.78, 2.57, 2.45, 2.36, 2.31, 2.26)
@@ -122,6 +124,10 @@ class Run:
             name: round(1000 * mean(each[name] for each in phases) / job["steps"], 1)
             for name in phases[0]
         }
+        if self._audited:
+            samples = lines["spans"][0]["samples"]
+            owed = max(0, job["steps"] / samples["period"] - samples["taken"])
+            result["owed_steps"] = round(owed / job.get("micro_batches", MICRO_BATCHES), 4)
         return result | {"cpu_s": team.cpu_s, "peak_mib": team.peak_mib, "problems": problems}
 
     def _lengths_s(self, spans) -> list[float]:
@@ -197,9 +203,17 @@ def pairs(results: list[dict]) -> dict[str, list[tuple[dict, dict]]]:
     return found
 
 
+def charged_s(run: dict) -> float:
+    """Its time, and that of the samples that are due at their true rate but fell outside its steps.
+
+    A sample is charged as a micro-batch's share of a whole step, which is a little too much.
+    """
+    return run["wall_s"] * (1 + run.get("owed_steps", 0) / run["steps"])
+
+
 def overheads(results: list[dict]) -> dict[str, list[float]]:
     return {
-        variant: [100 * (run["wall_s"] / off["wall_s"] - 1) for run, off in rounds]
+        variant: [100 * (charged_s(run) / off["wall_s"] - 1) for run, off in rounds]
         for variant, rounds in pairs(results).items()
     }
 
@@ -234,7 +248,7 @@ def report(results: list[dict]) -> bool:
                 print(f"  {title}:", ", ".join(parts))
     print(f"the exchange is {exchange_share(results):.1%} of the unaudited step")
     for variant, percents in overheads(results).items():
-        added_ms = [1000 * (a["wall_s"] - b["wall_s"]) / steps for a, b in pairs(results)[variant]]
+        added_ms = [1000 * (charged_s(a) - b["wall_s"]) / steps for a, b in pairs(results)[variant]]
         rounds = ", ".join(f"{percent:.2f}" for percent in percents)
         print(f"overhead of {variant}: {interval(percents, 2)}%,", end=" ")
         print(f"or {interval(added_ms, 0)} ms a step; rounds: {rounds}")

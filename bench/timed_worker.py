@@ -9,13 +9,15 @@ import sys
 import time
 from pathlib import Path
 
+from replayaudit.replay import sampling
 from replayaudit.standin.chip import Chip
 from replayaudit.standin.exchange import Butterfly
 from replayaudit.standin.model import Model
 
 PLANTED_S = float(sys.argv.pop(1))
 spans = {"exchange": [], "tally": []}
-plain_commit = Model.commit
+plain_commit, plain_replay_part = Model.commit, Model.replay_part
+samples = {"taken": 0, "period": sampling.VERIFIED_PERIOD_STEPS}
 phases_s, nested_s = {}, [0.0]
 
 
@@ -54,6 +56,12 @@ def commit(model: Model) -> None:
     plain_commit(model)
 
 
+def replay_part(*arguments):
+    samples["taken"] += 1
+    return plain_replay_part(*arguments)
+
+
+Model.replay_part = replay_part
 for each in spans:
     meter(each)
 # On a small model the clock's own calls would slow both jobs, and so flatter the audit.
@@ -67,4 +75,4 @@ if PLANTED_S:
 try:
     runpy.run_module("replayaudit.standin", run_name="__main__")
 finally:
-    print(json.dumps({"kind": "spans", "phases_s": phases_s, **spans}))
+    print(json.dumps({"kind": "spans", "phases_s": phases_s, "samples": samples, **spans}))

@@ -351,12 +351,20 @@ def test_a_lone_healthy_host_does_not_doubt_its_own_copy(tmp_path):
 
 
 @pytest.mark.parametrize(("hosts", "chips"), [(4, 2), (3, 2), (3, 1)])
-@pytest.mark.parametrize("audit", [{}, {"audit": "replay", "replay_share": 1}])
-def test_a_bad_auditor_is_convicted_and_taints_nothing(tmp_path, hosts, chips, audit):
-    bad = fault("weight_grad", ["h2w0"], during=["replay"], steps=list(range(1, 9)))
-    run = Run(tmp_path, bad, hosts=hosts, workers_per_host=chips, on_named="continue", **audit)
+@pytest.mark.parametrize(
+    "job",
+    [
+        {"steps": 8, "replay_share": 0.005},  # any share brings a sample before each checkpoint
+        {"steps": 8, "audit": "replay", "replay_share": 1},
+        {"steps": 199, "checkpoint_every": 199, "max_steps_per_s": 1000},
+    ],
+)
+def test_a_bad_auditor_is_convicted_and_taints_nothing(tmp_path, hosts, chips, job):
+    steps = job["steps"]
+    bad = fault("weight_grad", ["h2w0"], during=["replay"], steps=list(range(1, steps + 1)))
+    run = Run(tmp_path, bad, hosts=hosts, workers_per_host=chips, on_named="continue", **job)
     assert run.convicted == {"h2w0"}
-    assert run.grades[8] == "clean"
+    assert run.grades[steps] == "clean"
 
 
 def test_two_hosts_convict_nobody(tmp_path):

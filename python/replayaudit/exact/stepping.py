@@ -122,7 +122,8 @@ class Stepper:
 
     def _replay_sample(self, gradient: Gradient) -> tuple[list[Claim], int]:
         """Returns this worker's replays, and a number that sums to 0 if everyone's match."""
-        world, sample = self.world, self._sampling.at(self.world.step)
+        world = self.world
+        sample = self._sampling.at(world.step, verified=world.lineage.grade == Grade.clean)
         if sample is None:
             return [], 0
         audited, replays, mismatch = world.roster.audited_by(world.rank, sample.pairing), [], 0

@@ -3,6 +3,8 @@
 Steps are divided into windows, and one random step of each window has a sample. All ranks replay in
 that same step. If each chose its own, some rank would be replaying in every step, and the whole job
 would wait for it.
+
+While every step is verified bit for bit, a sample only guards the checks, and can be rarer.
 """
 
 import math
@@ -11,6 +13,9 @@ from dataclasses import dataclass
 from replayaudit.digest import draw
 
 MAX_WINDOW_STEPS = 50
+#: The steps from one sample to the next while all are verified. It is prime, so that the samples do
+#: not keep missing a fault that has a period of its own.
+VERIFIED_PERIOD_STEPS = 199
 
 
 @dataclass(frozen=True, slots=True)
@@ -26,6 +31,7 @@ class Sampling:
 
     def __init__(self, key: bytes, micro_batches: int, share: float, checkpoint_every: int) -> None:
         self._key, self._micro_batches, self._period = key, micro_batches, checkpoint_every
+        self._no_share_asked = share == 0
         wanted = share * micro_batches  # replays a step
         self._parts = max(1, math.ceil(wanted - 1e-9))
         self._window_steps = MAX_WINDOW_STEPS
@@ -33,12 +39,20 @@ class Sampling:
             self._window_steps = min(MAX_WINDOW_STEPS, round(self._parts / wanted))
         self.share = self._parts / (self._window_steps * micro_batches)
 
-    def at(self, step: int) -> Sample | None:
-        """The sample of `step`, if it has one. A checkpoint cuts its window short."""
-        into_period = (step - 1) % self._period
-        into_window = into_period % self._window_steps
-        length = min(self._window_steps, self._period - (into_period - into_window))
-        if draw(self._key, "step", step - into_window) % length != into_window:
+    def at(self, step: int, verified: bool = False) -> Sample | None:
+        """The sample of `step`, if it has one. `verified` says that all earlier steps are clean."""
+        if verified and self._no_share_asked:
+            due = (step + draw(self._key, "phase")) % VERIFIED_PERIOD_STEPS == 0
+        else:
+            due = self._is_drawn_in_window(step)
+        if not due:
             return None
         order = sorted(range(self._micro_batches), key=lambda part: draw(self._key, step, part))
         return Sample(order[: self._parts], draw(self._key, "pairing", step))
+
+    def _is_drawn_in_window(self, step: int) -> bool:
+        """A checkpoint cuts its window short."""
+        into_period = (step - 1) % self._period
+        into_window = into_period % self._window_steps
+        length = min(self._window_steps, self._period - (into_period - into_window))
+        return draw(self._key, "step", step - into_window) % length == into_window
