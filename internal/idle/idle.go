@@ -17,7 +17,7 @@ const (
 	lookEvery = 500 * time.Millisecond
 	// A process is busy if it uses more than this share of one core, and idle again after calmLooks
 	// looks without that.
-	busyShare = 0.1
+	busyShare = 0.25
 	calmLooks = 6
 )
 
