@@ -29,8 +29,8 @@ const (
 	maxStatRest    = time.Second
 	// Silent corruption changes no metadata, so contents are hashed again now and then, using at most 1/200
 	// of the time, and of the file system's bandwidth no more than rehashBytesPerS.
-	rehashBytesPerS = 4 << 20
 	hashRestFactor  = 200
+	rehashBytesPerS = 4 << 20
 	minHashRest     = 2 * time.Second
 	// Change times come from a coarse clock: a write this soon after another may not move them.
 	clockTick = 20 * time.Millisecond

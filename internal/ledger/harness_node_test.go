@@ -80,7 +80,7 @@ func runNode(encoded string) {
 			}
 			m.tellRaft(raftpb.MsgForgetLeader)
 			m.tellRaft(raftpb.MsgHup)
-			time.Sleep(4 * heartbeatMs * time.Millisecond)
+			time.Sleep(400 * time.Millisecond)
 		case "term":
 			resp.Term = l.runningMember().etcd.Server().Term()
 		case "head":

@@ -8,7 +8,7 @@ import (
 
 const (
 	runningPoll = 250 * time.Millisecond
-	// steadyPoll takes its place while there is a leader and nothing to do.
+	// steadyPoll takes its place while there is a leader and nothing to do, except in the search for damage.
 	steadyPoll = time.Second
 	// A waiting node keeps fetching everyone's report, so the leader polls its peers whenever its own has
 	// been fetched. It also polls every idlePollInterval, to find a node that it can reach but that cannot

@@ -122,7 +122,7 @@ func (m *member) catchUp() {
 // copy skip appends that the others apply.
 func (m *member) scrub() {
 	releasedAtBytes := int64(0)
-	for last := time.Now(); m.ctx.Err() == nil; sleep(m.ctx, untilTick(steadyPoll)) {
+	for last := time.Now(); m.ctx.Err() == nil; sleep(m.ctx, untilTick(runningPoll)) {
 		m.streams(m.ctx, math.MaxInt64)
 		if time.Since(last) > scrubEvery {
 			m.walk(func(string, Entry) error { return nil })

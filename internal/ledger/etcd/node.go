@@ -38,7 +38,7 @@ import (
 //go:linkname watchResyncPeriod go.etcd.io/etcd/server/v3/storage/mvcc.watchResyncPeriod
 var watchResyncPeriod time.Duration
 
-func init() { watchResyncPeriod = 5 * time.Second }
+func init() { watchResyncPeriod = time.Second }
 
 // TLS names the files of a credential. The zero value means none.
 type TLS = transport.TLSInfo

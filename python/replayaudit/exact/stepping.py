@@ -59,6 +59,7 @@ class Stepper:
         self.world, self._settings, self._sampling = world, settings, sampling
         self.manager = Manager(world, settings, self._write, open_claims, saved)
         self._began_s, self._spent_before_s = perf_counter(), audit_time.spent_s
+        self._checks_were_exact = False  # in the last step, on every rank
 
     def step(self) -> None:
         """Runs a step. If it is sound, the audit makes ranks wait only once, at the tally."""
@@ -88,6 +89,7 @@ class Stepper:
         grade = Grade.screened if draft.sums["tolerant"] else Grade.clean
         if draft.sums["unchecked"] and self._sampling.share < 1:
             grade = Grade.sampled
+        self._checks_were_exact = grade == Grade.clean
         reopened = self.manager.take_open_claims()
         reasons = reasons_in(
             {**draft.sums, "exchange": not draft.sum_is_right, "reopened": reopened}
@@ -123,7 +125,8 @@ class Stepper:
     def _replay_sample(self, gradient: Gradient) -> tuple[list[Claim], int]:
         """Returns this worker's replays, and a number that sums to 0 if everyone's match."""
         world = self.world
-        sample = self._sampling.at(world.step, verified=world.lineage.grade == Grade.clean)
+        verified = self._checks_were_exact and world.lineage.grade == Grade.clean
+        sample = self._sampling.at(world.step, verified)
         if sample is None:
             return [], 0
         audited, replays, mismatch = world.roster.audited_by(world.rank, sample.pairing), [], 0
