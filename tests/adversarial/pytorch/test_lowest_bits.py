@@ -17,13 +17,16 @@ FLIPS += [(each, "weight_grad", 64) for each in PARALLEL]
 FLIPS += [(each, "reduction_sum", 1) for each in PARALLEL if each != "pp"]  # which sums nothing
 
 
+def lowest_bit(output, elements):
+    """It repeats, so that running the work twice on one chip does not show it."""
+    return fault("h2w0", 3, output=output, bits=[0], elements=elements, on_recompute="identical")
+
+
 @pytest.mark.parametrize(("parallel", "output", "elements"), FLIPS)
 def test_nothing_after_a_lowest_bit_is_clean(tmp_path, service, parallel, output, elements):
     job = Job(tmp_path, service, parallel, steps=4, model_seed=7310)
     spare_from_samples(job, 3)
-    # It repeats, or the shadow would see it at once.
-    how = {"output": output, "bits": [0], "elements": elements, "on_recompute": "identical"}
-    trained = job.train(fault("h2w0", 3, **how))
+    trained = job.train(lowest_bit(output, elements))
     if (trained.codes, elements) == ({STOPPED}, 64):  # One of so many may fail a check.
         assert (job.named, max(job.grades)) == ([("h2w0", 3)], "attempt-1-step-2")
         return
@@ -35,6 +38,17 @@ def test_nothing_after_a_lowest_bit_is_clean(tmp_path, service, parallel, output
         assert (output, elements) == ("weight_grad", 1), "an error that was rounded away is clean"
         return
     assert (record.codes, record.of("stopped")[0]["step"]) == ({STOPPED}, 3)
-    assert job.named == [("h2w0", 3)] * (output == "weight_grad")
     assert "clean" not in job.grades.values()
+    if output != "weight_grad" or parallel in ("tp", "pp"):  # No replica can be a witness to it.
+        assert job.named == []
+        return
+    # It is only a suspect if its first wrong value is where other labels would show too.
+    assert job.named == [("h2w0", 3)] or (job.named, job.suspects) == ([], {"h2w0"})
     assert "attempt-1-step-2" in service.command("resume", job.run, "--accept", "screened").stdout
+
+
+@pytest.mark.parametrize(("parallel", "output", "elements"), [f for f in FLIPS if "grad" in f[1]])
+def test_a_sample_names_the_chip_for_a_lowest_bit(tmp_path, service, parallel, output, elements):
+    job = Job(tmp_path, service, parallel, steps=4, model_seed=7310, replay_share=1)
+    assert job.train(lowest_bit(output, elements)).codes == {STOPPED}
+    assert (job.named, max(job.grades)) == ([("h2w0", 3)], "attempt-1-step-2")

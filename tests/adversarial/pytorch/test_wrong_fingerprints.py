@@ -15,7 +15,7 @@ def test_a_wrong_fingerprint_that_repeats_names_its_chip(
     tmp_path, service, parallel, on_named, onset, key
 ):
     fix_key(tmp_path / "run", key)
-    job = Job(tmp_path, service, parallel, steps=6, on_named=on_named)
+    job = Job(tmp_path, service, parallel, steps=6, on_named=on_named, replay_share=1)
     wrong = {"id": "c", "chips": ["h1w0"], "output": "evidence", "onset": onset, "every": 1}
     record = job.train(wrong | {"on_recompute": "identical"})
     assert [chip for chip, _ in job.named] == ["h1w0"]

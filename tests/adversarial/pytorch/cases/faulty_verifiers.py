@@ -35,7 +35,7 @@ class VerifierSumsWronglyOnce(DataChangedInTensor):
     def fault(self, step, during):
         if self.host[0] == "v" and (step, during) == (self.at, self.half) and self.at:
             self.at = 0
-            return Flip("allreduce_", spared=1)  # A verifier sums twice, and keeps the second.
+            return Flip("allreduce_")
 
     def wrap(self, layers):
         return nn.ModuleDict({"inner": layers})
@@ -51,13 +51,14 @@ class VerifierSumsWronglyOnceLater(VerifierSumsWronglyOnce):
 
 
 class VerifierSumsWronglyOnceInUpdate(VerifierSumsWronglyOnce):
-    """In the all-reduce of the gradient's norm, as clipping shards needs."""
+    """In the all-reduce of the gradient's norm, as clipping shards needs. Every bit of it counts."""
 
     at, half = 5, "update"
 
     def update(self):
         norms = torch.stack([each.grad.norm() for each in self.model.parameters()])
         dist.all_reduce(norms)
+        self.optimizer.param_groups[0]["lr"] = float(norms[1].view(torch.int32) % 7 + 1) / 700
         super().update()
 
 
