@@ -72,6 +72,8 @@ class UpdateCheck:
                 return call.run()[0]
         parts = list(_parts(call)) if call.operator.for_each and self.twice else [call]
         results = list(map(self._run_in_slices, parts))
+        if self.sampler:  # An input may have changed since it was rechecked, and before both runs.
+            self._recheck(call)
         if len(results) == 1 or results[0] is None:
             return results[0]
         return [each for part in results for each in part]
