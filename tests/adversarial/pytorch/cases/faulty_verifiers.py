@@ -29,13 +29,13 @@ class ProofIsWrittenWrongly(Job):
 class VerifierSumsWronglyOnce(DataChangedInTensor):
     """The original is sound. The proof's all-reduce is off by one bit, once, in step 1."""
 
-    at, half = 1, "train"
+    at, half, spared = 1, "train", 1
     batch = Job.batch
 
     def fault(self, step, during):
         if self.host[0] == "v" and (step, during) == (self.at, self.half) and self.at:
             self.at = 0
-            return Flip("allreduce_")
+            return Flip("allreduce_", spared=self.spared)
 
     def wrap(self, layers):
         return nn.ModuleDict({"inner": layers})
@@ -53,7 +53,7 @@ class VerifierSumsWronglyOnceLater(VerifierSumsWronglyOnce):
 class VerifierSumsWronglyOnceInUpdate(VerifierSumsWronglyOnce):
     """In the all-reduce of the gradient's norm, as clipping shards needs. Every bit of it counts."""
 
-    at, half = 5, "update"
+    at, half, spared = 5, "update", 0
 
     def update(self):
         norms = torch.stack([each.grad.norm() for each in self.model.parameters()])
