@@ -94,6 +94,8 @@ class GradientAudit:
         self.passed = False
         for _ in range(MAX_REPAIR_RUNS):
             finding, redo = self._examine(gradient, run, changed, repairs)
+            if self.passed and (damage := self._damage_while_aside(gradient, run)).spoiled:
+                finding, redo, self.passed = damage, True, False
             if not finding.spoiled:
                 self._response.to(finding, repairable=True)
                 self.outliers.learn(largest, outlier)
@@ -157,6 +159,13 @@ class GradientAudit:
         if inquest.unrepeatable:
             self._note_unrepeatable(inquest.unrepeatable)
         return finding, inquest.merely_odd and not tainted
+
+    def _damage_while_aside(self, gradient: Gradient, run: Run) -> Finding:
+        """A sample keeps the gradients waiting in memory for as long as a step takes."""
+        calls, before = CallInquest(self._witness, ""), run.outputs
+        run.note_outputs(gradient)
+        changed = calls.suspect("its gradients changed during a sample" * (run.outputs != before))
+        return calls.close() if changed else Finding()
 
     def _is_drawn(self, step: int) -> bool:
         window, place = divmod(step, self._period)

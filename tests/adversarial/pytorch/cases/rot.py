@@ -23,7 +23,7 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils._pytree import tree_leaves
 from torch.utils.checkpoint import checkpoint
 
-from .job import Job, innocents
+from .job import Job, innocents, rot
 
 FLIPS = 3
 
@@ -97,6 +97,33 @@ class Rotting(Job):
             yield "it finished with other weights"
         elif ended != plain and run.train("r", run.offered()) != plain:
             yield "the checkpoint on offer is spoilt"
+        yield from innocents(run, "h2")
+
+
+class GradientRotsDuringASample(Job):
+    """The gradient that is to be applied changes while its chip replays another's batch."""
+
+    def build(self):
+        self.options, self.gradients, self.at = {"replay_share": 1}, {}, 4
+        return super().build()
+
+    def gradient(self, batch):
+        super().gradient(batch)
+        self.note_gradient()
+
+    def note_gradient(self):
+        self.gradients.setdefault(self.step, self.model.module[2].bias.grad)
+
+    def fault(self, step, during):
+        if (self.host, step, during) == ("h2", self.at, "replay"):
+            self.at = 0
+            rot(self.gradients[step], 22)
+
+    def check(self, run):
+        if run.train() != run.unaudited():
+            yield "it did not finish with the right weights"
+        if not any(name.startswith("attempt-2") for name in run.grades()):
+            yield "the step was not redone"
         yield from innocents(run, "h2")
 
 
