@@ -1,9 +1,9 @@
-"""A chip whose fingerprints go wrong, alike in every run of a call, is named and spoils nothing."""
+"""A chip whose fingerprints go wrong, alike in every run of a call, is named by a sample."""
 
 import pytest
 
 from tests.support.keys import fix_key
-from tests.torch.test_llama import Job, final
+from tests.torch.test_llama import STOPPED, Job, final
 
 
 @pytest.mark.parametrize("key", range(3))
@@ -19,5 +19,9 @@ def test_a_wrong_fingerprint_that_repeats_names_its_chip(
     wrong = {"id": "c", "chips": ["h1w0"], "output": "evidence", "onset": onset, "every": 1}
     record = job.train(wrong | {"on_recompute": "identical"})
     assert [chip for chip, _ in job.named] == ["h1w0"]
-    assert final(record) == job.unaudited()
-    assert [grade for name, grade in job.grades.items() if name.endswith("-6")] == ["screened"]
+    # Such a chip cannot show that its gradients were right, so the audit must assume the worst.
+    later = {grade for name, grade in job.grades.items() if int(name.split("-")[-1]) >= onset}
+    if on_named == "repair":
+        assert (record.codes, later) == ({STOPPED}, set())
+    else:
+        assert (final(record), later) == (job.unaudited(), {"tainted"})
