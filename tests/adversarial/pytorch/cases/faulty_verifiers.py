@@ -51,7 +51,7 @@ class VerifierSumsWronglyOnceLater(VerifierSumsWronglyOnce):
 
 
 class VerifierSumsWronglyOnceInUpdate(VerifierSumsWronglyOnce):
-    """In the all-reduce of the gradient's norm, as clipping shards needs. Every bit of it counts."""
+    """In the all-reduce of the gradient's norm, as clipping shards needs. Every bit counts."""
 
     at, half, spared = 5, "update", 0
 
