@@ -232,7 +232,12 @@ class Stepper:
     def _tally_gradient(self, run: Run) -> list[Recheck]:
         """Returns the state that has changed at rest since the last tally."""
         recorder, runner, gradient = run.recorder, self._runner, self.current
-        rechecks, wrong_sums = self._recheck(self._lasting), [recorder.exchange.sums.wrong()]
+        # The update rechecks an optimizer's state. Doing so now too pays only with a spare copy.
+        later = "optimizer." if self._level.update and self._spare_bytes < 0 else ()
+        rechecks = self._recheck(
+            {n: t for n, t in self._lasting.items() if not n.startswith(later)}
+        )
+        wrong_sums = [recorder.exchange.sums.wrong()]
         waiting = gradient.fingerprints, runner.added_to, *(each.fingerprints for each in rechecks)
         recorder.resolve(wrong_sums, *waiting)
         changed = [each for each in rechecks if each.changed]
@@ -269,8 +274,8 @@ class Stepper:
             seed = draw(self._world.folder.key(), "calls", step)
             sampler = Sampler(self._settings.max_sample_bytes, self._sampled_bytes, seed)
         twice, limit = self._level.update or bool(sampler), self._settings.max_spare_bytes
-        gradients = list(map(local, state.gradients()))
-        spares = sum(each.nbytes for each in gradients) <= self._spare_bytes
+        gradients = {name: local(each) for name, each in state.named_gradients().items()}
+        spares = sum(each.nbytes for each in gradients.values()) <= self._spare_bytes
         check = UpdateCheck(state.device, self.held, gradients, twice, limit, spares, sampler)
         self._update = Update(check, entry, grade, set(map(id, state.optimizers)))
         self._update.buffers = fingerprints_of(state.buffers())

@@ -4,7 +4,7 @@ It has few operators, so each is run twice, whatever the optimizer. Replicas tha
 update vote on its result instead, which costs only a fingerprint (../replay/replicas.py).
 """
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from itertools import repeat
 from typing import Any
 
@@ -34,7 +34,7 @@ class UpdateCheck:
         self,
         device: torch.device,
         held: Held,
-        gradients: Sequence[Tensor],
+        gradients: Mapping[str, Tensor],
         twice: bool,
         spare_bytes: int,
         spares: bool,
@@ -48,8 +48,8 @@ class UpdateCheck:
         self._rechecks: list[Recheck] = []
         self._spares = spares
         #: The storages of the gradients, which are checked as they are used.
-        self._gradients = {id(each.untyped_storage()) for each in gradients}
-        for each in gradients:
+        self._gradients = {id(each.untyped_storage()): name for name, each in gradients.items()}
+        for each in gradients.values():
             held.hold(each, spare=spares)
 
     def on_call(
@@ -132,16 +132,17 @@ class UpdateCheck:
         return result, list(zip(outputs, first, twins, strict=True))
 
     def _recheck(self, call: Call) -> None:
-        """Rechecks what a call reads, if it does not write that too.
+        """Rechecks what a call reads, unless replicas will vote on that.
 
         A change that the next tally finds in the state is thus known to have done no harm.
         """
-        written = set(map(id, call.written()))
         with internals.unwatched():
             for each in (each for each in call.tensors() if each.layout is torch.strided):
-                is_read = self.twice and id(each) not in written
-                if is_read or self.sampler or id(each.untyped_storage()) in self._gradients:
-                    found = self._held.recheck(each)
+                name = self._gradients.get(id(each.untyped_storage()), "")
+                if name or self.twice:
+                    found = self._held.recheck(
+                        each, name and f"{name}.grad+{each.storage_offset()}"
+                    )
                     if found and each.is_cpu and found.changed:  # The update may write it next.
                         found.tensor = each.detach().clone()
                     if found and (not each.is_cpu or found.changed):
