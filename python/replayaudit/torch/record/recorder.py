@@ -51,6 +51,8 @@ class Recorder:
         #: Whether this rank's own part of an all-reduce would be the same in any replica.
         self.all_reduces_compare = False
         self.claims_summands = False
+        #: Whether products that are recomputed have checksums all the same.
+        self.checks_all = level.everything
         #: The ranks that it exchanged activations with, other than in sums and gathers.
         self.partners: set[int] = set()
         #: The weights whose gradients came, and the lowest and highest value of each gradient.
@@ -152,7 +154,7 @@ class Recorder:
             if learned.twice and not twice:
                 self._saved_shapes.add(a.shape)
                 self._add(Entry.SAVED, form, a)
-        call.checksum = level.checksums if level.everything or not twice else ""
+        call.checksum = level.checksums if self.checks_all or not twice else ""
         result, checked = self._checked(call) if call.checksum else (self._run(call)[0], False)
         if not backward or form in self._forward_forms:
             place = self._add_result(form, backward, [result])

@@ -92,7 +92,7 @@ class GradientAudit:
         self._prepaid = (self._prepaid and not self._is_drawn(step)) or (outlier and not due)
         self.sampled = self._owed = due or outlier
         self.passed = False
-        for _ in range(MAX_REPAIR_RUNS):
+        for runs in range(1, MAX_REPAIR_RUNS + 1):
             finding, redo = self._examine(gradient, run, changed, repairs)
             if self.passed and (damage := self._damage_while_aside(gradient, run)).spoiled:
                 finding, redo, self.passed = damage, True, False
@@ -107,6 +107,8 @@ class GradientAudit:
                 self._response.to(finding, repairable)
                 if self._settings.on_error != "repair":
                     return run, True
+            if runs == MAX_REPAIR_RUNS:
+                break
             rendezvous.begin_attempt(world)  # The recorded cases are about the wrong run.
             run, changed, self._owed = self._runner.retry(gradient, repairs), (), True
         self._response.manager.rescue(last_chance=True)
@@ -181,6 +183,8 @@ class GradientAudit:
             runner.again(gradient, 0, Trace(repairs=repairs, sampler=sampler))
             self._offered_bytes, sample.calls = sampler.offered_bytes, sampler.kept
             sample.dispute, complete = self._witness.cross_check(sampler.kept, seed), True
+            if sample.dispute and self._world.chip.serial in self._world.named:
+                sample.dispute, complete = None, False
         differs = bool(sample.dispute)
         # Only a second try sees an error in the sum over replicas, or a lone replica's outlier.
         tries_twice = self._period == 1 or (self._prepaid and not sample.runs)
@@ -189,14 +193,14 @@ class GradientAudit:
             sample.runs.append(own := runner.retry(gradient, repairs))
             differs |= comparable and own.outputs != first.outputs
         for run in sample.runs:
-            if runner.is_by_named_witness(run):
-                complete = False
-                continue
             difference = first.about_me.compare(run.about_me)
             # A first run may do more, as a pipeline's does to learn shapes. Then gradients decide.
             if comparable and not run.shift and run.about_me.kinds != first.about_me.kinds:
                 difference = Difference.NONE
-            differs |= run.alarmed or difference is not Difference.NONE
+            dissents = run.alarmed or difference is not Difference.NONE
+            if dissents and runner.is_by_named_witness(run):
+                complete = dissents = False
+            differs |= dissents
             if difference is Difference.CODE and not first.compiled:
                 differs = complete = False
         sums = self._world.tally.take(differs=differs, incomplete=not complete)

@@ -92,8 +92,8 @@ class StepInquest:
     def hear_witnesses(self) -> list[Statement]:
         """Runs the second try and the witnesses. Returns their statements about this batch."""
         world, runs = self._world, [self._own_run()]
-        shifts = self._runner.pairing.shifts(draw(world.folder.key(), world.step))
-        for shift in shifts:
+        # The first witness is the sample's, which so gets a second try too.
+        for shift in self._runner.pairing.shifts(draw(world.folder.key(), "pairing", world.step)):
             owner = world.roster.chips[self._runner.pairing.owner(shift)]
             world.notify("replay_started", of=owner.name)
             runs += filter(None, [self._runner.again(self._gradient, shift)])
@@ -103,8 +103,8 @@ class StepInquest:
 
     def accuse(self, accused: Sequence[Claim], right: Sequence[Statement]) -> None:
         """Opens a case for this rank's batch, if any claims about it are `accused`."""
-        replays = {each.chip.serial: each for each in right if each.replay}.values()
-        claims = [self.claim_for(each, accused[0].work) for each in replays] if accused else []
+        others = {(each.chip.serial, each.replay): each for each in right}.values()
+        claims = [self.claim_for(each, accused[0].work) for each in others] if accused else []
         self._calls.add_cases([*accused, *claims])
 
     def claim_for(self, statement: Statement, work: Work | None = None) -> Claim:

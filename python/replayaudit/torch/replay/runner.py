@@ -132,6 +132,8 @@ class Runner:
         learned = recomputation or self.recomputation
         recorder = Recorder(self._level, self._state.device, learned, self.pairing.peers, trace)
         recorder.claims_summands = gradient.sampled
+        # Without two other replicas, only a failed checksum can have witnesses.
+        recorder.checks_all |= self.pairing.count < 3 <= self._world.roster.host_count
         # DDP has other buckets in its first step than in a replay of it.
         recorder.all_reduces_compare = gradient.began_empty and not self._is_first_step
         self._hook_weights()
