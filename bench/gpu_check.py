@@ -125,9 +125,7 @@ class FaultyChip:
 def llama_of(width: int, compiled: bool) -> Any:
     with DEVICE:
         model = llama.model(width, 2, torch.bfloat16)
-    model.gradient_checkpointing_enable({"use_reentrant": False})
-    for layer in model.model.layers if compiled else ():
-        layer.compile()
+    llama.wrap_layers(model.model.layers, compiled, recompute=True)
     return model
 
 

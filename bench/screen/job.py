@@ -8,10 +8,12 @@ import subprocess
 import tempfile
 import warnings
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 import torch
 import torch.distributed as dist
+from torch.utils.checkpoint import checkpoint
 
 from replayaudit.evidence_pb2 import Chip
 from replayaudit.standin import llama, llama_float8
@@ -60,17 +62,19 @@ class Job:
         dtype, experts = dtype or getattr(torch, options.dtype), llama.EXPERTS * (model == "moe")
         whole = llama.model(options.width, options.layers, dtype, options.seed, experts).train()
         self.layers = whole.model.layers
-        if options.recompute:
-            whole.gradient_checkpointing_enable({"use_reentrant": False})
         if model == "float8":
             llama_float8.convert(self.layers)
         self.model = wrap(whole)
         rate, fused = 0.25 / options.width, options.fused or None
         self.optimizer = torch.optim.AdamW(self.model.parameters(), rate, fused=fused)
 
-    def compile(self):
+    def wrap_layers(self, mode):
+        """Commit 9d861bf lacks `llama.wrap_layers`."""
         for layer in self.layers:
-            layer.compile(dynamic=False)
+            if mode == "compiled":
+                layer.forward = torch.compile(layer.forward, dynamic=False)
+            if self.options.recompute:
+                layer.forward = partial(checkpoint, layer.forward, use_reentrant=False)
 
     def batch(self, step, index=0):
         return llama.batch(step, index, self.options.rows, self.options.length, self.options.seed)

@@ -18,8 +18,7 @@ def train(options, seed, model, mode, steps):
 
     with alone() as folder:
         job = Job(options, model)
-        if mode == "compiled":
-            job.compile()
+        job.wrap_layers(mode)
         audit = job.audit(folder, observer=observer, on_error="continue")
         gradient = audit.gradient(job.gradient)
         for done in audit.steps(steps):

@@ -18,6 +18,7 @@ import sys
 import time
 from collections import Counter, defaultdict
 from contextlib import contextmanager, nullcontext, suppress
+from functools import partial
 from importlib.util import find_spec
 from pathlib import Path
 from pydoc_data.topics import topics
@@ -28,6 +29,7 @@ import torch
 import torch.distributed as dist
 import xxhash
 from job import alone, record
+from torch.utils.checkpoint import checkpoint
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
 from replayaudit.evidence_pb2 import Chip
@@ -47,8 +49,8 @@ def trained_model(recompute):
     trained.config.update({"tie_word_embeddings": False, "use_cache": False})
     model = AutoModelForCausalLM.from_config(trained.config, dtype=torch.bfloat16).train()
     model.load_state_dict(trained.state_dict())
-    if recompute:
-        model.gradient_checkpointing_enable({"use_reentrant": False})
+    for layer in model.model.layers if recompute else ():
+        layer.forward = partial(checkpoint, layer.forward, use_reentrant=False)
     code = sorted(Path(os.__file__).parent.glob("*.py"))[:30]
     texts = "\n".join(topics.values()), "\n".join(each.read_text() for each in code)
     tokenizer = AutoTokenizer.from_pretrained(file.parent, gguf_file=file.name)

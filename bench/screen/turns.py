@@ -90,8 +90,7 @@ def train(options, parallel, mode, folder, audited, rank, pipe):
     dist.init_process_group("gloo", store=store, rank=rank, world_size=RANKS)
     job = Job(options, options.model, DistributedDataParallel) if parallel == "ddp" else None
     job = job or Job(options, options.model, partial(shard, options.dtype), torch.float32)
-    if mode == "compiled":
-        job.compile()
+    job.wrap_layers(mode)
     steps, gradient, labels = iter(range(10**9)), job.gradient, set()
     if audited:
         # A sample comes at a secret step. Here it comes only when it is asked for.

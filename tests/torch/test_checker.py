@@ -5,14 +5,14 @@ from functools import partial
 import pytest
 import torch
 import torch.distributed.fsdp
+from replayaudit.torch.check.calls import Kind, operator_of
+from replayaudit.torch.check.checker import Checker, Plan
 from torch.nn import functional
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils.checkpoint import checkpoint
 
 from replayaudit.standin import llama
 from replayaudit.torch.check import memory, products
-from replayaudit.torch.check.calls import Kind, operator_of
-from replayaudit.torch.check.checker import Checker, Plan
 from replayaudit.torch.check.levels import level_of
 
 DTYPES = [torch.bfloat16, torch.float32]

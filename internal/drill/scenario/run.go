@@ -168,7 +168,7 @@ func (r *Run) check(p *problems) {
 	p.oneOf("model", r.Model, "dense", "moe")
 	p.oneOf("arithmetic", r.Arithmetic, "float", "float8")
 	if r.Level != "" {
-		p.oneOf("level", r.Level, "light", "products", "standard", "full")
+		p.oneOf("level", r.Level, "light", "standard", "full")
 	}
 	p.require(r.Parallel != "ep" || r.Model == "moe", "parallel = \"ep\" spreads experts, so it needs model = \"moe\"")
 	p.require(r.Workload == "llama" || !r.Compile && !r.Recompute && r.Model == "dense" && r.Arithmetic == "float" && r.Level == "",

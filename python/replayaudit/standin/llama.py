@@ -1,12 +1,13 @@
 """An unmodified Llama or Mixtral from `transformers`, and real text to train it on."""
 
 import math
-from functools import cache
+from functools import cache, partial
 from pydoc_data.topics import topics
 from typing import Any
 
 import numpy as np
 import torch
+from torch.utils.checkpoint import checkpoint
 from transformers import AutoModelForCausalLM, LlamaConfig, MixtralConfig
 
 from replayaudit.standin.plan import seeded
@@ -43,6 +44,15 @@ def model(width: int, layers: int, dtype: torch.dtype, seed: int = 0, experts: i
     )
     torch.manual_seed(seed)
     return AutoModelForCausalLM.from_config(config, dtype=dtype)  # type: ignore[no-untyped-call]
+
+
+def wrap_layers(layers: Any, compiled: bool, recompute: bool) -> None:
+    """Transformers' own switch for activation checkpointing would keep them from being compiled."""
+    for layer in layers:
+        if compiled:  # With fixed shapes, a resumed job gets the same kernels and bits.
+            layer.forward = torch.compile(layer.forward, dynamic=False)
+        if recompute:
+            layer.forward = partial(checkpoint, layer.forward, use_reentrant=False)
 
 
 def batch(step: int, index: int, rows: int, length: int, seed: int = 0) -> torch.Tensor:

@@ -32,12 +32,9 @@ class LlamaJob:
         whole: Any = llama.model(config.width, layers, dtype, config.model_seed % 2**63, experts)
         if config.arithmetic == "float8":
             llama_float8.convert(whole.model.layers)
-        if config.recompute:
-            whole.gradient_checkpointing_enable({"use_reentrant": False})
+        llama.wrap_layers(whole.model.layers, config.compile, config.recompute)
         for layer in whole.model.layers:
             layer.self_attn.attention_dropout = 0.1 * ("dropout" in config.features)
-            if config.compile:  # With fixed shapes, a resumed job gets the same kernels and bits.
-                layer.compile(dynamic=False)
         self._scale = 1.0
         #: Ranks that split one copy of the model between them have the same share of the data.
         self._share = 0 if parallel in ("tp", "pp") else self._rank
