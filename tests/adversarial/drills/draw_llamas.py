@@ -67,6 +67,8 @@ def make_real(r, job, faults):
     for fault in faults:
         if fault["output"] in OPERATORS | UPDATE and r.random() < 0.6:
             fault["when"] = "at_rest"
+            if fault["output"] in OPERATORS:  # Only a sample sees an activation that changes.
+                job["replay_share"] = 1
 
 
 def scenario(seed):
@@ -108,10 +110,9 @@ def noticed(record, fault):
     return any(point(alarm) == point(fault) for alarm in after)
 
 
-def untraced(job, fault):
-    """Gloo does not say who summed or sent what, and DDP's sums overwrite their inputs."""
-    in_transit = fault["output"] == "grad_after_evidence" and job["parallel"] not in ("fsdp", "tp")
-    return in_transit or fault["output"] == "reduction_sum"
+def untraced(fault):
+    """Gloo does not say who summed or sent what, and no witness replays a collective."""
+    return fault["output"] in ("grad_after_evidence", "reduction_sum")
 
 
 def plan_of(drawn, fault):
@@ -129,9 +130,29 @@ def within_tolerance(drawn, record, fault):
     """Only operators and sums have a tolerance, and once an alarm is raised it excuses nothing."""
     (job,) = drawn["run"]
     screened = fault["output"] in OPERATORS and job.get("replay_share") != 1
-    screened = screened and not (loud(drawn, fault) or plan_of(drawn, fault).get("when"))
-    summed = untraced(job, fault) and job["parallel"] != "pp"
-    return (screened or summed) and not noticed(record, fault)
+    summed = untraced(fault) and job["parallel"] != "pp"
+    return ((screened and not loud(drawn, fault)) or summed) and not noticed(record, fault)
+
+
+def wide_at_rest(drawn, fault):
+    """More than one bit changed in memory, or a sign did. A script could have done that."""
+    plan = plan_of(drawn, fault)
+    one_bit = plan["op"] == "flip" and plan["elements"] == 1 and plan["bits"] != [31]
+    at_rest = fault["output"] == "reduced_grad" or (fault["output"] in UPDATE and "when" in plan)
+    return at_rest and not one_bit
+
+
+def only_suspected(drawn, record, fault):
+    """It was caught, but only a second case names its chip, and only with witnesses at hand."""
+    (job,), plan = drawn["run"], plan_of(drawn, fault)
+    first = min(each["step"] for each in record.tainting if each["chip"] == fault["chip"])
+    if wide_at_rest(drawn, fault):
+        return fault["step"] == first and noticed(record, fault)
+    alarms = (alarm for alarm in record.lines["alarm"] if point(alarm) == point(fault))
+    by_sample = any("replay on another chip" in alarm["reason"] for alarm in alarms)
+    one_off = fault["output"] in OPERATORS and plan["on_recompute"] == "correct"
+    few_replicas = job["parallel"] not in ("ddp", "fsdp", "hsdp")
+    return by_sample and one_off and (fault["step"] == first or few_replicas)
 
 
 def killed_first(record, fault):
@@ -174,7 +195,8 @@ def excuses(drawn, outcome):
     (job,), record, said = drawn["run"], Run(outcome.history, "r"), outcome.output
     for chip in {fault["chip"] for fault in record.tainting}:
         if all(
-            untraced(job, fault)
+            untraced(fault)
+            or only_suspected(drawn, record, fault)
             or within_tolerance(drawn, record, fault)
             or killed_first(record, fault)
             or refused(drawn, said, record, fault)
@@ -187,8 +209,15 @@ def excuses(drawn, outcome):
         if all(within_tolerance(drawn, record, fault) for fault in applied):
             yield "finished tainted"
     last = [fault for fault in record.tainting if fault["attempt"] == max(record.attempts)]
-    if any(untraced(job, fault) and noticed(record, fault) for fault in last):
+    if any((untraced(f) or wide_at_rest(drawn, f)) and noticed(record, f) for f in last):
         yield "the job did not finish"  # It comes back in every attempt.
+    witnesses = {f["chip"] for f in record.injected if f["during"] == "replay"}
+    sampled = any("replay on another chip" in alarm["reason"] for alarm in record.lines["alarm"])
+    others = {f["chip"] for f in record.tainting} - witnesses
+    if job["on_named"] == "repair" and sampled and witnesses and others:
+        # One faulty chip spoilt a sample of the other, whose steps from there on are withdrawn.
+        yield "P4: .* went back from"
+        yield "live: clean ends at"
     if chip := always_refused(drawn, said, record):
         yield "the job did not finish"
         yield f"^exit 2: .* cannot go on: .* standin: {chip}: a tensor changed between two"
