@@ -110,6 +110,11 @@ def noticed(record, fault):
     return any(point(alarm) == point(fault) for alarm in after)
 
 
+def by_sample(record, fault):
+    alarms = (alarm for alarm in record.lines["alarm"] if point(alarm) == point(fault))
+    return any("replay on another chip" in alarm["reason"] for alarm in alarms)
+
+
 def untraced(fault):
     """Gloo does not say who summed or sent what, and no witness replays a collective."""
     return fault["output"] in ("grad_after_evidence", "reduction_sum")
@@ -131,6 +136,9 @@ def within_tolerance(drawn, record, fault):
     (job,) = drawn["run"]
     screened = fault["output"] in OPERATORS and job.get("replay_share") != 1
     summed = untraced(fault) and job["parallel"] != "pp"
+    # A sum that is wrong anew in every run looks like a script that draws its own random numbers.
+    if summed and plan_of(drawn, fault)["on_recompute"] == "different" and by_sample(record, fault):
+        return job["parallel"] == "tp"
     return ((screened and not loud(drawn, fault)) or summed) and not noticed(record, fault)
 
 
@@ -144,15 +152,15 @@ def wide_at_rest(drawn, fault):
 
 def only_suspected(drawn, record, fault):
     """It was caught, but only a second case names its chip, and only with witnesses at hand."""
-    (job,), plan = drawn["run"], plan_of(drawn, fault)
+    (job,), plan, verdicts = drawn["run"], plan_of(drawn, fault), record.verdicts().values()
     first = min(each["step"] for each in record.tainting if each["chip"] == fault["chip"])
     if wide_at_rest(drawn, fault):
         return fault["step"] == first and noticed(record, fault)
-    alarms = (alarm for alarm in record.lines["alarm"] if point(alarm) == point(fault))
-    by_sample = any("replay on another chip" in alarm["reason"] for alarm in alarms)
+    if any(point(v) == point(fault) and v["chip"] != fault["chip"] for _, v in verdicts):
+        return fault["step"] == first and by_sample(record, fault)  # That case explained the step.
     one_off = fault["output"] in OPERATORS and plan["on_recompute"] == "correct"
     few_replicas = job["parallel"] not in ("ddp", "fsdp", "hsdp")
-    return by_sample and one_off and (fault["step"] == first or few_replicas)
+    return by_sample(record, fault) and one_off and (fault["step"] == first or few_replicas)
 
 
 def killed_first(record, fault):
@@ -211,11 +219,11 @@ def excuses(drawn, outcome):
     last = [fault for fault in record.tainting if fault["attempt"] == max(record.attempts)]
     if any((untraced(f) or wide_at_rest(drawn, f)) and noticed(record, f) for f in last):
         yield "the job did not finish"  # It comes back in every attempt.
+    # What a sample finds withdraws the steps since the last one that passed. If every step has one,
+    # there are such steps only where another faulty chip was a witness.
     witnesses = {f["chip"] for f in record.injected if f["during"] == "replay"}
-    sampled = any("replay on another chip" in alarm["reason"] for alarm in record.lines["alarm"])
-    others = {f["chip"] for f in record.tainting} - witnesses
-    if job["on_named"] == "repair" and sampled and witnesses and others:
-        # One faulty chip spoilt a sample of the other, whose steps from there on are withdrawn.
+    spoilt = witnesses and {f["chip"] for f in record.tainting} - witnesses
+    if any(by_sample(record, f) for f in record.tainting) and (spoilt or "replay_share" not in job):
         yield "P4: .* went back from"
         yield "live: clean ends at"
     if chip := always_refused(drawn, said, record):
