@@ -142,6 +142,11 @@ class Stepper:
         changed = self._tally_gradient(run)
         if world.step == self._first_step:
             runner.pairing.learn(run.recorder.partners)
+            # FSDP2 compares the addresses of its shards, once, as it starts.
+            groups = (
+                group for each in self._state.modules for group in internals.fsdp_groups(each)
+            )
+            self.held.trust([local(each.sharded_param) for g in groups for each in g.fsdp_params])
             if world.step > 1 and gradient.repeatable and not (runner.sums_repeat or changed):
                 # DDP has other buckets in its first step, which changes the order of its sums. Run
                 # the step again, to get the bits that the job would have had without a restart.

@@ -143,6 +143,11 @@ class Held:
         for view, memory in opened:
             _set_flag(view, memory)
 
+    def trust(self, tensors: list[Tensor]) -> None:
+        """For tensors whose pointers were asked for by code that is known not to keep them."""
+        for memory in filter(None, map(self._memory_of, tensors)):
+            memory.exposed = False
+
     def release(self) -> None:
         """Clears all flags, for a job that goes on without the audit."""
         while self._memories:
