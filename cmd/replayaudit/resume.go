@@ -97,8 +97,8 @@ func explainGrade(c graded) string {
 	case c.GetGrade() == pb.Grade_sampled:
 		return fmt.Sprintf("sampled, with a %.3g%% chance that a corrupted micro-batch went unseen", 100*c.GetMissChance())
 	case c.GetGrade() == pb.Grade_screened && s != nil:
-		return fmt.Sprintf("screened, with %.1f%% of values and %.1f%% of the arithmetic checked, and matrix products to a relative error of %.2g",
-			100*s.Coverage, 100*s.Arithmetic, s.Tolerance)
+		return fmt.Sprintf("screened, with %.1f%% of the matrix products checked, to a relative error of %.2g",
+			100*s.Coverage*s.Arithmetic, s.Tolerance)
 	case c.GetGrade() == pb.Grade_screened:
 		return "screened, so errors within the checks' tolerance would have gone unseen"
 	}

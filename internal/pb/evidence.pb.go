@@ -1198,11 +1198,11 @@ func (x *Lineage) GetLastPassedSample() *Point {
 // between any two checkpoints of a lineage.
 type Screening struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The share of the computed values that were checked.
+	// The share of the trained matrices whose products the audit saw.
 	Coverage float64 `protobuf:"fixed64,1,opt,name=coverage,proto3" json:"coverage,omitempty"`
 	// The error that can hide in the median product, as a share of a typical value in it.
 	Tolerance float64 `protobuf:"fixed64,2,opt,name=tolerance,proto3" json:"tolerance,omitempty"`
-	// The share of the arithmetic that was checked.
+	// The share of the arithmetic in those products that was checked.
 	Arithmetic float64 `protobuf:"fixed64,3,opt,name=arithmetic,proto3" json:"arithmetic,omitempty"`
 	// What the checks do not see, in plain words, such as "errors in attention". At most 16 items,
 	// each of at most 256 bytes.

@@ -277,7 +277,10 @@ def test_a_screened_checkpoint_shows_the_weakest_checks_that_led_to_it(tmp_path,
     first = screening(narrow)
     assert 0 < screening(wide)["tolerance"] < 0.01 and 0 < first["tolerance"] < 1
     assert 0.9 < first["coverage"] <= 1 and 0.5 < first["arithmetic"] <= 1
-    assert f"{first['coverage']:.1%} of values and" in service.command("status").stdout
+    assert (
+        f"{first['coverage'] * first['arithmetic']:.1%} of the matrix"
+        in service.command("status").stdout
+    )
     narrow.train(resume="attempt-1-step-2")
     later = screening(narrow)
     assert later["coverage"] <= first["coverage"] and later["tolerance"] >= first["tolerance"]

@@ -89,7 +89,7 @@ export function resume(run) {
     h("h2", "Resume point"),
     h(`p.headline.${clean ? "good" : "warn"}`, `${clean ? "✔" : "⚠"} Step ${number(c.step)} is ${clean ? "" : "only "}${c.grade}${c.doubt ? ", and doubtful" : ""}`),
     h("p", `Attempt ${c.attempt}. `, c.grade === "sampled" && `A corrupted micro-batch had a ${(100 * c.miss_chance).toPrecision(3)}% chance of going unseen. `,
-      c.screening && `${(100 * c.screening.coverage).toFixed(1)}% of values and ${(100 * (c.screening.arithmetic ?? 0)).toFixed(1)}% of the arithmetic were checked, and matrix products to a relative error of ${+c.screening.tolerance.toPrecision(2)}. `,
+      c.screening && `${(100 * c.screening.coverage * (c.screening.arithmetic ?? 0)).toFixed(1)}% of the matrix products were checked, to a relative error of ${+c.screening.tolerance.toPrecision(2)}. `,
       h("code", c.path)),
     c.screening?.unseen.length > 0 && h("p", `Its checks do not see: ${c.screening.unseen.join("; ")}.`),
     command(`replayaudit resume ${quote(run.run)}${clean ? "" : ` --accept ${c.grade}`}`),
