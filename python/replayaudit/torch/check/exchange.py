@@ -32,6 +32,8 @@ class Exchange:
         self._lock = threading.Lock()  # DDP's sums arrive on other threads.
         #: Messages sent, less messages received. The terms cancel only if this does too.
         self.unanswered = 0
+        #: The messages' sizes, weighted as their fingerprints are. Gloo allows them to differ.
+        self.misfit = 0
         self._unread = False
 
     def on_call(
@@ -105,6 +107,7 @@ class Exchange:
 
     def _add(self, call: Collective, tensors: Sequence[torch.Tensor], weight: int) -> None:
         self.fingerprints += map(fingerprint, tensors)
+        self.misfit += weight * sum(each.nbytes for each in tensors)
         self._weights += [(call.party, weight)] * len(tensors)
 
 

@@ -129,10 +129,15 @@ class Recorder:
 
     def seen_share(self) -> float:
         """The share of the trained matrices whose products came through here, both ways."""
-        trained, (forward, backward) = Counter[int](), self._matrices
-        for shape in self._trained.values():
-            trained[shape[-2] * shape[-1]] += shape.numel()
-        return (trained & forward & backward).total() / trained.total() if +trained else 1.0
+        trained, needed, (forward, backward) = Counter[int](), Counter[int](), self._matrices
+        for shape in filter(torch.Size.numel, self._trained.values()):
+            size = shape[-2] * shape[-1]
+            trained[size] += shape.numel()
+            needed[size] += size  # One of a stack is enough, since an expert may get no token.
+        seen = needed & forward & backward
+        return (
+            sum(trained[s] * seen[s] / needed[s] for s in seen) / trained.total() if trained else 1
+        )
 
     def tolerance(self) -> float:
         return float(statistics.median_low(self._tolerances or [0]))

@@ -284,12 +284,15 @@ def exchange_fields(exchange: Exchange, wrong_sums: list[Fingerprint]) -> dict[s
         "exchange": exchange.imbalance().total() + int(wrong_sums[0]),
         "unanswered": exchange.unanswered,
         "in flight": exchange.is_incomplete(),
+        "misfit": exchange.misfit,
     }
 
 
 def exchange_failed(sums: dict[str, int]) -> bool:
-    """A message that is still on its way has no term yet, so then nothing can be said."""
-    return bool(sums["exchange"]) and not (sums["unanswered"] or sums["in flight"])
+    """Nothing can be said while a message is on its way, or if its ends differ on its size."""
+    return bool(sums["exchange"]) and not (
+        sums["unanswered"] or sums["in flight"] or sums["misfit"]
+    )
 
 
 def _weights_that_autograd_sees(state: State) -> dict[str, tuple[Tensor, Callable[[], Any]]]:
