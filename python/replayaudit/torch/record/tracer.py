@@ -57,7 +57,7 @@ class Tracer(internals.TorchDispatchMode):
         if not (self._runner and isinstance(func, internals.OpOverload)):
             return func(*args, **kwargs)
         result = self._runner(Call(operator := operator_of(func), args, kwargs))
-        if operator.allocates and self._zero_buffers:
+        if operator.allocates and self._zero_buffers and not internals.fills_new_memory():
             with internals.unwatched():
                 for each in filter(internals.is_plain, tensors_in(result)):
                     each.untyped_storage().fill_(0)  # type: ignore[attr-defined]
