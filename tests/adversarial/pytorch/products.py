@@ -34,7 +34,7 @@ def alarms(work, *args, place=(0, 0), value=None):
 
 
 def alarms_in_update(work, *args):
-    check = UpdateCheck(CPU, Held(), args, twice=True, spare_bytes=0, spares=False, sampler=None)
+    check = UpdateCheck(CPU, Held(), {}, twice=True, spare_bytes=0, spares=False, sampler=None)
     with watching(check.on_call, check.run):
         work(*args)
     return bool(check.failed() or check.changed())
