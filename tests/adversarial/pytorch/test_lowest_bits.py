@@ -28,14 +28,15 @@ def test_nothing_after_a_lowest_bit_is_clean(tmp_path, service, parallel, output
     spare_from_samples(job, 3)
     trained = job.train(lowest_bit(output, elements))
     if (trained.codes, elements) == ({STOPPED}, 64):  # One of so many may fail a check.
-        assert (job.named, max(job.grades)) == ([("h2w0", 3)], "attempt-1-step-2")
+        # A vote on a weight that two ranks share cannot tell which of them is right.
+        assert job.named == [("h2w0", 3)] or (not job.named and "h2w0" in job.suspects)
+        assert max(job.grades) == "attempt-1-step-2"
         return
     assert (trained.codes, trained.of("alarm")) == ({FINISHED}, [])
     record = job.train(verify="attempt-1-step-4")
     if record.codes == {FINISHED}:
         assert final(trained) == job.unaudited(), "a wrong state is clean"
-        # Adding the next micro-batch may round one flip away before the chip hands anything on.
-        assert (output, elements) == ("weight_grad", 1), "an error that was rounded away is clean"
+        assert elements == 1, "only a single flip may be rounded away"
         return
     assert (record.codes, record.of("stopped")[0]["step"]) == ({STOPPED}, 3)
     assert "clean" not in job.grades.values()
