@@ -62,7 +62,8 @@ def operator_of(func: Any) -> Operator:
         str(func),
         func,
         frozenset(written),
-        own and internals.has_own_kernel(func),
+        # A recurrent layer chooses its kernel by whether gradients are on, which is no argument.
+        own and internals.has_own_kernel(func) and "rnn" not in name,
         computes=not (idle or allocates or func.namespace in _OTHER_NAMESPACES),
         allocates=allocates,
         may_draw=torch.Tag.nondeterministic_seeded in func.tags,
