@@ -158,9 +158,10 @@ class Stepper:
             run, spoiled = self._gradients.check(gradient, run, changed, self._is_intact)
         entry = Entry.of(gradient.digest(), run.about_me, runner.recomputation)
         if self._level.recomputation and not spoiled:
-            runner.recomputation.learn(run.about_me)
+            runner.recomputation.learn(run.recorder.claim)
         runner.end_step()
         samples = gradient.repeatable and self._gradients.replicas_replay
+        self._coverages.forward_only = runner.forward_only
         self.coverage, grade = self._coverages.add(run.recorder, runner.recomputation, samples)
         self._begin_update(entry, Grade.tainted if spoiled else grade)
 

@@ -4,7 +4,7 @@ Any healthy chip that runs the same code on the same batch and weights makes the
 """
 
 import json
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from enum import Enum, IntEnum
 
 from replayaudit.digest import draw
@@ -57,6 +57,23 @@ class StepClaim:
         columns = self.kinds, self.forms, self.codes, self.values
         places = [i for i, kind in enumerate(self.kinds) if kind != Entry.SUMMAND]
         return StepClaim(*([column[i] for i in places] for column in columns))  # type: ignore[arg-type]
+
+    def forward_part(self, recomputed: set[int]) -> "StepClaim":
+        """What repeats even if the backward pass does not. `recomputed` are forms that come twice.
+
+        A chip answers for nothing that follows a message which cannot be compared.
+        """
+        backward = Entry.RECOMPUTED, Entry.REREAD, Entry.GRADIENT, Entry.SUMMAND
+        first = next((i for i, kind in enumerate(self.kinds) if kind in backward), len(self.kinds))
+        fed = {Entry.SENT, Entry.RECEIVED}.intersection(self.kinds[first:])
+
+        def repeats(kind: int, form: int) -> bool:
+            return not fed and (
+                form in recomputed if kind == Entry.RECOMPUTED else kind not in backward
+            )
+
+        entries = enumerate(zip(self.kinds, self.forms, self.values, strict=True))
+        return replace(self, values=[v * (i < first or repeats(k, f)) for i, (k, f, v) in entries])
 
     def first_difference(self, other: "StepClaim") -> int:
         pairs = zip(self.kinds, self.values, other.kinds, other.values, strict=False)

@@ -79,11 +79,16 @@ class Trace:
     results: dict[int, list[int]] = field(default_factory=dict)
     #: The first call that had the expected inputs and gave another result.
     differing: Evidence | None = None
+    differs_backward: bool = False
+    forward_only: bool = False
     #: Where the script first made a call that the other chip did not.
     parted_at: str = ""
 
     def run(self, call: Call) -> tuple[Any, products.Product | None]:
-        if not (call.operator.computes and call.can_be_copied()):
+        backward = internals.in_backward()
+        if (backward and self.forward_only) or not (
+            call.operator.computes and call.can_be_copied()
+        ):
             return call.run()
         if call.operator.may_draw:
             with internals.unwatched():
@@ -99,7 +104,7 @@ class Trace:
         self.results.setdefault(work, []).append(got := ~got if made and made.check()[0] else got)
         others = [each for each in self.expected.get(work, ()) if each != got]
         if others and not self.differing:
-            self.differing = Evidence.of(before, outputs)
+            self.differing, self.differs_backward = Evidence.of(before, outputs), backward
             self.differing.failed_checksum = got < 0
             self.differing.other = self.witness, others[0]
         elif self.expected and work not in self.expected and not self.parted_at:

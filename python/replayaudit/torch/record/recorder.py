@@ -104,6 +104,9 @@ class Recorder:
             return self.evidence[0].reason if self.evidence else "a product failed its checksum"
         return self.recomputation_alarm()
 
+    def forward_part(self) -> StepClaim:
+        return self.claim.forward_part(self._recomputation.trusted)
+
     def failed_a_check(self) -> bool:
         return any(self._failed)
 

@@ -158,7 +158,9 @@ class GradientAudit:
                 finding = Finding(convicted=finding.convicted)
         if finding.spoiled and policy == "repair":
             repairs |= calls.repairs()
-        if inquest.unrepeatable:
+        if inquest.only_backward:
+            self._give_up_on_backward(inquest.unrepeatable)
+        elif inquest.unrepeatable:
             self._note_unrepeatable(inquest.unrepeatable)
         return finding, inquest.merely_odd and not tainted
 
@@ -192,12 +194,13 @@ class GradientAudit:
         if tries_twice and self._unrepeatable < MAX_UNREPEATABLE:
             sample.runs.append(own := runner.retry(gradient, repairs))
             differs |= comparable and own.outputs != first.outputs
+        fed = [Difference.FED] * runner.forward_only  # It may have been fed a gradient.
         for run in sample.runs:
             difference = first.about_me.compare(run.about_me)
             # A first run may do more, as a pipeline's does to learn shapes. Then gradients decide.
             if comparable and not run.shift and run.about_me.kinds != first.about_me.kinds:
                 difference = Difference.NONE
-            dissents = run.alarmed or difference is not Difference.NONE
+            dissents = run.alarmed or difference not in (Difference.NONE, *fed)
             if dissents and runner.is_by_named_witness(run):
                 complete = dissents = False
             differs |= dissents
@@ -206,6 +209,16 @@ class GradientAudit:
         sums = self._world.tally.take(differs=differs, incomplete=not complete)
         sample.failed, sample.complete = bool(sums["differs"]), not sums["incomplete"]
         return sample
+
+    def _give_up_on_backward(self, operator: str) -> None:
+        self._runner.forward_only = self._owed = True
+        if self._world.rank == 0:
+            log.warning(
+                "replayaudit: the backward pass is not deterministic, because of %s. Every alarm "
+                "stays on, but samples compare only the forward pass from now on, and `verify` "
+                "cannot make a checkpoint `clean`",
+                operator,
+            )
 
     def _note_unrepeatable(self, where: str) -> None:
         self._unrepeatable += 1

@@ -53,8 +53,9 @@ class StepInquest:
         self._statements: list[Statement] = []
         self._second_try: Run | None = None
         self._traced = False
-        #: Where the script does something that a replay cannot repeat, if that was the cause.
-        self.unrepeatable = ""
+        #: Where the script does something that a replay cannot repeat, if that was the cause, and
+        #: whether that is a call of the backward pass which is not deterministic.
+        self.unrepeatable, self.only_backward = "", False
         #: Whether all that is known is that the first run, which raised no alarm, was not repeated.
         self.merely_odd = False
 
@@ -80,6 +81,8 @@ class StepInquest:
 
     def is_harmless(self, first: Run) -> bool:
         """Whether a second try passes its checks, and leaves the very same gradients."""
+        if self._runner.forward_only:
+            return False
         again = self._second_try or self._own_run()
         sound = not (again.sums["alarms"] or exchange_failed(again.sums))
         return sound and not self._calls.anyone(again.outputs != first.outputs)
@@ -137,7 +140,7 @@ class StepInquest:
         if calls.anyone(mine in wrong):
             calls.finding.spoiled = True
         elif not (harmless or calls.explained or calls.note or self.unrepeatable):
-            self._suspect_the_rest(first)
+            self._suspect_the_rest(first, alarmed)
         self.merely_odd = not (first.sums["alarms"] or calls.convicted or calls.set_up_in_doubt)
 
     def _dissent(self) -> tuple[list[Statement], list[Statement]]:
@@ -171,13 +174,14 @@ class StepInquest:
             reason += "" if same_draws else "; another thread may be drawing random numbers"
             calls.suspect(reason * bool(chips), chips, by_sample=not alarmed)
 
-    def _suspect_the_rest(self, first: Run) -> None:
+    def _suspect_the_rest(self, first: Run, alarmed: bool) -> None:
         """For two runs that left other gradients, although no chip's claim stands alone."""
         calls, again = self._calls, self._second_try
         assert again
         other_code = first.compiled or first.about_me.compare(again.about_me) is Difference.CODE
         if calls.anyone(other_code) or not self._runner.sums_repeat:
-            calls.suspect(first.recorder.alarm() * first.recorder.failed_a_check())
+            stands = first.recorder.failed_a_check() or (alarmed and self._runner.forward_only)
+            calls.suspect(first.recorder.alarm() * stands)
         else:
             reason = "its gradients changed after its claim, in the exchange or later"
             calls.suspect(reason * (first.outputs != again.outputs))
@@ -207,6 +211,7 @@ class StepInquest:
                 where = trace.differing.call.operator.name if trace.differing else trace.parted_at
                 where = world.side_channel.all_reduce(where.encode(), max).decode()
                 self.unrepeatable = where or "an unknown place"
+                self.only_backward = self._on_most_replicas(trace.differs_backward)
                 return
 
     def _is_odd(self, trace: Trace) -> bool:

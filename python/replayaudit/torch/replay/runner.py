@@ -88,6 +88,8 @@ class Runner:
             id(m.weight) for m in state.modules if isinstance(m, nn.Embedding | nn.EmbeddingBag)
         }
         self._is_first_step = True
+        #: Whether the job's backward pass is not deterministic, and so is left out of claims.
+        self.forward_only = False
 
     def close(self) -> None:
         self.overrides.remove()
@@ -129,6 +131,8 @@ class Runner:
         recomputation: Recomputation | None = None,
     ) -> Iterator[Run]:
         KERNELS.wrap_new_graphs()
+        if trace:
+            trace.forward_only = self.forward_only
         learned = recomputation or self.recomputation
         recorder = Recorder(self._level, self._state.device, learned, self.pairing.peers, trace)
         recorder.claims_summands = gradient.sampled
@@ -158,7 +162,7 @@ class Runner:
     @property
     def sums_repeat(self) -> bool:
         """False in DDP's first step, after which its buckets add in another order."""
-        return not (self._is_first_step and ddp_wrappers(self._state.models))
+        return not (self.forward_only or (self._is_first_step and ddp_wrappers(self._state.models)))
 
     def end_step(self) -> None:
         self._is_first_step = False
@@ -169,7 +173,8 @@ class Runner:
         if alarm:
             log.warning("%s, step %d: %s", self._world.chip.name, self._world.step, alarm)
         run.sums = tally(alarms=bool(alarm), **fields)
-        run.about_me, run.alarmed = recorder.claim, bool(alarm)
+        run.about_me = recorder.forward_part() if self.forward_only else recorder.claim
+        run.alarmed = bool(alarm)
 
     def again(self, gradient: Gradient, shift: int = 0, trace: Trace | None = None) -> Run | None:
         """Runs the step again, each rank on the batch of the replica `shift` places after its own.
