@@ -20,8 +20,12 @@ def test_a_wrong_fingerprint_that_repeats_names_its_chip(
     record = job.train(wrong | {"on_recompute": "identical"})
     assert [chip for chip, _ in job.named] == ["h1w0"]
     # Such a chip cannot show that its gradients were right, so the audit must assume the worst.
-    later = {grade for name, grade in job.grades.items() if int(name.split("-")[-1]) >= onset}
     if on_named == "repair":
-        assert (record.codes, later) == ({STOPPED}, set())
+        assert record.codes == {STOPPED}
+        service.repair("h1w0")
+        offered = service.command("resume", job.run, "--accept", "screened").stdout.strip()
+        record = job.train(resume=offered)
     else:
-        assert (final(record), later) == (job.unaudited(), {"tainted"})
+        later = {grade for name, grade in job.grades.items() if int(name.split("-")[-1]) >= onset}
+        assert later == {"tainted"}
+    assert final(record) == job.unaudited()
