@@ -30,7 +30,7 @@ group_named: Any = _resolve_process_group
 set_copy_on_write, is_copy_on_write = torch._lazy_clone, torch._C._is_cow_tensor
 
 _KERNEL = re.compile(r"^(?:CPU|CUDA|Composite\S*)[^:]*: registered at (\S+)", re.MULTILINE)
-_OWN_SOURCE = re.compile(r"aten/src/ATen/|torch/(csrc|_native|distributed)/|replayaudit/")
+_OWN_SOURCE = re.compile(r"aten/src/ATen/|torch/(csrc|_native|distributed)/|replayaudit/torch/")
 
 
 def in_backward() -> bool:
@@ -52,6 +52,12 @@ def has_own_kernel(func: OpOverload) -> bool:
     has = functools.partial(torch._C._dispatch_has_kernel_for_dispatch_key, func.name())
     keys = "CPU", "CUDA", "CompositeExplicitAutograd", "CompositeExplicitAutogradNonFunctional"
     return torch._C._dispatch_has_kernel(func.name()) and any(map(has, keys))
+
+
+def unlist_overrides(library: torch.library.Library) -> None:
+    """Makes a later kernel for one of its operators count as new, for `replaced_kernels`."""
+    torch.library._impls.difference_update(library._op_impls)
+    _replaced_given.cache_clear()
 
 
 def remove_overrides(library: torch.library.Library) -> None:

@@ -52,6 +52,7 @@ class Overrides:
                 override = functools.partial(self._override, func, kernel.call_boxed)
                 library = self._libraries[func.namespace]
                 library.impl(func, override, key, with_keyset=True, allow_override=True)
+        internals.unlist_overrides(self._libraries["aten"])
 
     def remove(self) -> None:
         while self._libraries:
