@@ -32,6 +32,8 @@ class Evidence:
     failed_checksum: bool = False
     #: The values of its outputs, for the chip's vendor.
     values: list[Tensor] = field(default_factory=list)
+    #: `call.work()` as it was first offered to witnesses. A faulty chip may not get it twice.
+    work: int = 0
 
     @property
     def result(self) -> int:

@@ -94,7 +94,7 @@ class CallInquest(Inquest):
         world, claims = self._world, list[Claim]()
         for against in self._witness_pool.collect([dispute] if dispute else []):
             for each in samples if against.work.rank == world.rank else ():
-                if not claims and each.call.work() == number_of(against.work):
+                if not claims and each.work == number_of(against.work):
                     alarmed = against.work.inputs in self._evidence
                     claims = [self._claim(each, False, not alarmed), against]
         self._resolve([] if claims and claims[0].work.inputs in self._tried() else claims)
@@ -248,7 +248,7 @@ class CallInquest(Inquest):
         return {case.work.inputs for case, _ in self._decided}
 
     def _claim(self, evidence: Evidence, replay: bool, by_sample: bool) -> Claim:
-        work = self.witness.offer(evidence.call)
+        work = self.witness.offer(evidence)
         self._evidence[work.inputs] = evidence
         claim = self.witness.claim(work, evidence.result, replay)
         claim.found_by_sample = by_sample

@@ -219,7 +219,7 @@ class StepInquest:
         witness, evidence = self._calls.witness, trace.differing
         if not evidence:
             return False
-        claim = witness.claim(witness.offer(evidence.call), evidence.result)
+        claim = witness.claim(witness.offer(evidence), evidence.result)
         return not evidence.call.operator.own or witness.result_here(claim) != evidence.result
 
     def _on_most_replicas(self, mine: bool) -> bool:

@@ -52,10 +52,11 @@ class Witness:
     def claim(self, work: Work, result: int, replay: bool = False) -> Claim:
         return self.world.claim(work, outcome_of(result), replay)
 
-    def offer(self, call: Call) -> Work:
+    def offer(self, evidence: Evidence) -> Work:
         """Posts a call and its inputs for other ranks to fetch."""
-        work = self.work(call.work(), self.world.rank)
-        self.world.side_channel.post(f"call/{work.inputs}", functools.cache(call.pack))
+        evidence.work = evidence.work or evidence.call.work()
+        work = self.work(evidence.work, self.world.rank)
+        self.world.side_channel.post(f"call/{work.inputs}", functools.cache(evidence.call.pack))
         return work
 
     def fetch(self, work: Work) -> Call:
@@ -101,7 +102,7 @@ class Witness:
 
         All ranks call it, each offering its own `samples`.
         """
-        world, offered, dispute = self.world, [self.offer(each.call) for each in samples], None
+        world, offered, dispute = self.world, [self.offer(each) for each in samples], None
         mine = [(number_of(work), each.result) for work, each in zip(offered, samples, strict=True)]
         audited = world.roster.audited_by(world.rank, pairing)
         for number, result in json.loads(self._runner.swap(json.dumps(mine).encode(), audited)):
