@@ -82,6 +82,7 @@ class UpdateInquest:
                 calls.vote(self._claim(ballot), self._replicas.ranks)
             if never_agreed and list(reasons) == ["replicas"] and not calls.explained:
                 advice = "replicas differ; sync their gradients inside the audited function"
+                calls.suspect(advice * differs)
                 raise SetupError(calls.note or advice)
             reason = "its state differs from its replicas'" * differs
             chips = calls.gather(reason) if calls.explained else calls.suspect(reason)
