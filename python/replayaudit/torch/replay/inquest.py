@@ -202,7 +202,9 @@ class StepInquest:
             trace = Trace(expected, world.roster.chips[witness], self._repairs)
             ours = runner.again(self._gradient, 0, trace)
             assert ours
-            if calls.anyone(trace.differing) and not self._on_most_replicas(self._is_odd(trace)):
+            # One chip's error shows in two batches: its own, and the one that it witnesses.
+            is_script = self._on_most_replicas(self._is_odd(trace), min(2, runner.pairing.count - 1))
+            if calls.anyone(trace.differing) and not is_script:
                 calls.examine_calls(list(filter(None, [trace.differing])), by_sample=by_sample)
                 return
             # If only a summand differs, the gradients were right, and the script is not the cause.
@@ -222,9 +224,10 @@ class StepInquest:
         claim = witness.claim(witness.offer(evidence), evidence.result)
         return not evidence.call.operator.own or witness.result_here(claim) != evidence.result
 
-    def _on_most_replicas(self, mine: bool) -> bool:
+    def _on_most_replicas(self, mine: bool, above: int = 1) -> bool:
         """What happens to most replicas at once is the script's doing, and not a chip's."""
-        return self._world.tally.take(most=mine)["most"] > max(1, self._runner.pairing.count // 2)
+        half = max(1, above, self._runner.pairing.count // 2)
+        return self._world.tally.take(most=mine)["most"] > half
 
     def _keep(self, first: Run) -> Claim:
         """Saves this chip's claim, so that its case is decided if the step recurs after a crash."""
