@@ -2,6 +2,7 @@
 
 import random
 import sys
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -78,6 +79,8 @@ class Trace:
     #: Outputs to put in place of this chip's own, from `parcel.pack`.
     repairs: dict[int, bytes] = field(default_factory=dict)
     sampler: Sampler | None = None
+    #: Is shown each call before it runs.
+    inspect: Callable[[Call], None] | None = None
     results: dict[int, list[int]] = field(default_factory=dict)
     #: The first call that had the expected inputs and gave another result.
     differing: Evidence | None = None
@@ -92,6 +95,8 @@ class Trace:
             call.operator.computes and call.can_be_copied()
         ):
             return call.run()
+        if self.inspect:
+            self.inspect(call)
         if call.operator.may_draw:
             with internals.unwatched():
                 call.random_state = generator_for(call).get_state().repeat(2, 1)

@@ -18,9 +18,10 @@ from replayaudit.evidence_pb2 import Chip, Claim, Work
 from replayaudit.replay.inquest import already_convicted
 from replayaudit.torch import internals
 from replayaudit.torch.check.recomputation import Recomputation
+from replayaudit.torch.record.call import Call
 from replayaudit.torch.record.claim import Difference, StepClaim
 from replayaudit.torch.record.evidence import Trace
-from replayaudit.torch.replay.disputes import CallInquest
+from replayaudit.torch.replay.disputes import READS_PAST, CallInquest
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.runner import Run, Runner, exchange_failed
 
@@ -56,6 +57,8 @@ class StepInquest:
         #: Where the script does something that a replay cannot repeat, if that was the cause, and
         #: whether that is a call of the backward pass which is not deterministic.
         self.unrepeatable, self.only_backward = "", False
+        #: Why healthy chips might make different claims about this rank's batch.
+        self._excuse = ""
         #: Whether all that is known is that the first run, which raised no alarm, was not repeated.
         self.merely_odd = False
 
@@ -102,10 +105,14 @@ class StepInquest:
             runs += filter(None, [self._runner.again(self._gradient, shift)])
         if len(runs) == 1:
             runs.append(self._own_run())
+        if self._calls.anyone(internals.compiled_modules()):
+            self._runner.again(self._gradient, 0, Trace(inspect=self._look_for_excuse))
         return [self._statement(run) for run in runs if not exchange_failed(run.sums)]
 
     def accuse(self, accused: Sequence[Claim], right: Sequence[Statement]) -> None:
         """Opens a case for this rank's batch, if any claims about it are `accused`."""
+        if self._calls.suspect(self._excuse * bool(accused), [each.chip for each in accused]):
+            return
         others = {(each.chip.serial, each.replay): each for each in right}.values()
         claims = [self.claim_for(each, accused[0].work) for each in others] if accused else []
         self._calls.add_cases([*accused, *claims])
@@ -223,6 +230,10 @@ class StepInquest:
             return False
         claim = witness.claim(witness.offer(evidence), evidence.result)
         return not evidence.call.operator.own or witness.result_here(claim) != evidence.result
+
+    def _look_for_excuse(self, call: Call) -> None:
+        if not self._excuse and self._calls.witness.reads_past_its_inputs(call):
+            self._excuse = READS_PAST.format(call.operator.name)
 
     def _on_most_replicas(self, mine: bool, above: int = 1) -> bool:
         """What happens to most replicas at once is the script's doing, and not a chip's."""
