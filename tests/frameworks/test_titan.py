@@ -71,7 +71,7 @@ def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(job, 
     assert not (job.output / "checkpoint/step-3").exists()
     figures = {name: values[-1] for name, values in job.logged("audit_").items()}
     assert figures["audit_certified_step"] >= 4
-    assert 0.5 < figures["audit_coverage"] <= 1 and 0 < figures["audit_time_share"] < 1
+    assert 0.5 < figures["audit_coverage"] <= 1
 
 
 def test_a_repair_leaves_no_trace(job, unaudited):

@@ -5,6 +5,7 @@ import subprocess
 from zipfile import ZipFile
 
 from replayaudit.standin.torch_injector import TorchInjector
+from replayaudit.torch.record.call import Call
 from replayaudit.torch.replay import bundle
 from tests.support.ranks import on_ranks
 from tests.support.service import BINARY
@@ -24,7 +25,9 @@ def test_a_bundle_fails_on_the_faulty_chip_and_passes_on_another(tmp_path, servi
     service.command("export", verdict["id"], "--out", full, "--with-data", check=True)
 
     with ZipFile(bare) as file:
-        assert file.namelist() == ["verdict.json", "call.json", "call/header.json"]
+        assert file.namelist() == ["verdict.json", "call.json", "call.bin"]
+        made_up = Call.unpack(file.read("call.bin")).tensors()
+        assert made_up and all(each.min() >= 0.25 and each.max() <= 1 for each in made_up)
         assert json.loads(file.read("verdict.json"))["verdict"]["serial"] == verdict["serial"]
         wrong = json.loads(file.read("call.json"))["first_wrong_value"]
     assert int(wrong["expected_bits"], 16) ^ int(wrong["wrong_bits"], 16) == 1 << 30

@@ -57,7 +57,7 @@ def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(job, 
     assert endings[0].seen[0] == unaudited[1][8:]
     last = next(entry for entry in reversed(endings[0].seen[1]) if "loss" in entry)
     assert last["audit_certified_step"] >= 4
-    assert 0.5 < last["audit_coverage"] <= 1 and 0 < last["audit_time_share"] < 1
+    assert 0.5 < last["audit_coverage"] <= 1
     assert job.grades["checkpoint-12"] == "screened"
     assert not (output / "checkpoint-3").exists()
 

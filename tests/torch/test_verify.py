@@ -8,8 +8,8 @@ import torch.distributed as dist
 from torch import nn
 from torch.utils._python_dispatch import TorchDispatchMode
 
+from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Evidence
-from replayaudit.replay.sampling import Sampling
 from replayaudit.standin import gloo
 from replayaudit.torch import Audit, StoppedError
 from tests.support.ranks import on_ranks
@@ -21,13 +21,11 @@ def third(x: torch.Tensor) -> torch.Tensor:
 
 
 class FlipOnce(TorchDispatchMode):
-    """But every product, since a shadow would see an error that does not repeat."""
+    """Flips a lowest bit in the call after the first `skip`, or else in every product."""
 
-    def __init__(self, operator):
+    def __init__(self, operator, skip=0):
         super().__init__()
-        self.operator = operator
-        # A verifier makes each sum twice, and goes on with the second.
-        self.skip = int(operator == "allreduce_")
+        self.operator, self.skip = operator, skip
 
     def __torch_dispatch__(self, func, types, args=(), kwargs=None):
         out = result = func(*args, **(kwargs or {}))
@@ -51,12 +49,13 @@ def job(rank, coordinator, root, flaw, verify=0):
     gloo.connect(coordinator, rank, 3)
     model = nn.Linear(8, 8)
     model.register_buffer("ones", torch.ones(5, dtype=torch.int64))
+    model.register_buffer("total", torch.zeros(8))
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
     torch.manual_seed(rank)
     if flaw == "file" and rank == 1:
         save = torch.save
         torch.save = lambda x, to: save(x + 1 if isinstance(x, torch.Tensor) else x, to)
-    flip = FlipOnce("mm" if flaw == "product" else "allreduce_")
+    flip = FlipOnce("mm") if flaw == "product" else FlipOnce("allreduce_", flaw != (4, "update"))
     when = (3, "train") if flaw == "product" and rank == 1 else flaw
     if flaw == "sine":
         flip, when = FlipOnce("sin"), (4, "train")
@@ -91,7 +90,7 @@ def job(rank, coordinator, root, flaw, verify=0):
     try:
         for done in audit.steps(4):
             audited(torch.randn(8, 8), done + 1)
-            dist.all_reduce(model.weight.grad.sum(0))
+            dist.all_reduce(model.total.copy_(model.weight.grad.sum(0)))
             optimizer.step()
             optimizer.zero_grad()
     except StoppedError as stop:
@@ -132,7 +131,7 @@ def test_nothing_on_the_verifiers_side_is_held_against_a_sound_run(tmp_path):
 def test_a_proofs_first_step_names_a_chip_whose_peer_matches(tmp_path):
     keys = (bytes([n]) * 16 for n in range(256))
     (tmp_path / "run").mkdir()
-    (tmp_path / "run" / "key").write_bytes(next(k for k in keys if not Sampling(k, 1, 0, 2).at(3)))
+    (tmp_path / "run" / "key").write_bytes(next(k for k in keys if draw(k, "sample", 0) % 100 > 4))
     assert (run(tmp_path, "product"), run(tmp_path, verify=2)) == ("", "")
     assert run(tmp_path, verify=4) == "replays went against h1/cpu1"
     assert accusations(tmp_path)

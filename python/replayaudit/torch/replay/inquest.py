@@ -210,7 +210,9 @@ class StepInquest:
             ours = runner.again(self._gradient, 0, trace)
             assert ours
             # One chip's error shows in two batches: its own, and the one that it witnesses.
-            is_script = self._on_most_replicas(self._is_odd(trace), min(2, runner.pairing.count - 1))
+            is_script = self._on_most_replicas(
+                self._is_odd(trace), min(2, runner.pairing.count - 1)
+            )
             if calls.anyone(trace.differing) and not is_script:
                 calls.examine_calls(list(filter(None, [trace.differing])), by_sample=by_sample)
                 return
