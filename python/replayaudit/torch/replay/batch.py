@@ -193,6 +193,8 @@ def _flatten(
     def inner(each: Any) -> Any:
         return _flatten(each, tensors, audited, seen, known)
 
+    if not isinstance(value, tuple):  # It may contain itself.
+        seen[id(value)] = len(seen)
     items = (
         value.items() if isinstance(value, dict) else value if isinstance(value, SEQUENCES) else ()
     )
@@ -228,10 +230,10 @@ def _unflatten(
         case ["object", kind, parts, attributes]:
             like = {"tuple": (), "list": [], "dict": {}}.get(kind)
             like = known[kind] if like is None else like
-            items = [_unflatten(each, tensors, audited, known, made) for each in parts]
+            items = (_unflatten(each, tensors, audited, known, made) for each in parts)
             if isinstance(like, tuple):
                 return getattr(like, "_make", type(like))(items)
-            twin: Any = copy.copy(like)
+            made.append(twin := copy.copy(like))
             if isinstance(twin, dict | list):
                 twin.clear()
                 (twin.update if isinstance(twin, dict) else twin.extend)(items)
