@@ -158,21 +158,24 @@ class AuditedFit(Framework):
         def micro_batch(**kwargs: Any) -> Any:
             run = make(OrderedDict(kwargs), optimizer, index).closure
             if not audit.replaying:
-                return run()
+                return run(), self._totals()
             if first:
-                self._rewind_metrics()
+                self._set_totals(self._metrics_before)
             trainer._logger_connector.on_batch_start(kwargs["batch"])
             waits = not last and hasattr(trainer.strategy, "block_backward_sync")
             syncing = trainer.strategy.block_backward_sync() if waits else contextlib.nullcontext()
             with syncing, self._without_side_effects():
-                return run()
+                return run(), self._totals()
 
         def audited() -> Any:
             if first:
-                self._metrics_before = {id(each): _totals(each) for each in self._metrics()}
+                self._metrics_before = self._totals()
             self._in_step, self._updating = True, last
-            result = audit.micro_batch(micro_batch, **kwargs)
-            return (audit.end_gradient() or [result])[-1] if last else result
+            result, _ = audit.micro_batch(micro_batch, **kwargs)
+            if last and (results := audit.end_gradient()):
+                result, totals = results[-1]
+                self._set_totals(totals)  # Replays may have logged other ranks' losses since.
+            return result
 
         closure = make(kwargs, optimizer, index)
         closure.closure = audited
@@ -193,12 +196,17 @@ class AuditedFit(Framework):
         owners = *self._trainer._results.values(), *self._trainer.lightning_module.modules()
         return [each for each in owners if isinstance(each, kind)]
 
-    def _rewind_metrics(self) -> None:
-        """Undoes what the first run logged, so that a rerun's loss replaces it."""
+    def _totals(self) -> dict[int, dict[str, Any]]:
+        return {
+            id(each): {n: _copy(getattr(each, n)) for n in (*each._defaults, "_update_count")}
+            for each in self._metrics()
+        }
+
+    def _set_totals(self, totals: dict[int, dict[str, Any]]) -> None:
         for metric in self._metrics():
-            if id(metric) not in self._metrics_before:
+            if id(metric) not in totals:
                 metric.reset()
-            for name, value in self._metrics_before.get(id(metric), {}).items():
+            for name, value in totals.get(id(metric), {}).items():
                 setattr(metric, name, _copy(value))
 
     def _schedule(self, step_schedulers: Callable[..., None], *args: Any, **kwargs: Any) -> None:
@@ -236,10 +244,6 @@ class AuditedFit(Framework):
         if metrics and self._trainer.training:
             metrics = metrics | self.audit.metrics()
         log(metrics, *args, **kw)
-
-
-def _totals(metric: Any) -> dict[str, Any]:
-    return {name: _copy(getattr(metric, name)) for name in (*metric._defaults, "_update_count")}
 
 
 def _copy(value: Any) -> Any:
