@@ -19,7 +19,7 @@ from replayaudit.replay.witnesses import announce_replay, cases_of
 from replayaudit.torch.check.exchange import Exchange
 from replayaudit.torch.check.held import Recheck
 from replayaudit.torch.record import parcel
-from replayaudit.torch.record.call import Call
+from replayaudit.torch.record.call import Call, digest_of
 from replayaudit.torch.record.evidence import Evidence
 from replayaudit.torch.record.operator import HOLD
 from replayaudit.torch.replay import bundle
@@ -188,6 +188,14 @@ class CallInquest(Inquest):
         if not self.explained:
             self.suspect(reason * wrong)
             self.note = self.note or reason
+
+    def had_right_outputs(self, evidence: Sequence[Evidence]) -> bool:
+        """Whether witnesses got these calls' very outputs, as when an error was rounded away."""
+        right = {(number_of(c.work), each.result) for c, r in self._decided for each in r.right}
+        mine = (
+            (each.work, self.witness.claim(Work(), digest_of(each.outputs))) for each in evidence
+        )
+        return all((work, claim.result) in right for work, claim in mine)
 
     def repairs(self) -> dict[int, bytes]:
         """The witnesses' outputs for the calls that this chip was found to get wrong."""

@@ -152,7 +152,7 @@ class GradientAudit:
             finding = self._response.close(calls)
             policy, tainted = self._settings.on_error, world.lineage.grade == Grade.tainted
             matters = policy == "continue" or (policy == "stop" and not finding.convicted)
-            can_tell = gradient.repeatable and not (tainted or sums.get("changed") or sample.calls)
+            can_tell = not (tainted or sums.get("changed") or sample.calls)
             if finding.spoiled and matters and can_tell and inquest.showed_no_harm(run):
                 rendezvous.begin_attempt(world)  # The recorded case is about the first run.
                 finding = Finding(convicted=finding.convicted)

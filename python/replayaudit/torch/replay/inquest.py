@@ -92,6 +92,10 @@ class StepInquest:
 
     def showed_no_harm(self, first: Run) -> bool:
         """Whether the job may go on from a first run that a case is about."""
+        calls, recorder = self._calls, first.recorder
+        if not self._gradient.repeatable:  # There is no second try.
+            right = recorder.evidence_is_complete and calls.had_right_outputs(recorder.evidence)
+            return not (exchange_failed(first.sums) or calls.anyone(not right))
         # A chip that keeps to a wrong claim leaves the same gradients in every run.
         return not self._traced and self.is_harmless(first)
 
