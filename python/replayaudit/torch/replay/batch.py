@@ -165,17 +165,15 @@ def _flatten(
         return value
     if id(value) in seen:
         return ["same", seen[id(value)]]
-    if isinstance(value, _PLAIN) and not isinstance(value, np.generic):
-        kind = repr(value)
-    elif places := [place for place, each in enumerate(audited) if each is value]:
+    if places := [place for place, each in enumerate(audited) if each is value]:
         return ["audited", places[0]]
-    elif isinstance(value, torch.device):
-        kind = f"device {value.type}"
-    else:
-        kind = type(value).__qualname__
+    has_parts = isinstance(value, (Tensor, np.ndarray, np.generic, tuple, *_CONTAINERS))
+    has_parts |= dataclasses.is_dataclass(type(value))
+    constant = torch.device(value.type) if isinstance(value, torch.device) else value
+    kind = type(value).__qualname__ if has_parts else repr(constant)
     if known is not None:
         known[kind] = value
-    if isinstance(value, (*_PLAIN, torch.device)) and not isinstance(value, np.generic):
+    if not has_parts:  # A dict's key may be anything, such as a class.
         return ["constant", kind]
     if isinstance(value, np.ndarray | np.generic):
         return [
