@@ -1,7 +1,6 @@
 """FSDP2's own copies, in a real job, so that an operator that PyTorch renames is noticed."""
 
 import contextlib
-import logging
 
 import pytest
 import torch
@@ -11,8 +10,9 @@ from torch.distributed.tensor import DTensor
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from replayaudit import Chip
+from replayaudit.evidence_pb2 import Evidence
 from replayaudit.standin import gloo
-from replayaudit.torch import Audit, StoppedError
+from replayaudit.torch import Audit
 from tests.support.ranks import on_ranks
 
 
@@ -45,6 +45,7 @@ def job(rank, coordinator, root, copy):
         model,
         optimizer,
         run="r",
+        replay_share=1,
         folder=root / "run",
         spool=root / name,
         chip=Chip(host=name, name=name, serial=name),
@@ -52,24 +53,19 @@ def job(rank, coordinator, root, copy):
             fault if (rank, *when) == (1, 3, "train") else contextlib.nullcontext()
         ),
     )
-    alarms = []
-    logging.getLogger("replayaudit").addFilter(lambda each: alarms.append(each.getMessage()))
     gradient = audit.gradient(lambda x: model(x).square().sum().backward())
-    try:
-        for _ in audit.steps(4):
-            gradient(torch.randn(5, 8) + rank)
-            optimizer.step()
-            optimizer.zero_grad()
-    except StoppedError as stop:
-        return stop.convicted, alarms
-    return None, []
+    for _ in audit.steps(4):
+        gradient(torch.randn(5, 8) + rank)
+        optimizer.step()
+        optimizer.zero_grad()
+    assert rank != 1 or not fault.name
+    return [each.to_local().tolist() for each in model.parameters()]
 
 
 @pytest.mark.parametrize("copy", ["_foreach_copy_", "split_with_sizes_copy", "chunk_cat"])
-def test_a_bad_copy_to_or_from_a_buffer_names_its_chip(tmp_path, copy):
-    (named, before), (_, own), (_, after) = on_ranks(3, job, tmp_path, copy)
-    assert named == ["h1"]
-    alarmed = [
-        [copy in line for line in lines if "step 3" in line] for lines in (before, own, after)
-    ]
-    assert alarmed == [[], [True], []]
+def test_a_bad_copy_to_or_from_a_buffer_is_not_applied(tmp_path, copy):
+    assert on_ranks(3, job, tmp_path / "bad", copy) == on_ranks(3, job, tmp_path / "sound", None)
+    records = (Evidence.FromString(p.read_bytes()[8:]) for p in tmp_path.glob("bad/h*/outbox/*"))
+    cases = [each.case_file for each in records if each.HasField("case_file")]
+    assert {chip.host for case in cases for chip in case.suspects} == {"h1"}
+    assert not any(case.claims for case in cases)

@@ -27,6 +27,8 @@ class Exchange:
         self.sums = Sums(device)
         self.fingerprints: list[Fingerprint] = []
         self._weights: list[tuple[str, int]] = []
+        #: For each all-gather, where the fingerprints of this rank's part are.
+        self.shards: list[slice] = []
         #: How many collectives there were, and the handles of those that were not done at the last.
         self.count, self._handles = 0, list[WatchedWork]()
         self._lock = threading.Lock()  # DDP's sums arrive on other threads.
@@ -77,6 +79,8 @@ class Exchange:
         return totals
 
     def _leaving(self, call: Collective) -> None:
+        if call.pattern == "gather":
+            self.shards.append(slice(at := len(self.fingerprints), at + len(call.sent)))
         if call.pattern in ("broadcast", "pair", "gather", "deal"):
             self._add(call, call.sent, -call.size if call.pattern == "broadcast" else -1)
             self.unanswered += (

@@ -62,6 +62,8 @@ class Recorder:
         self._forward_forms: set[int] = set()
         self._saved_shapes: set[torch.Size] = set()
         self._reduced: set[int] = set()
+        #: Each all-gather's place in the claim, and its number in the exchange.
+        self._gathers: list[tuple[int, int]] = []
         # For the coverage: arithmetic that had no checksum, by its place in the claim or else -1.
         self._arithmetic, self._unchecked = 0, Counter[int]()
         self._tolerances: list[Fingerprint] = []
@@ -117,6 +119,11 @@ class Recorder:
     def evidence_is_complete(self) -> bool:
         """Whether witnesses of single calls can settle all of its alarms."""
         return sum(map(bool, self._failed)) == len(self.evidence) and not self.recomputation_alarm()
+
+    def shards_before(self, place: int) -> list[list[Fingerprint]]:
+        """What this rank gave to all-gathers before a place in its claim. No witness has that."""
+        shards = (self.exchange.shards[number] for at, number in self._gathers if at <= place)
+        return [self.exchange.fingerprints[each] for each in shards]
 
     def largest(self) -> dict[int, float]:
         """The largest magnitude in each weight's gradients. NaN counts as infinite."""
@@ -232,6 +239,9 @@ class Recorder:
                 self._add(Entry.RECEIVED, 0, None)
         elif call.scale and self.claims_summands and internals.in_backward():
             summands = self._summands(call)
+
+        if call.pattern == "gather":
+            self._gathers.append((len(claim.values), len(self.exchange.shards)))
 
         def note_receipt() -> None:
             for place, each in zip(places, call.received, strict=False):

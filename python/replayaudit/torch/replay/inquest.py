@@ -29,6 +29,7 @@ from replayaudit.torch.replay.runner import Run, Runner, exchange_failed
 ANSWERABLE = Difference.VALUE, Difference.PATH
 #: `StepInquest.unrepeatable` for a script that does some things only once, such as filling a cache.
 FIRST_RUN = "its first run of the step"
+OTHER_SHARD = "it gave other values to an all-gather than in a second try"
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -138,6 +139,8 @@ class StepInquest:
         self._trace([each for each in wrong if not _wavered(each, right)], not first.sums["alarms"])
         right, wrong = self._dissent()
         harmless = self.is_harmless(first)
+        if not harmless and calls.suspect(OTHER_SHARD * self._sent_another_shard(first)):
+            wrong = []  # Its whole group was fed that, and none of them answers for it.
         # An alarm that every run raises is the script's doing.
         alarmed = mine.alarmed and not all(each.alarmed for each in replays)
         # Memory that is never written may hold anything, unless PyTorch fills it.
@@ -153,6 +156,13 @@ class StepInquest:
         elif not (harmless or calls.explained or calls.note or self.unrepeatable):
             self._suspect_the_rest(first, alarmed)
         self.merely_odd = not (first.sums["alarms"] or calls.convicted or calls.set_up_in_doubt)
+
+    def _sent_another_shard(self, first: Run) -> bool:
+        again = self._second_try
+        assert again
+        place = first.about_me.first_difference(again.about_me)
+        was, now = (each.recorder.shards_before(place) for each in (first, again))
+        return len(was) == len(now) and was != now
 
     def _dissent(self) -> tuple[list[Statement], list[Statement]]:
         """The statements that agree, and those of chips that must answer for differing."""
