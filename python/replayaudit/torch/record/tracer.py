@@ -7,6 +7,8 @@ runs of a gradient that an inquest looks into.
 from collections.abc import Callable
 from typing import Any
 
+import torch
+
 from replayaudit.torch import internals
 from replayaudit.torch.check.fingerprint import is_wrapper, tensors_in
 from replayaudit.torch.record import overrides
@@ -56,7 +58,9 @@ class Tracer(internals.TorchDispatchMode):
             return self._overrides.hand_over(func, func, args, kwargs)
         if not (self._runner and isinstance(func, internals.OpOverload)):
             return func(*args, **kwargs)
-        result = self._runner(Call(operator := operator_of(func), args, kwargs))
+        result = self._runner(call := Call(operator := operator_of(func), args, kwargs))
+        if operator.name.startswith("aten._foreach_"):  # Beneath a mode they count no writes.
+            torch.autograd.graph.increment_version(call.written())
         if operator.allocates and self._zero_buffers and not internals.fills_new_memory():
             with internals.unwatched():
                 for each in filter(internals.is_plain, tensors_in(result)):

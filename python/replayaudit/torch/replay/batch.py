@@ -231,7 +231,8 @@ def _unflatten(
             items = (_unflatten(each, tensors, audited, known, made) for each in parts)
             if isinstance(like, tuple):
                 return getattr(like, "_make", type(like))(items)
-            made.append(twin := copy.copy(like))
+            twin: Any = copy.copy(like)
+            made.append(twin)
             if isinstance(twin, dict | list):
                 twin.clear()
                 (twin.update if isinstance(twin, dict) else twin.extend)(items)
