@@ -74,3 +74,10 @@ def test_anything_else_is_refused(odd):
 def test_the_audited_model_may_be_an_argument():
     model = torch.nn.Linear(1, 1)
     assert keep([model], model).again()[0] is model
+
+
+def test_a_witness_gets_a_batch_that_contains_itself_and_has_a_class_for_a_key():
+    mine, theirs = ({Frozen: torch.tensor([n])} for n in (1, 2))
+    mine["all"], theirs["all"], tensors = mine, theirs, []
+    got = keep(mine).unpack(keep(theirs).pack(tensors), tensors)
+    assert got["all"] is got and got[Frozen].tolist() == [2]

@@ -15,7 +15,7 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils.flop_counter import FlopCounterMode
 
-from replayaudit.evidence_pb2 import Evidence, Grade
+from replayaudit.evidence_pb2 import Evidence
 from replayaudit.record import checkpoint
 from replayaudit.standin import gloo
 from replayaudit.standin.torch_injector import TorchInjector
@@ -90,7 +90,7 @@ def job(rank, coordinator, root, flaw, resume=None):
     try:
         options = {"checkpoint_every": 4, "extra": {"scaler": scaler}, "resume": resume}
         options["on_error"] = "continue" if flaw == "misprints" else "stop"
-        options["replay_share"] = int(flaw in ("shape", "later defect"))
+        options["replay_share"] = int(flaw in ("shape", "later defect", "misprints"))
         if "defect" in flaw:  # so that only a sample can find it
             options["screen"] = None
         if "defect" in flaw and rank == 1:
@@ -113,7 +113,7 @@ def job(rank, coordinator, root, flaw, resume=None):
                 inner[0].weight.data.clamp_(-9, 9)
     except (ValueError, RuntimeError) as error:
         return str(error)
-    assert flaw != "misprints" or audit.lineage.grade == Grade.screened
+    assert all("h1" in serial for serial in audit.lineage.convicted)
     assert 2.0**119 < scaler.get_scale() < 2.0**127  # some steps were skipped, and some not
     return {name: local(each).tolist() for name, each in inner.state_dict().items()}
 
@@ -165,8 +165,10 @@ def test_a_kernel_that_differs_only_for_a_later_shape_names_nobody(tmp_path):
         assert "not PyTorch's own" in error
 
 
-def test_a_wrong_print_of_a_right_state_is_no_dissent(tmp_path):
-    assert on_ranks(3, job, tmp_path / "a", "misprints") == on_ranks(3, job, tmp_path / "b", "")
+def test_a_wrong_print_of_a_right_state_changes_no_weight_and_shows_only_its_chip(tmp_path):
+    endings = on_ranks(3, job, tmp_path / "a", "misprints")
+    stopped = all(str(each).startswith("h1/cpu1: ") for each in endings)
+    assert stopped or endings == on_ranks(3, job, tmp_path / "b", "")
 
 
 def misprint(rank, coordinator, root, period):
@@ -189,15 +191,14 @@ def misprint(rank, coordinator, root, period):
         nn.utils.clip_grad_norm_(model.parameters(), 1.0)
         optimizer.step()
         optimizer.zero_grad()
-    return audit.lineage.grade
+    return [local(each).tolist() for each in model.parameters()], set(audit.lineage.convicted)
 
 
 @pytest.mark.parametrize("period", [7, 101])
-def test_wrong_prints_anywhere_taint_no_step_and_no_file(tmp_path, period):
-    assert on_ranks(4, misprint, tmp_path, period) == [Grade.screened] * 4
-    records = (Evidence.FromString(p.read_bytes()[8:]) for p in tmp_path.glob("spools/*/outbox/*"))
-    files = [file for record in records for file in record.report.checkpoint.files]
-    assert files and all(file.matches for file in files)
+def test_wrong_prints_anywhere_change_no_weight_and_name_no_other_chip(tmp_path, period):
+    sound = on_ranks(4, misprint, tmp_path / "sound", 10**9)
+    for got, expected in zip(on_ranks(4, misprint, tmp_path, period), sound, strict=True):
+        assert got[0] == expected[0] and all("h1" in serial for serial in got[1])
 
 
 def accumulate(rank, coordinator, root):

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+from functools import partial
 
 import torch
 import torch.distributed as dist
@@ -39,7 +40,7 @@ class FlipOnce(TorchDispatchMode):
         return result
 
 
-def job(rank, coordinator, root, flaw, verify=0):
+def job(rank, coordinator, root, flaw, verify, by_rank):
     """Four steps on replicas. Returns why it stopped, or "" if it did not."""
     os.environ |= {"REPLAYAUDIT_HOST": f"{'v' if verify else 'h'}{rank}", "FLAW": str(flaw)}
     os.environ["REPLAYAUDIT_SPOOL"] = str(root / "spools")
@@ -62,7 +63,7 @@ def job(rank, coordinator, root, flaw, verify=0):
 
     table = torch.tensor([1, 1, 1, 1, 2 if flaw == "table" else 1])
 
-    def forward_backward(batch, step):
+    def each_ranks_own(batch, step):
         if rank < 2:
             batch = nn.functional.gelu(batch, approximate="tanh" if flaw == "option" else "none")
             batch = batch.T if flaw == "view" else batch[:]
@@ -72,8 +73,10 @@ def job(rank, coordinator, root, flaw, verify=0):
             batch = third(batch)
         if (rank, step) == (1, 4):
             batch = batch.sin()
-        batch = batch * (table if rank == 0 else model.ones)[step]
-        model(batch).square().sum().backward()
+        return batch * (table if rank == 0 else model.ones)[step]
+
+    def forward_backward(batch, step):
+        model(each_ranks_own(batch, step) if by_rank else batch).square().sum().backward()
         for each in model.parameters():
             dist.all_reduce(each.grad)
 
@@ -100,8 +103,8 @@ def job(rank, coordinator, root, flaw, verify=0):
     return ""
 
 
-def run(root, flaw="", verify=0):
-    return on_ranks(3, job, root, flaw, verify)[0]
+def run(root, flaw="", verify=0, by_rank=True):
+    return on_ranks(3, job, root, flaw, verify, by_rank)[0]
 
 
 def accusations(root):
@@ -122,7 +125,7 @@ def test_nothing_on_the_verifiers_side_is_held_against_a_sound_run(tmp_path):
         "kernel": "Nothing is recorded",
         "sine": "Nothing is recorded",
         (4, "train"): "Nothing is recorded",
-        (4, "update"): "Nothing is recorded",
+        (4, "update"): "all steps match, but not",
     }.items():
         assert reason in run(tmp_path, flaw, verify=4), flaw
     assert not accusations(tmp_path)
@@ -132,6 +135,12 @@ def test_a_proofs_first_step_names_a_chip_whose_peer_matches(tmp_path):
     keys = (bytes([n]) * 16 for n in range(256))
     (tmp_path / "run").mkdir()
     (tmp_path / "run" / "key").write_bytes(next(k for k in keys if draw(k, "sample", 0) % 100 > 4))
-    assert (run(tmp_path, "product"), run(tmp_path, verify=2)) == ("", "")
-    assert run(tmp_path, verify=4) == "replays went against h1/cpu1"
+    alike = partial(run, tmp_path, by_rank=False)  # or no witness could replay another's batch
+    assert (alike("product"), alike(verify=2)) == ("", "")
+    assert alike(verify=4) == "replays went against h1/cpu1"
     assert accusations(tmp_path)
+
+
+def test_a_script_that_depends_on_its_rank_does_not_hide_a_sampled_error(tmp_path):
+    """Its first steps are all sampled, until the audit gives up on replays by other ranks."""
+    assert run(tmp_path, "product") == "replays went against h1/cpu1"
