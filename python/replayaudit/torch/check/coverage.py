@@ -55,7 +55,7 @@ class Coverages:
         self._steps: list[Coverage] = []
         #: On how many ranks the newest step `falls_short`.
         self.short = 0
-        self.forward_only = False
+        self.forward_only, self.repeatable = False, True
 
     def falls_short(self, recorder: Recorder) -> bool:
         return recorder.seen_share() < MIN_SEEN_SHARE
@@ -98,7 +98,9 @@ class Coverages:
 
     def _unseen(self, recomputes: bool, samples: bool) -> Iterable[str]:
         level = self._level
-        if self.forward_only:
+        if not self.repeatable:
+            yield "any error in the gradient that raises no alarm: it cannot be run for a sample"
+        elif self.forward_only:
             yield "even in a sample, errors in the backward pass outside products: it never repeats"
         elif not samples:
             yield "between samples of single calls, most errors: no other replica replays its steps"
