@@ -31,13 +31,15 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [What a large job costs one worker](joining-a-large-job.md) |
 | | [Checkpoints that cost a rank the same in any job](checkpoints-at-any-size.md) |
 | | [Reads through an election](reads-through-an-election.md) |
-| **PyTorch** | [Checking one call at a time](one-call-at-a-time.md) |
+| **PyTorch** | [Alarms and samples](alarms-and-samples.md), in place of following every operator |
+| | [Outliers](outliers.md) |
 | | [Checking products before they are rounded](products-before-rounding.md) |
 | | [An injector that does not know why an operator runs](an-injector-that-asks-no-questions.md) |
 | | [Finding the state of any optimizer](the-state-of-any-optimizer.md) |
 | | [Linear layers in int8](linear-layers-in-int8.md), and what their audit costs |
 | | [Auditing a job whose framework keeps the loop](frameworks.md) |
-| **The first PyTorch engine**, since replaced | [Witnesses play a tape](witnesses-play-a-tape.md) |
+| **Earlier PyTorch engines**, since replaced | [Witnesses play a tape](witnesses-play-a-tape.md) |
+| | [Checking one call at a time](one-call-at-a-time.md) |
 | | [What a tape cannot show](what-a-tape-cannot-show.md), and one protocol for both kinds of job |
 | | [Faulty chips that still went unnamed](chips-that-went-unnamed.md), and repairs that stick |
 | | [Screening floating point](screening-floating-point.md) |
