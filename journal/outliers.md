@@ -11,10 +11,10 @@ which would cost more than everything else together. Two things were wrong.
 - The bar was far too low. We trained nothing, and drew batches of 512 tokens of prose and code for SmolLM2-135M, each once sound and once with an
   exponent bit flipped in attention or another operator of the backward pass. The figure is the largest ratio of any weight's gradient to its record.
 
-| statistic | 247 sound steps: median, 97%, largest | of 85 faults over a quarter of the norm, above 6 |
+| statistic | 286 sound steps: median, 97%, largest | of 101 faults over a quarter of the norm, above 6 |
 |---|---|---|
-| largest magnitude | 1.9, 4.3, 5.4 | 83 |
-| Euclidean norm | 1.5, 3.0, 5.0 | 71 |
+| largest magnitude | 1.9, 4.2, 5.4 | 97 |
+| Euclidean norm | 1.5, 2.9, 5.0 | 85 |
 
 So the statistic is the largest magnitude, and the bar starts at 6.
 

@@ -86,7 +86,9 @@ def build(seed, ranks, parallel, habits):
         if "compiled" in habits and around:
             layer.forward = torch.compile(layer.forward)
     if parallel == "ddp":
-        return nn.parallel.DistributedDataParallel(model)
+        # Ranks would have buffers of unequal sizes, which can crash an unaudited job too.
+        uneven = {"dynamic RoPE", "variable lengths"} <= habits
+        return nn.parallel.DistributedDataParallel(model, broadcast_buffers=not uneven)
     shape, names = ((2, 2), ("copies", "shards")) if parallel == "hsdp" else ((ranks,), None)
     policy = MixedPrecisionPolicy(torch.bfloat16 if "bfloat16" in habits else None, torch.float32)
     mesh = init_device_mesh("cpu", shape, mesh_dim_names=names)
@@ -166,7 +168,7 @@ def complaints(seed):
     with tempfile.TemporaryDirectory() as folder:
         try:
             results = on_ranks(ranks, train, seed, Path(folder))
-        except AssertionError as error:
+        except (AssertionError, EOFError) as error:
             return [f"it stopped: {str(error)[-1500:]}"], []
         records = (p.read_bytes()[8:] for p in Path(folder).glob("spools/*/outbox/*"))
         accused = any(not Evidence.FromString(each).HasField("report") for each in records)
