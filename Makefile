@@ -143,7 +143,8 @@ plot: all
 	.venv/bin/python -m pip install -q --disable-pip-version-check matplotlib
 	.venv/bin/python bench/plot.py
 
-# Over 1,000 faults under load, on 3 and on 5 nodes, in six drills at once. About 12 minutes on 8 cores.
+# Over 1,000 faults under load, on 3 and on 5 nodes, in six drills at once. To meet its recovery times each
+# drill needs about three cores, so with fewer than 16, run less at once: make chaos CHAOS='-parallel 3'
 # One drill again: make chaos CHAOS='-seed 7 -seeds 1'
 .PHONY: chaos
 chaos: all

@@ -25,6 +25,13 @@ changed the test instead. Worst, CI's drills only warned of an unnamed chip or a
 **A wrong guess.** We let every sample's replay do without retries, so that an auditor's own errors would show. The rerun that proves an
 error harmless then had a dispute too, and a sound step was tainted. Only an update's sample does without them.
 
+## What still fails
+
+- **`make chaos` on 8 cores of a busy machine.** We stopped it after 6 drills on 5 nodes had missed their recovery times: `clean` took 37 to 133 s to move,
+  where 20 are allowed. No promise broke. The cores were full, and the drill's own process, which plays the network and the disks, stood still for seconds.
+  With three drills at once on the same cores, seeds 4 to 9, which include five of those, took 7.0 s at most. It [failed so at 8223030 too](independent-review-of-outside-faults.md).
+- **Llama drill 8000,** one of the six from seed 1,000 up that we ran. A named chip errs as an auditor, so its later checkpoints are withdrawn, though they are sound.
+
 ## What is not as it was
 
 | Test | Difference | Why |
