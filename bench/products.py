@@ -4,15 +4,17 @@ See docs/products.md. `cost` takes the products of one Llama layer. The others t
 """
 
 import argparse
+import json
 import random
 import statistics
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from replayaudit.standin import llama, llama_float8
+from replayaudit.torch.check.fingerprint import fingerprint
 from replayaudit.torch.check.products import arithmetic, multiply
 
 aten = torch.ops.aten
@@ -51,7 +53,8 @@ class Checked(TorchDispatchMode):
         counts["arithmetic"] += arithmetic(func, args)
         if product is None:
             return func(*args, **kwargs)
-        counts.update(products=1, alarms=product.check()[0], checked=arithmetic(func, args))
+        wrong, suspects = product.check()
+        counts.update(products=1, alarms=wrong, suspects=suspects, checked=arithmetic(func, args))
         if self.flips:
             self.tolerances.append(product.tolerance)
             counts["other bits"] += not torch.equal(bits(func(*args)), bits(product.result))
@@ -85,7 +88,8 @@ def train(options):
     counts = mode.counts
     print(
         f"loss {loss.item():.2f}; {counts['alarms']} alarms in {counts['products']} products, "
-        f"which were {counts['checked'] / counts['arithmetic']:.2%} of the arithmetic"
+        f"which were {counts['checked'] / counts['arithmetic']:.2%} of the arithmetic; "
+        f"{counts['suspects']} checksums were looked at again"
     )
     if options.flips:
         print(
@@ -96,50 +100,49 @@ def train(options):
 
 
 def cost(options):
-    """The kernel and the check are timed apart, since a busy machine drifts by more than 1%."""
-    width, dtype, total = options.width, getattr(torch, options.dtype), Counter()
-    inner = width * 7 // 2
-    layers = (
-        (width, width, 2),
-        (width, max(64, width // 8), 2),
-        (width, inner, 2),
-        (inner, width, 1),
-    )
+    """Prints a line of JSON for each product of a layer, and one for each pass.
+
+    The kernel and the check are timed apart, since a busy machine drifts by more than 1%.
+    """
+    width, dtype, totals = options.width, getattr(torch, options.dtype), defaultdict(Counter)
+    inner, narrow = width * 7 // 2, max(64, width // 4)
+    layers = (width, width, 2), (width, narrow, 2), (width, inner, 2), (inner, width, 1)
+
+    def report(name, ms):
+        shares = {key: round(value / ms["own"], 4) for key, value in ms.items() if key != "own"}
+        run = {key: getattr(options, key) for key in ("width", "tokens", "threads")}
+        print(json.dumps(run | {"product": name, "ms": round(ms["own"], 2)} | shares), flush=True)
+
     for inputs, outputs, count in layers:
         shapes = (options.tokens, inputs), (outputs, inputs), (options.tokens, outputs)
         x, weight, gradient = (torch.randn(shape, dtype=dtype) for shape in shapes)
-        for a, b in (x, weight.T), (gradient, weight), (gradient.T, x):
+        passes = {"forward": (x, weight.T), "dgrad": (gradient, weight), "wgrad": (gradient.T, x)}
+        for name, (a, b) in passes.items():
             out = a.new_zeros(len(a), b.shape[1])  # Its page faults are neither side's cost.
-            if not multiply(aten.mm.out, (a, b), {"out": out}, wide=False):  # This also probes.
-                continue
-            rounds = [timed(a, b, out) for _ in range(options.rounds)]
-            own, kernel, check = map(min, zip(*rounds, strict=True))
-            work = arithmetic(aten.mm.default, (a, b))
-            total.update(own=own * count, kernel=kernel * count, check=check * count)
-            total.update(work=work * count)
-            print(
-                f"{len(a)} x {len(b)} x {b.shape[1]}: {own * 1e3:.2f} ms, kernel {kernel / own:.3f}"
-                f" of that, check {check * 1e3:.3f} ms, {check / own:.2%}",
-                flush=True,
-            )
-    print(
-        f"a layer: {total['work'] / total['own'] / 1e9:.0f} GFLOP/s, kernel "
-        f"{total['kernel'] / total['own']:.3f} of that time, "
-        f"check {total['check'] / total['own']:.2%}"
-    )
+            _probe, *rounds = (timed(a, b, out) for _ in range(options.rounds + 1))
+            ms = {key: 1e3 * statistics.median(each[key] for each in rounds) for key in rounds[0]}
+            report(f"{name} {len(a)}x{len(b)}x{b.shape[1]}", ms)
+            for total in name, "layer":
+                totals[total].update({key: value * count for key, value in ms.items()})
+    for name in *passes, "layer":
+        report(name, totals[name])
 
 
 def timed(a, b, out):
-    """Seconds for the job's own product, for the one that is checked, and for the check."""
-    with InnerMode() as own:
-        aten.mm.out(a, b, out=out)
+    """Seconds for the job's own product, and for what each kind of check adds to it."""
+    seconds = {}
+    for name, sums in ("sums", True), ("rounded", False):
+        with InnerMode() as kernel:
+            start = time.perf_counter()
+            wrong = multiply(aten.mm.out, (a, b), {"out": out}, wide=False, sums=sums).check()[0]
+            seconds[name] = time.perf_counter() - start - kernel.seconds
+        seconds["float32 kernel" if sums else "own"] = kernel.seconds
+        assert not wrong
     with InnerMode() as kernel:
-        start = time.perf_counter()
-        product = multiply(aten.mm.out, (a, b), {"out": out}, wide=False)
-        wrong, _ = product.check()
-        whole = time.perf_counter() - start
-    assert not wrong
-    return own.seconds, kernel.seconds, whole - kernel.seconds
+        aten.mm.out(a, b, out=out)
+    start = time.perf_counter()
+    fingerprint(out)
+    return seconds | {"fingerprint": time.perf_counter() - start}
 
 
 if __name__ == "__main__":

@@ -66,3 +66,44 @@ kernel, and the probe's terms span 2²⁴ in size, cancel in a random order, and
 
 "Whatever stage two cannot judge is run twice" was also too easy. It missed a huge error that repeats, in 32 of the 48 kinds of
 numbers in `test_product_scales.py`, and we had excused those. Such products now get a checksum in float64 first, with the worst-case bound.
+
+## Halving the cost on Zen 5
+
+With bfloat16 instructions a core multiplies five times as fast as the Xeon did, so the check had grown from 1.3% of a product to 5 to 19%.
+Once checksums are most of an audit's cost, that matters. These are shares of a layer's products, from `bench/products.py cost`, on a busy machine.
+[The runs](../bench/results/products.jsonl) are kept; a first one of the old code at each width gave 5.3 and 20.9%.
+
+| on the sums; on the rounded result | d312d28 | now |
+|---|---|---|
+| width 4,096, one thread | 5.4; 3.9% | 3.2; 2.9% |
+| width 1,024, one thread, three runs | 17.8 to 19.4; 14.0 to 14.9% | 9.8 to 10.3; 10.2 to 10.7% |
+| width 4,096, four threads, two runs | 8.7 to 9.9; 6.1 to 7.5% | 7.1 to 8.0; 4.1 to 4.7% |
+| width 1,024, four threads, three runs | 20 to 63; 16 to 57% | 38 to 50; 37 to 48% |
+
+The runs on four threads shared their cores with other jobs, and mostly show threads waiting for each other: the unchanged fingerprint took from 1 to 18%
+in them. They should be repeated on an idle machine. So should the kernel's own price for a float32 result. It was 0 to 4% on one thread, and at
+width 4,096 it was higher with the new, smaller panels in all three pairs of runs, though not when both sizes took turns in one process.
+
+Half of the time went into the pass over C, which waited for its own stores, and hashed the sums for a digest that nothing read. Most of the rest was the
+multiplication of A by the checksums. That is in float32, at half the product's rate, so 32 checksums of 1,024 columns cost 6% at best.
+
+| tried | result |
+|---|---|
+| Checksums in registers, the result prefetched, no hashes, and no second read of the result | the pass over C fell from 4.4 to 2.4 ms for 8 million sums, and B's from 3.8 to 1.5 ms. Kept |
+| Blocks of A that fit the first cache, taken in the order in which A is stored | 7.8 to 8.6 ms became 6.9 to 7.3. Kept |
+| Half as many checksums, with a limit √2 times as tight | 7 ms became 5.5, at the same tolerance. Kept up to 4,096 columns |
+| The same at any width | the logits of a trained SmolLM2-135M had 2,276 suspects instead of 83, too many to examine |
+| The same with a limit twice as tight | 51 suspects instead of 2 in a young Llama's 90 products |
+| Panels of 32, 16 or 4 MiB, to keep the sums in the cache | no faster than 128 MiB, and the smallest slow the kernel by up to 7%. 32 MiB is kept, for the memory |
+| 16 rows in the multiplication, or unrolling it | within the noise |
+| 16 values of padding after each row of the sums | the kernel is up to 2% faster, in most shapes under 1%. Not kept: the sums would no longer be contiguous |
+| Taking the result's fingerprint in the same pass | not built. A fingerprint costs 0.3 to 1.1% of a product, and few products need both |
+| Less Python | not pursued. A check has 22 µs of it, or 0.4 ms a layer |
+
+At width 1,024 the old code catches 3,397 of 3,409 flips that change a result, and the new code 3,398 of the same flips. In 320 products of those two
+models there was no alarm, and none was run twice or had other bits. What is left runs near the speed of memory (C) or of the multiplier (A). The rounded result is
+now hardly cheaper to check than the sums.
+
+The Triton kernels now round the sums as they check them, which moves 6 bytes for each where it was 12. They divide A's inner side among programs, and take float8.
+**They have still never run on a GPU:** we asked for one three times, and got none. So their tiles are guesses, and we do not know whether cuBLAS's float32
+result keeps the job's bits. They pass in Triton's interpreter, and compile for Hopper with Triton 3.9 and with 3.6, which PyTorch 2.11 brings.

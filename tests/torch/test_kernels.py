@@ -57,6 +57,10 @@ def interpreted():
     builder.create_dot = lambda self, a, b, *rest: dot(
         self, *(self.cast_impl(each, tl.float32) for each in (a, b)), *rest
     )
+    # It would also cut bits off, where a GPU rounds.
+    builder.create_fp_trunc = lambda _, x, kind: interpreter.TensorHandle(
+        torch.tensor(x.data).bfloat16().view(torch.uint16).numpy(), kind.scalar
+    )
     for trial in kernel_trials.ALL:
         trial(torch.device("cpu"))
 
@@ -87,17 +91,18 @@ def compiled():
     target, built = GPUTarget("cuda", 90, 32), []
     backend = triton.compiler.make_backend(target)
 
-    def build(kernel, _grid, *args, variant=None):
+    def build(kernel, _grid, *args, variant=None, **named):
         bind = create_function_from_signature(kernel.signature, kernel.params, backend)
-        _, *form = kernel._pack_args(backend, {}, *bind(*args))
-        built.append(triton.compile(triton.compiler.ASTSource(kernel, *form), target).asm["ptx"])
+        options, *form = kernel._pack_args(backend, named, *bind(*args, **named))
+        source = triton.compiler.ASTSource(kernel, *form)
+        built.append(triton.compile(source, target, vars(options)).asm["ptx"])
 
     kernels.launch = build
     a, sums = torch.zeros(256, 256, dtype=torch.bfloat16), torch.zeros(256, 256)
     kernels.scan(1 << 40, 1 << 20, 0, a.device)
     kernels.fold_buckets(a, torch.zeros(2, 4096, dtype=torch.float64))
-    kernels.check_product(Terms(a, a.T, a.dtype, a[0]), sums, a.clone(), 0.0, sums.double())
-    assert len(built) == 6 and "wgmma" in built[-1]
+    kernels.check_product(Terms(a, a.T, a.dtype, a[0]), sums, a.clone(), 0.0)
+    assert len(built) == 5 and "wgmma" in built[3]
     for ptx in built:
         assert ".target sm_90" in ptx and ("ld.global.v" in ptx or "cp.async.cg" in ptx)
     kernels.scan((1 << 40) + 2, 1 << 20, 0, a.device)

@@ -3,6 +3,7 @@
 import itertools
 import math
 import random
+from functools import partial
 
 import pytest
 import torch
@@ -139,8 +140,7 @@ def test_99_in_100_flips_that_change_the_result_are_caught(name):
     for _ in range(400):
         with Faulty(lambda result: flip(result, (draw(M), draw(N)), draw(32))):
             product = multiply(func, args, kwargs, wide=True)
-        wrong, evidence = product.check()
-        assert evidence != right.check()[1]
+        wrong, _ = product.check()
         if not torch.equal(bits(product.result), bits(right.result)):
             changed, caught = changed + 1, caught + wrong
     assert changed > 180 and caught >= 0.99 * changed
@@ -148,7 +148,7 @@ def test_99_in_100_flips_that_change_the_result_are_caught(name):
 
 @pytest.mark.parametrize("dtype", [BF16, F16])
 def test_any_flip_of_the_rounded_result_is_caught(dtype, path):
-    product = multiply(*call("mm", dtype), wide=True)
+    product = multiply(*call("mm", dtype), wide=True, guard=lambda result: None)
     for bit in range(16):
         flip(product.result, (M - 1, N - 1 - bit), bit)
         assert product.check()[0]
@@ -195,16 +195,15 @@ def test_odd_but_right_values_raise_no_alarm(odd, dtype, path):
     assert product or odd not in ("zeros", "positive")
 
 
-def test_panels_and_threads_change_neither_result_nor_evidence(monkeypatch):
+def test_panels_and_threads_do_not_change_the_result(monkeypatch):
     args = matrix(4200, dtype=BF16), matrix(600, 64), matrix(64, 4200)
     whole = multiply(aten.addmm.default, args, {}, wide=True)
-    monkeypatch.setattr(native, "MOST_KEPT", 1 << 20)
+    monkeypatch.setattr(sums, "_PANEL_VALUES", 1 << 20)
     torch.set_num_threads(3)
     with Faulty() as inner_mode:
         cut = multiply(aten.addmm.default, args, {}, wide=True)
     assert inner_mode.seen == [aten.addmm] * 3
-    assert torch.equal(cut.result, whole.result) and cut.check() == whole.check()
-    assert not cut.check()[0]
+    assert torch.equal(cut.result, whole.result) and not cut.check()[0]
 
 
 def test_a_kernel_that_adds_in_another_order_is_not_used_unasked(monkeypatch):
@@ -252,8 +251,6 @@ def test_calls_without_a_checksum_are_left_to_the_caller():
 def test_integer_products_are_checked_exactly(layout):
     a, b = (matrix(*shape, dtype=torch.int8, layout=layout) for shape in ((M, K), (K, N)))
     result = (a.random_(-128, 128).long() @ b.random_(-128, 128).long()).int()
-    key = torch.randint(-(1 << 62), 1 << 62, (K,))
-    assert torch.equal(native.project(a, key), products.plain.project(a, key))
     for bit in range(32):
         product = multiply(aten._int_mm.default, (a.contiguous(), b.contiguous()), {}, wide=False)
         assert torch.equal(product.result, result) and not product.check()[0]
@@ -262,15 +259,16 @@ def test_integer_products_are_checked_exactly(layout):
 
 
 @pytest.mark.parametrize("isa", native._WORK)
-@pytest.mark.parametrize("dtype", [torch.int8, torch.int32])
-def test_projections_are_exact_at_every_edge(dtype, isa, monkeypatch):
+@pytest.mark.parametrize("layout", ["rows", "columns"])
+@pytest.mark.parametrize("shape", [(1100, 33, 47), (65, 2080, 520), (17, 2049, 96), (33, 70, 8200)])
+def test_a_fault_is_caught_at_every_edge_of_the_blocks(shape, layout, isa, monkeypatch):
     monkeypatch.setattr(native, "sound_isa", lambda: isa)
-    for rows, inner in itertools.product([0, 1, 3, 65, 4200], [0, 1, 7, 33, 64, 200]):
-        part = torch.randint(-(1 << 31), 1 << 31, (rows + 2, inner + 3)).to(dtype)[2:, 3:]
-        for each in part, part.T:
-            key = torch.randint(-(1 << 63), (1 << 63) - 1, each.shape[1:])
-            assert torch.equal(native.project(each, key), (each * key).sum(1))
-    for inner in 1 << 16, 70_000:  # The largest sums of bytes, and longer ones.
-        lowest, key = torch.full((3, inner), -128, dtype=dtype), torch.full((inner,), -1)
-        for each in lowest, lowest.T.contiguous().T:
-            assert native.project(each, key).tolist() == [128 * inner] * 3
+    rows, inner, columns = shape
+    args = matrix(rows, inner, layout=layout), matrix(inner, columns, layout=layout)
+    for on_sums, error in (True, 0.05), (False, 50):
+        check = partial(multiply, aten.mm.default, args, {}, wide=on_sums, sums=False)
+        wrong, suspects = check().check()
+        assert not wrong and suspects < 4
+        for place in itertools.product([0, rows // 2, -1], [0, 16, 31, columns // 2, -1]):
+            with Faulty(lambda result, place=place, error=error: result[place].add_(error)):
+                assert check().check()[0], place

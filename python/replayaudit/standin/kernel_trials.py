@@ -38,30 +38,42 @@ def sums(device: torch.device) -> None:
 
 
 def products(device: torch.device) -> None:
-    """A right product passes, and a wrong sum or rounding fails, as with plain.py."""
+    """A right product passes and is rounded rightly, and a wrong one fails, as with plain.py."""
     torch.manual_seed(0)
-    for batch, turned, wide in itertools.product([(), (2,)], [False, True], [False, True]):
-        a, b = torch.randn(*batch, 70, 100).bfloat16(), torch.randn(*batch, 100, 130).bfloat16()
-        a, b = (each.mT.contiguous().mT if turned else each for each in (a, b))
-        bias = torch.randn(130).bfloat16() if turned else None
-        exact = a.float() @ b.float() + (0 if bias is None else bias.float())
-        terms = Terms(
-            a.to(device), b.to(device), a.dtype, bias if bias is None else bias.to(device)
-        )
-        for fault in "", "sum", "nan", *["rounding"] * wide:
-            unrounded, tolerance = exact.to(device, copy=True), exact.new_zeros(()).double()
-            unrounded[..., -1, -1] += {"sum": 0.01 if wide else 2, "nan": torch.nan}.get(fault, 0)
-            result = unrounded.bfloat16()
-            plain.bits(result)[..., 3, 5] ^= fault == "rounding"
-            seen, tolerance = unrounded if wide else result, tolerance.to(device)
+    for kind, wide in itertools.product(["plain", "turned", "batch", "float8"], [False, True]):
+        terms, exact = _product(kind)
+        terms = Terms(*(x.to(device) if isinstance(x, Tensor) else x for x in terms))  # type: ignore[arg-type]
+        # A GPU adds float8 products far less precisely.
+        error = 0.01 if wide and kind != "float8" else 2
+        for fault in "", "sum", "nan":
+            seen = exact.to(device, copy=True)
+            seen[..., -1, -1] += {"sum": error, "nan": torch.nan}.get(fault, 0)
+            result = (
+                torch.zeros_like(seen, dtype=terms.dtype) if wide else (seen := seen.bfloat16())
+            )
             limit = plain.relative_limit(terms, seen)
-            wrong = kernels.check_product(terms, seen, result, limit, tolerance)
-            assert bool(wrong) == bool(fault), (batch, turned, wide, fault)
-            assert fault or (0 < tolerance < (0.01 if wide else 0.5))
-            assert bool(plain.check(terms, seen, result)[0]) == bool(fault)
+            wrong, tolerance = kernels.check_product(terms, seen, result, limit)
+            assert bool(wrong) == bool(fault), (kind, wide, fault)
+            assert fault or (0 < tolerance < min(error, 0.5))
+            assert fault or torch.equal(result.cpu(), exact.bfloat16())
+            assert bool(plain.check(terms, seen)[0]) == bool(fault)
 
 
 ALL = fingerprints, sums, products
+
+
+def _product(kind: str) -> tuple[Terms, Tensor]:
+    batch = (2,) * (kind == "batch")
+    a, b = torch.randn(*batch, 70, 100).bfloat16(), torch.randn(*batch, 100, 130).bfloat16()
+    if kind == "float8":
+        a, b = a.to(torch.float8_e4m3fn), b.T.contiguous().T.to(torch.float8_e4m3fn)
+        rows, columns = 0.5 + torch.rand(70, 1) / 2, 0.5 + torch.rand(1, 130) / 2
+        terms = Terms(a, b, torch.bfloat16, row_scales=rows, column_scales=columns)
+        return terms, rows * (a.float() @ b.float()) * columns
+    if kind == "turned":
+        terms = Terms(a.T.contiguous().T, b.T.contiguous().T, a.dtype, b[0])
+        return terms, a.float() @ b.float() + b[0]
+    return Terms(a, b, a.dtype), a.float() @ b.float()
 
 
 def _fingerprint(raw: Tensor) -> int:

@@ -96,7 +96,7 @@ def tensors_in(value: Any) -> Iterator[Tensor]:
 def fingerprint(tensor: Tensor) -> Fingerprint:
     """Depends on every bit of a tensor's elements, and on their order."""
     if (
-        type(tensor) is Tensor
+        type(tensor) in (Tensor, torch.nn.Parameter)
         and tensor.is_cpu
         and tensor.layout is torch.strided
         and tensor.is_contiguous()

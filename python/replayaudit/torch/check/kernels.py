@@ -6,6 +6,7 @@ pointer (see memory.py). Call everything here `unwatched`.
 """
 # mypy: disable-error-code="no-untyped-def, untyped-decorator, import-untyped"
 
+from itertools import chain
 from typing import TYPE_CHECKING, Any
 
 import torch
@@ -23,18 +24,18 @@ CHECKSUMS = 64
 #: The most rows that `fold_buckets` adds up in float32.
 BUCKET_ROWS = 128
 
-_PAGE_SLOTS = 4096
+_PAGE_SLOTS, _FOLDED_ROWS = 4096, 16
 _TYPES = {torch.bfloat16: tl.bfloat16, torch.float16: tl.float16, torch.float32: tl.float32}
 #: The unused slots of each stream's page. Another stream could overtake the zeroing of it.
 _free: dict[Any, list[Tensor]] = {}
 _compiled: dict[Any, Any] = {}
 
 
-def slot(device: torch.device) -> Tensor:
-    stream = torch._C._cuda_getCurrentRawStream(device.index) if device.type == "cuda" else device
-    if not (free := _free.get(stream)):
-        page = torch.zeros(_PAGE_SLOTS, dtype=torch.int64, device=device)
-        free = _free[stream] = list(page.unbind())
+def slot(device: torch.device, dtype: torch.dtype = torch.int64) -> Tensor:
+    stream = torch._C._cuda_getCurrentRawStream(device.index) if device.type == "cuda" else None
+    if not (free := _free.get((device, stream, dtype))):
+        page = torch.zeros(_PAGE_SLOTS, dtype=dtype, device=device)
+        free = _free[device, stream, dtype] = list(page.unbind())
         for each in free:
             each.page = page  # type: ignore[attr-defined]
     return free.pop()
@@ -45,11 +46,13 @@ def address(tensor: Tensor) -> int:
     return start + int(tensor.storage_offset()) * tensor.element_size()
 
 
-def launch(kernel: Any, grid: tuple[int, int, int], *args: Any, variant: Any = None) -> None:
+def launch(
+    kernel: Any, grid: tuple[int, int, int], *args: Any, variant: Any = None, **options: int
+) -> None:
     """With a `variant`, which must tell all its compiled forms apart, it skips Triton's lookup."""
     if compiled := _compiled.get((kernel, variant)):
         compiled[grid](*args)
-    elif (compiled := kernel[grid](*args)) and variant is not None:
+    elif (compiled := kernel[grid](*args, **options)) and variant is not None:
         _compiled[kernel, variant] = compiled
 
 
@@ -70,40 +73,40 @@ def fold_buckets(pieces: Tensor, folded: Tensor) -> None:
 
 
 def check_product(
-    terms: "Terms", sums: Tensor, result: Tensor, limit: float, tolerance: Tensor
-) -> Tensor:
-    """Checks that `sums` is `a @ b + bias`, for bfloat16 operands, and `result` their rounding.
+    terms: "Terms", sums: Tensor, result: Tensor, limit: float
+) -> tuple[Tensor, Tensor]:
+    """Checks `sums` against the terms. If `result` is another tensor, it rounds them into that.
 
-    `limit` is a share of a checksum's typical size. Returns the number of failures. `tolerance`
-    gets the error that can hide in one element, as a share of a typical one.
+    `limit` is a share of a checksum's typical size. Returns the number of failures, and the error
+    that can hide in one element, as a share of a typical one.
     """
-    a, b, bias, wrong = terms.a, terms.b, terms.bias, slot(sums.device)
+    a, b, wrong, tolerance = terms.a, terms.b, slot(sums.device), slot(sums.device, torch.float64)
+    (batches, rows, inner), columns = (1, *a.shape)[-3:], b.shape[-1]
+    b_terms = blank([batches, inner, 2 * CHECKSUMS], torch.bfloat16, a.device)
+    # For each row of `a`, its checksums. Then its sum of squares, and those of `b`'s checksums.
+    totals = sums.new_zeros(batches * (rows * (CHECKSUMS + 1) + CHECKSUMS), dtype=torch.float32)
+    sides = rows, inner, columns
+
+    args = *_matrix(b), *_matrix(terms.column_scales), b_terms, totals, *sides
+    launch(_fold_b, (triton.cdiv(inner, _FOLDED_ROWS), batches, 1), *args, _FOLDED_ROWS, CHECKSUMS)
+    # The inner side is divided too, so that a few hundred programs read `a` at once.
+    bands = triton.cdiv(rows, 128)
+    share = 64 * triton.cdiv(inner, 64 * triton.cdiv(256, bands * batches))
+    args = *_matrix(a), b_terms, totals, rows, inner, share, 128, 64, CHECKSUMS
+    launch(_expect, (bands, batches, triton.cdiv(inner, share)), *args, num_warps=8, num_stages=4)
+    matrices = sums, None if result is sums else result, terms.bias, terms.row_scales
     limit += 4 * 2.0**-16  # for the two bfloat16 terms
-    b_folded = _folded(b, None, wrong, split=True)
-    found = _folded(sums, None if result is sums else result, wrong)
-    added = None if bias is None else _folded(bias.expand(sums.shape), None, wrong)
-    batches, rows, inner = _batched(a.shape, 1)
-    args = a, b_folded.view(a.dtype), b_folded, found, added, wrong, tolerance, rows, inner
-    grid = triton.cdiv(rows, 64), batches, 1
-    launch(_compare, grid, *args, b.shape[-1], *_batched(a.stride(), 0), limit, CHECKSUMS)
-    return wrong
+    args = *chain(*map(_matrix, matrices)), totals, wrong, tolerance, *sides, limit
+    launch(_compare, (triton.cdiv(rows, _FOLDED_ROWS), batches, 1), *args, _FOLDED_ROWS, CHECKSUMS)
+    return wrong, tolerance
 
 
-def _batched(sides: Any, missing: int) -> tuple[int, ...]:
-    return (missing, *sides)[-3:]
-
-
-def _folded(matrix: Tensor, rounded: Tensor | None, wrong: Tensor, split: bool = False) -> Tensor:
-    """For each row: its checksums, and their sums of squares. To `split` is to give each checksum
-    as two bfloat16 terms, which tensor cores can multiply."""
-    batches, rows, columns = _batched(matrix.shape, 1)
-    folded = blank([batches, rows, 2, CHECKSUMS], torch.float32, matrix.device)
-    other = matrix if rounded is None else rounded
-    args = matrix, other, folded, wrong, rows, columns
-    strides = *_batched(matrix.stride(), 0), *_batched(other.stride(), 0)
-    constants = rounded is not None, split, CHECKSUMS
-    launch(_fold, (triton.cdiv(rows, 32), batches, 1), *args, *strides, *constants)
-    return folded
+def _matrix(tensor: Tensor | None) -> tuple[Any, ...]:
+    """A tensor and three strides. A side of length 1 gets 0, so that it is broadcast."""
+    if tensor is None:
+        return None, 0, 0, 0
+    strides = (step * (n > 1) for n, step in zip(tensor.shape, tensor.stride(), strict=True))
+    return tensor, *(0, 0, 0, *strides)[-3:]
 
 
 @triton.jit
@@ -182,82 +185,124 @@ def _fold_buckets(
 
 
 @triton.jit
+def _rows(ROWS: tl.constexpr):
+    """This program's matrix in the batch, and its rows."""
+    row = tl.program_id(0).to(tl.int64) * ROWS + tl.arange(0, ROWS)
+    return tl.program_id(1).to(tl.int64), row[:, None]
+
+
+@triton.jit
 def _fold(
-    matrix, rounded, folded, wrong, rows, columns,
-    batch_stride, row_stride, column_stride, batch_stride_2, row_stride_2, column_stride_2,
-    ROUNDED: tl.constexpr, SPLIT: tl.constexpr, WIDTH: tl.constexpr,
+    starts, step, scales, scale_step, rounded, rounded_step, present, columns,
+    ROWS: tl.constexpr, WIDTH: tl.constexpr,
 ):  # fmt: skip
-    batch, lanes = tl.program_id(1).to(tl.int64), tl.arange(0, WIDTH)[None, :]
-    row = (tl.program_id(0) * 32 + tl.arange(0, 32)).to(tl.int64)[:, None]
-    first = matrix + batch * batch_stride + row * row_stride
-    second = rounded + batch * batch_stride_2 + row * row_stride_2
-    total, squares = tl.zeros([32, WIDTH], tl.float32), tl.zeros([32, WIDTH], tl.float32)
-    misrounded = tl.zeros([32, WIDTH], tl.int1)
-    for tile in tl.range(tl.cdiv(columns, WIDTH), num_stages=6):
-        column = (tile * WIDTH + lanes).to(tl.int64)
-        there = (row < rows) & (column < columns)
-        values = tl.load(first + column * column_stride, there, 0).to(tl.float32)
-        if ROUNDED:  # to the nearest, and from halfway to even
-            bits = values.to(tl.int32, bitcast=True)
+    """The checksums of the rows at `starts`, their sums of squares, and what was misrounded."""
+    total, squares = tl.zeros([ROWS, WIDTH], tl.float32), tl.zeros([ROWS, WIDTH], tl.float32)
+    misrounded, key = tl.zeros([ROWS, WIDTH], tl.int1), tl.full([], 0x2545F491, tl.uint32)
+    for left in tl.range(0, columns, WIDTH, num_stages=6):
+        column = (left + tl.arange(0, WIDTH)[None, :]).to(tl.int64)
+        there = present & (column < columns)
+        values = tl.load(starts + column * step, there, 0.0).to(tl.float32)
+        if rounded is not None:  # The hardware's rounding must agree with that of integers.
+            narrow, bits = values.to(tl.bfloat16), values.to(tl.int32, bitcast=True)
             nearest = ((bits + 0x7FFF + (bits >> 16 & 1)) >> 16).to(tl.int16)
-            stored = tl.load(second + column * column_stride_2, there, 0).to(tl.int16, bitcast=True)
-            misrounded |= (stored != nearest) & (values == values)
+            misrounded |= (narrow.to(tl.int16, bitcast=True) != nearest) & (values == values)
+            tl.store(rounded + column * rounded_step, narrow, there)
+        if scales is not None:
+            values *= tl.load(scales + column * scale_step, column < columns, 0.0)
         # Weights of either sign keep a checksum small, and unlike ones keep errors from cancelling.
-        drawn = _mixed(tl.cast(tile + 1, tl.uint64) * 0x1E3779B97F4A7C15).to(tl.int32)
-        values *= (1 + (drawn & 0xFF).to(tl.float32) / 1024) * ((drawn >> 8 & 1) * 2 - 1)
+        key = key * 0x2C9277B5 + 0x6C8E9CF5
+        weight = key & 0x80000000 | key >> 10 & 0x1FFFFF | 0x3F800000  # ±1 to ±1.25
+        values *= weight.to(tl.float32, bitcast=True)
         total, squares = total + values, squares + values * values
-    out = folded + (batch * rows + row) * 2 * WIDTH
-    tl.store(out + WIDTH + lanes, squares, row < rows)
-    if SPLIT:
-        high, terms = total.to(tl.bfloat16), out.to(tl.pointer_type(tl.bfloat16))
-        tl.store(terms + lanes, high, row < rows)
-        tl.store(terms + WIDTH + lanes, (total - high.to(tl.float32)).to(tl.bfloat16), row < rows)
-    else:
-        tl.store(out + lanes, total, row < rows)
-    if ROUNDED:
-        tl.atomic_add(wrong, tl.sum(misrounded.to(tl.int64)), sem="relaxed")
+    return total, squares, misrounded
+
+
+@triton.jit
+def _fold_b(
+    b, batch_step, row_step, step, scales, _0, _1, scale_step, terms, totals, rows, inner, columns,
+    ROWS: tl.constexpr, WIDTH: tl.constexpr,
+):  # fmt: skip
+    """Stores each checksum of `b` as two bfloat16 terms, which tensor cores can multiply."""
+    batch, k = _rows(ROWS)
+    lanes = tl.arange(0, WIDTH)
+    starts = b + batch * batch_step + k * row_step
+    total, squares, _ = _fold(
+        starts, step, scales, scale_step, None, 0, k < inner, columns, ROWS, WIDTH
+    )
+    high, places = total.to(tl.bfloat16), terms + (batch * inner + k) * 2 * WIDTH + lanes[None, :]
+    tl.store(places, high, k < inner)
+    tl.store(places + WIDTH, (total - high.to(tl.float32)).to(tl.bfloat16), k < inner)
+    b_squares = totals + tl.num_programs(1) * rows * (WIDTH + 1) + batch * WIDTH
+    tl.atomic_add(b_squares + lanes, tl.sum(squares, 0), sem="relaxed")
+
+
+@triton.jit
+def _expect(
+    a, batch_step, row_step, step, terms, totals, rows, inner, share,
+    ROWS: tl.constexpr, DEPTH: tl.constexpr, WIDTH: tl.constexpr,
+):  # fmt: skip
+    """Multiplies `share` columns of `a` by the checksums of `b`, and adds that to the totals."""
+    batch, row = _rows(ROWS)
+    lanes = tl.arange(0, WIDTH)[None, :]
+    starts, first = a + batch * batch_step + row * row_step, tl.program_id(2) * share
+    both, squares = tl.zeros([ROWS, 2 * WIDTH], tl.float32), tl.zeros([ROWS, DEPTH], tl.float32)
+    for top in tl.range(first, tl.minimum(first + share, inner), DEPTH):
+        k = (tl.multiple_of(top, DEPTH) + tl.arange(0, DEPTH)).to(tl.int64)
+        values = tl.load(starts + k[None, :] * step, (row < rows) & (k[None, :] < inner), 0.0)
+        places = terms + (batch * inner + k[:, None]) * 2 * WIDTH + tl.arange(0, 2 * WIDTH)[None, :]
+        both = tl.dot(values.to(tl.bfloat16), tl.load(places, k[:, None] < inner, 0.0), both)
+        squares += values.to(tl.float32) * values.to(tl.float32)
+    expected, at = tl.sum(tl.reshape(both, [ROWS, 2, WIDTH]), 1), batch * rows + row
+    tl.atomic_add(totals + at * WIDTH + lanes, expected, row < rows, sem="relaxed")
+    a_squares = totals + tl.num_programs(1) * rows * WIDTH
+    tl.atomic_add(a_squares + at, tl.sum(squares, 1)[:, None], row < rows, sem="relaxed")
 
 
 @triton.jit
 def _compare(
-    a, b_terms, b_folded, found, added, wrong, tolerance, rows, inner, columns,
-    batch_stride, row_stride, inner_stride, limit, WIDTH: tl.constexpr,
+    sums, batch_step, row_step, step, result, result_batch_step, result_row_step, result_step,
+    bias, bias_batch_step, bias_row_step, bias_step, scales, _0, scale_step, _1,
+    totals, wrong, tolerance, rows, inner, columns, limit,
+    ROWS: tl.constexpr, WIDTH: tl.constexpr,
 ):  # fmt: skip
     """The limits are those of products/plain.py, which explains them."""
-    batch, lanes = tl.program_id(1).to(tl.int64), tl.arange(0, WIDTH)[None, :]
-    row = (tl.program_id(0) * 64 + tl.arange(0, 64)).to(tl.int64)[:, None]
-    first = a + batch * batch_stride + row * row_stride
-    high, low = tl.zeros([64, WIDTH], tl.float32), tl.zeros([64, WIDTH], tl.float32)
-    a_squares, b_squares = tl.zeros([64, 64], tl.float32), tl.zeros([64, WIDTH], tl.float32)
-    for top in tl.range(0, inner, 64, num_stages=4):
-        k = (top + tl.arange(0, 64)).to(tl.int64)
-        values = tl.load(first + k[None, :] * inner_stride, (row < rows) & (k[None, :] < inner), 0)
-        b_rows, there = b_folded + (batch * inner + k[:, None]) * 2 * WIDTH, k[:, None] < inner
-        terms = b_terms + (batch * inner + k[:, None]) * 4 * WIDTH + lanes
-        high = tl.dot(values, tl.load(terms, there, 0), high)
-        low = tl.dot(values, tl.load(terms + WIDTH, there, 0), low)
-        a_squares += values.to(tl.float32) * values.to(tl.float32)
-        b_squares += tl.load(b_rows + WIDTH + lanes, there, 0)
+    batch, row = _rows(ROWS)
+    lanes = tl.arange(0, WIDTH)[None, :]
+    starts, there, at = sums + batch * batch_step + row * row_step, row < rows, batch * rows + row
+    if result is not None:
+        result += batch * result_batch_step + row * result_row_step
+    checksum, squares, misrounded = _fold(
+        starts, step, None, 0, result, result_step, there, columns, ROWS, WIDTH
+    )
 
-    tiny, at = 1.1754944e-38, (batch * rows + row) * 2 * WIDTH + lanes
+    tiny, all_rows = 1.1754944e-38, tl.num_programs(1) * rows
+    expected = tl.load(totals + at * WIDTH + lanes, there, 0.0)
     # Squares of the smallest values vanish in float32, so each counts as at least `tiny`.
-    a_size = tl.sqrt(tl.sum(a_squares, 1) + tiny * inner)[:, None]
-    b_size = tl.sqrt(tl.sum(b_squares, 0) + tiny * inner * columns)[None, :]
-    checksum = tl.load(found + at, row < rows, 0)
-    own_size = tl.sqrt(tl.load(found + WIDTH + at, row < rows, 0) + tiny * columns)
-    expected, added_size = high + low, 0.0
-    if added is not None:
-        expected += tl.load(added + at, row < rows, 0)
-        added_size = tl.sqrt(tl.load(added + WIDTH + at, row < rows, 0))
+    a_size = tl.sqrt(tl.load(totals + all_rows * WIDTH + at, there, 0.0) + tiny * inner)
+    b_squares = tl.load(totals + all_rows * (WIDTH + 1) + batch * WIDTH + lanes)
+    b_size, own_size = (
+        tl.sqrt(b_squares + tiny * inner * columns),
+        tl.sqrt(squares + tiny * columns),
+    )
+    added_size = 0.0
+    if scales is not None:
+        scale = tl.load(scales + row * scale_step, there, 0.0)
+        expected, a_size = expected * scale, a_size * tl.abs(scale)
+    if bias is not None:
+        bias += batch * bias_batch_step + row * bias_row_step
+        added, squares, _ = _fold(bias, bias_step, None, 0, None, 0, there, columns, ROWS, WIDTH)
+        expected, added_size = expected + added, tl.sqrt(squares)
     reach = 1.5 * (a_size * b_size + added_size)
     size, typical = tl.minimum(own_size, reach), a_size * b_size / tl.sqrt(inner + 0.0)
     size = tl.sqrt(size * size + added_size * added_size + typical * typical)
     bound = size * limit + tiny * inner * columns * (2 + a_size + b_size)
     excused = ~(reach < 1e19) & ~(tl.abs(checksum + expected) + bound < 3e38)
-    fails = ~(tl.abs(checksum - expected) <= bound) & ~excused & (row < rows) & (lanes < columns)
+    there &= lanes < columns
+    fails = (~(tl.abs(checksum - expected) <= bound) & ~excused | misrounded) & there
     tl.atomic_add(wrong, tl.sum(fails.to(tl.int64)), sem="relaxed")
     if (tl.program_id(0) == 0) & (batch == 0):  # The first rows stand for all.
         share = bound * tl.sqrt(tl.cdiv(columns, WIDTH) + 0.0) / own_size
-        counted = (row < rows) & (lanes < columns) & (share < 1e6)
+        counted = there & (share < 1e6)
         mean = tl.sum(tl.where(counted, share, 0)) / tl.maximum(tl.sum(counted.to(tl.float32)), 1)
         tl.store(tolerance, mean.to(tl.float64))

@@ -123,7 +123,7 @@ class Device:
         kernels, resize = fingerprint.device_kernels(), torch.UntypedStorage.resize_
         check_inputs, unbalanced = Execution.check_inputs, sums._unbalanced
 
-        def launch(kernel: Any, _grid: Any, *args: Any, variant: Any = None) -> None:
+        def launch(kernel: Any, _grid: Any, *args: Any, **_options: Any) -> None:
             with self._pretending():
                 tensors = {id(each): each for each in tensors_in(args)}.values()
                 size_bytes, flops = sum(map(_bytes_in, tensors)), 0
@@ -131,7 +131,7 @@ class Device:
                     size_bytes = args[1]
                 elif kernel is kernels._fold_buckets:
                     size_bytes = args[2] * args[3] * args[5].primitive_bitwidth // 8
-                elif kernel is kernels._compare:
+                elif kernel is kernels._expect:
                     flops = 4 * args[0].numel() * kernels.CHECKSUMS
                 self._count(size_bytes, flops)
                 self.counts["own_s"] -= self._rates.launch_s

@@ -34,7 +34,6 @@ __all__ = ["OPERATORS", "Product", "arithmetic", "multiply"]
 
 #: Up to this inner size, no sum of an int8 product overflows 32 bits.
 _LONGEST_EXACT = 1 << 16
-_DIGEST = (1 << 63) - 1
 _PLAIN_TYPES = (Tensor, torch.nn.Parameter)
 _overlaps = torch._C._is_alias_of  # type: ignore[attr-defined]
 _unwatched = torch._C._DisableTorchDispatch
@@ -50,10 +49,9 @@ _MOST_CASES = 1 << 16
 class Product(NamedTuple):
     #: What the operator would have returned.
     result: Tensor
-    #: Returns (wrong, evidence). `wrong` covers `result` as it is in memory at that call, which
-    #: must come before the operands change. `evidence` is a 63-bit digest of the unrounded sums,
-    #: or 0 if none was taken.
-    check: Callable[[], tuple[Number, Number]]
+    #: Returns whether it is wrong, and how many checksums needed a closer look, which is slow. Call
+    #: it before the operands change.
+    check: Callable[[], tuple[Number, int]]
     #: The error that can hide, as a share of a typical value.
     tolerance: float | Tensor = 0.0
 
@@ -80,8 +78,8 @@ def multiply(
     The kernel that runs depends only on the arguments. Two kernels may round differently, so a run
     that is to be compared with this one must come through here too, with the same options.
 
-    `guard` may be called with the result before its checksum is taken. The caller then watches it
-    for changes, which saves `check` a pass over it.
+    With a `guard`, `check` on a CPU also covers the result as it is in memory at that call. If the
+    guard is called with the result, before its checksum is taken, that is left to the caller.
     """
     if func not in OPERATORS:
         return None
@@ -96,7 +94,7 @@ def multiply(
     if packet is aten._int_mm:
         return _exact(func, args, kwargs)
     if packet is aten._grouped_mm:
-        return _grouped(*args, wide=wide, **kwargs)
+        return _grouped(*args, how={"wide": wide, "sums": sums}, **kwargs)
     if not (terms := terms_of(func, args, kwargs)):
         return None
     if (method := _methods.get(case := tuple(key))) is None:
@@ -158,28 +156,28 @@ def _on_cpu(
         for top, panel, part in sums.panels(terms, result):
             unrounded = native.buffer("sums", part.shape)
             sums.unrounded(func, args, panel, unrounded)
-            checked.append(_checksums(panel, unrounded, part, top))
+            checked.append(_checksums(panel, unrounded, part, top, bool(guard)))
     else:
         result = func(*args, **kwargs)
         if guard:
             guard(result)
         checked = [_checksums(terms, result, result)]
-    unguarded = checked if wide or not guard else []
-    wrong = undecided = evidence = 0
+    wrong = undecided = suspects = 0
     for each in checked:
         wrong, undecided = wrong + each.wrong, undecided + each.undecided
-        evidence = evidence + each.evidence & _DIGEST
+        suspects += each.suspects
     if undecided and not wrong:
         return None
 
     def check() -> tuple[int, int]:
-        return int(wrong > 0 or any(map(native.Checksums.changed, unguarded))), evidence
+        changed = wide and guard and any(map(native.Checksums.changed, checked))
+        return int(bool(wrong or changed)), suspects
 
     return Product(result, check, checked[0].tolerance)
 
 
-def _checksums(terms: Terms, sums: Tensor, result: Tensor, top: int = 0) -> native.Checksums:
-    found = native.Checksums(terms, sums, result, top)
+def _checksums(terms: Terms, sums: Tensor, *rest: Any) -> native.Checksums:
+    found = native.Checksums(terms, sums, *rest)
     if found.undecided and not found.wrong:
         with _unwatched():
             found.wrong = plain.is_impossible(terms, sums)
@@ -189,42 +187,41 @@ def _checksums(terms: Terms, sums: Tensor, result: Tensor, top: int = 0) -> nati
 def _on_device(
     func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Terms, wide: bool, _guard: Any
 ) -> Product:
-    usual = terms.alpha == terms.beta == 1
-    fused = usual and terms.a.dtype == torch.bfloat16 and not terms.a.is_cpu
     if wide:
         with _unwatched():
             unrounded = blank(terms.shape, torch.float32, terms.a.device)
-        sums.unrounded(func, args, terms, unrounded)
-        with _unwatched():
             if (result := kwargs.get("out")) is None:
                 result = blank(terms.shape, terms.dtype, terms.a.device)
-            result.copy_(unrounded)
+        sums.unrounded(func, args, terms, unrounded)
     else:
         result = unrounded = func(*args, **kwargs)
+    # The kernels multiply in bfloat16, which holds any float8 exactly.
+    fits = terms.dtype != torch.float16 and terms.a.dtype not in (torch.float16, torch.float32)
     with _unwatched():
-        tolerance = result.new_zeros((), dtype=torch.float64)
+        if fits and terms.alpha == terms.beta == 1 and not terms.a.is_cpu:
+            limit = plain.relative_limit(terms, unrounded)
+            wrong, tolerance = device_kernels().check_product(terms, unrounded, result, limit)
+            return Product(result, lambda: (wrong, 0), tolerance)
+        if wide:
+            result.copy_(unrounded)
+        wrong, tolerance = plain.check(terms, unrounded)
 
-    def check() -> tuple[Number, Number]:
+    def check() -> tuple[Number, int]:
         with _unwatched():
-            if fused:
-                limit = plain.relative_limit(terms, unrounded)
-                return device_kernels().check_product(terms, unrounded, result, limit, tolerance), 0
-            wrong, evidence, found = plain.check(terms, unrounded, result)
-            tolerance.copy_(found)
-        return wrong, evidence
+            return (wrong | plain.misrounded(unrounded, result) if wide else wrong), 0
 
     return Product(result, check, tolerance)
 
 
 def _grouped(
-    a: Tensor, b: Tensor, offs: Tensor | None = None, *others: Any, wide: bool, **named: Any
+    a: Tensor, b: Tensor, offs: Tensor | None = None, *others: Any, how: Any, **named: Any
 ) -> Product | None:
     """On a CPU a grouped product is an `mm` for each group, in PyTorch as here."""
     usual = not named and others in ((), (None, a.dtype)) and a.dtype == b.dtype in FLOATS
     if not (usual and a.is_cpu and b.shape[-1] * b.dtype.itemsize % 16 == 0):
         return None  # PyTorch pads other widths, and on a device the offsets are not at hand.
     if offs is None or a.dim() + b.dim() > 5:
-        return multiply(aten.bmm.default, (a, b), {}, wide=wide) if offs is None else None
+        return multiply(aten.bmm.default, (a, b), {}, **how) if offs is None else None
     with _unwatched():
         ends, shape = offs.tolist(), (a.shape[-2], b.shape[-1])
         if any(each.dim() == 3 and len(each) != len(ends) for each in (a, b)):
@@ -240,15 +237,14 @@ def _grouped(
         else:
             groups = [(a[:, inner], b[inner], result[i]) for i, inner in parts]
     products = [
-        multiply(aten.mm.out, (x, y), {"out": out}, wide=wide)
+        multiply(aten.mm.out, (x, y), {"out": out}, **how)
         or Product(aten.mm.out(x, y, out=out), functools.partial(_again, x, y, out))
         for x, y, out in groups
     ]
 
     def check() -> tuple[int, int]:
         found = [product.check() for product in products]
-        evidence = sum(int(each) * (2 * i + 1) for i, (_, each) in enumerate(found))
-        return int(any(wrong for wrong, _ in found)), evidence & _DIGEST
+        return int(any(wrong for wrong, _ in found)), sum(each for _, each in found)
 
     return Product(result, check, max((float(each.tolerance) for each in products), default=0))
 
@@ -267,19 +263,12 @@ def _exact(func: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> Product | 
         return None
     result = func(*args, **kwargs)
 
-    def check() -> tuple[Number, Number]:
-        wrong = _inexact(a, b, result)
+    def check() -> tuple[Number, int]:
+        """Freivalds' test modulo 2^64, with a fresh key of odd numbers."""
         with _unwatched():
-            return wrong, wrong * 0
+            words = bytearray(os.urandom(8 * b.shape[1] + 8))
+            key = torch.frombuffer(words, dtype=torch.int64)[1:].to(a.device, non_blocking=True) | 1
+            wrong = (plain.project(a, plain.project(b, key)) != plain.project(result, key)).any()
+            return (int(wrong) if a.is_cpu else wrong.long()), 0
 
     return Product(result, check)
-
-
-def _inexact(a: Tensor, b: Tensor, result: Tensor) -> Number:
-    """Freivalds' test modulo 2^64, with a fresh key of odd numbers."""
-    with _unwatched():
-        words = bytearray(os.urandom(8 * b.shape[1] + 8))
-        key = torch.frombuffer(words, dtype=torch.int64)[1:].to(a.device, non_blocking=True) | 1
-        project = native.project if a.is_cpu else plain.project
-        wrong = (project(a, project(b, key)) != project(result, key)).any()
-        return int(wrong) if a.is_cpu else wrong.long()

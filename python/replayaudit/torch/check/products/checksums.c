@@ -8,15 +8,14 @@
 #include <math.h>
 #include <stdint.h>
 #include <string.h>
-#ifdef __x86_64__
-#include <immintrin.h>
-#endif
 
-#define ROWS 8      // of A, and
-#define PANEL 32    // checksums, whose sums stay in registers
-#define BAND 128    // rows of A, by
-#define DEPTH 256   // columns, are widened at a time and stay in the cache
-#define SPAN 512    // values of a row of the result are handled at a time
+#define ROWS 8       // of A are multiplied at a time
+#define BLOCK 2048   // values of A are widened at a time, and stay in the first cache
+#define TALL 64      // rows make such a block, if A is stored by columns
+#define RUN 2048     // values are read one after another if possible, as a new page is slow to reach
+#define CHUNK 64     // rows of B are one thread's piece of work
+#define SPAN 512     // values of a row are handled at a time
+#define MOST_EXPECTED 32768  // checksums of one thread's piece of the result
 #define UNIT 0x1p-24
 #define INLINE static inline __attribute__((always_inline))
 #define UNROLL _Pragma("GCC unroll 16")
@@ -24,7 +23,7 @@
 #define LANES(n) _Pragma("GCC unroll 1") FOR(lane, n)  // a loop that becomes one or two vectors
 #define ADD(place, value) __atomic_fetch_add(&(place), value, __ATOMIC_RELAXED)
 
-enum { FLOAT32, BFLOAT16, FLOAT16, FLOAT8, INT8, UINT8, INT32 };
+enum { FLOAT32, BFLOAT16, FLOAT16, FLOAT8 };
 
 // Strides are in bytes. `table` has the value of every bit pattern of a float16 or a float8.
 typedef struct { char *values; const float *table; int64_t kind, batch, down, across; } Matrix;
@@ -32,12 +31,12 @@ typedef struct { char *values; const float *table; int64_t kind, batch, down, ac
 // The claim that c = alpha * row_scales * (a @ b) * column_scales + beta * bias.
 // If `result` is not `c`, it is written: it gets c, rounded.
 typedef struct {
-    int64_t wrong, undecided;
-    uint64_t evidence, stored;  // hashes of c and of the result
+    int64_t wrong, undecided, suspects;
+    uint64_t stored;  // a hash of the result, if `hashed`
     double tolerance;
-    int64_t next, suspects, band;  // the next piece of work; checksums examined; rows in a piece
+    int64_t next, band;  // the next piece of work; rows in a piece
     Matrix result, c, a, b, bias, row_scales, column_scales;
-    int64_t batches, m, n, k, width, first_row;
+    int64_t batches, m, n, k, width, first_row, hashed;
     float *scratch;
     double alpha, beta, rounding, limit;  // the unit roundoff of c, if narrow; stage one's limit
 } Job;
@@ -48,7 +47,7 @@ INLINE int64_t least(int64_t a, int64_t b) { return a < b ? a : b; }
 INLINE int64_t pieces(int64_t whole, int64_t piece) { return (whole + piece - 1) / piece; }
 INLINE uint32_t bits_of(float x) { return (union { float f; uint32_t u; }){.f = x}.u; }
 INLINE float float_of(uint32_t x) { return (union { float f; uint32_t u; }){.u = x}.f; }
-INLINE int64_t size_of(Matrix x) { return x.kind == FLOAT32 || x.kind == INT32 ? 4 : x.kind <= FLOAT16 ? 2 : 1; }
+INLINE int64_t size_of(Matrix x) { return x.kind == FLOAT32 ? 4 : x.kind <= FLOAT16 ? 2 : 1; }
 INLINE char *at(Matrix x, int64_t z, int64_t i, int64_t j) { return x.values + z * x.batch + i * x.down + j * x.across; }
 
 INLINE uint64_t mix(uint64_t x) {  // SplitMix64's, which is one to one
@@ -66,66 +65,114 @@ INLINE double element(Matrix x, int64_t z, int64_t i, int64_t j, double absent) 
     return x.values ? value(x, at(x, z, i, j)) : absent;
 }
 
+INLINE int is_dense(Matrix x, int64_t step) { return step == size_of(x) && x.kind <= BFLOAT16; }
+INLINE float dense_value(const char *from, int64_t kind, int64_t i) {
+    return kind == FLOAT32 ? ((float *)from)[i] : float_of((uint32_t)((uint16_t *)from)[i] << 16);
+}
+
+// Of 32 values, into the second cache.
+INLINE void prefetch(const char *from, int64_t kind) {
+    __builtin_prefetch(from, 0, 2);
+    if (kind == FLOAT32) __builtin_prefetch(from + 64, 0, 2);
+}
+
 // Reads `n` values, `step` bytes apart, and prefetches those that lie `ahead` bytes further on.
 INLINE void widen(Matrix x, const char *from, int64_t step, int64_t n, int64_t ahead, float *restrict to) {
-    int64_t whole = step == size_of(x) && x.kind <= BFLOAT16 ? n / 32 * 32 : 0;
+    int64_t whole = is_dense(x, step) ? n / 32 * 32 : 0;
     for (int64_t i = 0; i < whole; i += 32) {
-        __builtin_prefetch(from + ahead + i * step, 0, 2), __builtin_prefetch(from + ahead + (i + 16) * step, 0, 2);
+        prefetch(from + ahead + i * step, x.kind);
         if (x.kind == FLOAT32) memcpy(to + i, from + 4 * i, 128);
-        else LANES(32) to[i + lane] = float_of((uint32_t)((uint16_t *)from)[i + lane] << 16);
+        else LANES(32) to[i + lane] = dense_value(from, BFLOAT16, i + lane);
     }
     for (int64_t i = whole; i < n; i++) to[i] = value(x, from + i * step);
 }
 
 INLINE float sum_of_squares(const float *x, int64_t n) {
-    float lanes[16] = {0}, total = 0;
-    FOR(i, n / 16) LANES(16) lanes[lane] += x[16 * i + lane] * x[16 * i + lane];
-    FOR(i, n % 16) lanes[i] += x[n - 1 - i] * x[n - 1 - i];
-    UNROLL FOR(lane, 4) total += (lanes[lane] + lanes[lane + 4]) + (lanes[lane + 8] + lanes[lane + 12]);
+    float lanes[32] = {0};
+    FOR(i, n / 32) LANES(32) lanes[lane] += x[32 * i + lane] * x[32 * i + lane];
+    float half[16], total = 0;
+    LANES(16) half[lane] = lanes[lane] + lanes[lane + 16];
+    UNROLL FOR(lane, 4) total += (half[lane] + half[lane + 4]) + (half[lane + 8] + half[lane + 12]);
+    FOR(i, n % 32) total += x[n - 1 - i] * x[n - 1 - i];
     return total;
 }
 
-// Changes whenever one word does. The hashes of spans are added up, in any order.
-INLINE uint64_t hash(const char *values, int64_t bytes, int64_t z, int64_t row, int64_t column) {
+// Changes whenever one word does. The hashes of rows are added up, in any order.
+INLINE uint64_t hash(const char *values, int64_t bytes, int64_t z, int64_t row) {
     uint32_t total = bytes % 4 ? *(uint16_t *)(values + bytes - 2) : 0, key = 1;
     FOR(i, bytes / 4) {
         uint32_t word = ((uint32_t *)values)[i];
         total += (word ^ word >> 15) * (key += 0x3c6ef372);
     }
-    return mix(mix(z << 48 ^ row << 24 ^ column) + total);
+    return mix(mix(z << 32 ^ row) + total);
 }
 
-// The scratch holds each column's weight, then each weight times its column's scale, and then B's
-// checksums: for each DEPTH rows of B, a row of `width` for each, and one more for their squares.
-INLINE float *folded(Job *job, int64_t z, int64_t chunk) {
-    return job->scratch + 2 * job->n + (z * pieces(job->k, DEPTH) + chunk) * (DEPTH + 1) * job->width;
+// The scratch holds each column's weight, and each weight times its column's scale. Then for each
+// matrix of B come the checksums of its rows, and their squares, added up for each CHUNK of rows.
+INLINE float *folded(Job *job, int64_t z, int64_t row) {
+    return job->scratch + 2 * 32 * pieces(job->n, 32) + (z * (job->k + pieces(job->k, CHUNK)) + row) * job->width;
 }
 
-// Adds `n` values to the checksums. Column j belongs to checksum j % width.
-INLINE void fold(const float *x, const float *weights, int64_t n, int64_t width, float *restrict sums, float *restrict squares) {
-    for (int64_t j = 0, w = 0; j < n; j += 16, w = w + 16 < width ? w + 16 : 0) {
-#define FOLD(lanes) LANES(lanes) { float term = x[j + lane] * weights[j + lane]; sums[w + lane] += term, squares[w + lane] += term * term; }
-        if (j + 16 <= n) FOLD(16) else FOLD(n - j)
-    }
-}
-
-INLINE void fold_b(Job *job, int64_t z, int64_t top) {
-    Matrix b = job->b;
-    int64_t n = job->n, width = job->width, span = SPAN / width * width, depth = least(DEPTH, job->k - top);
-    float *sums = folded(job, z, top / DEPTH), *squares = sums + DEPTH * width, *weights = job->scratch + n, line[SPAN];
-    memset(sums, 0, 4 * depth * width), memset(squares, 0, 4 * width);
-    if (b.across <= b.down) FOR(k, depth) for (int64_t j = 0; j < n; j += span) {
-        widen(b, at(b, z, top + k, j), b.across, least(span, n - j), 4096, line);
-        fold(line, weights + j, least(span, n - j), width, sums + k * width, squares);
-    }
-    else FOR(w, width) {
-        float column[DEPTH] = {0}, sizes[DEPTH] = {0};
-        for (int64_t j = w; j < n; j += width) {
-            widen(b, at(b, z, top, j), b.down, depth, 4 * width * b.across, line);
-            FOR(k, depth) column[k] += line[k] * weights[j], sizes[k] += line[k] * weights[j] * (line[k] * weights[j]);
+INLINE void fold_dense(const char *x, int64_t kind, const float *weights, int64_t n, int64_t width, float *restrict sums, float *restrict squares) {
+    int64_t step = width < 32 ? 32 : width, upper = width < 32 ? 0 : 16;
+    for (int64_t w = 0; w < width; w += 32) {
+        float sum[32] = {0}, size[32] = {0};
+        for (int64_t j = w; j < n; j += step) {
+            prefetch(x + j * (kind == FLOAT32 ? 4 : 2) + 4096, kind);
+            LANES(32) {
+                float term = dense_value(x, kind, j + lane) * weights[j + lane];
+                sum[lane] += term, size[lane] += term * term;
+            }
         }
-        FOR(k, depth) sums[k * width + w] = column[k], squares[w] += sizes[k];
+        LANES(16) sums[w + lane] += sum[lane], squares[w + lane] += size[lane];
+        LANES(16) sums[w + upper + lane] += sum[16 + lane], squares[w + upper + lane] += size[16 + lane];
     }
+}
+
+// Adds `n` values of a row to the checksums. Column j belongs to checksum j % width.
+INLINE void fold(Matrix x, const char *from, const float *weights, int64_t n, int64_t width, float *sums, float *squares) {
+    float line[SPAN];
+    int dense = is_dense(x, x.across) && n % 32 == 0;
+    if (!dense) widen(x, from, x.across, n, 4096, line), memset(line + n, 0, 4 * (-n & 31));
+    if (dense && x.kind == BFLOAT16) fold_dense(from, BFLOAT16, weights, n, width, sums, squares);
+    else fold_dense(dense ? from : (char *)line, FLOAT32, weights, n, width, sums, squares);
+}
+
+INLINE void fold_rows_of_b(Job *job, int64_t z, int64_t top) {
+    int64_t n = job->n, width = job->width, span = SPAN / width * width;
+    float *weights = job->scratch + 32 * pieces(n, 32), *squares = folded(job, z, job->k + top / CHUNK);
+    memset(squares, 0, 4 * width);
+    for (int64_t k = top; k < least(top + CHUNK, job->k); k++) {
+        float *sums = memset(folded(job, z, k), 0, 4 * width);
+        for (int64_t j = 0; j < n; j += span) fold(job->b, at(job->b, z, k, j), weights + j, least(span, n - j), width, sums, squares);
+    }
+}
+
+INLINE void add_column(const char *x, int64_t kind, float weight, int64_t n, int64_t ahead, float *restrict sums, float *restrict squares) {
+    for (int64_t k = 0; k < n; k += 32) {
+        prefetch(x + k * (kind == FLOAT32 ? 4 : 2) + ahead, kind);
+        LANES(32) {
+            float term = dense_value(x, kind, k + lane) * weight;
+            sums[k + lane] += term, squares[lane] += term * term;
+        }
+    }
+}
+
+// The same for a B that is stored by columns: checksum `w` of all rows.
+INLINE void fold_columns_of_b(Job *job, int64_t z, int64_t w) {
+    Matrix b = job->b;
+    float *weights = job->scratch + 32 * pieces(job->n, 32), squares[32] = {0};
+    for (int64_t top = 0; top < job->k; top += RUN) {
+        int64_t depth = least(RUN, job->k - top), ahead = job->width * b.across;
+        float sums[RUN] __attribute__((aligned(64))) = {0}, line[RUN] = {0};
+        for (int64_t j = w; j < job->n; j += job->width) {
+            if (b.kind == BFLOAT16 && b.down == 2 && depth % 32 == 0) add_column(at(b, z, top, j), BFLOAT16, weights[j], depth, ahead, sums, squares);
+            else widen(b, at(b, z, top, j), b.down, depth, ahead, line), add_column((char *)line, FLOAT32, weights[j], depth, 0, sums, squares);
+        }
+        FOR(k, depth) folded(job, z, top + k)[w] = sums[k];
+    }
+    FOR(chunk, pieces(job->k, CHUNK)) folded(job, z, job->k + chunk)[w] = 0;
+    FOR(lane, 32) folded(job, z, job->k)[w] += squares[lane];
 }
 
 // Stage two: works out the elements of one checksum in float64, and holds each to its own limit.
@@ -151,52 +198,55 @@ static void examine(Job *job, int64_t z, int64_t i, int64_t w) {
     }
 }
 
-// Rounds to nearest even. Returns whether kernels differ on some value: NaN, overflow or a denormal.
-INLINE int narrow(const float *x, int64_t n, int64_t kind, uint16_t *restrict to) {
-    uint32_t odd = 0, largest = bits_of(kind == FLOAT16 ? 65504 : 0x1p100f);
-    FOR(i, n) odd |= ((bits_of(x[i]) & 0x7fffffff) > largest) | ((bits_of(x[i]) & 0x7fffffff) - 1 < 0x7fffff);
-    if (kind == BFLOAT16) FOR(i, n) to[i] = (bits_of(x[i]) + 0x7fff + (bits_of(x[i]) >> 16 & 1)) >> 16;
-    else FOR(i, n) {
-        uint32_t size = bits_of(fabsf(x[i])), normal = (size - (112 << 23) + 0xfff + (size >> 13 & 1)) >> 13;
-        to[i] = (bits_of(x[i]) >> 16 & 0x8000) | (size < 113 << 23 ? bits_of(fabsf(x[i]) + .5f) - bits_of(.5f) : normal);
-    }
-    return odd;
+// The bits of `x` in a narrow type, to the nearest and from halfway to even.
+INLINE uint16_t rounded(float x, int64_t kind) {
+    if (kind == BFLOAT16) return (bits_of(x) + 0x7fff + (bits_of(x) >> 16 & 1)) >> 16;
+    uint32_t size = bits_of(fabsf(x)), normal = (size - (112 << 23) + 0xfff + (size >> 13 & 1)) >> 13;
+    return (bits_of(x) >> 16 & 0x8000) | (size < 113 << 23 ? bits_of(fabsf(x) + .5f) - bits_of(.5f) : normal);
 }
 
-// Rounds again, by addition this time, and returns whether that differs from what was stored.
-INLINE int misrounded(const float *x, const float *stored, int64_t n, int64_t kind) {
-    uint32_t differ = 0, smallest = kind == FLOAT16 ? 113 << 23 : 0, dropped = (kind == FLOAT16 ? 13 : 16) << 23;
+// The same value in another way, by addition, and as the bits of a float32.
+INLINE uint32_t rounded_again(float x, int64_t kind) {
+    uint32_t binade = bits_of(x) & 0x7f800000, smallest = kind == FLOAT16 ? 113 << 23 : 0;
+    float large = float_of((binade > smallest ? binade : smallest) + ((kind == FLOAT16 ? 13 : 16) << 23));
+    return bits_of(fabsf(x) + large - large) | (bits_of(x) & 1u << 31);
+}
+
+// Rounds `n` sums into the result, and reads them back to compare with a second rounding.
+INLINE void narrow(Job *job, const float *x, int64_t n, int64_t kind, uint16_t *to) {
+    uint32_t largest = 0, smallest = -1, differ = 0;  // The smallest is less 1, to leave out zero.
+    const float *table = job->result.table;
+    FOR(i, n / 32) __builtin_prefetch(to + 32 * i + 2048, 1);
+    FOR(i, n) to[i] = rounded(x[i], kind);
     FOR(i, n) {
-        uint32_t binade = bits_of(x[i]) & 0x7f800000;
-        float large = float_of((binade > smallest ? binade : smallest) + dropped);
-        differ |= (bits_of(fabsf(x[i]) + large - large) | (bits_of(x[i]) & 1u << 31)) ^ bits_of(stored[i]);
+        uint32_t size = bits_of(fabsf(x[i]));
+        largest = size > largest ? size : largest, smallest = size - 1 < smallest ? size - 1 : smallest;
+        differ |= rounded_again(x[i], kind) ^ (kind == FLOAT16 ? bits_of(table[to[i]]) : (uint32_t)to[i] << 16);
     }
-    return differ != 0;
+    // Kernels differ on NaN, overflow and denormals.
+    if (largest > bits_of(kind == FLOAT16 ? 65504 : 0x1p100f) || smallest < 0x7fffff) ADD(job->undecided, 1);
+    else if (differ) ADD(job->wrong, 1);
 }
 
-// Stage one for a row, whose checksums should be `expected`. Adds to the evidence and the stored hash.
-INLINE void check_row(Job *job, int64_t z, int64_t i, const float *expected, float a_squares, const float *b_squares, uint64_t *hashes) {
+INLINE uint64_t hash_row(Job *job, int64_t z, int64_t i) {
+    return hash(at(job->result, z, i, 0), job->n * size_of(job->result), z, job->first_row + i);
+}
+
+// Stage one for a row, whose checksums should be `expected`.
+INLINE void check_row(Job *job, int64_t z, int64_t i, const float *expected, float a_squares, const float *b_squares) {
     Matrix c = job->c, result = job->result, bias = job->bias;
-    int64_t width = job->width, span = SPAN / width * width, row = job->first_row + i;
-    float line[SPAN], other[SPAN], sums[2][width], squares[2][width];
-    memset(sums, 0, sizeof sums), memset(squares, 0, sizeof squares);
+    int64_t width = job->width, span = SPAN / width * width;
+    float sums[2][width], squares[2][width];
+    for (int64_t w = 0; w < width; w += 16) LANES(16) sums[0][w + lane] = sums[1][w + lane] = squares[0][w + lane] = squares[1][w + lane] = 0;
     for (int64_t j = 0; j < job->n; j += span) {
         int64_t n = least(span, job->n - j);
-        char *stored = at(result, z, i, j);
-        if (result.values == c.values) hashes[1] += hash(stored, n * c.across, z, row, j);
-        widen(c, at(c, z, i, j), c.across, n, 4096, line);
-        fold(line, job->scratch + j, n, width, sums[0], squares[0]);
-        if (result.values != c.values) {
-            int odd = narrow(line, n, result.kind, (uint16_t *)stored);
-            hashes[0] += hash((char *)line, 4 * n, z, row, j), hashes[1] += hash(stored, 2 * n, z, row, j);
-            widen(result, stored, 2, n, 0, other);
-            if (odd) ADD(job->undecided, 1);
-            else if (misrounded(line, other, n, result.kind)) ADD(job->wrong, 1);
-        }
-        if (!bias.values) continue;
-        widen(bias, at(bias, z, i, j), bias.across, n, 0, other);
-        fold(other, job->scratch + j, n, width, sums[1], squares[1]);
+        char *from = at(c, z, i, j), *to = at(result, z, i, j);
+        fold(c, from, job->scratch + j, n, width, sums[0], squares[0]);
+        if (from != to && result.kind == BFLOAT16) narrow(job, (float *)from, n, BFLOAT16, (uint16_t *)to);
+        else if (from != to) narrow(job, (float *)from, n, FLOAT16, (uint16_t *)to);
+        if (bias.values) fold(bias, at(bias, z, i, j), job->scratch + j, n, width, sums[1], squares[1]);
     }
+    if (job->hashed) ADD(job->stored, hash_row(job, z, i));
     double scale = job->alpha * element(job->row_scales, z, i, 0, 1), beta = job->beta, terms = scale * scale * a_squares / job->k;
     double limit = job->limit * job->limit, floor = c.kind == FLOAT16 ? 0x1p-48 * job->n / width : 0, allowed[width];
     int suspect[width], any = 0;
@@ -210,181 +260,77 @@ INLINE void check_row(Job *job, int64_t z, int64_t i, const float *expected, flo
         job->tolerance = sqrt(allowed[0] * pieces(job->n, width) / squares[0][0]);
 }
 
-INLINE void check_band(Job *job, Kernel *kernel, int64_t z, int64_t top) {
+// Checks `band` rows. A's blocks are taken in the order in which it is stored.
+INLINE void check_band(Job *job, Kernel *kernel, int64_t z, int64_t top, int by_rows) {
     Matrix a = job->a;
-    int64_t height = least(job->band, job->m - top), width = job->width, by_rows = a.across <= a.down;
-    int64_t down = by_rows ? DEPTH + 16 : 1, along = by_rows ? 1 : BAND + 16, padded = pieces(height, ROWS) * ROWS;
-    float block[DEPTH * (BAND + 16)] __attribute__((aligned(64))), expected[padded * width], a_squares[BAND] = {0}, b_squares[width];
-    memset(expected, 0, sizeof expected), memset(b_squares, 0, sizeof b_squares);
-    for (int64_t k = 0; k < job->k; k += DEPTH) {
-        int64_t depth = least(DEPTH, job->k - k);
-        for (int64_t i = height; i < padded; i++) FOR(d, depth) block[i * down + d * along] = 0;
-        if (by_rows) FOR(i, height) {
-            widen(a, at(a, z, top + i, k), a.across, depth, 4 * a.down, block + i * down);
-            a_squares[i] += sum_of_squares(block + i * down, depth);
-        }
-        else FOR(d, depth) {
-            widen(a, at(a, z, top, k + d), a.down, height, 8 * a.across, block + d * along);
-            FOR(i, height) a_squares[i] += block[d * along + i] * block[d * along + i];
-        }
-        const float *b = folded(job, z, k / DEPTH);
-        FOR(w, width) b_squares[w] += b[DEPTH * width + w];
-        for (int64_t w = 0; w < width; w += PANEL)
-            for (int64_t i = 0; i < height; i += ROWS) kernel(block + i * down, down, along, b + w, depth, expected + i * width + w, width);
-    }
-    uint64_t hashes[2] = {0};
-    FOR(i, height) check_row(job, z, top + i, expected + i * width, a_squares[i], b_squares, hashes);
-    ADD(job->evidence, hashes[0]), ADD(job->stored, hashes[1]);
-}
-
-INLINE void hash_band(Job *job, int64_t z, int64_t top) {
-    uint64_t total = 0, span = SPAN / job->width * job->width;
-    for (int64_t i = top; i < least(top + job->band, job->m); i++)
-        for (int64_t j = 0; j < job->n; j += span)
-            total += hash(at(job->result, z, i, j), least(span, job->n - j) * size_of(job->result), z, job->first_row + i, j);
-    ADD(job->stored, total);
-}
-
-// For an integer product: `width` rows of a times the vector at b, modulo 2^64, into the result.
-#define PROJECT(T)                                                                                        \
-    if (a.across == sizeof(T)) FOR(i, height) {                                                           \
-        uint64_t total = 0;                                                                               \
-        FOR(k, inner) total += ((T *)at(a, z, top + i, 0))[k] * key[k];                                   \
-        to[i] = total;                                                                                    \
-    }                                                                                                     \
-    else if (a.down == sizeof(T)) FOR(k, inner) FOR(i, height) to[i] += ((T *)at(a, z, top, k))[i] * key[k]; \
-    else FOR(i, height) FOR(k, inner) to[i] += *(T *)at(a, z, top + i, k) * key[k];
-
-INLINE void project_band(Job *job, int64_t z, int64_t top) {
-    Matrix a = job->a;
-    int64_t height = least(job->width, job->m - top), inner = job->k;
-    const uint64_t *key = (uint64_t *)job->b.values;
-    uint64_t to[height];
-    memset(to, 0, sizeof to);
-    if (a.kind == INT8) { PROJECT(int8_t) } else if (a.kind == UINT8) { PROJECT(uint8_t) } else { PROJECT(int32_t) }
-    memcpy(job->result.values + 8 * top, to, 8 * height);
-}
-
-#ifdef __x86_64__
-// The same sums, at nearly the speed of memory. VNNI multiplies int8 values by one byte of the key at
-// a time, so `bias` has a row for each of the key's 8 bytes, padded with zeros to whole vectors.
-#define VNNI __attribute__((target("avx512f,avx512dq,avx512bw,avx512vl,avx512vnni")))
-#define LONGEST_SUM 65536  // this many products of two bytes fit in 32 bits
-#define SLAB 32            // columns that are interleaved at a time
-
-VNNI INLINE __m512i load_up_to(const char *from, int64_t bytes) {
-    __builtin_prefetch(from + 512);
-    return bytes >= 64 ? _mm512_loadu_si512(from) : _mm512_maskz_loadu_epi8(bytes > 0 ? ~0ull >> (64 - bytes) : 0, from);
-}
-
-VNNI INLINE void project_int8_rows(Job *job, int64_t top, int64_t height, uint64_t *to) {
-    for (int64_t i = 0; i < height; i += 2) {
-        int64_t rows[2] = {i, least(i + 1, height - 1)};
-        __m512i sums[2][8] = {0};
-        for (int64_t k = 0; k < job->k; k += 64) UNROLL FOR(r, 2) {
-            __m512i values = load_up_to(at(job->a, 0, top + rows[r], 0) + k, job->k - k);
-            UNROLL FOR(byte, 8) sums[r][byte] = _mm512_dpbusd_epi32(sums[r][byte], _mm512_loadu_si512(at(job->bias, 0, byte, 0) + k), values);
-        }
-        UNROLL FOR(r, 2) {
-            to[rows[r]] = 0;
-            UNROLL FOR(byte, 8) to[rows[r]] += (uint64_t)_mm512_reduce_add_epi32(sums[r][byte]) << 8 * byte;
-        }
-    }
-}
-
-VNNI INLINE void project_int8_columns(Job *job, int64_t top, int64_t height, uint64_t *to) {
-    __m512i sums[pieces(height, 64)][4][8], fours[SLAB / 4][4];
-    memset(sums, 0, sizeof sums);
-    for (int64_t k = 0; k < job->k; k += SLAB) for (int64_t i = 0; i < height; i += 64) {
-        UNROLL FOR(f, SLAB / 4) {  // Each 32-bit lane gets four neighbours of one row.
-            __m512i x[4];
-            UNROLL FOR(j, 4) x[j] = load_up_to(at(job->a, 0, top + i, least(k + 4 * f + j, job->k - 1)), height - i);
-            __m512i low[] = {_mm512_unpacklo_epi8(x[0], x[1]), _mm512_unpackhi_epi8(x[0], x[1])};
-            __m512i high[] = {_mm512_unpacklo_epi8(x[2], x[3]), _mm512_unpackhi_epi8(x[2], x[3])};
-            UNROLL FOR(j, 2) fours[f][2 * j] = _mm512_unpacklo_epi16(low[j], high[j]), fours[f][2 * j + 1] = _mm512_unpackhi_epi16(low[j], high[j]);
-        }
-        FOR(byte, 8) {
-            __m512i sum[4];
-            UNROLL FOR(q, 4) sum[q] = sums[i / 64][q][byte];
-            UNROLL FOR(f, SLAB / 4) UNROLL FOR(q, 4)
-                sum[q] = _mm512_dpbusd_epi32(sum[q], _mm512_set1_epi32(*(int32_t *)(at(job->bias, 0, byte, 0) + k + 4 * f)), fours[f][q]);
-            UNROLL FOR(q, 4) sums[i / 64][q][byte] = sum[q];
-        }
-    }
-    FOR(i, height) {  // Unpacking works within groups of 16 bytes, which shuffles the rows.
-        to[i] = 0;
-        FOR(byte, 8) to[i] += (uint64_t)((int32_t *)&sums[i / 64][i / 4 % 4][byte])[i / 16 % 4 * 4 + i % 4] << 8 * byte;
-    }
-}
-
-// A 64-bit multiplication is slow, so the key is taken as a signed lower half and an upper one.
-VNNI INLINE void project_int32_rows(Job *job, int64_t top, int64_t height, uint64_t *to) {
-    for (int64_t i = 0; i < height; i += 4) {
-        __m512i lower[4] = {0}, upper[4] = {0};
-        for (int64_t k = 0; k < job->k; k += 8) {
-            __mmask8 present = 0xff >> (8 - least(8, job->k - k));
-            __m512i key = _mm512_maskz_loadu_epi64(present, job->b.values + 8 * k);
-            __m512i key_upper = _mm512_srli_epi64(_mm512_add_epi64(key, _mm512_set1_epi64(1ll << 31)), 32);
-            UNROLL FOR(r, 4) {
-                const char *from = at(job->a, 0, top + least(i + r, height - 1), 0) + 4 * k;
-                __builtin_prefetch(from + 1024);
-                __m512i values = _mm512_cvtepi32_epi64(_mm256_maskz_loadu_epi32(present, from));
-                lower[r] = _mm512_add_epi64(lower[r], _mm512_mul_epi32(values, key));
-                upper[r] = _mm512_add_epi64(upper[r], _mm512_mul_epu32(values, key_upper));
+    int64_t height = least(job->band, job->m - top), width = job->width;
+    int64_t tall = by_rows ? ROWS : TALL, deep = BLOCK / tall, run = by_rows ? RUN : deep;
+    int64_t down = by_rows ? deep : 1, along = by_rows ? 1 : tall;
+    float block[BLOCK] __attribute__((aligned(64))) = {0}, a_squares[height], b_squares[width];
+    float expected[pieces(height, ROWS) * ROWS * width] __attribute__((aligned(64)));
+    memset(expected, 0, sizeof expected), memset(a_squares, 0, sizeof a_squares), memset(b_squares, 0, sizeof b_squares);
+    FOR(chunk, pieces(job->k, CHUNK)) FOR(w, width) b_squares[w] += folded(job, z, job->k + chunk)[w];
+    for (int64_t left = 0; left < job->k; left += run) for (int64_t i = 0; i < height; i += tall)
+        for (int64_t k = left; k < least(left + run, job->k); k += deep) {
+            int64_t rows = least(tall, height - i), depth = least(deep, job->k - k);
+            if (by_rows) FOR(r, rows) {
+                widen(a, at(a, z, top + i + r, k), a.across, depth, tall * a.down, block + r * down);
+                a_squares[i + r] += sum_of_squares(block + r * down, depth);
             }
+            else {
+                FOR(d, depth) widen(a, at(a, z, top + i, k + d), a.down, rows, deep * a.across, block + d * along);
+                float squares[TALL] = {0};
+                FOR(d, depth) LANES(TALL) squares[lane] += block[d * TALL + lane] * block[d * TALL + lane];
+                FOR(r, rows) a_squares[i + r] += squares[r];
+            }
+            for (int64_t r = 0; r < rows; r += ROWS)
+                kernel(block + r * down, down, along, folded(job, z, k), depth, expected + (i + r) * width, width);
         }
-        UNROLL FOR(r, 4) to[least(i + r, height - 1)] = _mm512_reduce_add_epi64(_mm512_add_epi64(lower[r], _mm512_slli_epi64(upper[r], 32)));
-    }
+    FOR(i, height) check_row(job, z, top + i, expected + i * width, a_squares[i], b_squares);
 }
-
-VNNI static void project_band_avx512(Job *job, int64_t z, int64_t top) {
-    Matrix a = job->a;
-    int64_t height = least(job->width, job->m - top);
-    uint64_t *to = (uint64_t *)job->result.values + top;
-    if (a.kind == INT8 && job->k <= LONGEST_SUM && a.across == 1) project_int8_rows(job, top, height, to);
-    else if (a.kind == INT8 && job->k <= LONGEST_SUM && a.down == 1) project_int8_columns(job, top, height, to);
-    else if (a.kind == INT32 && a.across == 4) project_int32_rows(job, top, height, to);
-    else project_band(job, z, top);
-}
-#endif
 
 // Every thread runs one of these, and takes pieces of the job until none is left.
 #define EACH(rows, height)                                                \
     for (int64_t each = pieces(rows, height), piece, z, top;              \
          (piece = ADD(job->next, 1)) < job->batches * each && (z = piece / each, top = piece % each * (height), 1);)
-#define DEFINE(name, target, lanes, vectors, project)                                                            \
-    target static void kernel_##name(const float *a, int64_t down, int64_t along, const float *b, int64_t depth, \
+#define DEFINE(name, target, lanes)                                                                              \
+    target INLINE void kernel_##name(const float *a, int64_t down, int64_t along, const float *b, int64_t depth, \
                                      float *sums, int64_t width) {                                               \
         typedef float Vector __attribute__((vector_size(4 * lanes), aligned(4)));                                \
-        for (int w = 0; w < PANEL; w += lanes * vectors) {                                                       \
-            Vector sum[ROWS][vectors];                                                                           \
-            UNROLL FOR(r, ROWS) UNROLL FOR(v, vectors) sum[r][v] = (Vector){0};                                  \
-            FOR(k, depth) UNROLL FOR(r, ROWS) UNROLL FOR(v, vectors)                                             \
-                sum[r][v] += a[r * down + k * along] * ((Vector *)(b + k * width + w))[v];                       \
-            UNROLL FOR(r, ROWS) UNROLL FOR(v, vectors) ((Vector *)(sums + r * width + w))[v] += sum[r][v];       \
+        for (int64_t w = 0; w < width; w += lanes) {                                                             \
+            Vector sum[ROWS];                                                                                    \
+            UNROLL FOR(r, ROWS) sum[r] = (Vector){0};                                                            \
+            FOR(k, depth) UNROLL FOR(r, ROWS) sum[r] += a[r * down + k * along] * *(Vector *)(b + k * width + w); \
+            UNROLL FOR(r, ROWS) *(Vector *)(sums + r * width + w) += sum[r];                                     \
         }                                                                                                        \
     }                                                                                                            \
-    target void fold_##name(Job *job) { EACH(job->k, DEPTH) fold_b(job, z, top); }                               \
-    target void check_##name(Job *job) { EACH(job->m, job->band) check_band(job, kernel_##name, z, top); }       \
-    target void hash_##name(Job *job) { EACH(job->m, job->band) hash_band(job, z, top); }                        \
-    target void project_##name(Job *job) { EACH(job->m, job->width) project(job, z, top); }
+    target void fold_##name(Job *job) {                                                                          \
+        if (job->b.across <= job->b.down) EACH(job->k, CHUNK) fold_rows_of_b(job, z, top);                       \
+        else EACH(job->width, 1) fold_columns_of_b(job, z, top);                                                 \
+    }                                                                                                            \
+    target void check_##name(Job *job) {                                                                         \
+        if (job->a.across <= job->a.down) EACH(job->m, job->band) check_band(job, kernel_##name, z, top, 1);     \
+        else EACH(job->m, job->band) check_band(job, kernel_##name, z, top, 0);                                  \
+    }                                                                                                            \
+    target void hash_##name(Job *job) { EACH(job->m, 1) ADD(job->stored, hash_row(job, z, top)); }
 
-DEFINE(portable, , 4, 1, project_band)
+DEFINE(portable, , 4)
 #ifdef __x86_64__
-DEFINE(avx2, __attribute__((target("avx2,fma"))), 8, 1, project_band)
-DEFINE(avx512, __attribute__((target("avx512f,avx512dq,avx512bw,avx512vl"))), 16, 2, project_band_avx512)
+DEFINE(avx2, __attribute__((target("avx2,fma"))), 8)
+DEFINE(avx512, __attribute__((target("avx512f,avx512dq,avx512bw,avx512vl"))), 16)
 #endif
 
 // Runs `first` and then `second`, either of which may be null, on PyTorch's own OpenMP threads.
 typedef void Work(Job *);
 void run(Job *job, Work *first, Work *second, void (*parallel)(Work *, Job *, unsigned, unsigned), int threads) {
     // Weights differ in size as well as sign, so that two equal errors do not cancel.
-    if (first) FOR(j, job->n) {
+    int64_t padded = 32 * pieces(job->n, 32), tallest = MOST_EXPECTED / job->width / TALL * TALL;
+    if (first) FOR(j, padded) {
         job->scratch[j] = float_of(bits_of(1) | (mix(j + 1) & 0x801fffff));
-        job->scratch[job->n + j] = job->scratch[j] * element(job->column_scales, 0, 0, j, 1);
+        job->scratch[padded + j] = j < job->n ? job->scratch[j] * element(job->column_scales, 0, 0, j, 1) : 0;
     }
-    int64_t bands = job->batches >= threads ? pieces(job->m, BAND) : threads * pieces(job->m, threads * BAND);
-    job->band = bands ? ROWS * pieces(job->m, bands * ROWS) : BAND;  // Every thread gets as many.
+    int64_t bands = job->batches >= threads ? pieces(job->m, tallest) : threads * pieces(job->m, threads * tallest);
+    job->band = 32 * pieces(job->m, bands * 32);  // Every thread gets as many.
     FOR(phase, 2) {
         Work *work = phase ? second : first;
         job->next = 0;

@@ -26,17 +26,16 @@ MOST_KEPT = 1 << 25
 library = ctypes.CDLL(str(Path(__file__).with_name("libchecksums.so")))
 library.run.argtypes = library.matmul.argtypes = [ctypes.c_void_p] * 4
 _WORK = {
-    name: {work: library[f"{work}_{name}"] for work in ("fold", "check", "hash", "project")}
+    name: {work: library[f"{work}_{name}"] for work in ("fold", "check", "hash")}
     for name in INSTRUCTION_SETS
 }
 #: GOMP_parallel of the OpenMP that PyTorch has loaded. Without one, checks take a single thread.
 _PARALLEL = getattr(ctypes.CDLL(torch._C.__file__), "GOMP_parallel", None)
 
 # These mirror `Job` and the kinds of `Matrix` in checksums.c.
-_JOB, _Job, _STORED, _RESULT = struct.Struct("57q4d"), ctypes.c_uint64 * 61, 3, 8
+_JOB, _Job, _STORED, _RESULT = struct.Struct("57q4d"), ctypes.c_uint64 * 61, 3, 7
 _KINDS = {torch.float32: 0, torch.bfloat16: 1, torch.float16: 2}
-_KINDS |= {torch.int8: 4, torch.uint8: 5, torch.int32: 6, torch.int64: 7}
-_FLOAT8, _DEPTH = 3, 256
+_FLOAT8, _CHUNK = 3, 64
 
 # Asking for a writable pointer would mark the memory as exposed; see memory.py.
 _address = getattr(Tensor, "const_data_ptr", Tensor.data_ptr)
@@ -47,23 +46,30 @@ _buffers = threading.local()
 class Checksums:
     """Checks `sums` against the terms. If `result` is another tensor, it rounds them into that.
 
-    A large product may come in panels of rows, in order. They share the checksums of `b`.
+    A large product may come in panels of rows, in order. They share the checksums of `b`. Only a
+    result that was `hashed` can be asked whether it has `changed`.
     """
 
     def __init__(
-        self, terms: Terms, sums: Tensor, result: Tensor, first_row: int = 0, isa: str = ""
+        self,
+        terms: Terms,
+        sums: Tensor,
+        result: Tensor,
+        first_row: int = 0,
+        hashed: bool = False,
+        isa: str = "",
     ) -> None:
         self._isa = isa or sound_isa()
         a, b, _, bias, alpha, beta, row_scales, column_scales = terms
         shape, inner = sums.shape, a.shape[-1]
-        width, size, limit = _sizes(shape, inner, sums.dtype)
+        width, size, limit = _sizes(shape, inner, a.dtype, sums.dtype)
         scratch = buffer("checksums", (size,))
-        rest = width, first_row, _address(scratch), alpha, beta, ROUNDING[sums.dtype], limit
+        rest = width, first_row, hashed, _address(scratch), alpha, beta, ROUNDING[sums.dtype], limit
         work = job((result, sums, a, b, bias, row_scales, column_scales), shape, inner, *rest)
         _run(work, self._isa, "" if first_row and size <= MOST_KEPT else "fold", "check")
         self._work, self._result = work, result
         #: `undecided` means that the values are too odd for a checksum to judge.
-        self.wrong, self.undecided, self.evidence, self._stored = work[:4]
+        self.wrong, self.undecided, self.suspects, self._stored = work[:4]
         self.tolerance: float = struct.unpack_from("d", work, 32)[0]
 
     def changed(self) -> bool:
@@ -98,33 +104,23 @@ def _passes_self_test(isa: str) -> bool:
     return True
 
 
-def project(matrix: Tensor, key: Tensor) -> Tensor:
-    """An integer matrix times an int64 vector, modulo 2^64."""
-    rows, inner = matrix.shape
-    image = key.new_empty(rows)
-    band = 64 if matrix.stride(1) == 1 else min(2048, 1 + rows // torch.get_num_threads())
-    key_bytes = torch.constant_pad_nd(key.view(torch.uint8).view(-1, 8).T, (0, -inner % 64))
-    key_bytes = key_bytes.contiguous()
-    work = job((image, None, matrix, key, key_bytes), (rows, 1), inner, band)
-    _run(work, sound_isa(), "", "project")
-    return image
-
-
 def checksums_in(columns: int) -> int:
     """How many checksums a row has. More of them tighten the limit, and cost more arithmetic."""
     return min(512, 32 * -(-columns // 8192))
 
 
 @functools.lru_cache(4096)
-def _sizes(shape: tuple[int, ...], inner: int, dtype: torch.dtype) -> tuple[int, int, float]:
+def _sizes(
+    shape: tuple[int, ...], inner: int, operands: torch.dtype, dtype: torch.dtype
+) -> tuple[int, int, float]:
     """The checksums in a row, the values in the scratch, and the limit of stage one."""
-    width = checksums_in(shape[-1])
-    folded = math.prod(shape[:-2]) * -(-inner // _DEPTH) * (_DEPTH + 1) * width
-    return (
-        width,
-        2 * shape[-1] + folded,
-        UNIT * (60 + math.sqrt(inner) / 4) + 1.75 * ROUNDING[dtype],
-    )
+    width, limit = checksums_in(shape[-1]), UNIT * (60 + math.sqrt(inner) / 4)
+    if dtype == torch.float32 != operands and shape[-1] <= 4096:
+        # Narrow operands multiply exactly, which leaves room for a tighter limit. So half as many
+        # checksums, with half the arithmetic, see the same errors.
+        width, limit = width // 2, limit / math.sqrt(2)
+    folded = math.prod(shape[:-2]) * (inner + math.ceil(inner / _CHUNK)) * width
+    return width, 2 * (shape[-1] + 31) + folded, limit + 1.75 * ROUNDING[dtype]
 
 
 def empty(shape: tuple[int, ...], dtype: torch.dtype) -> Tensor:
@@ -172,7 +168,7 @@ def _blank_job(shape: tuple[int, ...], rest: tuple[float, ...], *layouts: Any) -
         if each is not None:
             at = _RESULT + 6 * i
             words[at + 1 : at + 6] = _layout(*each)
-    return _JOB.pack(*words, *(1, *shape)[-3:], *rest, *(0,) * (8 - len(rest)))
+    return _JOB.pack(*words, *(1, *shape)[-3:], *rest, *(0,) * (9 - len(rest)))
 
 
 def _layout(dtype: torch.dtype, shape: tuple[int, ...], strides: tuple[int, ...]) -> list[int]:

@@ -16,8 +16,8 @@ _ODD = 0x9E3779B97F4A7C15 - (1 << 64)
 _TINY = torch.finfo(torch.float32).tiny
 
 
-def check(terms: Terms, sums: Tensor, result: Tensor) -> tuple[Tensor, Tensor, Tensor]:
-    """Whether `sums` or their rounding in `result` are wrong, the evidence, and the tolerance."""
+def check(terms: Terms, sums: Tensor) -> tuple[Tensor, Tensor]:
+    """Whether `sums` are wrong, and the tolerance."""
     inner, columns = terms.b.shape[-2:]
     width = checksums_in(columns)
 
@@ -45,11 +45,11 @@ def check(terms: Terms, sums: Tensor, result: Tensor) -> tuple[Tensor, Tensor, T
     limit = size * relative_limit(terms, sums) + flushed
     may_overflow = ~(reach_squared.sqrt() < min(torch.finfo(sums.dtype).max, 1e19))
     fails = ~((found - expected).abs() <= limit) & ~(may_overflow & ~(found + limit).isfinite())
-    wrong, evidence = fails.any(), fails.new_zeros((), dtype=torch.int64)
-    if result is not sums:
-        rounded = bits(sums.to(result.dtype)) != bits(result)
-        wrong, evidence = wrong | rounded.any(), _digest(sums)
-    return wrong.long(), evidence, (limit * (columns / width / squares).sqrt()).nanmedian()
+    return fails.any().long(), (limit * (columns / width / squares).sqrt()).nanmedian()
+
+
+def misrounded(sums: Tensor, result: Tensor) -> Tensor:
+    return (bits(sums.to(result.dtype)) != bits(result)).any()
 
 
 def is_impossible(terms: Terms, sums: Tensor) -> bool:
@@ -109,9 +109,3 @@ def bits(values: Tensor) -> Tensor:
 def _mixed(words: Tensor) -> Tensor:
     words = words * _ODD
     return (words ^ words >> 29) * _ODD >> 8
-
-
-def _digest(sums: Tensor) -> Tensor:
-    rows = bits(sums).flatten(0, -2)
-    keys = _mixed(torch.arange(1, sum(rows.shape) + 1, device=sums.device)) | 1
-    return (project(rows, keys[len(rows) :]) * keys[: len(rows)]).sum() & (1 << 63) - 1

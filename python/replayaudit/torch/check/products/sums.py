@@ -6,7 +6,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
-from replayaudit.torch.check.products import native, onednn
+from replayaudit.torch.check.products import onednn
 from replayaudit.torch.check.products.terms import OPERATORS, Terms, aten, terms_of
 
 #: The probe repeats so many rows and columns. A prime lines up with no kernel's blocks.
@@ -14,6 +14,8 @@ _PERIOD = 67
 #: A product with a shorter side keeps PyTorch's kernel. Libraries have many special cases for thin
 #: products, and those have too few sums for a probe to tell two kernels apart.
 _SHORTEST_SIDE = 16
+#: The most sums of an `mm` that are held at a time. Fewer would slow the kernel down.
+_PANEL_VALUES = 1 << 23
 
 
 def _product(a: Tensor, b: Tensor, dtype: torch.dtype, *, out: Tensor) -> Tensor:
@@ -62,10 +64,10 @@ def panels(terms: Terms, result: Tensor) -> list[tuple[int, Terms, Tensor]]:
 
     Gives the first row of each, its terms, and its part of the result.
     """
-    small = result.numel() <= native.MOST_KEPT
+    small = result.numel() <= _PANEL_VALUES
     if small or result.dim() > 2 or terms.row_scales is not None or not result.is_cpu:
         return [(0, terms, result)]
-    height = 1 << max(native.MOST_KEPT // result.shape[1], 256).bit_length() - 1
+    height = 1 << max(_PANEL_VALUES // result.shape[1], 256).bit_length() - 1
     parts = [slice(top, top + height) for top in range(0, len(result), height)]
     with torch._C._DisableTorchDispatch():
         return [(part.start, terms.rows(part), result[part]) for part in parts]
