@@ -7,24 +7,19 @@ import torch
 from torch import Tensor
 
 from replayaudit.torch.check import kernels
-from replayaudit.torch.check.fingerprint import BLOCK_BYTES, Fingerprint, fold_on_host, resolve
+from replayaudit.torch.check.fingerprint import BLOCK_BYTES, fold_on_host
 from replayaudit.torch.check.products import plain
 from replayaudit.torch.check.products.terms import Terms
+from replayaudit.torch.internals import address
 
 
 def fingerprints(device: torch.device) -> None:
-    """Any address and length give NumPy's answer, and a table notices a flipped bit."""
+    """Any address and length give NumPy's answer."""
     raw = torch.randint(256, [3 * BLOCK_BYTES], dtype=torch.uint8).to(device)
     for start, size in (0, 2 * BLOCK_BYTES), (16, BLOCK_BYTES + 4099), (3, BLOCK_BYTES + 1), (2, 2):
-        part, table = raw[start : start + size], torch.zeros(2, dtype=torch.int64, device=device)
-        seen: list[Fingerprint] = []
-        first = _fingerprint(part)
-        for _ in range(2):
-            seen += kernels.scan(kernels.address(part), size, table.data_ptr(), device)
-            part[-1] ^= 0x80
-        part[-1] ^= 0x80
-        resolve(seen)
-        assert seen == [first, first, first, _fingerprint(part)] and seen[3] != first, (start, size)
+        part = raw[start : start + size]
+        found = kernels.scan(address(part), size, device)
+        assert int(found) == _fingerprint(part), (start, size)
 
 
 def sums(device: torch.device) -> None:

@@ -19,9 +19,10 @@ from replayaudit.group import rendezvous
 from replayaudit.job import PeerLostError
 from replayaudit.record import checkpoint
 from replayaudit.record.files import write_file
-from replayaudit.torch.check.fingerprint import Fingerprint, local, unwatched
+from replayaudit.torch.check.fingerprint import Fingerprint, local
 from replayaudit.torch.checkpoint import foreign, restart
 from replayaudit.torch.checkpoint.foreign import Pending
+from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay import step_log
 from replayaudit.torch.step_audit import Models, StepAudit

@@ -9,11 +9,11 @@ from typing import Any
 import numpy as np
 import torch
 import torch.distributed as dist
-from torch.utils._python_dispatch import _disable_current_modes
 
 from replayaudit.group.side_channel import FAN_OUT
 from replayaudit.group.tally import MAX_FIELDS
 from replayaudit.job import Array, PeerLostError
+from replayaudit.torch import internals
 
 _LENGTH_BYTES = 8
 
@@ -50,7 +50,7 @@ class GlooGroup:
         total[: len(words)] = words
         first, parent = self.rank * FAN_OUT + 1, (self.rank - 1) // FAN_OUT
         children = range(first, min(first + FAN_OUT, self.size))
-        with raising_peer_lost(), torch._C._DisableTorchDispatch():
+        with raising_peer_lost():
             own, parts = torch.from_numpy(total), np.zeros((len(children), len(total)), np.int64)
             _wait(self.raw.recv([torch.from_numpy(parts[c - first])], c, 0) for c in children)
             total += parts.sum(0)
@@ -65,7 +65,7 @@ class GlooGroup:
 
         If they did so while Python shuts down, the process would abort.
         """
-        with raising_peer_lost(), _disable_current_modes():
+        with raising_peer_lost():
             dist.barrier(self.raw)
 
     def close(self) -> None:
@@ -108,7 +108,7 @@ def _unpack(row: torch.Tensor) -> bytes:
 def raising_peer_lost() -> Iterator[None]:
     """Turns gloo's RuntimeError into PeerLostError, and turns off dispatch modes."""
     try:
-        with torch._C._DisableTorchDispatch():
+        with internals.unwatched():
             yield
     except RuntimeError as error:
         raise PeerLostError(str(error)) from error

@@ -3,7 +3,7 @@
 import functools
 import re
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from types import ModuleType
 from typing import Any
@@ -25,6 +25,11 @@ unwatched = torch._C._DisableTorchDispatch
 mode_count, push_mode, pop_mode = torch._C._len_torch_dispatch_stack, _push_mode, _pop_mode
 #: The operator behind `Tensor.item`.
 item = torch.ops.aten._local_scalar_dense.default
+LIBRARY = torch._C.__file__
+has_kernel = torch._C._dispatch_has_kernel_for_dispatch_key
+overlap: Any = torch._C._is_alias_of  # type: ignore[attr-defined]
+#: Allocates on a CPU, given a shape, strides and a type, and never fills the memory.
+unfilled: Callable[..., Tensor] = torch._C._dynamo.guards._empty_strided_cpu  # type: ignore[attr-defined]
 group_named: Any = _resolve_process_group
 #: Sets a storage's copy-on-write flag. Nothing is ever copied, as the clone is dropped at once.
 set_copy_on_write, is_copy_on_write = torch._lazy_clone, torch._C._is_cow_tensor
@@ -43,13 +48,23 @@ def is_compiling() -> bool:
     return faking is not None or TracingContext.try_get() is not None
 
 
+def address(tensor: Tensor) -> int:
+    """Of its first element, without asking for a writable pointer."""
+    start: int = torch._C._data_address(tensor)  # type: ignore[attr-defined]
+    return start + int(tensor.storage_offset()) * tensor.element_size()
+
+
+def raw_stream(device: torch.device) -> int:
+    return torch._C._cuda_getCurrentRawStream(device.index)
+
+
 def schema_of(func: OpOverload) -> Any:
     return func._schema
 
 
 def has_own_kernel(func: OpOverload) -> bool:
     """False for an operator that only chooses among others, perhaps by a hidden switch."""
-    has = functools.partial(torch._C._dispatch_has_kernel_for_dispatch_key, func.name())
+    has = functools.partial(has_kernel, func.name())
     keys = "CPU", "CUDA", "CompositeExplicitAutograd", "CompositeExplicitAutogradNonFunctional"
     return torch._C._dispatch_has_kernel(func.name()) and any(map(has, keys))
 

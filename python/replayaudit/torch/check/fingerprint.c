@@ -1,4 +1,4 @@
-// Passes over CPU memory: a fingerprint for each block of 64 KiB (fingerprint.py), and the sums by
+// Passes over CPU memory: fingerprints, in blocks of 64 KiB (fingerprint.py), and the sums by
 // which a sum over ranks is checked (sums.py).
 #include <stdint.h>
 #include <string.h>
@@ -115,83 +115,35 @@ static void share(uint64_t count, int in_parallel, uint64_t *first, uint64_t *en
     *end = count * (number + 1) / threads;
 }
 
-struct piece {
-    const uint8_t *bytes;
-    uint64_t start, stop; // its place in the whole
-};
-
 struct scan {
     const uint8_t *bytes;
-    uint64_t size, *table;
+    uint64_t size;
     block_function *hash;
     int in_parallel;
-    uint64_t before, after;
-    const struct piece *pieces; // If there are any, they stand for `bytes`, one after another.
+    uint64_t total;
 };
-
-// Returns where the `size` bytes from `start` lie. Those of several pieces are gathered in `room`.
-// `*piece` is the first that may hold any of them, and is moved on.
-static const uint8_t *gather(const struct piece **piece, uint64_t start, uint64_t size, uint8_t *room) {
-    for (uint64_t done = 0; done < size;) {
-        while ((*piece)->stop <= start + done)
-            ++*piece;
-        const uint8_t *from = (*piece)->bytes + (start + done - (*piece)->start);
-        uint64_t length = (*piece)->stop - (start + done);
-        if (!done && length >= size)
-            return from;
-        length = length < size - done ? length : size - done;
-        memcpy(room + done, from, length);
-        done += length;
-    }
-    return room;
-}
 
 static void scan_blocks(void *shared) {
     struct scan *job = shared;
-    uint64_t before = 0, after = 0, first, end;
+    uint64_t total = 0, first, end;
     share((job->size + BLOCK_BYTES - 1) / BLOCK_BYTES, job->in_parallel, &first, &end);
-    const struct piece *piece = job->pieces;
-    uint8_t room[piece ? BLOCK_BYTES : 1];
     for (uint64_t i = first; i < end; i++) {
         uint64_t start = i * BLOCK_BYTES, size = job->size - start < BLOCK_BYTES ? job->size - start : BLOCK_BYTES;
-        uint64_t now = job->hash(piece ? gather(&piece, start, size, room) : job->bytes + start, size);
-        after += mix(now + i * ODD);
-        if (job->table) {
-            before += mix((job->table[i] ? job->table[i] : now) + i * ODD);
-            job->table[i] = now;
-        }
+        total += mix(job->hash(job->bytes + start, size) + i * ODD);
     }
-    __atomic_fetch_add(&job->before, before, __ATOMIC_RELAXED);
-    __atomic_fetch_add(&job->after, after, __ATOMIC_RELAXED);
+    __atomic_fetch_add(&job->total, total, __ATOMIC_RELAXED);
 }
 
-// Returns the fingerprint of `size` bytes. If there is a `table`, the blocks' own fingerprints
-// replace its entries from `first_entry` on, and table[0] gets what the old entries added up to.
-// The bytes lie at `address`, or in `pieces` if those are given.
+// Returns the fingerprint of `size` bytes.
 //
 // A chip may repeat its error whenever the same instructions meet the same data. So each `retry`
 // takes the next width of vector, and returns the fingerprint times (2 * retry + 1).
-int64_t scan(uintptr_t address, uint64_t size, int64_t *table, uint64_t first_entry, const uint64_t *pieces,
-             uint64_t retry) {
+int64_t scan(uintptr_t address, uint64_t size, uint64_t retry) {
     block_function *widths[] = {hash_block, hash_plain, hash_scalar};
-    uint64_t *entries = table ? (uint64_t *)table + first_entry : 0;
-    struct scan job = {(const uint8_t *)address, address || pieces ? size : 0, entries, widths[retry % 3],
-                       parallel && size >= PARALLEL_BYTES, 0, 0, (const struct piece *)pieces};
+    struct scan job = {(const uint8_t *)address, address ? size : 0, widths[retry % 3],
+                       parallel && size >= PARALLEL_BYTES, 0};
     job.in_parallel ? parallel(scan_blocks, &job, 0, 0) : scan_blocks(&job);
-    if (table)
-        table[0] = job.before;
-    return job.after * (2 * retry + 1);
-}
-
-// Returns what `scan` would for blocks whose fingerprints are these, or 0 if one is missing.
-int64_t recall(const int64_t *table, uint64_t first_entry, uint64_t count) {
-    uint64_t total = 0;
-    for (uint64_t i = 0; i < count; i++) {
-        if (!table[first_entry + i])
-            return 0;
-        total += mix(table[first_entry + i] + i * ODD);
-    }
-    return total;
+    return job.total * (2 * retry + 1);
 }
 
 struct fold {

@@ -1,6 +1,5 @@
 """Takes fingerprints (64-bit hashes) of tensors, on their own device and without waiting for it.
 
-Memory is hashed in blocks, so that part of a large buffer can be checked without reading the rest.
 CPUs and GPUs use different hashes, so fingerprints can be compared only within one type of device.
 """
 
@@ -20,11 +19,11 @@ from torch import Tensor
 from torch.distributed.tensor import DTensor
 
 from replayaudit.digest import draw
+from replayaudit.torch import internals
+from replayaudit.torch.internals import unwatched
 
 #: A number, or one that is still on the device. `resolve` turns the second kind into the first.
 Fingerprint = int | Tensor
-#: One fingerprint for each block of a storage, from entry 1 on. 0 means that there is none yet.
-Table = Any
 
 BLOCK_BYTES = 1 << 16
 #: How often a fingerprint is taken again, at most, in search of two results that agree.
@@ -32,24 +31,19 @@ MAX_RETRIES = 5
 #: `list | tuple` would be built again at each use.
 SEQUENCES = list, tuple
 
-#: A context that keeps the audit's own operators out of every dispatch mode.
-unwatched = torch._C._DisableTorchDispatch
-
 _ffi = cffi.FFI()
 _ffi.cdef("""
     void prepare(uintptr_t, uintptr_t, uintptr_t);
-    int64_t scan(uintptr_t, uint64_t, int64_t *, uint64_t, const uint64_t *, uint64_t);
-    int64_t recall(const int64_t *, uint64_t, uint64_t);
+    int64_t scan(uintptr_t, uint64_t, uint64_t);
     void fold(uintptr_t, uint64_t, uint64_t, uintptr_t);
 """)
 _native: Any = _ffi.dlopen(str(Path(__file__).with_name("libfingerprint.so")))
 _openmp = ("GOMP_parallel", "omp_get_thread_num", "omp_get_num_threads")
 _loaded: list[Any] = [getattr(ctypes.CDLL(None), name, None) for name in _openmp]
 _native.prepare(*(ctypes.cast(each, ctypes.c_void_p).value or 0 for each in _loaded))
-_TABLE, _NULL, _fold, _recall = _ffi.typeof("int64_t[]"), _ffi.NULL, _native.fold, _native.recall
-# Asking for a writable pointer would mark the memory as exposed; see memory.py.
+_fold = _native.fold
+# Asking for a writable pointer would make held.py drop the fingerprint.
 address_of = _address = getattr(Tensor, "const_data_ptr", Tensor.data_ptr)
-_storage_address = torch.UntypedStorage.data_ptr  # as it is before memory.py wraps it
 
 
 class Rehashing:
@@ -108,70 +102,10 @@ def fingerprint(tensor: Tensor) -> Fingerprint:
     with unwatched():
         tensor = local(tensor).detach()
         tensor = (tensor if tensor.layout == torch.strided else tensor.to_dense()).contiguous()
-        return fingerprint_of_bytes(tensor, tensor.nbytes)
-
-
-def fingerprint_of_bytes(tensor: Tensor, size_bytes: int) -> Fingerprint:
-    """Of the memory that begins at a tensor's first element. Call it `unwatched`."""
-    if tensor.is_cpu or not size_bytes:
-        return _of_host(_address(tensor), size_bytes)
-    kernels = device_kernels()
-    now: Tensor = kernels.scan(kernels.address(tensor), size_bytes, 0, tensor.device)[1]
-    return now
-
-
-def fingerprint_of_pieces(pieces: list[tuple[Tensor, int, int]]) -> Fingerprint:
-    """Of runs of elements in contiguous CPU tensors, as if they lay one after another."""
-    numbers, size_bytes = list[int](), 0
-    for tensor, first, count in pieces:
-        width = tensor.element_size()
-        numbers += _address(tensor) + first * width, size_bytes, size_bytes + count * width
-        size_bytes += count * width
-    return _of_host(0, size_bytes, numbers)
-
-
-def new_table(tensor: Tensor, size_bytes: int) -> Table:
-    """For a tensor whose storage has this size."""
-    entries = 1 - (-size_bytes // BLOCK_BYTES)
-    if tensor.is_cpu:
-        return _ffi.new(_TABLE, entries)
-    return torch.zeros(entries, dtype=torch.int64, device=tensor.device)
-
-
-def scan(
-    storage: torch.UntypedStorage, start: int, stop: int, table: Table
-) -> tuple[Fingerprint, Fingerprint]:
-    """Fingerprints whole blocks of a storage into its table. Call it `unwatched`.
-
-    Returns the fingerprint of those bytes by the table's old entries, and as they are now.
-    """
-    first = 1 + start // BLOCK_BYTES
-    if type(table) is not Tensor:
-        address, size_bytes = _storage_address(storage) + start, stop - start
-        now = _native.scan(address, size_bytes, table, first, _NULL, 0)
-        before = table[0]
-        return before, _again(now, address, size_bytes, table, first) if Rehashing.enabled else now
-    if start == stop:
-        return 0, 0
-    places = storage.data_ptr() + start, stop - start, table.data_ptr() + 8 * first
-    both: tuple[Tensor, Tensor] = device_kernels().scan(*places, table.device)
-    return both
-
-
-def recall(table: Table, start: int, stop: int) -> int:
-    """The fingerprint of whole blocks as `scan` last found them, without reading them again.
-
-    It is 0 if some have not been scanned, or if the table is on a device.
-    """
-    if type(table) is Tensor:
-        return 0
-    return int(_recall(table, 1 + start // BLOCK_BYTES, -((start - stop) // BLOCK_BYTES)))
-
-
-def clear(table: Table, start: int, stop: int) -> None:
-    """Drops the fingerprints of the blocks between two bytes."""
-    first, end = 1 + start // BLOCK_BYTES, 1 - (-stop // BLOCK_BYTES)
-    table[first:end] = 0 if isinstance(table, Tensor) else [0] * (end - first)
+        if tensor.is_cpu or not tensor.numel():
+            return _of_host(_address(tensor), tensor.nbytes)
+        scan = device_kernels().scan
+        return scan(internals.address(tensor), tensor.nbytes, tensor.device)  # type: ignore[no-any-return]
 
 
 def bytes_of(storage: torch.UntypedStorage, start: int, stop: int) -> Tensor:
@@ -250,19 +184,17 @@ def combine(fingerprints: list[Fingerprint]) -> int:
     return draw(*map(int, fingerprints))
 
 
-def _of_host(address: int, size_bytes: int, pieces: Any = _NULL) -> int:
-    now: int = _native.scan(address, size_bytes, _NULL, 0, pieces, 0)
-    return _again(now, address, size_bytes, _NULL, 0, pieces) if Rehashing.enabled else now
+def _of_host(address: int, size_bytes: int) -> int:
+    now: int = _native.scan(address, size_bytes, 0)
+    return _again(now, address, size_bytes) if Rehashing.enabled else now
 
 
-def _again(
-    now: int, address: int, size_bytes: int, table: Table, first: int, pieces: Any = _NULL
-) -> int:
+def _again(now: int, address: int, size_bytes: int) -> int:
     """Takes a fingerprint again, each time in another way, until two results agree."""
     seen = set[int]()
     for retry in range(1, MAX_RETRIES + 1):
         seen.add(now)
-        scaled = _native.scan(address, size_bytes, table, first, pieces, retry)
+        scaled = _native.scan(address, size_bytes, retry)
         now = (scaled * pow(2 * retry + 1, -1, 2**64) + 2**63) % 2**64 - 2**63
         if now in seen:
             break

@@ -1,8 +1,8 @@
 """The checks' Triton kernels, for a GPU. Each reads its operand once, and none waits for it.
 
 They add their answers into *slots*: zeroed numbers in a page of device memory, which is read once a
-step. Those that read tracked memory take addresses, since Triton would ask a tensor for a writable
-pointer (see memory.py). Call everything here `unwatched`.
+step. Those that read the job's memory take addresses, since Triton would ask a tensor for a
+writable pointer (see held.py). Call everything here `unwatched`.
 """
 # mypy: disable-error-code="no-untyped-def, untyped-decorator, import-untyped"
 
@@ -14,7 +14,9 @@ import triton
 import triton.language as tl
 from torch import Tensor
 
+from replayaudit.torch import internals
 from replayaudit.torch.check.fingerprint import blank
+from replayaudit.torch.internals import address
 
 if TYPE_CHECKING:
     from replayaudit.torch.check.products.terms import Terms
@@ -32,18 +34,13 @@ _compiled: dict[Any, Any] = {}
 
 
 def slot(device: torch.device, dtype: torch.dtype = torch.int64) -> Tensor:
-    stream = torch._C._cuda_getCurrentRawStream(device.index) if device.type == "cuda" else None
+    stream = internals.raw_stream(device) if device.type == "cuda" else None
     if not (free := _free.get((device, stream, dtype))):
         page = torch.zeros(_PAGE_SLOTS, dtype=dtype, device=device)
         free = _free[device, stream, dtype] = list(page.unbind())
         for each in free:
             each.page = page  # type: ignore[attr-defined]
     return free.pop()
-
-
-def address(tensor: Tensor) -> int:
-    start: int = torch._C._data_address(tensor)  # type: ignore[attr-defined]
-    return start + int(tensor.storage_offset()) * tensor.element_size()
 
 
 def launch(
@@ -56,12 +53,12 @@ def launch(
         _compiled[kernel, variant] = compiled
 
 
-def scan(start: int, size_bytes: int, entries: int, device: torch.device) -> tuple[Tensor, Tensor]:
-    """As `fingerprint.scan`, given the addresses of the bytes and of their entries, or 0."""
-    before, now, aligned = slot(device), slot(device), start % 16 == 0
-    args = start, size_bytes, entries, before.data_ptr(), now.data_ptr(), aligned
+def scan(start: int, size_bytes: int, device: torch.device) -> Tensor:
+    """The fingerprint of the bytes at an address."""
+    now, aligned = slot(device), start % 16 == 0
+    args = start, size_bytes, now.data_ptr(), aligned
     launch(_scan, (-(-size_bytes >> 16), 1, 1), *args, variant=aligned)
-    return before, now
+    return now
 
 
 def fold_buckets(pieces: Tensor, folded: Tensor) -> None:
@@ -126,8 +123,6 @@ def _pointer(address, KIND: tl.constexpr):
 def _scan(
     start: tl.int64,
     size: tl.int64,
-    entries: tl.int64,
-    before: tl.int64,
     now: tl.int64,
     ALIGNED: tl.constexpr,
 ):
@@ -155,10 +150,6 @@ def _scan(
     found = tl.sum(_mixed(sums)) | 1
     place = block.to(tl.uint64) * 0x3C6EF372FE94F82A
     tl.atomic_add(_pointer(now, tl.uint64), _mixed(found + place), sem="relaxed")
-    if entries != 0:
-        as_written = tl.atomic_xchg(_pointer(entries, tl.uint64) + block, found, sem="relaxed")
-        as_written = tl.where(as_written == 0, found, as_written)
-        tl.atomic_add(_pointer(before, tl.uint64), _mixed(as_written + place), sem="relaxed")
 
 
 @triton.jit

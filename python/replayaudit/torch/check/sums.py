@@ -10,9 +10,9 @@ from collections.abc import Sequence
 import torch
 import torch.distributed as dist
 from torch import Tensor
-from torch.distributed.distributed_c10d import _resolve_process_group
 
-from replayaudit.torch.check.fingerprint import Fingerprint, device_kernels, fold_on_host, unwatched
+from replayaudit.torch.check.fingerprint import Fingerprint, device_kernels, fold_on_host
+from replayaudit.torch.internals import group_named, unwatched
 
 _BUCKETS = 4096
 #: The most rows that are added up in float32. fingerprint.c and kernels.py have the same number.
@@ -73,7 +73,7 @@ class Sums:
         """
         with unwatched():
             balance = sorted(self._balances.items())  # so that no two groups wait for each other
-            groups = ((_resolve_process_group(name), each) for name, each in balance)  # type: ignore[arg-type]
+            groups = ((group_named(name), each) for name, each in balance)
             return bool(sum(_unbalanced(each.clone(), group) for group, each in groups))
 
     def _balance_of(self, group: str) -> Tensor:

@@ -26,9 +26,10 @@ from replayaudit.evidence_pb2 import Checkpoint, File, Lineage
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint, reporting
 from replayaudit.record.files import sync_folder, write_file
-from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local, unwatched
+from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local
 from replayaudit.torch.checkpoint import copies
 from replayaudit.torch.checkpoint.state import State, leaves_of, resolved
+from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import refuse
 
 #: Gives what a checkpoint's files hold for a rank. See `Framework.read`.

@@ -26,11 +26,12 @@ from replayaudit.evidence_pb2 import Checkpoint, File, Lineage
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint, reporting
 from replayaudit.record.files import sync_folder, write_file
-from replayaudit.torch.check.fingerprint import Fingerprint, combine, fingerprint, local, unwatched
+from replayaudit.torch.check.fingerprint import Fingerprint, combine, fingerprint, local
 from replayaudit.torch.checkpoint import copies, metadata, shards
 from replayaudit.torch.checkpoint.metadata import Slots
 from replayaudit.torch.checkpoint.shards import Record
 from replayaudit.torch.checkpoint.state import SmallState, State, fingerprints_of, resolved
+from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import refuse
 
 #: A report names at most this many files that do not match.

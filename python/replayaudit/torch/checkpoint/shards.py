@@ -16,7 +16,8 @@ import xxhash
 from torch import Tensor
 
 from replayaudit.record.checkpoint import DamageError
-from replayaudit.torch.check.fingerprint import local, unwatched
+from replayaudit.torch.check.fingerprint import local
+from replayaudit.torch.internals import unwatched
 
 _LENGTH_BYTES, _HASH_BYTES, _READ_BYTES = 8, 16, 1 << 20
 

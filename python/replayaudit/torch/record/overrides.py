@@ -7,8 +7,7 @@ runs without Python. Each override hands its call to the recorder, if one is lis
 import functools
 import threading
 import warnings
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import torch
@@ -84,15 +83,6 @@ class Overrides:
             return listener(func, run, args, kwargs)
         finally:
             thread.inside = False
-
-    @contextmanager
-    def bypassed(self) -> Iterator[None]:
-        """For the audit's own work in the middle of a step."""
-        was, self._thread.inside = self._thread.inside, True
-        try:
-            yield
-        finally:
-            self._thread.inside = was
 
     def _override(self, func: Any, kernel: Any, keys: Any, /, *args: Any, **kwargs: Any) -> Any:
         if not internals.mode_count():

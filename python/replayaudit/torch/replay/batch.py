@@ -24,8 +24,8 @@ from replayaudit.torch.check.fingerprint import (
     fingerprint,
     is_wrapper,
     local,
-    unwatched,
 )
+from replayaudit.torch.internals import unwatched
 
 _PLAIN = (
     *(NoneType, EllipsisType, int, float, complex, str, bytes, range, slice, Enum, PurePath),

@@ -18,6 +18,7 @@ from typing import Any, Literal, NamedTuple
 import torch
 from torch import Tensor
 
+from replayaudit.torch import internals
 from replayaudit.torch.check.fingerprint import blank, device_kernels
 from replayaudit.torch.check.products import native, plain, sums
 from replayaudit.torch.check.products.terms import (
@@ -35,8 +36,6 @@ __all__ = ["OPERATORS", "Product", "arithmetic", "multiply"]
 #: Up to this inner size, no sum of an int8 product overflows 32 bits.
 _LONGEST_EXACT = 1 << 16
 _PLAIN_TYPES = (Tensor, torch.nn.Parameter)
-_overlaps = torch._C._is_alias_of  # type: ignore[attr-defined]
-_unwatched = torch._C._DisableTorchDispatch
 
 #: An int on a CPU, and elsewhere a 0-d int64 tensor that is still on the device.
 Number = int | Tensor
@@ -102,7 +101,9 @@ def multiply(
             _methods.clear()
         method = _methods[case] = _choose(func, args, kwargs, terms, wide, sums)
     inputs = (each for each in args if isinstance(each, Tensor))
-    if method == "again" or ("out" in kwargs and any(_overlaps(kwargs["out"], x) for x in inputs)):
+    if method == "again" or (
+        "out" in kwargs and any(internals.overlap(kwargs["out"], x) for x in inputs)
+    ):
         return None
     on_device = _on_cpu if terms.a.is_cpu else _on_device
     return on_device(func, args, kwargs, terms, method == "sums", guard)
@@ -110,8 +111,7 @@ def multiply(
 
 def _settings() -> tuple[object, ...]:
     """What a kernel's arithmetic depends on, besides its arguments."""
-    precision = torch._C._get_fp32_precision_getter("mkldnn", "matmul")
-    return torch.get_num_threads(), torch._C._get_mkldnn_enabled(), precision
+    return torch.get_num_threads(), torch.backends.mkldnn.enabled, internals.precisions(True)[0]
 
 
 def _choose(
@@ -179,7 +179,7 @@ def _on_cpu(
 def _checksums(terms: Terms, sums: Tensor, *rest: Any) -> native.Checksums:
     found = native.Checksums(terms, sums, *rest)
     if found.undecided and not found.wrong:
-        with _unwatched():
+        with internals.unwatched():
             found.wrong = plain.is_impossible(terms, sums)
     return found
 
@@ -188,7 +188,7 @@ def _on_device(
     func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Terms, wide: bool, _guard: Any
 ) -> Product:
     if wide:
-        with _unwatched():
+        with internals.unwatched():
             unrounded = blank(terms.shape, torch.float32, terms.a.device)
             if (result := kwargs.get("out")) is None:
                 result = blank(terms.shape, terms.dtype, terms.a.device)
@@ -197,7 +197,7 @@ def _on_device(
         result = unrounded = func(*args, **kwargs)
     # The kernels multiply in bfloat16, which holds any float8 exactly.
     fits = terms.dtype != torch.float16 and terms.a.dtype not in (torch.float16, torch.float32)
-    with _unwatched():
+    with internals.unwatched():
         if fits and terms.alpha == terms.beta == 1 and not terms.a.is_cpu:
             limit = plain.relative_limit(terms, unrounded)
             wrong, tolerance = device_kernels().check_product(terms, unrounded, result, limit)
@@ -207,7 +207,7 @@ def _on_device(
         wrong, tolerance = plain.check(terms, unrounded)
 
     def check() -> tuple[Number, int]:
-        with _unwatched():
+        with internals.unwatched():
             return (wrong | plain.misrounded(unrounded, result) if wide else wrong), 0
 
     return Product(result, check, tolerance)
@@ -222,7 +222,7 @@ def _grouped(
         return None  # PyTorch pads other widths, and on a device the offsets are not at hand.
     if offs is None or a.dim() + b.dim() > 5:
         return multiply(aten.bmm.default, (a, b), {}, **how) if offs is None else None
-    with _unwatched():
+    with internals.unwatched():
         ends, shape = offs.tolist(), (a.shape[-2], b.shape[-1])
         if any(each.dim() == 3 and len(each) != len(ends) for each in (a, b)):
             return None
@@ -250,10 +250,10 @@ def _grouped(
 
 
 def _again(a: Tensor, b: Tensor, result: Tensor) -> tuple[int, int]:
-    with _unwatched():
+    with internals.unwatched():
         second = result.new_empty_strided(result.shape, result.stride())
     aten.mm.out(a, b, out=second)
-    with _unwatched():
+    with internals.unwatched():
         return int(not torch.equal(plain.bits(second), plain.bits(result))), 0
 
 
@@ -265,7 +265,7 @@ def _exact(func: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> Product | 
 
     def check() -> tuple[Number, int]:
         """Freivalds' test modulo 2^64, with a fresh key of odd numbers."""
-        with _unwatched():
+        with internals.unwatched():
             words = bytearray(os.urandom(8 * b.shape[1] + 8))
             key = torch.frombuffer(words, dtype=torch.int64)[1:].to(a.device, non_blocking=True) | 1
             wrong = (plain.project(a, plain.project(b, key)) != plain.project(result, key)).any()

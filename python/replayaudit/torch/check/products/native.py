@@ -6,7 +6,6 @@ import math
 import mmap
 import struct
 import threading
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +14,7 @@ import torch
 from torch import Tensor
 
 from replayaudit.exact.kernels import INSTRUCTION_SETS, instruction_set
+from replayaudit.torch import internals
 from replayaudit.torch.check.products.terms import Terms
 
 UNIT = 2.0**-24
@@ -30,7 +30,7 @@ _WORK = {
     for name in INSTRUCTION_SETS
 }
 #: GOMP_parallel of the OpenMP that PyTorch has loaded. Without one, checks take a single thread.
-_PARALLEL = getattr(ctypes.CDLL(torch._C.__file__), "GOMP_parallel", None)
+_PARALLEL = getattr(ctypes.CDLL(internals.LIBRARY), "GOMP_parallel", None)
 
 # These mirror `Job` and the kinds of `Matrix` in checksums.c.
 _JOB, _Job, _STORED, _RESULT = struct.Struct("57q4d"), ctypes.c_uint64 * 61, 3, 7
@@ -39,7 +39,6 @@ _FLOAT8, _CHUNK = 3, 64
 
 # Asking for a writable pointer would mark the memory as exposed; see memory.py.
 _address = getattr(Tensor, "const_data_ptr", Tensor.data_ptr)
-_empty_strided: Callable[..., Tensor] = torch._C._dynamo.guards._empty_strided_cpu  # type: ignore[attr-defined]
 _buffers = threading.local()
 
 
@@ -83,7 +82,7 @@ class Checksums:
 def sound_isa() -> str:
     """The fastest instruction set whose kernels pass a self-test on this processor."""
     allowed = INSTRUCTION_SETS[1 : INSTRUCTION_SETS.index(instruction_set()) + 1]
-    with torch._C._DisableTorchDispatch():
+    with internals.unwatched():
         return next(filter(_passes_self_test, reversed(allowed)), INSTRUCTION_SETS[0])
 
 
@@ -125,7 +124,7 @@ def _sizes(
 
 def empty(shape: tuple[int, ...], dtype: torch.dtype) -> Tensor:
     """As a kernel allocates its result: `torch.empty` would fill it, in a deterministic job."""
-    return _empty_strided(tuple(shape), _strides(shape), dtype)
+    return internals.unfilled(tuple(shape), _strides(shape), dtype)
 
 
 def buffer(name: str, shape: tuple[int, ...]) -> Tensor:
@@ -134,7 +133,7 @@ def buffer(name: str, shape: tuple[int, ...]) -> Tensor:
     if shape not in views:
         if (values := math.prod(shape)) > MOST_KEPT:
             return empty(shape, torch.float32)
-        with torch._C._DisableTorchDispatch():
+        with internals.unwatched():
             if not views or len(views["all"]) < values or len(views) > 4096:
                 views.clear()
                 views["all"] = empty((values,), torch.float32)
@@ -181,7 +180,7 @@ def _layout(dtype: torch.dtype, shape: tuple[int, ...], strides: tuple[int, ...]
 @functools.cache
 def _table(dtype: torch.dtype) -> Tensor:
     """The value of every bit pattern."""
-    with torch._C._DisableTorchDispatch():
+    with internals.unwatched():
         patterns = torch.arange(1 << 8 * dtype.itemsize, device="cpu")
         return patterns.to(torch.int16 if dtype.itemsize == 2 else torch.int8).view(dtype).float()
 

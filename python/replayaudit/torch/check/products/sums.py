@@ -6,6 +6,7 @@ from typing import Any
 import torch
 from torch import Tensor
 
+from replayaudit.torch import internals
 from replayaudit.torch.check.products import onednn
 from replayaudit.torch.check.products.terms import OPERATORS, Terms, aten, terms_of
 
@@ -42,7 +43,7 @@ def _product_and_bias(
 # PyTorch has these overloads for CUDA only. As operators they pass through every dispatch mode.
 _kernels = torch.library.Library("aten", "IMPL")
 for _name in "mm", "bmm", "addmm", "baddbmm":
-    if not torch._C._dispatch_has_kernel_for_dispatch_key(f"aten::{_name}.dtype_out", "CPU"):
+    if not internals.has_kernel(f"aten::{_name}.dtype_out", "CPU"):
         _kernel = _product_and_bias if "add" in _name else _product
         _kernels.impl(f"{_name}.dtype_out", _kernel, "CPU")
 
@@ -69,7 +70,7 @@ def panels(terms: Terms, result: Tensor) -> list[tuple[int, Terms, Tensor]]:
         return [(0, terms, result)]
     height = 1 << max(_PANEL_VALUES // result.shape[1], 256).bit_length() - 1
     parts = [slice(top, top + height) for top in range(0, len(result), height)]
-    with torch._C._DisableTorchDispatch():
+    with internals.unwatched():
         return [(part.start, terms.rows(part), result[part]) for part in parts]
 
 
@@ -86,7 +87,7 @@ def keeps_bits(func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Te
         return False  # A fused multiply-add would change too few results for a probe to see.
     if 0 in (*terms.a.stride()[-2:], *terms.b.stride()[-2:]):
         return False  # An expanded operand cannot hold the probe's values.
-    with torch._C._DisableTorchDispatch():
+    with internals.unwatched():
         return _probe(func, args, kwargs)
 
 
