@@ -155,7 +155,8 @@ def only_suspected(drawn, record, fault):
     (job,), plan, verdicts = drawn["run"], plan_of(drawn, fault), record.verdicts().values()
     first = min(each["step"] for each in record.tainting if each["chip"] == fault["chip"])
     if wide_at_rest(drawn, fault):
-        return fault["step"] == first and noticed(record, fault)
+        same_tensor = plan["pick"] == "fixed" and fault["output"] != "reduced_grad"
+        return (fault["step"] == first or same_tensor) and noticed(record, fault)
     if any(point(v) == point(fault) and v["chip"] != fault["chip"] for _, v in verdicts):
         return fault["step"] == first and by_sample(record, fault)  # That case explained the step.
     one_off = fault["output"] in OPERATORS and plan["on_recompute"] == "correct"

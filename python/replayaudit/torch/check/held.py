@@ -35,6 +35,8 @@ class _Memory:
     #: Whether code that the audit does not see has ever asked for a pointer, which it may have
     #: kept.
     exposed: bool = False
+    #: The first name that was given to the tensor at each offset.
+    names: dict[int, str] = field(default_factory=dict)
 
 
 @dataclass(slots=True)
@@ -110,6 +112,10 @@ class Held:
             return None
         now = fingerprint(tensor)
         _set_flag(tensor, memory)  # PyTorch before 2.12 has no pointer for reading only.
+        offset = int(tensor.storage_offset())
+        if name:  # A second case must be about another tensor, so none may have two names.
+            memory.names.setdefault(offset, name)
+        name = memory.names.get(offset, "")
         return Recheck(tensor, [value.fingerprint, now], value.spare, memory.exposed, name)
 
     def drop(self, tensors: list[Tensor]) -> None:
