@@ -30,6 +30,8 @@ has_kernel = torch._C._dispatch_has_kernel_for_dispatch_key
 overlap: Any = torch._C._is_alias_of  # type: ignore[attr-defined]
 #: Allocates on a CPU, given a shape, strides and a type, and never fills the memory.
 unfilled: Callable[..., Tensor] = torch._C._dynamo.guards._empty_strided_cpu  # type: ignore[attr-defined]
+#: How many operators autograd has recorded on this thread.
+node_count = torch._C._autograd._get_sequence_nr
 group_named: Any = _resolve_process_group
 #: Sets a storage's copy-on-write flag. Nothing is ever copied, as the clone is dropped at once.
 set_copy_on_write, is_copy_on_write = torch._lazy_clone, torch._C._is_cow_tensor
@@ -152,6 +154,10 @@ def holds_gradients(fsdp_group: Any) -> bool:
     for each in fsdp_group.fsdp_params:
         held += each.unsharded_accumulated_grad, getattr(gathered(each), "grad", None)
     return any(each is not None for each in held)
+
+
+def hooks_of(module: nn.Module) -> list[Any]:
+    return [*module._forward_pre_hooks.values(), *module._forward_hooks.values()]
 
 
 def buffers_of(module: nn.Module) -> dict[str, Any]:

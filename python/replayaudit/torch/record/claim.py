@@ -45,6 +45,8 @@ class StepClaim:
     #: A hash of the compiled kernels that had run by then, and of the settings that choose kernels.
     codes: list[int] = field(default_factory=list)
     values: list[Fingerprint] = field(default_factory=list)
+    #: How many operators autograd had recorded since the entry before.
+    nodes: list[int] = field(default_factory=list)
     #: A hash of the global random state after each micro-batch. If that differs between two runs,
     #: another thread may have taken random numbers from one of them.
     draws: int = 0
@@ -54,7 +56,7 @@ class StepClaim:
 
     def portable(self) -> "StepClaim":
         """Without the summands, which depend on how long ago the job started."""
-        columns = self.kinds, self.forms, self.codes, self.values
+        columns = self.kinds, self.forms, self.codes, self.values, self.nodes
         places = [i for i, kind in enumerate(self.kinds) if kind != Entry.SUMMAND]
         return StepClaim(*([column[i] for i in places] for column in columns))  # type: ignore[arg-type]
 
@@ -89,16 +91,14 @@ class StepClaim:
             return Difference.FED
         if self.codes[: at + 1][-1:] != other.codes[: at + 1][-1:]:
             return Difference.CODE
-        alike = all(a[at : at + 1] == b[at : at + 1] for a, b in self._labels(other))
+        labels = (self.kinds, other.kinds), (self.forms, other.forms), (self.nodes, other.nodes)
+        alike = all(mine[: at + 1] == theirs[: at + 1] for mine, theirs in labels)
         return Difference.VALUE if alike else Difference.PATH
 
     def pack(self) -> str:
-        fields = self.kinds, self.forms, self.codes, self.values, self.draws
+        fields = self.kinds, self.forms, self.codes, self.values, self.nodes, self.draws
         return json.dumps(fields, separators=(",", ":"))
 
     @classmethod
     def unpack(cls, text: str | bytes) -> "StepClaim":
         return cls(*json.loads(text))
-
-    def _labels(self, other: "StepClaim") -> list[tuple[list[int], list[int]]]:
-        return [(self.kinds, other.kinds), (self.forms, other.forms)]

@@ -4,6 +4,7 @@ Nothing here waits for the device. What is still there is read in one go, by `re
 """
 
 import statistics
+import threading
 from collections import Counter
 from collections.abc import Callable, Collection, Sequence
 from functools import partial
@@ -62,6 +63,7 @@ class Recorder:
         self._forward_forms: set[int] = set()
         self._saved_shapes: set[torch.Size] = set()
         self._reduced: set[int] = set()
+        self._node_counts = {threading.get_ident(): internals.node_count()}
         #: Each all-gather's place in the claim, and its number in the exchange.
         self._gathers: list[tuple[int, int]] = []
         # For the coverage: arithmetic that had no checksum, by its place in the claim or else -1.
@@ -280,6 +282,9 @@ class Recorder:
         claim.kinds.append(kind.value)
         claim.forms.append(form)
         claim.codes.append(KERNELS.ran)
+        thread, count = threading.get_ident(), internals.node_count()
+        claim.nodes.append(count - self._node_counts.get(thread, count))
+        self._node_counts[thread] = count
         claim.values.append(0 if tensor is None else fingerprint(_in_memory_order(tensor)))
 
 

@@ -139,10 +139,13 @@ class StepInquest:
         self._trace([each for each in wrong if not _wavered(each, right)], not first.sums["alarms"])
         right, wrong = self._dissent()
         harmless = self.is_harmless(first)
-        if not harmless and calls.suspect(OTHER_SHARD * self._sent_another_shard(first)):
+        other_shard = not (harmless or self.unrepeatable) and self._sent_another_shard(first)
+        if not self._on_most_replicas(other_shard) and calls.suspect(OTHER_SHARD * other_shard):
             wrong = []  # Its whole group was fed that, and none of them answers for it.
-        # An alarm that every run raises is the script's doing.
-        alarmed = mine.alarmed and not all(each.alarmed for each in replays)
+        # An alarm that every run raises is the script's doing. So is one that comes again where
+        # witnesses cannot follow the script.
+        comparable = replays[:1] if self.unrepeatable else replays
+        alarmed = mine.alarmed and not all(each.alarmed for each in comparable)
         # Memory that is never written may hold anything, unless PyTorch fills it.
         counts = alarmed and (internals.fills_new_memory() or not harmless)
         if self._on_most_replicas(mine in wrong and not counts):
@@ -181,7 +184,10 @@ class StepInquest:
         wrong = [each for each in wrong if each.chip.serial not in calls.convicted]
         hosts = {chip.host for chip in calls.gather("wrong" * bool(wrong), [s.chip for s in wrong])}
         same_draws = all(each.claim.draws == right[0].claim.draws for each in wrong)
+        # An error changes values. Only the script makes a chip's two runs take other paths.
+        own = [each.claim for each in right if wrong and each.chip == wrong[0].chip]
         steady = batch_was_steady and same_draws
+        steady &= all(wrong[0].claim.compare(each) is Difference.VALUE for each in own)
         if wrong and len(hosts) == 1 and steady and _wavered(first := wrong[0], right):
             again = calls.was_suspected(first.chip, "a sample", str(world.step))
             if first.alarmed or again:

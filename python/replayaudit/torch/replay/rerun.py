@@ -59,8 +59,12 @@ class Gradient:
         return draw(combine(self.fingerprints), *(packed(list(each)) for each in chances))
 
     def inputs(self) -> list[Fingerprint]:
-        """The fingerprints of their arguments as they are now."""
-        return [each for batch in self._batches for each in batch.fingerprints()]
+        """Fingerprints of their arguments as they are now, and of which variables have changed.
+
+        Two runs leave the same, unless another thread has been writing those.
+        """
+        changes = [self._before.changes()] if self._before else []
+        return [*changes, *(each for batch in self._batches for each in batch.fingerprints())]
 
     def add(self, function: Callable[..., Any] | None, call: Any) -> None:
         """Call it just before a micro-batch's first run."""

@@ -2,16 +2,21 @@
 
 A replay must leave no trace, and must begin where the batch's owner began. So this covers buffers,
 the plain attributes of modules, and the variables that the function itself names: counters, running
-sums, lists of losses, generators. Anything deeper is out of reach, and the first sample shows it.
+sums, lists of losses, generators. It reaches into the script's own objects among those, and into
+its hooks, but no deeper.
 """
 
 import contextlib
 import functools
 import inspect
 import random
+import sys
+import sysconfig
+from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterable
 from functools import partial
-from types import CodeType, NoneType
+from pathlib import Path
+from types import CodeType, NoneType, SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -19,6 +24,7 @@ import torch
 from torch import Tensor, nn
 from torch.nn.parallel import DistributedDataParallel
 
+from replayaudit.digest import draw
 from replayaudit.torch import internals
 from replayaudit.torch.check.fingerprint import local
 
@@ -27,6 +33,8 @@ MAX_BYTES, MAX_ITEMS = 1 << 20, 4096
 NUMBERS = NoneType, bool, int, float, str
 #: What a variable is bound to again. Functions and other objects may be a library's own business.
 _DATA = (*NUMBERS, Tensor, np.generic, tuple, list, dict)
+_CONTAINERS = list, dict, set, deque, defaultdict, OrderedDict, Counter
+_LIBRARIES = (*map(sysconfig.get_path, ("stdlib", "purelib")), str(Path(__file__).parents[2]))
 _OF_EVERY_MODULE = frozenset(vars(nn.Module())) - {"training"}
 
 
@@ -35,6 +43,8 @@ class Snapshot:
 
     def __init__(self, modules: Iterable[nn.Module], functions: Iterable[Any]) -> None:
         self._undo: list[Callable[[], object]] = []
+        self._spaces: list[tuple[dict[str, Any], dict[str, Any]]] = []
+        self._in_object = False
         for module in modules:
             if isinstance(module, DistributedDataParallel):  # The rest follows its reducer.
                 self._keep(vars(module), {"require_forward_param_sync"})
@@ -42,6 +52,9 @@ class Snapshot:
                 self._keep(vars(module), None)
                 if buffers := internals.buffers_of(module):
                     self._keep(buffers, None, any_size=True)
+                for hook in internals.hooks_of(module):
+                    if _is_the_scripts(getattr(hook, "__module__", None)):
+                        self._keep_named_by(hook)
         for function in functions:
             self._keep_named_by(function)
 
@@ -49,6 +62,16 @@ class Snapshot:
         with internals.unwatched(), torch.no_grad():
             for undo in self._undo:
                 undo()
+
+    def changes(self) -> int:
+        """A hash of which plain values have been replaced since."""
+        changed = (
+            f"{place} {key}"
+            for place, (space, values) in enumerate(self._spaces)
+            for key, value in values.items()
+            if isinstance(value, NUMBERS) and repr(space.get(key)) != repr(value)
+        )
+        return draw(*sorted(changed))
 
     def _keep_named_by(self, function: Any) -> None:
         while isinstance(function, partial):
@@ -70,6 +93,7 @@ class Snapshot:
         """Without `names` it keeps all of a module's, and also undoes new ones."""
         keys = space.keys() - _OF_EVERY_MODULE if names is None else space.keys() & names
         values = {key: space[key] for key in keys}
+        self._spaces.append((space, values))
         self._undo.append(partial(_rebind, space, values, names is None))
         for value in values.values():
             if not isinstance(value, NUMBERS):
@@ -91,8 +115,12 @@ class Snapshot:
             undo(partial(setattr, value.bit_generator, "state", value.bit_generator.state))
         elif type(value) is list and len(value) > MAX_ITEMS:
             undo(partial(value.__delitem__, slice(len(value), None)))
-        elif type(value) in (list, dict) and len(value) <= MAX_ITEMS:
+        elif type(value) in _CONTAINERS and len(value) <= MAX_ITEMS:
             undo(partial(_refill, value, value.copy()))
+        elif not (self._in_object or isinstance(value, nn.Module)) and _is_plain_object(value):
+            self._in_object = True
+            self._keep(vars(value), None)
+            self._in_object = False
 
 
 class Attributes:
@@ -122,9 +150,13 @@ class Attributes:
         """Makes them another rank's, until a `Snapshot` is restored."""
         for space, first in zip(self._spaces, self._first, strict=True):
             space.update(first)
+        uses = Counter(id(each) for space in self._spaces for each in space.values())
+        given = {id(self._spaces[place].get(key)): value for place, key, value in taken}
         for place, key, value in taken:
             own = self._spaces[place].get(key)
             fits = is_variable(value) and is_variable(own) and own.nbytes <= MAX_BYTES
+            # Two names may share a tensor here, and not on the other rank.
+            fits = fits and (uses[id(own)] == 1 or given[id(own)].equal(value))
             if fits and (own.shape, own.dtype) == (value.shape, value.dtype):
                 with internals.unwatched():  # in place, since other variables may share it
                     put_back(own, own, value)
@@ -157,7 +189,19 @@ def _rebind(space: dict[str, Any], values: dict[str, Any], drop_others: bool) ->
 
 def _refill(container: Any, items: Any) -> None:
     container.clear()
-    (container.extend if isinstance(container, list) else container.update)(items)
+    (container.extend if isinstance(container, list | deque) else container.update)(items)
+
+
+def _is_plain_object(value: Any) -> bool:
+    """Not a library's, whose attributes its own threads may be using."""
+    own = type(value) is SimpleNamespace or _is_the_scripts(type(value).__module__)
+    return own and hasattr(value, "__dict__") and not isinstance(value, type)
+
+
+@functools.cache
+def _is_the_scripts(module: str | None) -> bool:
+    path = getattr(sys.modules.get(module or ""), "__file__", None)
+    return bool(path) and not str(path).startswith(_LIBRARIES)
 
 
 @functools.lru_cache(64)
