@@ -118,14 +118,17 @@ class Call:
         only = self.written() if only_written else None
         return self.on(parcel.copy_tensors(self.tensors(), only, surround))
 
+    def manner(self) -> int:
+        """A hash of all that its result depends on, but for its tensors' values."""
+        places = map(parcel.describe, self.tensors())
+        arguments = _replaced([self.args, list(self.kwargs.values())], places)
+        switches = self.switches or _switches(self.tensors())
+        return draw(self.operator.name, repr(arguments), self.checksum, switches)
+
     def work(self) -> int:
-        """A hash of all that its result depends on. It waits for the device."""
-        tensors = self.tensors()
-        places = [parcel.describe(each) for each in tensors]
-        manner = _replaced([self.args, list(self.kwargs.values())], iter(places))
-        inputs = tensors if self.random_state is None else [*tensors, self.random_state]
-        switches = self.switches or _switches(tensors)
-        return draw(self.operator.name, repr(manner), self.checksum, switches, result_of(inputs))
+        """The same with those values. It waits for the device."""
+        state = [] if self.random_state is None else [self.random_state]
+        return draw(self.manner(), result_of([*self.tensors(), *state]))
 
     def pack(self) -> bytes:
         tensors = self.tensors()

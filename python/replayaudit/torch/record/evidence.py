@@ -86,8 +86,10 @@ class Trace:
     differing: Evidence | None = None
     differs_backward: bool = False
     forward_only: bool = False
-    #: Where the script first made a call that the other chip did not.
+    #: Where the script first made a call that the other chip did not, and whether only the values
+    #: of its inputs were others.
     parted_at: str = ""
+    same_manner: bool = False
 
     def run(self, call: Call) -> tuple[Any, products.Product | None]:
         backward = internals.in_backward()
@@ -109,13 +111,14 @@ class Trace:
             work = before.work()
         got = result_of(outputs := call.outputs(result))
         self.results.setdefault(work, []).append(got := ~got if made and made.check()[0] else got)
+        self.results.setdefault(manner := call.manner(), [])
         others = [each for each in self.expected.get(work, ()) if each != got]
         if others and not self.differing:
             self.differing, self.differs_backward = Evidence.of(before, outputs), backward
             self.differing.failed_checksum = got < 0
             self.differing.other = self.witness, others[0]
         elif self.expected and work not in self.expected and not self.parted_at:
-            self.parted_at = _place_in_script(call)
+            self.parted_at, self.same_manner = _place_in_script(call), manner in self.expected
         if self.sampler and outputs and call.operator.own and not repair:
             self.sampler.offer(before, list(map(fingerprint, outputs)))
         return result, made

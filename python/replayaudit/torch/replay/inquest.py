@@ -54,7 +54,7 @@ class StepInquest:
         self._world = calls.witness.world
         self._statements: list[Statement] = []
         self._second_try: Run | None = None
-        self._traced = False
+        self._traced = self._untraceable = False
         #: Where the script does something that a replay cannot repeat, if that was the cause, and
         #: whether that is a call of the backward pass which is not deterministic.
         self.unrepeatable, self.only_backward = "", False
@@ -158,7 +158,8 @@ class StepInquest:
             calls.finding.spoiled = True
         elif not (harmless or calls.explained or calls.note or self.unrepeatable):
             self._suspect_the_rest(first, alarmed)
-        self.merely_odd = not (first.sums["alarms"] or calls.convicted or calls.set_up_in_doubt)
+        in_doubt = first.sums["alarms"] or calls.set_up_in_doubt or self._untraceable
+        self.merely_odd = not (in_doubt or calls.convicted)
 
     def _sent_another_shard(self, first: Run) -> bool:
         again = self._second_try
@@ -235,6 +236,15 @@ class StepInquest:
             )
             if calls.anyone(trace.differing) and not is_script:
                 calls.examine_calls(list(filter(None, [trace.differing])), by_sample=by_sample)
+                return
+            # Values that part on one host alone, in a job that has passed a sample, come from work
+            # that no trace can compare, such as FSDP2's copies of this rank's shard.
+            hosts = {
+                chip.host for chip in calls.gather("?" * bool(lasting), [s.chip for s in lasting])
+            }
+            same_calls = not calls.anyone(trace.parted_at and not trace.same_manner)
+            if len(hosts) == 1 and same_calls and world.lineage.HasField("last_passed_sample"):
+                self._untraceable = True
                 return
             # If only a summand differs, the gradients were right, and the script is not the cause.
             claims = ours.about_me.portable(), theirs.about_me.portable()
