@@ -118,6 +118,7 @@ class Trials:
 
     def __init__(self, options, seed, folder):
         self.options, self.folder, self.draws = options, folder, random.Random(seed)
+        self.deadline = time.time() + 60 * options.minutes
         self.model, self.texts = trained_model(options.recompute)
         self.optimizer = torch.optim.AdamW(self.model.parameters(), 1e-5, fused=True)
         self.trial, self.chip, self.calls, self.right, self.results = None, None, None, [], []
@@ -126,6 +127,8 @@ class Trials:
     def run(self, detector, count):
         steps, gradient, watching = detector(self, WARM_STEPS + -(-count // TRIALS_PER_STEP))
         for done in steps:
+            if time.time() > self.deadline:
+                return
             text, tokens = self.draws.choice(self.texts), self.options.tokens
             batch = text[:, self.draws.randrange(text.shape[1] - tokens) :][:, :tokens].clone()
             self.chip = FaultyChip() if done == WARM_STEPS - 1 else None
@@ -269,6 +272,7 @@ if __name__ == "__main__":
     )
     parser.add_argument("--tokens", type=int, default=1024)
     parser.add_argument("--trials", type=int, default=2400)
+    parser.add_argument("--minutes", type=float, default=600, help="after which no step begins")
     parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--out", type=Path, help="also append the results to this file, as JSON")
