@@ -56,6 +56,9 @@ class Recorder:
         self.checks_all = level.everything
         #: The ranks that it exchanged activations with, other than in sums and gathers.
         self.partners: set[int] = set()
+        #: In a trace: operators that are not PyTorch's own, by the next place in the portable
+        #: claim.
+        self.foreign: dict[int, str] = {}
         #: The weights whose gradients came, and the lowest and highest value of each gradient.
         self._weights: list[int] = []
         self._extremes: list[Any] = []
@@ -84,6 +87,13 @@ class Recorder:
         if func in products.OPERATORS:
             return self._product(Call(operator_of(func), args, kwargs))
         return self._attention(Call(operator_of(func), args, kwargs))
+
+    def on_traced_call(self, call: Call) -> Any:
+        """Is given every other call, if the run is traced."""
+        if call.operator.computes and not call.operator.own:
+            kinds = self.claim.kinds
+            self.foreign[len(kinds) - kinds.count(Entry.SUMMAND)] = call.operator.name
+        return self._run(call)[0]
 
     def on_gradient(self, weight: int, is_matrix: bool, gradient: Tensor) -> None:
         """Is given each weight's gradient, before it is added to any other."""

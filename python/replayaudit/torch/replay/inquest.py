@@ -21,7 +21,7 @@ from replayaudit.torch.check.recomputation import Recomputation
 from replayaudit.torch.record.call import Call
 from replayaudit.torch.record.claim import Difference, StepClaim
 from replayaudit.torch.record.evidence import Trace
-from replayaudit.torch.replay.disputes import READS_PAST, CallInquest
+from replayaudit.torch.replay.disputes import NOT_OWN, READS_PAST, CallInquest
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.runner import Run, Runner, exchange_failed
 
@@ -59,7 +59,8 @@ class StepInquest:
         #: whether that is a call of the backward pass which is not deterministic.
         self.unrepeatable, self.only_backward = "", False
         #: Why healthy chips might make different claims about this rank's batch.
-        self._excuse = ""
+        self._excuse, self._claims = "", dict[str, StepClaim]()
+        self._traced_run: Run | None = None
         #: Whether all that is known is that the first run, which raised no alarm, was not repeated.
         self.merely_odd = False
 
@@ -110,13 +111,19 @@ class StepInquest:
             runs += filter(None, [self._runner.again(self._gradient, shift)])
         if len(runs) == 1:
             runs.append(self._own_run())
-        if self._calls.anyone(internals.compiled_modules()):
-            self._runner.again(self._gradient, 0, Trace(inspect=self._look_for_excuse))
+        self._traced_run = self._runner.again(
+            self._gradient, 0, Trace(inspect=self._look_for_excuse)
+        )
         return [self._statement(run) for run in runs if not exchange_failed(run.sums)]
 
     def accuse(self, accused: Sequence[Claim], right: Sequence[Statement]) -> None:
         """Opens a case for this rank's batch, if any claims about it are `accused`."""
-        if self._calls.suspect(self._excuse * bool(accused), [each.chip for each in accused]):
+        excuse = self._excuse
+        if accused and self._traced_run and (claim := self._claims.get(accused[0].fingerprint)):
+            place = claim.portable().first_difference(right[0].claim.portable())
+            if operator := self._traced_run.recorder.foreign.get(place):  # It may have a rare race.
+                excuse = NOT_OWN.format(operator)
+        if self._calls.suspect(excuse * bool(accused), [each.chip for each in accused]):
             return
         others = {(each.chip.serial, each.replay): each for each in right}.values()
         claims = [self.claim_for(each, accused[0].work) for each in others] if accused else []
@@ -130,6 +137,7 @@ class StepInquest:
             work.kind = Work.gradient
         claim = self._calls.witness.claim(work, statement.claim.digest(), statement.replay)
         claim.chip.CopyFrom(statement.chip)
+        self._claims[claim.fingerprint] = statement.claim
         return claim
 
     def _examine_claims(self, first: Run) -> None:
@@ -231,9 +239,9 @@ class StepInquest:
             ours = runner.again(self._gradient, 0, trace)
             assert ours
             # One chip's error shows in two batches: its own, and the one that it witnesses.
-            is_script = self._on_most_replicas(
-                self._is_odd(trace), min(2, runner.pairing.count - 1)
-            )
+            foreign = bool(trace.differing and not trace.differing.call.operator.own)
+            is_script = self._on_most_replicas(foreign, min(2, runner.pairing.count - 1))
+            is_script |= self._on_most_replicas(self._wavers(trace))
             if calls.anyone(trace.differing) and not is_script:
                 calls.examine_calls(list(filter(None, [trace.differing])), by_sample=by_sample)
                 return
@@ -255,13 +263,13 @@ class StepInquest:
                 self.only_backward = self._on_most_replicas(trace.differs_backward)
                 return
 
-    def _is_odd(self, trace: Trace) -> bool:
-        """Whether the call that differs seems not to depend on its inputs alone."""
+    def _wavers(self, trace: Trace) -> bool:
+        """Whether the call that differs gives this chip yet another result."""
         witness, evidence = self._calls.witness, trace.differing
         if not evidence:
             return False
         claim = witness.claim(witness.offer(evidence), evidence.result)
-        return not evidence.call.operator.own or witness.result_here(claim) != evidence.result
+        return witness.result_here(claim) != evidence.result
 
     def _look_for_excuse(self, call: Call) -> None:
         if not self._excuse and self._calls.witness.reads_past_its_inputs(call):

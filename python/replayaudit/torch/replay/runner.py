@@ -37,6 +37,10 @@ from replayaudit.torch.replay.script import Attributes
 InnerMode = Callable[[int, str], contextlib.AbstractContextManager[object]]
 #: The exit code of a rank whose replay did not end in time.
 STALLED = 75
+REPLAY_RAISED = (
+    "replayaudit: this was raised in a replay of the gradient, perhaps of another rank's batch. "
+    "Pass all that the function reads of a batch as its arguments"
+)
 
 log = logging.getLogger("replayaudit")
 
@@ -142,7 +146,7 @@ class Runner:
         recorder.all_reduces_compare = gradient.began_empty and not self._is_first_step
         self._hook_weights()
         run, self._recorder, self._stale = Run(recorder, shift), recorder, gradient.stale
-        tracing = (lambda call: trace.run(call)[0]) if trace else None
+        tracing = recorder.on_traced_call if trace else None
         try:
             with self.watching(
                 gradient.step, "replay" if shift else "train", self._listener(), tracing
@@ -247,6 +251,9 @@ class Runner:
         timer.start()
         try:
             yield
+        except Exception as error:
+            error.add_note(REPLAY_RAISED)
+            raise
         finally:
             timer.cancel()
 
