@@ -23,6 +23,8 @@ from replayaudit.torch.settings import is_report_only
 #: Lightning saves no random state, so a restart would shuffle its data anew. We add each rank's.
 RANDOM_STATES = "replayaudit_random_states"
 
+#: A metric's count of updates, and the value that is logged for the step.
+_BESIDE_TOTALS = "_update_count", "_forward_cache"
 _STRATEGIES = ("SingleDeviceStrategy", "DDPStrategy")
 
 
@@ -198,7 +200,7 @@ class AuditedFit(Framework):
 
     def _totals(self) -> dict[int, dict[str, Any]]:
         return {
-            id(each): {n: _copy(getattr(each, n)) for n in (*each._defaults, "_update_count")}
+            id(each): {n: _copy(getattr(each, n)) for n in (*each._defaults, *_BESIDE_TOTALS)}
             for each in self._metrics()
         }
 
