@@ -44,6 +44,7 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [Faulty chips that still went unnamed](chips-that-went-unnamed.md), and repairs that stick |
 | | [Screening floating point](screening-floating-point.md) |
 | | [What `verify` may hold against a chip](what-verify-may-hold-against-a-chip.md) |
+| | [Verifying a framework's job](verifying-a-framework.md) |
 | | [Following every value to an output](following-every-value.md) |
 | | [What the whole PyTorch audit costs](the-whole-pytorch-audit.md) |
 | | [A peer that redoes every call](a-peer-that-redoes-every-call.md), and [making it cheaper](making-the-peer-cheap.md) |

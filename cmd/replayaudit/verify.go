@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -23,7 +24,7 @@ const verifiedSuffix = "-verified"
 
 func init() {
 	cmd := &cobra.Command{
-		Use:   "verify RUN [--checkpoint PATH] -- COMMAND...",
+		Use:   "verify RUN [--checkpoint PATH | --follow] -- COMMAND...",
 		Short: "Prove a PyTorch job's checkpoint by running its steps again on other machines",
 		Long: `Prove a PyTorch job's checkpoint by running its steps again on other machines.
 
@@ -31,7 +32,10 @@ COMMAND is the job's own launch command. Start it as you started the job, with a
 that no rank is on the host that it was on. Instead of training, the job goes back to the last proved
 checkpoint and compares every step with the original, bit for bit. If all match, it writes the state
 beside the original as PATH` + verifiedSuffix + `, which is certified clean, and this command prints that path.
-If one does not, that step is replayed to name the chip.
+(A framework's checkpoint is copied into the audit's folder instead.) If one does not, that step is
+replayed to name the chip. If that cannot settle it, verify again on yet other hosts.
+
+With --follow, COMMAND must start all nodes, as srun does.
 
 Exit codes:
   0  the checkpoint is clean
@@ -46,62 +50,153 @@ Exit codes:
 	}
 	path := cmd.Flags().String("checkpoint", "", "the checkpoint to prove (default: the newest certified one); on several nodes, give all the same")
 	timeout := cmd.Flags().Duration("wait", time.Minute, "how long to wait for the certificate after the job has ended")
+	follow := cmd.Flags().Bool("follow", false, "keep proving the newest checkpoint, beside a live run, until interrupted")
+	keep := cmd.Flags().Uint("keep", 3, "with --follow: how many of the clean copies that it makes stay on disk; 0 keeps all")
+	cmd.MarkFlagsMutuallyExclusive("follow", "checkpoint")
 	addQuery(cmd, func(ctx context.Context, q *query, args []string) error {
-		run, target := args[0], *path
-		if target == "" {
-			newest, err := ask(ctx, q, apiconnect.AuditClient.NewestClean, &api.NewestCleanRequest{Run: run, Accept: pb.Grade_sampled})
-			switch {
-			case err != nil:
-				return err
-			case !newest.Available:
-				return exitError{exitFinding, fmt.Errorf("%s; 'replayaudit checkpoints %s' lists them all", newest.Problem, run)}
-			case newest.Grade == pb.Grade_clean:
-				fmt.Fprintf(q.err, "The newest checkpoint, at %s, is clean already.\n", describeStep(newest))
-				return q.print(newest, func() { fmt.Fprintln(q.out, newest.Path) }, nil)
-			}
-			target = newest.Path
+		v := verifier{q: q, run: args[0], command: args[1:], service: cmd.Flag("service").Value.String(), wait: *timeout}
+		if *follow {
+			return v.follow(ctx, int(*keep))
 		}
-		target, err := filepath.Abs(target)
+		target := *path
+		if target == "" {
+			newest, proved, err := v.newest(ctx)
+			if err != nil {
+				return err
+			}
+			if proved != nil {
+				fmt.Fprintf(q.err, "The newest checkpoint, at %s, is clean already.\n", describeStep(proved))
+				return v.print(proved)
+			}
+			target = newest
+		}
+		proved, err := v.prove(ctx, target)
 		if err != nil {
 			return err
 		}
-
-		job := exec.CommandContext(ctx, args[1], args[2:]...)
-		job.Cancel = func() error { return job.Process.Signal(syscall.SIGTERM) } // so that torchrun ends its workers
-		job.Env = append(os.Environ(), "REPLAYAUDIT_VERIFY="+target)
-		if service := cmd.Flag("service").Value.String(); service != "" {
-			job.Env = append(job.Env, "REPLAYAUDIT_SERVICE="+service)
-		}
-		job.Stdout, job.Stderr = q.err, q.err
-		if err := job.Start(); err != nil {
-			return err
-		}
-		if err := job.Wait(); err != nil {
-			return exitError{exitFinding, fmt.Errorf("%s was not proved (%w); 'replayaudit verdicts %s' shows whether a chip was named", target, err, run)}
-		}
-		return awaitCertificate(ctx, q, run, target+verifiedSuffix, *timeout)
+		return v.print(proved)
 	})
 }
 
-// awaitCertificate waits until the checkpoint at path has its final grade, and prints it if that is clean.
-func awaitCertificate(ctx context.Context, q *query, run, path string, timeout time.Duration) error {
-	const mostListed = 4096
-	for deadline := time.Now().Add(timeout); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
-		all, err := listCheckpoints(ctx, q, run, mostListed)
-		if err != nil {
-			return err
+// verifier runs a job's command to prove its checkpoints. It keeps nothing that a restart would need: the
+// service knows what to prove, and the run's folder what has been proved.
+type verifier struct {
+	q            *query
+	run, service string
+	command      []string
+	wait         time.Duration
+}
+
+// follow proves the newest checkpoint again and again. It waits longer after each failure in a row.
+func (v verifier) follow(ctx context.Context, keep int) error {
+	const shortestPause, longestPause = time.Second, 10 * time.Minute
+	var made []string
+	for pause, said := shortestPause, ""; ; {
+		target, proved, err := v.newest(ctx)
+		if err != nil || proved != nil {
+			pause = shortestPause
+		} else if proved, err = v.prove(ctx, target); err != nil {
+			pause = min(4*pause, longestPause)
+		} else {
+			pause, said = shortestPause, ""
+			made, err = append(made, proved.Path), v.print(proved)
+			if keep > 0 && len(made) > keep {
+				made, err = made[1:], errors.Join(err, removeCopy(made[0]))
+			}
 		}
-		all.Checkpoints = slices.DeleteFunc(all.Checkpoints, func(c *api.CheckpointStatus) bool {
-			return c.Path != path || c.Grade == pb.Grade_pending
-		})
-		if len(all.Checkpoints) == 0 {
-			continue
+		if err != nil && err.Error() != said && ctx.Err() == nil {
+			said = err.Error()
+			fmt.Fprintln(v.q.err, said)
 		}
-		if c := all.Checkpoints[0]; c.Grade != pb.Grade_clean {
-			return exitError{exitFinding, fmt.Errorf("%s is %s: %s", path, c.Grade, c.Problem)}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(pause):
 		}
-		fmt.Fprintf(q.err, "Other machines reproduced %s bit for bit. It is clean.\n", describeStep(all.Checkpoints[0]))
-		return q.print(all, func() { fmt.Fprintln(q.out, path) }, nil)
 	}
-	return exitError{exitFinding, fmt.Errorf("the job ended, but %s has no certificate; does the job use replayaudit.torch, with this run's name?", path)}
+}
+
+// removeCopy deletes a clean copy. It first deletes the mark by which later proofs would begin there.
+func removeCopy(path string) error {
+	if !strings.HasSuffix(path, verifiedSuffix) {
+		path = filepath.Dir(path) // a framework's
+	}
+	if err := os.Remove(filepath.Join(path, "proved")); err != nil {
+		return err
+	}
+	return os.RemoveAll(path)
+}
+
+// newest returns the path of the newest usable checkpoint, and its clean copy if it has one.
+func (v verifier) newest(ctx context.Context) (path string, proved *api.CheckpointStatus, err error) {
+	newest, err := ask(ctx, v.q, apiconnect.AuditClient.NewestClean, &api.NewestCleanRequest{Run: v.run, Accept: pb.Grade_sampled})
+	if err != nil {
+		return "", nil, err
+	}
+	if !newest.Available {
+		return "", nil, exitError{exitFinding, fmt.Errorf("%s; 'replayaudit checkpoints %s' lists them all", newest.Problem, v.run)}
+	}
+	proved, err = v.find(ctx, func(c *api.CheckpointStatus) bool {
+		return c.Attempt == newest.Attempt && c.Step == newest.Step && c.Grade == pb.Grade_clean
+	})
+	return newest.Path, proved, err
+}
+
+// prove runs the job, waits until the copy that it leaves has its final grade, and returns it if that is clean.
+func (v verifier) prove(ctx context.Context, target string) (*api.CheckpointStatus, error) {
+	target, err := filepath.Abs(target)
+	if err != nil {
+		return nil, err
+	}
+	job := exec.CommandContext(ctx, v.command[0], v.command[1:]...)
+	job.Cancel = func() error { return job.Process.Signal(syscall.SIGTERM) } // so that torchrun ends its workers
+	job.Env = append(os.Environ(), "REPLAYAUDIT_VERIFY="+target)
+	if v.service != "" {
+		job.Env = append(job.Env, "REPLAYAUDIT_SERVICE="+v.service)
+	}
+	job.Stdout, job.Stderr = v.q.err, v.q.err
+	// A framework's checkpoint is copied into the audit's folder, under a name that tells its attempt and step.
+	// Look those up now, since the run may write another checkpoint to the same path.
+	original, _ := v.find(ctx, func(c *api.CheckpointStatus) bool { return c.Path == target })
+	inFolder := fmt.Sprintf("/attempt-%d-step-%d%s/%s", original.GetAttempt(), original.GetStep(), verifiedSuffix, filepath.Base(target))
+	if err := job.Start(); err != nil {
+		return nil, err
+	}
+	if err := job.Wait(); err != nil {
+		return nil, exitError{exitFinding, fmt.Errorf("%s was not proved (%w); 'replayaudit verdicts %s' shows whether a chip was named", target, err, v.run)}
+	}
+	for deadline := time.Now().Add(v.wait); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
+		c, err := v.find(ctx, func(c *api.CheckpointStatus) bool {
+			return (c.Path == target+verifiedSuffix || strings.HasSuffix(c.Path, inFolder)) && c.Grade != pb.Grade_pending
+		})
+		switch {
+		case err != nil:
+			return nil, err
+		case c == nil:
+		case c.Grade != pb.Grade_clean:
+			return nil, exitError{exitFinding, fmt.Errorf("%s is %s: %s", c.Path, c.Grade, c.Problem)}
+		default:
+			fmt.Fprintf(v.q.err, "Other machines reproduced %s bit for bit. It is clean.\n", describeStep(c))
+			return c, nil
+		}
+	}
+	return nil, exitError{exitFinding, fmt.Errorf("the job ended, but the copy of %s has no certificate; does the job use replayaudit.torch, with this run's name?", target)}
+}
+
+// find returns the run's newest checkpoint that fits, or nil.
+func (v verifier) find(ctx context.Context, fits func(*api.CheckpointStatus) bool) (*api.CheckpointStatus, error) {
+	const mostListed = 4096
+	all, err := listCheckpoints(ctx, v.q, v.run, mostListed)
+	if err != nil {
+		return nil, err
+	}
+	if i := slices.IndexFunc(all.Checkpoints, fits); i >= 0 {
+		return all.Checkpoints[i], nil
+	}
+	return nil, nil
+}
+
+func (v verifier) print(c *api.CheckpointStatus) error {
+	list := &api.CheckpointsResponse{Checkpoints: []*api.CheckpointStatus{c}}
+	return v.q.print(list, func() { fmt.Fprintln(v.q.out, c.Path) }, nil)
 }

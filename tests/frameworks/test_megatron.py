@@ -7,6 +7,7 @@ import torch
 
 from replayaudit.torch.checkpoint import formats
 from tests.support.framework_jobs import Job, fault
+from tests.support.proofs import prove_refuse_and_resume
 
 STOPPED = {"StoppedError: replays went against h1/cpu1"}
 
@@ -94,3 +95,11 @@ def test_a_script_that_asks_for_a_tainted_checkpoint_gets_the_last_good_one(
     (job.output / "latest").unlink()
     [error] = job.errors(REPLAYAUDIT_HOST="new{rank}")
     assert error.startswith("SetupError") and "the script must resume" in error
+
+
+def test_two_verifiers_refuse_what_the_alarms_missed(tmp_path, service, unaudited):
+    """A step cannot be run again here, so there are no witnesses. One host cannot count twice."""
+    job = Megatron(tmp_path, service)
+    good, bad = job.output / "iter_4", job.output / "iter_8"
+    prove_refuse_and_resume(job, job.errors, good, bad, flip_step=6, verifiers=("w", "w", "x"))
+    assert job.outcome()[0] == unaudited[0]

@@ -1,6 +1,7 @@
 """TorchTitan's own `train.py` and debug Llama, under the launcher."""
 
 import json
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -9,6 +10,7 @@ from tensorboard.backend.event_processing.event_accumulator import EventAccumula
 from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
 
 from tests.support.framework_jobs import Job, fault
+from tests.support.proofs import prove_refuse_and_resume
 
 COMPARED = "loss_metrics/", "grad_norm", "n_tokens_seen", "lr"
 HSDP = {"parallelism.data_parallel_replicate_degree": 2}
@@ -102,3 +104,10 @@ def test_what_cannot_be_audited_is_refused_before_the_first_step(job):
     [error] = job.errors({"checkpointer.async_mode": "async_with_pinned_mem"})
     assert error.startswith("SetupError") and "async_mode" in error
     assert not job.logged(*COMPARED)
+
+
+def test_verify_refuses_what_the_alarms_missed_and_the_run_goes_on_from_clean(job, unaudited):
+    errors = partial(job.errors, {"checkpointer.keep_latest_k": 3})
+    good, bad = (job.output / f"checkpoint/step-{step}" for step in (3, 6))
+    prove_refuse_and_resume(job, errors, good, bad, flip_step=5)
+    assert job.outcome()[0] == unaudited[0]

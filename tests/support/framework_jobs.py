@@ -15,6 +15,7 @@ import torch.distributed as dist
 from replayaudit import launch
 from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.torch import SetupError, StoppedError
+from tests.support.proofs import flip_at
 from tests.support.ranks import on_ranks
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
@@ -44,11 +45,12 @@ class Job:
             "REPLAYAUDIT_SPOOL": str(root / "spools"),
         }
 
-    def train(self, *args, faults=(), audited=True, **env):
+    def train(self, *args, faults=(), audited=True, flip_step=0, **env):
         plan = self.root / f"{uuid.uuid4().hex}.json"
         plan.write_text(json.dumps({"corruptions": faults}))
         argv, env = [str(each) for each in (self.script, *args)], self.env | env
-        endings = on_ranks(self.ranks, _rank, self.ranks, argv, env, audited and plan, self.prepare)
+        how = argv, env, audited and plan, self.prepare, flip_step
+        endings = on_ranks(self.ranks, _rank, self.ranks, *how)
         if (self.root / "spools").exists():
             self.service.catch_up(self.root / "spools")
         assert sum(each.struck for each in endings) >= len(faults), endings
@@ -63,7 +65,7 @@ class Job:
         return self.service.grades(self.run)
 
 
-def _rank(rank, coordinator, ranks, argv, env, plan, prepare):
+def _rank(rank, coordinator, ranks, argv, env, plan, prepare, flip_step):
     place = {"RANK": rank, "LOCAL_RANK": rank, "WORLD_SIZE": ranks, "LOCAL_WORLD_SIZE": ranks}
     place |= {"MASTER_ADDR": coordinator[0], "MASTER_PORT": coordinator[1], "OMP_NUM_THREADS": 1}
     # Rank 0 keeps the store, as torchrun's agent would, so that it listens on one address only.
@@ -78,7 +80,9 @@ def _rank(rank, coordinator, ranks, argv, env, plan, prepare):
     torch.set_num_threads(1)
     afterwards, struck, error = prepare and prepare(), [], ""
     try:
-        if plan:
+        if flip_step:
+            launch.main(argv, inner_mode=flip_at(flip_step, rank))
+        elif plan:
             injector = TorchInjector(plan, f"h{rank}", emit=lambda **f: struck.append(f))
             launch.main(argv, inner_mode=injector.working)
         else:
@@ -86,4 +90,6 @@ def _rank(rank, coordinator, ranks, argv, env, plan, prepare):
             runpy.run_path(argv[0], run_name="__main__")
     except (StoppedError, SetupError) as stop:
         error = f"{type(stop).__name__}: {stop}"
+    except SystemExit as end:  # A verifier leaves the script early.
+        assert not end.code, end
     return Ending(error, len(struck), afterwards and afterwards())

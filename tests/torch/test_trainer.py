@@ -5,6 +5,7 @@ import os
 import pytest
 
 from tests.support.framework_jobs import EXAMPLES, Job, fault
+from tests.support.proofs import prove_refuse_and_resume
 
 
 def keep_metrics():
@@ -124,3 +125,21 @@ def test_renamed_weights_and_buffers_that_differ_by_rank_are_certified_and_resum
         assert [each.error for each in job.train(tmp_path / "out")] == [""] * 2
         assert set(job.grades.values()) == {"screened"}
     assert b"block_sparse_moe" in (tmp_path / "out" / "model.safetensors").read_bytes()
+
+
+def keep_two():
+    import transformers
+
+    arguments = transformers.TrainingArguments
+    transformers.TrainingArguments = lambda **given: arguments(**given | {"save_total_limit": 2})
+
+
+def test_verify_refuses_what_the_alarms_missed_and_the_run_goes_on_from_clean(job, unaudited):
+    job.prepare, job.output = keep_two, job.root / "out"
+
+    def errors(**how):
+        return {each.error for each in job.train(job.output, **how)}
+
+    good, bad = job.output / "checkpoint-9", job.output / "checkpoint-12"
+    prove_refuse_and_resume(job, errors, good, bad, flip_step=11)
+    assert (job.output / "model.safetensors").read_bytes() == unaudited[0][0]

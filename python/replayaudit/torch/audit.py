@@ -14,7 +14,6 @@ from torch.optim import Optimizer
 
 from replayaudit.evidence_pb2 import Grade
 from replayaudit.manager import StoppedError
-from replayaudit.record.files import write_file
 from replayaudit.replay.inquest import Finding
 from replayaudit.torch import preflight
 from replayaudit.torch.check.fingerprint import local
@@ -237,5 +236,4 @@ class Audit(StepAudit):
         ):
             reason = f"{path} was written wrongly; verify a later checkpoint, on other machines"
             raise StoppedError(Finding(unresolved=reason))
-        if world.rank == 0:
-            write_file(path / step_log.PROVED, b"")
+        proof.note_proved(world)

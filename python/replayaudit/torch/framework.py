@@ -10,7 +10,7 @@ import copy
 import logging
 from collections.abc import Iterator, Mapping
 from pathlib import Path
-from typing import Any, cast
+from typing import Any
 
 import torch
 
@@ -24,7 +24,8 @@ from replayaudit.torch.checkpoint import foreign, restart
 from replayaudit.torch.checkpoint.foreign import Pending
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import refuse
-from replayaudit.torch.replay import step_log
+from replayaudit.torch.replay import private_files, step_log
+from replayaudit.torch.replay.framework_proof import CopyToProve
 from replayaudit.torch.step_audit import Models, StepAudit
 
 log = logging.getLogger("replayaudit")
@@ -32,6 +33,10 @@ log = logging.getLogger("replayaudit")
 
 class Framework(abc.ABC):
     """Describes a framework's checkpoints to a `FrameworkAudit`. An adapter subclasses it."""
+
+    #: Whether `replayaudit verify` can prove them. The adapter must then load whichever folder
+    #: `resume_point` gives, and write no checkpoint while `FrameworkAudit.verifying`.
+    verifiable = False
 
     @abc.abstractmethod
     def contents(self) -> Mapping[str, Any]:
@@ -112,7 +117,20 @@ class FrameworkAudit(StepAudit):
         self._written: tuple[Path, int] | None = None
         if type(framework).rescue is Framework.rescue:
             options["rescue"] = False
-        super().__init__(device, folder=folder, **options)
+        if private_files.is_on():  # A verifier that went on without its audit would only train.
+            options["report_only"] = False
+        with private_files.real_files():
+            super().__init__(device, folder=folder, **options)
+        if self.verifying:
+            unable = "" if private_files.is_on() else "start a verifier with -m replayaudit.launch"
+            self.refuse(unable if framework.verifiable else "this framework cannot be verified yet")
+            for each in self._settings.folder, self._settings.spool:
+                private_files.share(Path(each))
+
+    @property
+    def verifying(self) -> bool:
+        """Whether this job is run by `replayaudit verify`, and so must write no checkpoint."""
+        return self._joined and bool(self._settings.verify)
 
     def refuse(self, reason: str) -> None:
         """Lets an adapter reject a job that it cannot audit. All ranks must call it together.
@@ -149,7 +167,9 @@ class FrameworkAudit(StepAudit):
         with self._auditing():
             world, path = self._world, self._choose(asked, newest)
             while (
-                path and self._has_manifest(path) and (damage := foreign.find_damage(world, path))
+                path
+                and foreign.has_manifest(self._world, path)
+                and (damage := foreign.find_damage(world, path))
             ):
                 older = self._choose(asked, newest)
                 refuse(world, damage if older in (path, None) else "")
@@ -178,11 +198,11 @@ class FrameworkAudit(StepAudit):
             return
         with self._auditing():
             world, path, name = self._world, self._resumed, ""
-            if self._settings.verify:
-                refuse(world, "`replayaudit verify` cannot load a framework's checkpoints")
             self._inspect(model, optimizer, extra)
             self._setup[step_log.FRAMEWORK] = type(self._framework).__name__
-            if path and self._has_manifest(path):
+            if self.verifying:
+                self._proof = self._copy.begin(path, step, self._setup)
+            if path and foreign.has_manifest(world, path):
                 world.lineage = self._lineage_of(path, step)
                 name = world.folder.checkpoint_path(world.lineage.attempt, step).name
                 self._good = path
@@ -191,6 +211,20 @@ class FrameworkAudit(StepAudit):
             self._first_step = step
             self._start(name)
             self._stepper.save = self._save
+            if self._proof:
+                refuse(world, self._proof.gap(world.lineage.state))
+
+    def begin_step(self) -> None:
+        """As `StepAudit.begin_step`."""
+        if self._at_target:
+            self._framework.rescue()  # The script saves nothing here, so the target is a rescue.
+            self.refuse("the script no longer saves a checkpoint at this step")
+        super().begin_step()
+
+    @property
+    def _at_target(self) -> bool:
+        """Whether this is a verifier that has run all of its steps."""
+        return bool(self._proof and self._first_step + self._steps_run == self._proof.lineage.step)
 
     @contextlib.contextmanager
     def saving(self, path: Path | str) -> Iterator[Pending]:
@@ -210,9 +244,23 @@ class FrameworkAudit(StepAudit):
 
         Raises:
             StoppedError: On every rank, if the last update was wrong. Nothing is written then.
+            SystemExit: Under `replayaudit verify`, once the checkpoint is proved.
         """
         path = Path(path).absolute()
         pending = Pending(path, Lineage(), [], self._rescuing)
+        if self.verifying:
+            sound = self._stage in ("between steps", "begun") and not self.failure
+            if sound and self._at_target:
+                with self._auditing():
+                    self._stepper.small_state = self._state.small_state()
+                    self._stepper.tally_state()
+                    with self._stepper.held.reading():
+                        self._expect(pending, self._framework.contents())
+                        self._copy.certify(pending, self._framework.read, self._state.device)
+                self.finish()
+                raise SystemExit(0)  # Skip the rest of the script, which may publish a model.
+            yield pending
+            return
         # A framework may save as it handles an error. That checkpoint gets no certificate.
         between_steps = self._rescuing or self._stage in ("between steps", "begun")
         audited = between_steps and not (self.failure or self._finished)
@@ -296,24 +344,17 @@ class FrameworkAudit(StepAudit):
 
     def _choose(self, asked: Path | None, newest: bool) -> Path | None:
         settings = self._settings
+        if self.verifying:
+            self._copy = CopyToProve(self._world, Path(settings.verify).absolute())
+            return self._copy.start
         if settings.resume != "recommended":
             return Path(settings.resume).absolute() if settings.resume else None
         if settings.report_only or (asked and not newest):
             return asked
         path = restart.recommended(self._world, settings)
-        if not path and asked and self._has_manifest(asked):
+        if not path and asked and foreign.has_manifest(self._world, asked):
             refuse(self._world, f"{asked} is tainted, and none is older. {restart.HOW}")
         return path or asked
-
-    def _has_manifest(self, path: Path) -> bool:
-        """Whether this run audited the checkpoint. Rank 0 looks, so that all ranks act alike."""
-        mine = b""
-        if self._world.rank == 0 and (foreign.sidecar_folder(path) / checkpoint.MANIFEST).exists():
-            mine = b"y"
-            with contextlib.suppress(ValueError):  # If it is damaged, all ranks will say so.
-                run = checkpoint.read_manifest(foreign.sidecar_folder(path)).get("run")
-                mine *= run == foreign.run_of(self._world)
-        return bool(self._world.side_channel.all_reduce(mine))
 
     def _lineage_of(self, path: Path, step: int) -> Lineage:
         """The lineage of the checkpoint that the framework has just loaded."""
@@ -358,25 +399,13 @@ class FrameworkAudit(StepAudit):
         refuse(world, "" if known or self.report_only else unknown)
         world.lineage.step = step
         # `clean` would say that every step before it had passed its audit.
-        grade = min(Grade.screened, self._earlier_grade(path)) if known else Grade.tainted
+        grade = min(Grade.screened, foreign.earlier_grade(world, path)) if known else Grade.tainted
         world.lineage.grade = min(world.lineage.grade, grade)
         if world.rank == 0:
             tainted = grade == Grade.tainted
             what = "it is taken as given" if not tainted else "all later checkpoints are tainted"
             why = "is tainted" if known and tainted else "was not audited as part of this run"
             log.warning("replayaudit: %s %s, so %s", path, why, what)
-
-    def _earlier_grade(self, path: Path | None) -> Grade:
-        """The grade that another run's audit wrote into a checkpoint, or else the best one."""
-        grade = Grade.clean
-        if path and self._world.rank == 0:
-            notes = foreign.sidecar_folder(path)
-            if (notes / checkpoint.MANIFEST).exists():
-                grade = Grade.tainted  # also if the manifest is damaged
-                with contextlib.suppress(ValueError):
-                    if not checkpoint.read_manifest(notes).get("problem"):
-                        grade = checkpoint.read_lineage(notes).grade
-        return cast(Grade, int(self._world.side_channel.all_reduce(b"%d" % grade, min)))
 
     def _keep_aside(self, path: Path) -> None:
         """Keeps the newest good checkpoint from being overwritten. All ranks call it."""
@@ -412,12 +441,12 @@ class FrameworkAudit(StepAudit):
         self._written = pending.path, world.lineage.step
         pending.lineage = copy.deepcopy(world.lineage)
         with self._stepper.held.reading():
-            pending.expected = foreign.expect(contents, world.rank)
-            voted, derived = (
-                (stepper.state_fingerprints, stepper.small_state["buffers"]),
-                self._framework.derived,
-            )
-            unsaved = foreign.unsaved(self._state, *voted, pending.expected, derived)
+            self._expect(pending, contents)
+
+    def _expect(self, pending: Pending, contents: Mapping[str, Any]) -> None:
+        pending.expected = foreign.expect(contents, self._world.rank)
+        voted = self._stepper.state_fingerprints, self._stepper.small_state["buffers"]
+        unsaved = foreign.unsaved(self._state, *voted, pending.expected, self._framework.derived)
         pending.problem = pending.problem or unsaved
 
     def _save(

@@ -405,7 +405,8 @@ class Stepper:
         path = world.folder.checkpoint_path(world.lineage.attempt, world.lineage.step)
         self._coverages.enter_in_lineage()
         with self.held.reading():
-            step_log.write(world, path.name, saving.small_state_fingerprint(self.small_state))
+            if path.name != step_log.previous:  # A framework may save one step under two names.
+                step_log.write(world, path.name, saving.small_state_fingerprint(self.small_state))
             self.save(self.state_fingerprints, self.small_state, path, rescue)
         self.step_log = replace(step_log, previous=path.name, began=world.lineage.state, entries=[])
         return True

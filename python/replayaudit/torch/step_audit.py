@@ -327,6 +327,7 @@ class StepAudit:
         self._stepper = Stepper(*parts, since, self._proof)
         self._position = restart.DataPosition(world, self._settings, checkpoint)
         self._stepper.tally_state()
+        since.began = world.lineage.state
         for each in self._state.optimizers:
             each.register_step_pre_hook(self._stepping)
             each.register_step_post_hook(self._stepped)

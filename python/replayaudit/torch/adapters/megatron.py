@@ -58,6 +58,7 @@ class AuditedLoop(Framework):
     """Has a wrapper for each function in `install`. They do nothing until the optimizer is made."""
 
     audit: FrameworkAudit
+    verifiable = True
 
     def __init__(self, options: dict[str, Any]) -> None:
         self._options = options
@@ -155,7 +156,7 @@ class AuditedLoop(Framework):
         self._to_save = call["sharded_state_dict"]
         with self.audit.saving(call["checkpoint_dir"]):
             self._to_save = {}
-            return save(**call)
+            return None if self.audit.verifying else save(**call)
 
     def destroy_process_group(self, destroy: Callable[..., None], **call: Any) -> None:
         """Finishes the audit. This call is the only sign that training has ended normally."""

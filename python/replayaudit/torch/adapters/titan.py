@@ -31,6 +31,8 @@ def install(**options: Any) -> None:
         adapter = AuditedTitan(trainer, options)
         with adapter.wrapping():
             train(trainer)
+            if adapter.audit.verifying:  # `train` has swallowed the audit's own SystemExit.
+                raise SystemExit(0)
             adapter.finish()
 
     Trainer.train = audited
@@ -42,6 +44,8 @@ class AuditedTitan(Framework):
     It wraps methods of the trainer's objects with its own of the same names, which get the original
     as their first argument.
     """
+
+    verifiable = True
 
     def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
         self._trainer, self._engine, self._config = trainer, trainer.engine, trainer.config
@@ -135,11 +139,9 @@ class AuditedTitan(Framework):
         asked = newest if asked == -1 else asked
         path = self.audit.resume_point(self._path(asked) if asked >= 0 else None, asked == newest)
         step = checkpointer._parse_step(path.name) if path else -1
-        if path and (step is None or self._path(step).resolve() != path.resolve()):
-            self.audit.refuse(f"TorchTitan resumes only from {checkpointer.folder}, not {path}")
-        else:
-            self.audit.refuse("")
-        with mock.patch.object(checkpointer, "_find_load_step", lambda: -1):
+        self.audit.refuse(f"{path} is not named as TorchTitan's checkpoints are" * (step is None))
+        folder = str(path.parent) if path else checkpointer.folder
+        with mock.patch.multiple(checkpointer, folder=folder, _find_load_step=lambda: -1):
             return bool(checkpointer.load(step=step))
 
     def _note_position(self) -> None:
@@ -180,7 +182,7 @@ class AuditedTitan(Framework):
             self.finish()
             return save(step, last_step)
         with self.audit.saving(self._path(step)) as pending:
-            saved = save(step, last_step)
+            saved = not self.audit.verifying and save(step, last_step)
             pending.future = checkpointer.save_future
         return saved
 

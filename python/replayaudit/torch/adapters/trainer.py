@@ -56,6 +56,8 @@ class AuditedTrainer(Framework):
     wrapper gets the original method as its first argument.
     """
 
+    verifiable = True
+
     def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
         self._trainer, self._args = trainer, trainer.args
         options = adapters.with_defaults(options, self._args.output_dir)
@@ -247,7 +249,8 @@ class AuditedTrainer(Framework):
     def _save_checkpoint(self, save: Callable[..., None], model: Any, trial: Any) -> None:
         name = f"{trainer_utils.PREFIX_CHECKPOINT_DIR}-{self._trainer.state.global_step}"
         with self.audit.saving(Path(self._trainer._get_output_dir(trial)) / name):
-            save(model, trial)
+            if not self.audit.verifying:
+                save(model, trial)
 
     def log(self, log: Callable[..., None], logs: Any, *args: Any, **kwargs: Any) -> None:
         if "loss" in logs and not self.audit.replaying:

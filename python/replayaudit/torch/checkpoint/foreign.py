@@ -14,7 +14,7 @@ import shutil
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 import torch
@@ -22,7 +22,7 @@ import xxhash
 from torch import Tensor
 
 from replayaudit.digest import draw
-from replayaudit.evidence_pb2 import Checkpoint, File, Lineage
+from replayaudit.evidence_pb2 import Checkpoint, File, Grade, Lineage
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint, reporting
 from replayaudit.record.files import sync_folder, write_file
@@ -79,6 +79,30 @@ def sidecar_folder(path: Path) -> Path:
 def run_of(world: World) -> str:
     """Identifies the run in a manifest. The service could not check another run's history."""
     return world.folder.key().hex()
+
+
+def has_manifest(world: World, path: Path) -> bool:
+    """Whether this run audited the checkpoint. Rank 0 looks, so that all ranks act alike."""
+    mine = b""
+    if world.rank == 0 and (sidecar_folder(path) / checkpoint.MANIFEST).exists():
+        mine = b"y"
+        with contextlib.suppress(ValueError):  # If it is damaged, all ranks will say so.
+            run = checkpoint.read_manifest(sidecar_folder(path)).get("run")
+            mine *= run == run_of(world)
+    return bool(world.side_channel.all_reduce(mine))
+
+
+def earlier_grade(world: World, path: Path | None) -> Grade:
+    """The grade that another run's audit wrote into a checkpoint, or else the best one."""
+    grade = Grade.clean
+    if path and world.rank == 0:
+        notes = sidecar_folder(path)
+        if (notes / checkpoint.MANIFEST).exists():
+            grade = Grade.tainted  # also if the manifest is damaged
+            with contextlib.suppress(ValueError):
+                if not checkpoint.read_manifest(notes).get("problem"):
+                    grade = checkpoint.read_lineage(notes).grade
+    return cast(Grade, int(world.side_channel.all_reduce(b"%d" % grade, min)))
 
 
 def expect(contents: Mapping[str, Any], rank: int) -> list[Expected]:
@@ -139,7 +163,7 @@ def certify(world: World, pending: Pending, read: Reader, device: torch.device) 
 
     listing = {file.name: [file.size_bytes, file.digest] for file in files}
     facts = {"files": listing, "ranks": world.group.size, "problem": problem, "run": run_of(world)}
-    text = checkpoint.manifest_text(world.lineage, **facts)
+    text = checkpoint.manifest_text(world.lineage, folder=str(world.folder.path), **facts)
     if world.rank == 0:
         with contextlib.suppress(OSError):  # A failure shows when it is read back.
             sidecar_folder(path).mkdir(exist_ok=True)

@@ -6,5 +6,6 @@
 3. disputes.py and witness.py: the inquest into a single call, which any chip can replay.
 4. updates.py and replicas.py: the same for an update, and the vote of ranks with the same state.
 5. step_log.py and verify.py: a record of every step, and proving it later on other machines.
+   framework_proof.py and private_files.py add what a framework's job needs for that.
 6. bundle.py: saving a faulty call as a reproducer for the chip's vendor.
 """

@@ -5,6 +5,7 @@ files are in the run's folder, as trails/CHECKPOINT/RANK.json. verify.py reads t
 """
 
 import base64
+import contextlib
 import logging
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
@@ -25,7 +26,7 @@ from replayaudit.torch.record.claim import StepClaim
 VERIFIED = "-verified"
 #: A file in that copy, written once the copy has been read back and reported.
 PROVED = "proved"
-#: A key of `StepLog.setup` if a framework writes the checkpoints, which `verify` cannot load.
+#: A key of `StepLog.setup` if a framework writes the checkpoints, under names of its own.
 FRAMEWORK = "the framework"
 #: The longest chain of logs that is followed, in case damage has made it a loop.
 MAX_LINKS = 100_000
@@ -64,7 +65,7 @@ class StepLog:
     Its file is named after the checkpoint that ends them.
     """
 
-    previous: str  #: the checkpoint that these steps began at; "" for checkpoint 0
+    previous: str  #: the checkpoint that these steps began at; "" for the job's start
     began: str  #: the fingerprint of the state there
     chip: Chip
     setup: dict[str, str]  #: what must be the same for a right answer to have the same bits
@@ -117,6 +118,24 @@ class StepLog:
         return cls(*start, chip, kept["setup"], entries, lineage, kept["rest"], kept["serials"])
 
 
+def drop_claims(folder: Path, name: str, rank: int) -> None:
+    """Prunes a proved log of its claims, which are nearly all of it.
+
+    The rest is enough to prove those steps again, if the proved checkpoint is lost or the job goes
+    back to an earlier one.
+    """
+    trail = folder / "trails" / name
+    with contextlib.suppress(OSError, ValueError):
+        kept = checkpoint.read_manifest(trail, f"{rank}.json")
+        facts = {
+            key: kept[key] for key in ("previous", "began", "chip", "setup", "rest", "serials")
+        }
+        entries = [each | {"claim": ""} for each in kept["entries"]]
+        lineage = json_format.ParseDict(kept["lineage"], Lineage())
+        text = checkpoint.manifest_text(lineage, entries=entries, **facts)
+        write_file(trail / f"{rank}.json", text)
+
+
 def has_proof(path: Path) -> bool:
     """Whether `replayaudit verify` has proved this checkpoint."""
     return (path.with_name(path.name + VERIFIED) / PROVED).exists()
@@ -125,10 +144,10 @@ def has_proof(path: Path) -> bool:
 def unproved(folder: Path, name: str, rank: int) -> Iterator[tuple[str, StepLog]]:
     """Yields each checkpoint and its log, from `name` back to just after the last proved one."""
     for _ in range(MAX_LINKS):
-        if name.endswith(VERIFIED) or has_proof(folder / name):
+        if not name or name.endswith(VERIFIED) or has_proof(folder / name):
             return
         step_log = StepLog.read(folder, name, rank)
-        if not step_log.previous:
+        if not (step_log.previous or step_log.entries):
             return
         yield name, step_log
         name = step_log.previous
@@ -148,10 +167,8 @@ def advice(world: World, run: str, newest: str, convicted: dict[str, Chip]) -> s
     if not touched:
         return "It touched no checkpoint that is still unproved."
     span = touched[0] if len(touched) == 1 else f"{touched[-1]} to {touched[0]}"
-    if FRAMEWORK in step_log.setup:
-        return f"It touched {span}, where the alarms may have missed an error."
+    which = f" --checkpoint {world.folder.path / touched[0]}" * (FRAMEWORK not in step_log.setup)
     return (
-        f"It touched {span}, where the alarms may have missed an error. To "
-        f"prove them, run on other machines: replayaudit verify {run} --checkpoint "
-        f"{world.folder.path / touched[0]} -- YOUR TORCHRUN COMMAND"
+        f"It touched {span}, where the alarms may have missed an error. To prove them, run on "
+        f"other machines: replayaudit verify {run}{which} -- YOUR TORCHRUN COMMAND"
     )

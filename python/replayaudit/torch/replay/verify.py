@@ -4,12 +4,15 @@ The job's own script is started on other machines, from the last proved checkpoi
 match the original run's step log bit for bit. If all do, the checkpoint becomes `clean`.
 """
 
+import contextlib
 from dataclasses import replace
 from pathlib import Path
 
-from replayaudit.evidence_pb2 import Grade
+from replayaudit.digest import digest
+from replayaudit.evidence_pb2 import Chip, Grade
 from replayaudit.group.world import World
 from replayaudit.manager import StoppedError
+from replayaudit.record.files import write_file
 from replayaudit.replay.inquest import Finding
 from replayaudit.torch import preflight
 from replayaudit.torch.check.recomputation import Recomputation
@@ -19,7 +22,15 @@ from replayaudit.torch.replay.disputes import CallInquest
 from replayaudit.torch.replay.inquest import Statement, StepInquest, agreed
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.runner import Run, Runner
-from replayaudit.torch.replay.step_log import VERIFIED, Entry, StepLog, has_proof, unproved
+from replayaudit.torch.replay.step_log import (
+    PROVED,
+    VERIFIED,
+    Entry,
+    StepLog,
+    drop_claims,
+    has_proof,
+    unproved,
+)
 from replayaudit.torch.replay.witness import Witness
 
 
@@ -31,20 +42,27 @@ class Proof:
         try:
             if target.parent != world.folder.path:
                 raise ValueError(f"{target} is not in this job's folder, {world.folder.path}")
-            self.step_logs = [
-                step_log for _, step_log in unproved(target.parent, target.name, world.rank)
-            ]
-            self.step_logs.reverse()
+            self._by_name = dict(unproved(target.parent, target.name, world.rank))
+            self.step_logs = list(reversed(self._by_name.values()))
             problem = self._objection(world, setup)
         except ValueError as error:
             problem = str(error)
         preflight.refuse(world, problem)
         start = target.parent / self.step_logs[0].previous
-        self.start = start.with_name(start.name + VERIFIED) if has_proof(start) else start
+        proved = self.step_logs[0].previous and has_proof(start)
+        self.start = start.with_name(start.name + VERIFIED) if proved else start
         self.lineage = self.step_logs[-1].lineage
         self._steps = [
             (step_log, entry) for step_log in self.step_logs for entry in step_log.entries
         ]
+        self.first_step = self.lineage.step - len(self._steps)
+
+    def note_proved(self, world: World) -> None:
+        """Lets later proofs begin at the target, whose copy has been certified."""
+        if world.rank == 0:
+            write_file(self.target.with_name(self.target.name + VERIFIED) / PROVED, b"")
+        for name in self._by_name:
+            drop_claims(self.target.parent, name, world.rank)
 
     def at(self, step: int) -> tuple[StepLog, Entry]:
         """The original run's record of a step."""
@@ -58,6 +76,8 @@ class Proof:
         ends = [loaded, *(step_log.lineage.state for step_log in self.step_logs)]
         for step_log, state in zip(self.step_logs, ends, strict=False):
             if step_log.began != state:
+                if not step_log.previous:
+                    return "the state at step 0 differs from the original run's; seed the script"
                 return f"the job went on from another {step_log.previous} than this folder's"
         return ""
 
@@ -85,14 +105,16 @@ class Verifier:
     claim only if it had the same batch, replays on other hosts all agree against it, and every
     other host's claim matched. So neither a verifier's fault nor a changed script can count against
     it.
+
+    Where witnesses cannot settle a difference, a second verifier on yet other hosts does. If every
+    rank gets what the first verifier got, the step and all that follows it are withdrawn.
     """
 
     def __init__(self, proof: Proof, witness: Witness, runner: Runner) -> None:
         self._proof, self._witness, self._runner = proof, witness, runner
         self._world, self._recomputation = witness.world, Recomputation().pack()
-        #: For a step whose claims differ: its inquest, and what that heard about this rank's batch.
-        self._pending: tuple[CallInquest, StepInquest, list[Statement]] | None = None
-        self._original: Statement | None = None
+        #: The replays of this rank's batch, if some claim differed and all replays agree.
+        self._witnesses: list[Statement] = []
 
     def recomputation(self) -> Recomputation:
         """What the original run had learned by this step, so that the same kernels run."""
@@ -102,53 +124,86 @@ class Verifier:
 
     def check(self, gradient: Gradient, run: Run) -> None:
         """Hears witnesses if a claim differs. That cannot wait for the update's result."""
-        (step_log, entry), own = self._proof.at(gradient.step), run.about_me.portable()
-        differs, other_batch = own.values != entry.values(), gradient.digest() != entry.batch
-        sums, self._pending = self._world.tally.take(differs=differs, batch=other_batch), None
+        entry, own = self._proof.at(gradient.step)[1], run.about_me.portable()
+        differs = bool(entry.claim) and own.values != entry.values()
+        self._gradient, self._claim, self._batch = gradient, own, gradient.digest()
+        sums = self._world.tally.take(differs=differs, batch=self._batch != entry.batch)
+        self._witnesses = []
         if sums["differs"] and not sums["batch"] and gradient.repeatable:
             calls = CallInquest(self._witness, "")
-            inquest = StepInquest(calls, self._runner, gradient, {})
             with gradient.aside():
-                replays = inquest.hear_witnesses()
+                replays = StepInquest(calls, self._runner, gradient, {}).hear_witnesses()
             right = agreed(replays)
             unanimous = (
                 len(right) == len(replays) and right[0].claim.portable().values == own.values
             )
-            if not calls.anyone(
-                not unanimous or (differs and right[0].claim.codes[-1] != entry.code)
-            ):
-                original = replace(right[0].claim.portable(), values=entry.values())
-                self._original = Statement(step_log.chip, original, False, replay=False)
-                self._pending = calls, inquest, right
+            if not calls.anyone(not unanimous):
+                self._witnesses = right
 
     def commit(self, reached: int) -> None:
         """Raises StoppedError unless every rank has reached the logged state."""
-        world, entry = self._world, self._proof.at(self._world.step)[1]
+        world, (step_log, entry) = self._world, self._proof.at(self._world.step)
         if not world.tally.take(differs=reached != entry.reached)["differs"]:
             return
-        world.lineage.attempt, what = (
-            entry.attempt,
-            f"step {world.step} differs from the original run",
-        )
-        if self._pending and self._original:
-            calls, inquest, right = self._pending
-            original, claim = self._original, right[0].claim.portable()
-            place = claim.first_difference(original.claim)
-            wrong = original.claim.compare(claim) is Difference.VALUE
-            wrong = wrong and claim.kinds[place] != Kind.INPUT
-            hosts = {chip.host for chip in calls.gather("wrong" * wrong, [original.chip])}
-            if len(hosts) == 1 and self._runner.pairing.count > 1:
-                named = wrong and not _data_enters_at(claim, place)
-                inquest.accuse([inquest.claim_for(original)] if named else [], right)
-                reason = (
-                    "other hosts get another result for its micro-batch, unless its data changed"
-                )
-                calls.suspect(reason * (wrong and not calls.convicted), [original.chip])
-                finding = calls.close()
-                finding.unresolved = f"{what}: {calls.note}"
-                raise StoppedError(finding)
+        world.lineage.attempt, calls = entry.attempt, CallInquest(self._witness, "")
+        what = f"step {world.step} differs from the original run"
+        earlier = self._earlier_verifier(reached)
+        settled = not calls.anyone(not earlier)
+        other_data = {c.host for c in calls.gather("batch" * (self._batch != entry.batch))}
+        right = self._witnesses
+        # Without witnesses, only an earlier step shows that this rank runs the code that it did.
+        tried = world.step > self._proof.first_step + 1 and not self._gradient.repeatable
+        if earlier and settled and tried and not other_data:
+            right = [Statement(chip, self._claim, False) for chip in (earlier, world.chip)]
+        if right:
+            self._accuse(calls, right)
+        if settled and len(other_data) < 2 and not (calls.convicted or calls.note):
+            reason = "two verifiers agree on another result, unless its data or code has changed"
+            calls.suspect(reason * (reached != entry.reached), [step_log.chip])
+        if calls.convicted or calls.note:
+            finding = calls.close()
+            finding.unresolved = f"{what}: {calls.note}"
+            raise StoppedError(finding)
         why = "the job's data, random state or code is not what it was, or a verifier erred"
-        raise StoppedError(Finding(unresolved=f"{what}: {why}. Nothing is recorded"))
+        advice = "" if settled else ". To settle it, verify again on yet other hosts"
+        raise StoppedError(Finding(unresolved=f"{what}: {why}. Nothing is recorded{advice}"))
+
+    def _accuse(self, calls: CallInquest, right: list[Statement]) -> None:
+        """Names or suspects the original chip, if its host is the only one whose claim is wrong."""
+        (step_log, entry), claim = self._proof.at(self._world.step), right[0].claim.portable()
+        logged = replace(claim, values=entry.values() if entry.claim else claim.values)
+        place, differs = claim.first_difference(logged), claim.values != logged.values
+        if calls.anyone(differs and claim.codes[-1:] != [entry.code]):
+            return
+        wrong = logged.compare(claim) is Difference.VALUE
+        wrong = wrong and claim.kinds[place] != Kind.INPUT
+        hosts = {chip.host for chip in calls.gather("wrong" * wrong, [step_log.chip])}
+        if len(hosts) == 1 and self._runner.pairing.count > 1:
+            inquest = StepInquest(calls, self._runner, self._gradient, {})
+            original = inquest.claim_for(Statement(step_log.chip, logged, False, replay=False))
+            inquest.accuse([original] if wrong and not _data_enters_at(claim, place) else [], right)
+            reason = "other hosts get another result for its micro-batch, unless its data changed"
+            calls.suspect(reason * (wrong and not calls.convicted), [step_log.chip])
+
+    def _earlier_verifier(self, reached: int) -> Chip | None:
+        """Notes this rank's result in the run's folder.
+
+        Returns a chip of another host that got the same for this rank, in an earlier proof.
+        """
+        world, mine = self._world, self._world.chip
+        result = digest(world.lineage.state, self._batch, self._claim.digest(), reached).hex()
+        step = f"attempt-{world.lineage.attempt}-step-{world.step}"
+        folder = world.folder.path / "dissents" / step / f"{world.rank}-{result}"
+        with contextlib.suppress(OSError):
+            folder.mkdir(parents=True, exist_ok=True)
+            write_file(folder / digest(mine.SerializeToString()).hex(), mine.SerializeToString())
+            for path in sorted(folder.iterdir()):
+                if digest(data := path.read_bytes()).hex() != path.name:
+                    continue
+                chip = Chip.FromString(data)
+                if chip.host != mine.host and chip.serial not in {mine.serial, *world.named}:
+                    return chip
+        return None
 
 
 def _data_enters_at(claim: StepClaim, place: int) -> bool:

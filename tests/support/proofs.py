@@ -1,0 +1,69 @@
+"""The story of a fault that no alarm sees, for any framework's job."""
+
+import contextlib
+from pathlib import Path
+
+import torch
+from torch.utils._python_dispatch import TorchDispatchMode
+
+NAMED = {"StoppedError: replays went against h1/cpu1"}
+
+
+class AttentionFlip(TorchDispatchMode):
+    """Flips one bit, once, in attention's backward pass: a fused kernel's, or the softmax's."""
+
+    struck, supports_higher_order_operators = False, True
+
+    @classmethod
+    def ignore_compile_internals(cls):
+        return True
+
+    def __torch_dispatch__(self, func, types, args=(), kwargs=None):
+        result, name = func(*args, **(kwargs or {})), getattr(func, "_opname", "")
+        fused = "attention" in name and "backward" in name
+        if (fused or name == "_softmax_backward_data") and not self.struck:
+            values = result[0] if fused else result
+            bits = values.view(torch.int32 if values.itemsize == 4 else torch.int16)
+            largest = torch.unravel_index(values.abs().argmax(), values.shape)
+            bits[largest] ^= 1 << (8 * values.itemsize - 10)
+            self.struck = True
+        return result
+
+
+def flip_at(step, rank):
+    """An `inner_mode`, for a fault on rank 1."""
+    flip = AttentionFlip()
+    flip.struck = rank != 1
+    return lambda *now: flip if now == (step, "train") else contextlib.nullcontext()
+
+
+def files_in(folder):
+    paths = (each for each in folder.rglob("*") if each.is_file())
+    return {p: p.read_bytes() for p in paths if "replayaudit" not in p.relative_to(folder).parts}
+
+
+def prove_refuse_and_resume(job, errors, good, bad, flip_step, verifiers=("w",)):
+    """`errors` starts the job. It ends with a fault after `good` and before `bad`."""
+    folder = Path(job.env.get("REPLAYAUDIT_FOLDER", job.output / "replayaudit"))
+    folder.mkdir(parents=True)
+    (folder / "key").write_bytes(bytes(16))  # so that the same steps are sampled in every run
+    assert errors(flip_step=flip_step) == {""}
+    assert (job.named, job.grades[good.name], job.grades[bad.name]) == ([], "screened", "screened")
+    before = files_in(job.output)
+
+    def verify(path, hosts):
+        return errors(REPLAYAUDIT_VERIFY=str(path), REPLAYAUDIT_HOST=hosts + "{rank}")
+
+    assert verify(good, "v") == {""}
+    for hosts in verifiers[:-1]:
+        [error] = verify(bad, hosts)
+        assert "Nothing is recorded" in error
+    assert verify(bad, verifiers[-1]) == NAMED
+    assert files_in(job.output) == before
+    assert job.named == [("h1/cpu1", flip_step)]
+    offer = job.service.command("resume", job.run, "--accept", "screened").stdout
+    assert offer.endswith(f"-verified/{good.name}\n") and job.grades[good.name] == "clean"
+
+    assert errors(REPLAYAUDIT_HOST="new{rank}") == {""}
+    assert verify(bad, "v") == {""}
+    assert job.grades[bad.name] == "clean"
