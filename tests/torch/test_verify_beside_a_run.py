@@ -138,3 +138,27 @@ def test_follow_trails_a_live_run_that_prunes_and_survives_its_own_restart(tmp_p
     assert service.command("resume", job.run, "--accept", "clean").stdout == copy
     kept = {each.name for each in tmp_path.glob("out/replayaudit/*-verified/checkpoint-*")}
     assert kept == {"checkpoint-3", "checkpoint-9", "checkpoint-12"}
+
+
+def spoil_the_last_learning_rate():
+    """On all ranks alike, and after the last update, so that no vote and no step shows it."""
+    from transformers import Trainer
+
+    after = Trainer._maybe_log_save_evaluate
+
+    def spoiling(trainer, *args, **kwargs):
+        if trainer.state.global_step == 12 and "REPLAYAUDIT_VERIFY" not in os.environ:
+            trainer.optimizer.param_groups[0]["lr"] = 0.5
+        after(trainer, *args, **kwargs)
+
+    Trainer._maybe_log_save_evaluate = spoiling
+
+
+def test_matching_steps_do_not_prove_a_checkpoint_that_holds_something_else(tmp_path, service):
+    job = Job(tmp_path, service, EXAMPLES / "trainer.py", spoil_the_last_learning_rate)
+    output = tmp_path / "out"
+    assert {each.error for each in job.train(output)} == {""}
+    verifier = {"REPLAYAUDIT_VERIFY": str(output / "checkpoint-12"), "REPLAYAUDIT_HOST": "v{rank}"}
+    [error] = {each.error for each in job.train(output, **verifier)}
+    assert "all steps match, but not the checkpoint" in error and ".lr" in error
+    assert job.grades["checkpoint-12"] == "screened"
