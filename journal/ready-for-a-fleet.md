@@ -39,3 +39,4 @@ file's format is unchanged, and one key is the credential's own, so it needs no 
 
 An exact job times its check kernels and its sampled replays. It leaves out the Python around the kernels, the exchange's
 fingerprints and the tally, where waiting for a slow peer cannot be told from cost. So it is a lower bound, and `make bench` is the measure.
+It misled, and [was later removed](stops-and-cost.md#no-figure-for-the-cost).

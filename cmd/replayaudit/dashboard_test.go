@@ -58,6 +58,7 @@ func startDemo(t *testing.T) (addresses []string, awaitLine func(text string) st
 		t.Fatalf("the drill never said %q", text)
 		return ""
 	}
+	awaitLine("The model is the stand-in")
 	return strings.Split(awaitLine("the service is up on "), ","), awaitLine, stop
 }
 
@@ -120,7 +121,7 @@ func TestTheDashboardFollowsADrill(t *testing.T) {
 	awaitLine("The dashboard stays up")
 	p.shows("verdict", "Host h2 computed wrong numbers", "h2w1", "step 73 ")
 	p.shows("resume", "Step 200 is clean", "replayaudit resume larchmont")
-	p.shows("figures", "8 chips on 4 hosts", "Every step, exactly", "% of the time")
+	p.shows("figures", "8 chips on 4 hosts", "Every step, exactly")
 	p.shows("timeline", "Attempt 2", "h2w1", "resume here")
 	p.shows("ledger", "A majority answers", "3 nodes")
 	p.shows("hosts", "Last report\nh2\t✖ Named: h2w1", "h4")

@@ -34,13 +34,9 @@ func TestStatusCheckAndCheckpointsDoNotMislead(t *testing.T) {
 		expect(t, "check hl --service "+node, 0, "DOES NOT KNOW")
 	}
 
-	timed := fixture.Reports("run", 21, pb.Grade_clean, nil)[:2]
-	timed[0].AuditShare, timed[1].AuditShare = 0.02, 0.04
-	c.write(timed...)
-	c.drain()
 	c.write(fixture.Inquest("run", 25, 2)...)
 	c.awaitVerdict(0, "run")
-	expect(t, "status"+c.service, exitFinding, "1 chip named;", "takes 3.0%")
+	expect(t, "status"+c.service, exitFinding, "1 chip named;")
 	expect(t, "repair h2 --note swapped"+c.service, 0)
 	expect(t, "status"+c.service, 0, "3 of 3 nodes", "since repaired")
 	kill(c.nodes[(c.leader(0)+1)%3])

@@ -79,9 +79,6 @@ func printStatus(out io.Writer, status *api.StatusResponse, folder string) {
 		} else {
 			fmt.Fprintln(out, "  no certified checkpoint is usable")
 		}
-		if r.AuditShare > 0 {
-			fmt.Fprintf(out, "  the audit takes %.1f%% of the workers' time\n", 100*r.AuditShare)
-		}
 		if r.Named > r.Unrepaired {
 			fmt.Fprintf(out, "  %s named and since repaired\n", count(int(r.Named-r.Unrepaired), "chip"))
 		}

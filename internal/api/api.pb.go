@@ -3361,8 +3361,6 @@ type RunStatus struct {
 	Named uint32 `protobuf:"varint,7,opt,name=named,proto3" json:"named,omitempty"`
 	// How many of those have not been repaired since.
 	Unrepaired uint32 `protobuf:"varint,50,opt,name=unrepaired,proto3" json:"unrepaired,omitempty"`
-	// The share of training time that workers say the audit takes, as a mean over hosts. 0 if unknown.
-	AuditShare float64 `protobuf:"fixed64,51,opt,name=audit_share,json=auditShare,proto3" json:"audit_share,omitempty"`
 	// As in NewestCleanResponse, for `resume`.
 	Rival *CheckpointStatus `protobuf:"bytes,52,opt,name=rival,proto3" json:"rival,omitempty"`
 	// Cases that nobody could be named for, and cases whose evidence is still due; at most 100 of each.
@@ -3496,13 +3494,6 @@ func (x *RunStatus) GetNamed() uint32 {
 func (x *RunStatus) GetUnrepaired() uint32 {
 	if x != nil {
 		return x.Unrepaired
-	}
-	return 0
-}
-
-func (x *RunStatus) GetAuditShare() float64 {
-	if x != nil {
-		return x.AuditShare
 	}
 	return 0
 }
@@ -4163,7 +4154,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\x12\x18\n" +
 	"\aproblem\x18\x03 \x01(\tR\aproblem\x12\x18\n" +
-	"\arelease\x18\x04 \x01(\tR\arelease\"\xe7\b\n" +
+	"\arelease\x18\x04 \x01(\tR\arelease\"\xcc\b\n" +
 	"\tRunStatus\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
 	"\tfull_name\x18( \x01(\tR\bfullName\x12\x16\n" +
@@ -4176,9 +4167,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\x05named\x18\a \x01(\rR\x05named\x12\x1e\n" +
 	"\n" +
 	"unrepaired\x182 \x01(\rR\n" +
-	"unrepaired\x12\x1f\n" +
-	"\vaudit_share\x183 \x01(\x01R\n" +
-	"auditShare\x127\n" +
+	"unrepaired\x127\n" +
 	"\x05rival\x184 \x01(\v2!.replayaudit.api.CheckpointStatusR\x05rival\x125\n" +
 	"\n" +
 	"unresolved\x18\b \x03(\v2\x15.replayaudit.api.CaseR\n" +
@@ -4199,7 +4188,7 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\bdisputes\x18\x1f \x01(\rR\bdisputes\x121\n" +
 	"\bactivity\x18  \x01(\v2\x15.replayaudit.ActivityR\bactivity\x125\n" +
 	"\bdoubtful\x18< \x01(\v2\x19.replayaudit.api.DoubtfulR\bdoubtful\x12=\n" +
-	"\x11training_on_named\x18= \x03(\v2\x11.replayaudit.ChipR\x0ftrainingOnNamed\"\x97\x01\n" +
+	"\x11training_on_named\x18= \x03(\v2\x11.replayaudit.ChipR\x0ftrainingOnNamedJ\x04\b3\x104\"\x97\x01\n" +
 	"\x04Case\x12%\n" +
 	"\x04work\x18\x01 \x01(\v2\x11.replayaudit.WorkR\x04work\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12-\n" +

@@ -88,6 +88,9 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Summary, 
 	defer shutDown()
 
 	d.console.println("%s: %s", s.Name, s.Purpose)
+	if s.Mode == "real" && slices.ContainsFunc(s.Runs, func(r scenario.Run) bool { return r.Workload == "standin" }) {
+		d.console.println("The model is the stand-in: a small network in exact integer arithmetic, not a real model.")
+	}
 	if err := d.build(trainers); err != nil {
 		return nil, err
 	}

@@ -151,7 +151,7 @@ func TestProgressCostsTheLedgerNothing(t *testing.T) {
 		t.Errorf("ledger %v, %d held, progress %v", s.ledger, len(s.spooled), s.judge.Progress())
 	}
 	hosts := slices.SortedFunc(s.judge.Hosts(), func(a, b Host) int { return strings.Compare(a.Name, b.Name) })
-	if want := []Host{{"h0", 1, 150, 0, 0}, {"h1", 1, 150, 3, 0}}; !slices.Equal(hosts, want) {
+	if want := []Host{{"h0", 1, 150, 0}, {"h1", 1, 150, 3}}; !slices.Equal(hosts, want) {
 		t.Errorf("hosts are %v", hosts)
 	}
 }

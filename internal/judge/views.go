@@ -48,8 +48,6 @@ func (p Progress) point() point { return point{p.Attempt, p.Step} }
 type Host struct {
 	Name                   string
 	Attempt, Step, Dropped uint32
-	// AuditShare is the share of its time that the host last said the audit takes.
-	AuditShare float64
 }
 
 // updateProgress updates the views that come from submitted records and not from the ledger.
@@ -60,9 +58,6 @@ func (j *Judge) updateProgress(ev *pb.Evidence) {
 		j.heardUpTo = later(j.heardUpTo, pointOf(work))
 	} else if r := ev.GetReport(); r != nil {
 		l := r.Lineage
-		if ev.AuditShare > 0 && ev.AuditShare <= 1 {
-			h.AuditShare = ev.AuditShare
-		}
 		j.heardUpTo = later(j.heardUpTo, pointOf(l))
 		if pointOf(l).compare(point{h.Attempt, h.Step}) > 0 {
 			h.Attempt, h.Step = l.Attempt, l.Step

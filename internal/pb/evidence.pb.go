@@ -229,8 +229,6 @@ type Evidence struct {
 	RelayedFor []string `protobuf:"bytes,7,rep,name=relayed_for,json=relayedFor,proto3" json:"relayed_for,omitempty"`
 	// The agent sends this with its calls, as proof of membership. It never goes into the ledger.
 	Membership *Membership `protobuf:"bytes,40,opt,name=membership,proto3" json:"membership,omitempty"`
-	// The share of its training time that the sender has spent on the audit, by its own clock. 0 if unknown.
-	AuditShare float64 `protobuf:"fixed64,41,opt,name=audit_share,json=auditShare,proto3" json:"audit_share,omitempty"`
 	// See docs/upgrades.md. 0 means 1. A service that knows only older formats leaves the record with its agent.
 	Format        uint32 `protobuf:"varint,42,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -334,13 +332,6 @@ func (x *Evidence) GetMembership() *Membership {
 		return x.Membership
 	}
 	return nil
-}
-
-func (x *Evidence) GetAuditShare() float64 {
-	if x != nil {
-		return x.AuditShare
-	}
-	return 0
 }
 
 func (x *Evidence) GetFormat() uint32 {
@@ -1552,7 +1543,7 @@ var File_replayaudit_evidence_proto protoreflect.FileDescriptor
 
 const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\n" +
-	"\x1areplayaudit/evidence.proto\x12\vreplayaudit\"\x8d\x03\n" +
+	"\x1areplayaudit/evidence.proto\x12\vreplayaudit\"\xf2\x02\n" +
 	"\bEvidence\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12)\n" +
 	"\x06sender\x18\x02 \x01(\v2\x11.replayaudit.ChipR\x06sender\x12*\n" +
@@ -1564,11 +1555,9 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"relayedFor\x127\n" +
 	"\n" +
 	"membership\x18( \x01(\v2\x17.replayaudit.MembershipR\n" +
-	"membership\x12\x1f\n" +
-	"\vaudit_share\x18) \x01(\x01R\n" +
-	"auditShare\x12\x16\n" +
+	"membership\x12\x16\n" +
 	"\x06format\x18* \x01(\rR\x06formatB\x06\n" +
-	"\x04body\":\n" +
+	"\x04bodyJ\x04\b)\x10*\":\n" +
 	"\n" +
 	"Membership\x12\x16\n" +
 	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x14\n" +

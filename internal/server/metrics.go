@@ -58,7 +58,6 @@ func (s metrics) Collect(out chan<- prometheus.Metric) {
 		run.set("run_attempt", "How many times the run has started.", float64(r.Attempt))
 		run.set("run_chips", "The size of the job.", float64(r.Chips))
 		run.set("run_named_chips", "Chips named in the run, repaired or not.", float64(r.Named))
-		run.set("run_audit_ratio", "The share of training time that workers say the audit takes; 0 if they do not say.", r.AuditShare)
 		run.set("run_unresolved_cases", "Cases that nobody could be named for, up to 100.", float64(len(r.Unresolved)))
 		run.set("run_open_cases", "Cases whose evidence is still due, up to 100.", float64(len(r.Open)))
 		run.set("run_lost_checkpoints", "Certified checkpoints newer than the resume point whose files are not usable, up to 16.", float64(len(r.Lost)))

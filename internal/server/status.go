@@ -146,13 +146,8 @@ func (r *run) status(fleet *machines) *api.RunStatus {
 	}
 	attempt := r.judge.Facts().GetNotDeterministicAttempt()
 	status.NotDeterministic = attempt > 0 && attempt >= p.Attempt
-	timed := 0.0
 	for host := range r.judge.Hosts() {
 		status.Dropped += host.Dropped
-		if host.Attempt == p.Attempt && host.AuditShare > 0 {
-			timed++
-			status.AuditShare += (host.AuditShare - status.AuditShare) / timed
-		}
 	}
 	for _, count := range r.setAside {
 		status.SetAside += count

@@ -21,7 +21,7 @@ screened: Grade
 clean: Grade
 
 class Evidence(_message.Message):
-    __slots__ = ("run", "sender", "claim", "case_file", "report", "dropped", "relayed_for", "membership", "audit_share", "format")
+    __slots__ = ("run", "sender", "claim", "case_file", "report", "dropped", "relayed_for", "membership", "format")
     RUN_FIELD_NUMBER: _ClassVar[int]
     SENDER_FIELD_NUMBER: _ClassVar[int]
     CLAIM_FIELD_NUMBER: _ClassVar[int]
@@ -30,7 +30,6 @@ class Evidence(_message.Message):
     DROPPED_FIELD_NUMBER: _ClassVar[int]
     RELAYED_FOR_FIELD_NUMBER: _ClassVar[int]
     MEMBERSHIP_FIELD_NUMBER: _ClassVar[int]
-    AUDIT_SHARE_FIELD_NUMBER: _ClassVar[int]
     FORMAT_FIELD_NUMBER: _ClassVar[int]
     run: str
     sender: Chip
@@ -40,9 +39,8 @@ class Evidence(_message.Message):
     dropped: int
     relayed_for: _containers.RepeatedScalarFieldContainer[str]
     membership: Membership
-    audit_share: float
     format: int
-    def __init__(self, run: _Optional[str] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., case_file: _Optional[_Union[CaseFile, _Mapping]] = ..., report: _Optional[_Union[Report, _Mapping]] = ..., dropped: _Optional[int] = ..., relayed_for: _Optional[_Iterable[str]] = ..., membership: _Optional[_Union[Membership, _Mapping]] = ..., audit_share: _Optional[float] = ..., format: _Optional[int] = ...) -> None: ...
+    def __init__(self, run: _Optional[str] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., claim: _Optional[_Union[Claim, _Mapping]] = ..., case_file: _Optional[_Union[CaseFile, _Mapping]] = ..., report: _Optional[_Union[Report, _Mapping]] = ..., dropped: _Optional[int] = ..., relayed_for: _Optional[_Iterable[str]] = ..., membership: _Optional[_Union[Membership, _Mapping]] = ..., format: _Optional[int] = ...) -> None: ...
 
 class Membership(_message.Message):
     __slots__ = ("folder", "token")

@@ -100,14 +100,12 @@ export function resume(run) {
 
 export function figures(run) {
   const figure = (name, value, note) => h("div", h("dt", name), h("dd", h("b", value), note));
-  const c = run.resume, percent = (share) => `${+(100 * share).toPrecision(2)}%`;
+  const c = run.resume;
   return [
     figure("Progress", `Step ${number(run.step)}`, `${count(run.chips, "chip")} on ${count(run.hosts, "host")}${ACTIVITY[run.activity?.state] ?? ""}`),
     c ? figure(`Newest ${c.grade} checkpoint`, `${age(c.time)} old`, `${count(Math.max(0, run.step - c.step), "step")} reported since`)
       : figure("Newest clean checkpoint", "None", "nothing to resume from"),
     figure("Coverage", ...COVERAGE[run.grade]),
-    run.audit_share ? figure("Audit overhead", `${percent(run.audit_share)} of the time`, "in checks and replays, as workers measure it")
-      : figure("Audit overhead", "Not reported", `${percent(run.replay_share)} of micro-batches are replayed`),
   ];
 }
 

@@ -8,14 +8,12 @@ import os
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from time import perf_counter
 from typing import Any, NamedTuple
 
 import cffi
 import numpy as np
 import xxhash
 
-from replayaudit.exact.stopwatch import audit_time
 from replayaudit.job import Array
 
 #: C parameters: a tile's first row and last plus one, then the matrices' rows and columns.
@@ -326,9 +324,7 @@ class Kernels:
         Returns:
             Their share of the sketch. Bit 63 is set if they hold anything but integers in range.
         """
-        began_s = perf_counter()
         value: int = self._sketch(tile.start, tile.stop, *keyed.arguments)
-        audit_time.spent_s += perf_counter() - began_s
         return value
 
     def read(self, what: Pass, tile: slice, results: Array) -> None:
@@ -340,9 +336,7 @@ class Kernels:
                 projections.
             results: A uint64 vector, to which these rows' share of each reading is added.
         """
-        began_s = perf_counter()
         self._read(what.native, what.count, tile.start, tile.stop, _at(results))
-        audit_time.spent_s += perf_counter() - began_s
 
     def dots(self, what: Dots, results: Array) -> None:
         """Takes inner products modulo the prime.

@@ -7,7 +7,6 @@ state is set aside while an inquest finds the error (disputes.py).
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
-from time import perf_counter
 
 import numpy as np
 
@@ -15,7 +14,6 @@ from replayaudit.digest import digest, draw
 from replayaudit.evidence_pb2 import Chip, Claim, Grade, Work
 from replayaudit.exact import saving
 from replayaudit.exact.disputes import ExactInquest, own_alarm
-from replayaudit.exact.stopwatch import audit_time
 from replayaudit.exact.world import ExactWorld
 from replayaudit.group import rendezvous
 from replayaudit.job import Array, Gradient, Outcome, PeerLostError, Update
@@ -58,7 +56,6 @@ class Stepper:
     ) -> None:
         self.world, self._settings, self._sampling = world, settings, sampling
         self.manager = Manager(world, settings, self._write, open_claims, saved)
-        self._began_s, self._spent_before_s = perf_counter(), audit_time.spent_s
         self._checks_were_exact = False  # in the last step, on every rank
 
     def step(self) -> None:
@@ -98,8 +95,6 @@ class Stepper:
             if sampled:
                 self.manager.sample_passed()
             self._commit(draft, grade)
-            spent_s = audit_time.spent_s - self._spent_before_s
-            world.spool.audit_share = spent_s / (perf_counter() - self._began_s)
             return
 
         state, inquest = self._set_aside(), self._open_inquest(reasons[0])
@@ -131,8 +126,7 @@ class Stepper:
             return [], 0
         audited, replays, mismatch = world.roster.audited_by(world.rank, sample.pairing), [], 0
         for part in sample.parts:
-            with audit_time.running():
-                outcome = world.job.replay_part(world.step, audited, part)
+            outcome = world.job.replay_part(world.step, audited, part)
             replays.append(world.claim(world.gradient_work(audited, part), outcome, replay=True))
             own = gradient.parts[part]
             mismatch += draw(world.rank, part, own.fingerprint, own.checksum)

@@ -70,9 +70,6 @@ class Spool:
     def __init__(
         self, folder: Path, run: str, chip: Chip, service: str, membership: Membership | None = None
     ) -> None:
-        #: The share of training time that this worker spends on the audit. It is sent with each
-        #: record.
-        self.audit_share = 0.0
         self._membership = membership
         self._folder, self._run, self._chip, self._service = folder, run, chip, service
         self._claim_log = folder / "claims" / f"{run}.{chip.name.replace('/', '_')}.log"
@@ -302,8 +299,7 @@ class Spool:
         in_reserve: bool = False,
     ) -> Path:
         evidence.MergeFrom(Evidence(run=self._run, sender=self._chip, membership=self._membership))
-        evidence.dropped, evidence.audit_share = self._dropped, self.audit_share
-        evidence.format = formats.EVIDENCE
+        evidence.dropped, evidence.format = self._dropped, formats.EVIDENCE
         body = evidence.SerializeToString()
         record = b"RAE%d" % formats.SPOOL + zlib.crc32(body).to_bytes(4, "little") + body
         tags = self._tags(record) if folder == self._overflow else ""

@@ -256,7 +256,6 @@ class StepAudit:
             with self._auditing():
                 self._stepper.end_update()
                 self._stage = "between steps"
-                self._world.spool.audit_share = self._share_since(self._started_at)
 
     def finish(self) -> None:
         """Verifies the last update, and tells the service that the job has ended.
