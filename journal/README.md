@@ -64,5 +64,6 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [Release 0.2](release-0.2.md): the README, a rehearsal in your own script, the site and the wheel |
 | | [Naming the chip that damages messages in a PyTorch job](links-in-a-collective.md) |
 | | [An independent review for the release](independent-review-for-the-release.md), also across machines |
+| | [A stop that is easy to act on](stops-and-cost.md), and no figure for the cost |
 | | [What a restart must check](what-a-restart-must-check.md) |
 | | [An independent review of the speed work](independent-review-of-the-speed-work.md) |

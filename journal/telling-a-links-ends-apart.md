@@ -100,7 +100,7 @@ lets each chip draw its own messages.
 
 ## Results
 
-These are from the rule of two links. With three, the last row gave 128 of 128.
+These are from the rule of two links. With three, `scenarios/links.toml` named all nine chips at step 10,100, and no other, and the last row gave 128 of 128.
 
 | run | result |
 |---|---|

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -30,6 +31,9 @@ func TestWhatAnOperatorSees(t *testing.T) {
 	c.write(fixture.Reports("run", 30, pb.Grade_tainted, fixture.Checkpoint(t, c.dir, 30))...)
 	expect(t, "verdicts run"+c.service, exitFinding, "h2w0 on host h2", "step 25", "h0w0", "h1w0")
 	expect(t, "verdicts run --json"+c.service, exitFinding, `"step": 25`)
+	_, id, _ := strings.Cut(expect(t, "verdicts run"+c.service, exitFinding), ", verdict ")
+	bundle := filepath.Join(t.TempDir(), "chip.zip")
+	expect(t, "export "+strings.TrimSpace(id)+" --out "+bundle+c.service, 0, "Wrote "+bundle, "no reproducer")
 	expect(t, "status run"+c.service, exitFinding, "1 chip named")
 	if path := expect(t, "resume run"+c.service, 0); path != newer.Path+"\n" {
 		t.Errorf("resume printed %q", path)

@@ -31,9 +31,9 @@ Run it as the job's user, on a healthy machine like the job's that sees the run'
 reproducer gets made-up inputs, unless --with-data asks for the job's own weights and data.
 
 Exit codes:
-  0  the bundle has a reproducer
-  1  it has only the verdict and its claims`,
-		Example: "  replayaudit export df32aa59c7a509d1 --out h2w1.zip",
+  0  the bundle is written, with a reproducer if the job saved a call
+  1  the job saved a call, but this machine could not make a reproducer of it`,
+		Example: "  replayaudit export df32aa59c7a509d1 --out h2w1.zip\n  replayaudit export df32aa59c7a509d1 --service out/replayaudit  # a job that has its own service",
 		Args:    cobra.ExactArgs(1),
 	}
 	out := export.Flags().String("out", "", "the file to write (default verdict-ID.zip)")
@@ -52,7 +52,8 @@ Exit codes:
 		}
 		fmt.Fprintf(q.out, "Wrote %s, about %s (serial %s).\n", bundle, v.Chip, v.Serial)
 		if _, err := os.Stat(call); err != nil {
-			return exitError{exitFinding, fmt.Errorf("it has no reproducer, since the job saved no call or this machine cannot see it: %w", err)}
+			fmt.Fprintf(q.out, "It has the verdict and its claims. There is no reproducer, since this machine sees no saved call at %s.\n", call)
+			return nil
 		}
 		flags := []string{"--add", call}
 		if *withData {

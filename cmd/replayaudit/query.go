@@ -68,6 +68,8 @@ type query struct {
 	out, err io.Writer
 	// folder is the RUN argument, if that was given as a folder.
 	folder string
+	// ownService is the folder whose embedded service is asked, if one is.
+	ownService string
 }
 
 // addQuery adds to root a command that queries the service. It gives cmd the shared flags and help. If the
@@ -87,12 +89,8 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 		service := addresses()
 		noService := !cmd.Flags().Changed("service") && os.Getenv("REPLAYAUDIT_SERVICE") == ""
 		if takesRun && len(args) > 0 {
-			// With a framework, the run is known by its output folder, and the audit's own folder is inside
-			// that.
-			inside := filepath.Join(args[0], "replayaudit")
-			_, missing := os.Stat(filepath.Join(inside, "run.json"))
-			if missing == nil && (strings.Contains(args[0], "/") || noService && embedded.Exists(inside)) {
-				args[0] = inside + "/"
+			if inside := auditFolder(args[0]); inside != args[0] && (strings.Contains(args[0], "/") || noService && embedded.Exists(inside)) {
+				args[0] = inside
 			}
 		}
 		byFolder := takesRun && len(args) > 0 && strings.Contains(args[0], "/")
@@ -106,6 +104,7 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 				return exitError{exitUnreachable, fmt.Errorf("the run's own service did not start: %w", err)}
 			}
 			defer stop()
+			q.ownService = service
 			q.service, err = client.NewAs(nil, address)
 			if err != nil {
 				return err
@@ -122,6 +121,16 @@ func addQuery(cmd *cobra.Command, run func(ctx context.Context, q *query, args [
 		return run(cmd.Context(), q, args)
 	}
 	root.AddCommand(cmd)
+}
+
+// auditFolder returns the audit's own folder, if folder is a framework's output folder that holds one.
+// Otherwise it returns folder.
+func auditFolder(folder string) string {
+	inside := filepath.Join(folder, "replayaudit")
+	if _, err := os.Stat(filepath.Join(inside, "run.json")); err == nil {
+		return inside + "/"
+	}
+	return folder
 }
 
 // runIn returns the name of the run that a folder belongs to.

@@ -33,7 +33,13 @@ Exit codes:
 		if err != nil {
 			return err
 		}
-		return q.print(all, func() { printVerdicts(q.out, all.Verdicts); printDoubtful(q.out, all.Doubtful) }, findingIf(len(all.Verdicts) > 0))
+		return q.print(all, func() {
+			printVerdicts(q.out, all.Verdicts)
+			if len(all.Verdicts) > 0 && q.ownService != "" {
+				fmt.Fprintf(q.out, "\nFor the chip's vendor: replayaudit export %s --service %s\n", all.Verdicts[0].Id, q.ownService)
+			}
+			printDoubtful(q.out, all.Doubtful)
+		}, findingIf(len(all.Verdicts) > 0))
 	})
 }
 

@@ -9,6 +9,9 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -99,6 +102,15 @@ func Reach(ctx context.Context, folder string, log *slog.Logger) (address string
 	}
 	stop()
 	return "", nil, context.Cause(ctx)
+}
+
+// Proxy passes requests on to the service of the run in folder. That service's own port changes whenever
+// another process takes it over, as when the job ends.
+func Proxy(folder string) http.Handler {
+	return &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		address, _ := os.ReadFile(addressFile(folder))
+		r.SetURL(&url.URL{Scheme: "http", Host: string(address)})
+	}}
 }
 
 // ship runs an agent for each host's spool, as it appears.

@@ -3,9 +3,11 @@
 import importlib.metadata
 import io
 import json
+import logging
 import os
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -93,16 +95,24 @@ def test_nanogpts_kind_of_script_restarts_bit_for_bit(tmp_path, service):
     assert not (tmp_path / "checkpoints" / "attempt-2-step-5").exists()
 
 
-def pretend_another_version():
+def pretend_version(pretended):
     version = importlib.metadata.version
-    importlib.metadata.version = lambda name: "9.0.0" if name == "transformers" else version(name)
+    importlib.metadata.version = lambda name: pretended if name == "transformers" else version(name)
+    logging.getLogger("replayaudit").addHandler(logging.StreamHandler(said := io.StringIO()))
+    return said.getvalue
 
 
 def test_the_launcher_never_trains_unaudited_in_silence(tmp_path, service):
     [own_loop] = Job(tmp_path, service, EXAMPLES / "ddp_plain.py", ranks=1).train()
     assert "an optimizer stepped outside the training loops" in own_loop.error
-    job = Job(tmp_path, service, EXAMPLES / "trainer.py", pretend_another_version, ranks=1)
+    job = Job(tmp_path, service, EXAMPLES / "trainer.py", partial(pretend_version, "9.0.0"), 1)
     assert "transformers 9.0.0 is not supported" in job.train(tmp_path)[0].error
+
+
+def test_a_neighbouring_version_is_audited_with_a_warning(tmp_path, service):
+    job = Job(tmp_path, service, EXAMPLES / "trainer.py", partial(pretend_version, "5.26.1"))
+    assert "transformers 5.26.1 is not tested" in job.train(tmp_path, faults=[fault(5)])[0].seen
+    assert job.named == [("h1/cpu1", 5)]
 
 
 def test_a_first_run_needs_no_set_up_and_a_second_resumes_it(tmp_path):

@@ -1,6 +1,7 @@
 """`World`: one rank's view of the whole job, from the rendezvous until the group breaks or ends."""
 
 import contextlib
+import logging
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
@@ -16,6 +17,8 @@ from replayaudit.record.spool import Spool
 
 #: Is called with the kind and the fields of each event, such as an alarm. See docs/standin.md.
 Observer = Callable[[str, dict[str, Any]], None]
+
+log = logging.getLogger("replayaudit")
 
 
 @dataclass(slots=True)
@@ -38,6 +41,8 @@ class World:
     conviction_step: int = 0
     #: `Job.data_order`, for an exact job. The run's folder records it for each attempt.
     data_order: str = ""
+    #: The step and the text of this rank's last `log_alarm`.
+    last_alarm: tuple[int, str] = (0, "")
     #: The first attempt of these chips together, by which the run's folder knows their launch.
     first_attempt: int = 0
     #: The named chips that the job has trained on. The same on every rank.
@@ -63,6 +68,12 @@ class World:
     def notify(self, kind: str, **fields: Any) -> None:
         """Passes an event to the job's observer."""
         self.observer(kind, {"attempt": self.lineage.attempt, "step": self.step, **fields})
+
+    def log_alarm(self, step: int, what: str) -> None:
+        """Says which of this chip's operators was wrong, now and again if the job stops for it."""
+        text = f"{self.chip.name}, step {step}, {what}"
+        self.last_alarm = step, text
+        log.warning("%s", text)
 
     def advance(self, state: str, grade: Grade, *evidence: bytes | int | str) -> None:
         """Commits the step in progress, which led to `state` and earned `grade`."""

@@ -44,6 +44,7 @@ class Finding:
     convicted: dict[str, Chip] = field(default_factory=dict)  #: by serial
     spoiled: bool = False  #: this step's result is wrong, or may be
     unresolved: str = ""  #: why the error could not be traced to a chip
+    suspects: set[str] = field(default_factory=set)  #: the names of the chips that it may be
     damaged_link: str = ""  #: describes a link that damaged a message, which a repair can avoid
     witnesses_disagree: bool = False
 
@@ -85,6 +86,8 @@ class Inquest:
             if arrived in ruling.convicted and ruling.right[0].fingerprint == link.sent:
                 finding.convicted[chip.serial] = chip
                 case.doubts.extend(doubts_about(world, case.work, [chip], by_sample=False))
+        if not finding.convicted:
+            finding.suspects.update((link.sender.name, link.receiver.name))
         self._witness_pool.close(case)
 
     def _cases(self, mine: Iterable[Claim]) -> list[CaseFile]:
@@ -188,6 +191,7 @@ class Inquest:
             ruling.spoils_training or ruling.unresolved or self._witness_pool.overflowed
         )
         finding.unresolved = finding.unresolved or case.note
+        finding.suspects.update(chip.name for chip in case.suspects)
         if self._witness_pool.overflowed:
             finding.unresolved = "too many chips raised an alarm to replay the work of all"
 
@@ -202,6 +206,7 @@ class Inquest:
         self.finding.spoiled, self.finding.unresolved = True, note
         work = world.work(Work.exchange, digest(world.lineage.state))
         suspects = (suspects or world.roster.chips)[:MAX_SUSPECTS]
+        self.finding.suspects.update(chip.name for chip in suspects)
         if len(suspects) == MAX_SUSPECTS < len(world.roster.chips):
             note += "; there may be more suspects than are listed"
         doubts = doubts_about(world, work, by_sample[:MAX_DISSENTERS], by_sample=True)

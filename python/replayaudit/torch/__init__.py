@@ -13,6 +13,7 @@ can replay a call without having the model or the data. To read the code:
 5. checkpoint/: finding the job's state, saving it, and loading it.
 
 settings.py, preflight.py and group.py set the audit up. estimate/ predicts its cost.
+stopping.py has the last lines of a job that is stopped.
 """
 
 from replayaudit.manager import StoppedError

@@ -401,8 +401,7 @@ class Stepper(ABC):
                 phase.dispute = self._witness.cross_check(phase.log.samples, phase.step, pairing)
                 Rehashing.enabled = rehashing
             for alarm in phase.log.alarms[:1]:
-                where = f"{world.chip.name}, step {phase.step}, {alarm.operator.name}"
-                log.warning("%s: %s", where, alarm.reason)
+                world.log_alarm(phase.step, f"{alarm.operator.name}: {alarm.reason}")
             fields[f"{name} alarms"] = phase.log.alarm_count
             fields[f"{name} disputes"] = bool(phase.dispute)
             fields[f"{name} exchange"] = phase.exchanges.imbalance().total() + int(wrong_sum)

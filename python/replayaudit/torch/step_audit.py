@@ -30,7 +30,7 @@ from replayaudit.manager import StoppedError, admit
 from replayaudit.record import reporting
 from replayaudit.record.folder import RunFolder
 from replayaudit.record.spool import Spool
-from replayaudit.torch import preflight
+from replayaudit.torch import preflight, stopping
 from replayaudit.torch.check import compiled
 from replayaudit.torch.check.levels import Coverage, level_of
 from replayaudit.torch.checkpoint import buckets, restart
@@ -425,12 +425,16 @@ class StepAudit:
             return
         self.failure = error if isinstance(error, Exception) else RuntimeError(repr(error))
         self._unwatch()
+        if isinstance(error, StoppedError):
+            stopping.hide_traceback(error)
         if isinstance(error, StoppedError) and self._joined:
             chips = {c.serial: c for c in self._world.roster.chips if c.name in error.convicted}
             if chips and not self._proof:
                 newest = self._stepper.step_log.previous
                 error.add_note(step_log.advice(self._world, self._settings.run, newest, chips))
             with contextlib.suppress(PeerLostError):
+                if not self._proof:
+                    error.add_note(stopping.explain(error, self._world, self._settings))
                 self._shut_down()
         elif isinstance(error, PeerLostError) or self.report_only:
             if self._joined:  # so that peers who wait for this rank fail at once

@@ -43,16 +43,16 @@ class Adapter(NamedTuple):
 
     module: str  #: in this package
     distribution: str
-    versions: tuple[str, ...]  #: those that it was tested with, as MAJOR.MINOR
+    version: str  #: the one that it was tested with, as MAJOR.MINOR
 
 
 #: By the framework's module whose import installs the adapter.
 ADAPTERS = {
-    "transformers.trainer": Adapter("trainer", "transformers", ("5.27",)),
-    "lightning.pytorch.trainer.trainer": Adapter("lightning", "lightning", ("2.6",)),
-    "deepspeed.runtime.engine": Adapter("deepspeed", "deepspeed", ("0.20",)),
-    "torchtitan.trainer": Adapter("titan", "torchtitan", ("0.4",)),
-    "megatron.core": Adapter("megatron", "megatron-core", ("0.16",)),
+    "transformers.trainer": Adapter("trainer", "transformers", "5.27"),
+    "lightning.pytorch.trainer.trainer": Adapter("lightning", "lightning", "2.6"),
+    "deepspeed.runtime.engine": Adapter("deepspeed", "deepspeed", "0.20"),
+    "torchtitan.trainer": Adapter("titan", "torchtitan", "0.4"),
+    "megatron.core": Adapter("megatron", "megatron-core", "0.16"),
 }
 
 
@@ -67,7 +67,8 @@ def install(**options: Any) -> None:
             framework's output folder, and `run` is that output folder's name.
 
     Raises:
-        SetupError: If the framework's version is not supported. From now on it is also raised if an
+        SetupError: If the framework has another major version than the one that was tested, or
+            lacks what its adapter needs. From now on it is also raised if an
             optimizer steps outside an audit, so that a job cannot go unaudited by mistake.
     """
     _given.append(options)
@@ -83,14 +84,17 @@ def install(**options: Any) -> None:
     def adapt(name: str) -> None:
         adapter = ADAPTERS[name]
         version = importlib.metadata.version(adapter.distribution)
-        known = version.startswith(tuple(f"{each}." for each in adapter.versions))
-        if known or os.environ.get("REPLAYAUDIT_ANY_VERSION") == "1":
+        found, advice = f"{adapter.distribution} {version}", f"Install {adapter.version}"
+        same_major = version.split(".")[0] == adapter.version.split(".")[0]
+        if not (same_major or os.environ.get("REPLAYAUDIT_ANY_VERSION") == "1"):
+            complain(f"{found} is not supported. {advice}, or try with REPLAYAUDIT_ANY_VERSION=1")
+            return
+        if not version.startswith(f"{adapter.version}.") and os.environ.get("RANK", "0") == "0":
+            log.warning("replayaudit: %s is not tested, only %s", found, adapter.version)
+        try:
             importlib.import_module(f"{__name__}.{adapter.module}").install(**options)
-        else:
-            complain(
-                f"{adapter.distribution} {version} is not supported, only "
-                f"{' and '.join(adapter.versions)}. To try it anyway, set REPLAYAUDIT_ANY_VERSION=1"
-            )
+        except (ImportError, AttributeError) as error:
+            complain(f"{found} lacks something that the audit needs ({error}). {advice}")
 
     def refuse_unaudited(*_: Any) -> None:
         if not StepAudit.active:

@@ -78,7 +78,7 @@ class SharedValues:
             world.spool.case_file(CaseFile(work=work, suspects=suspects[:MAX_SUSPECTS], note=note))
         lineage.grade = Grade.tainted
         lineage.first_bad.CopyFrom(Point(attempt=lineage.attempt, step=world.step))
-        return Finding(spoiled=True, unresolved=note)
+        return Finding(spoiled=True, unresolved=note, suspects={chip.name for chip in suspects})
 
     def vote(
         self, small_state: Mapping[str, Any], framework: Mapping[str, Any] | None = None

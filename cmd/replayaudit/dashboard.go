@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/replayaudit/replayaudit/internal/embedded"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use:   "dashboard FOLDER",
+		Short: "Open the dashboard of a job that has its own service",
+		Long: `Serve the dashboard of a one-machine job until interrupted, and open it in a browser if there is a
+display. It works during the job and after it. A shared service needs no command: each node serves the page at /.`,
+		Example: "  replayaudit dashboard out/replayaudit",
+		Args:    cobra.ExactArgs(1),
+	}
+	port := cmd.Flags().Uint16("port", 0, "the port on 127.0.0.1, as for an SSH tunnel (default any free one)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx, folder := cmd.Context(), auditFolder(args[0])
+		if !embedded.Exists(folder) {
+			return exitError{exitUnknownRun, fmt.Errorf("%s holds no job with a service of its own; for a shared service, browse to any of its nodes", folder)}
+		}
+		slog.SetLogLoggerLevel(slog.LevelError)
+		_, stop, err := embedded.Reach(ctx, folder, slog.Default())
+		if err != nil {
+			return exitError{exitUnreachable, fmt.Errorf("the run's own service did not start: %w", err)}
+		}
+		defer stop()
+		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", *port))
+		if err != nil {
+			return err
+		}
+		page := fmt.Sprintf("http://%s/", listener.Addr())
+		fmt.Fprintf(cmd.OutOrStdout(), "The dashboard is at %s until you press Ctrl-C.\nTo the commands that it suggests, add: --service %s/\n", page, filepath.Clean(folder))
+		if os.Getenv("DISPLAY")+os.Getenv("WAYLAND_DISPLAY") != "" {
+			go func() { _ = exec.Command("xdg-open", page).Run() }()
+		}
+		web := &http.Server{Handler: embedded.Proxy(folder), ReadHeaderTimeout: 10 * time.Second}
+		context.AfterFunc(ctx, func() { web.Close() })
+		if err := web.Serve(listener); ctx.Err() == nil {
+			return err
+		}
+		return nil
+	}
+	root.AddCommand(cmd)
+}

@@ -1,0 +1,75 @@
+"""The last lines of a job that the audit has stopped: what was wrong, and how to go on."""
+
+import contextlib
+import json
+import os
+import shlex
+import sys
+import time
+import traceback
+from pathlib import Path
+from types import TracebackType
+
+from replayaudit.group.world import World
+from replayaudit.manager import StoppedError
+from replayaudit.record.files import write_file
+from replayaudit.torch.settings import TorchSettings
+
+#: The most chips or hosts that a line lists.
+MAX_LISTED = 8
+
+
+def explain(stop: StoppedError, world: World, settings: TorchSettings) -> str:
+    """Gives the step, the chip, its alarm, and what to do. All ranks call it."""
+    accused = stop.convicted or stop.suspects
+    step, alarm = world.last_alarm
+    relevant = step >= world.step and (world.chip.name in accused or not accused)
+    alarm = world.side_channel.all_reduce(alarm.encode() if relevant else b"", max).decode()
+    run = shlex.quote(str(settings.folder))
+    if settings.service:
+        run += f" --service {settings.service}"
+
+    lines, first = [f"replayaudit stopped the job at step {world.step}."], "deal with that"
+    if stop.convicted:
+        lines.append(f"  Faulty chip: {_listed(stop.convicted)}")
+        hosts = {chip.host for chip in world.roster.chips if chip.name in stop.convicted}
+        first = f"replace host {_listed(sorted(hosts))}"
+    elif stop.suspects:
+        lines.append(f"  Nobody is named. Suspects: {_listed(stop.suspects)}")
+        first = "swap out the suspects if you can"
+    if alarm:
+        lines.append(f"  Alarm: {alarm}")
+    lines.append(
+        f"  The evidence: replayaudit {'dashboard' if settings.embedded else 'status'} {run}"
+    )
+    lines.append(f"  The checkpoint to resume from: replayaudit resume {run}")
+    lines.append(f"  To go on, {first}, and launch the job again with the same command.")
+    return "\n".join(lines)
+
+
+def hide_traceback(stop: StoppedError) -> None:
+    """If the script does not catch this error, the job ends on its message and notes alone.
+
+    torchrun prints its own report after all that the ranks print, and ends that with the error
+    file of the rank that failed first. So the message goes there too.
+    """
+    # torchrun dates the failures of ranks that it kills, in whole seconds. This must be earlier.
+    stopped_at, previous_hook = int(time.time()) - 1, sys.excepthook
+
+    def hook(kind: type[BaseException], error: BaseException, trace: TracebackType | None) -> None:
+        if error is stop:
+            trace = error.__traceback__ = None
+            if error_file := os.environ.get("TORCHELASTIC_ERROR_FILE"):
+                text = "".join(traceback.format_exception_only(stop)).rstrip()
+                details = {"py_callstack": text, "timestamp": stopped_at}
+                report = json.dumps({"message": {"message": str(stop), "extraInfo": details}})
+                with contextlib.suppress(OSError):
+                    write_file(Path(error_file), report.encode())
+        previous_hook(kind, error, trace)
+
+    sys.excepthook = hook
+
+
+def _listed(names: list[str]) -> str:
+    more = len(names) - MAX_LISTED
+    return ", ".join(names[:MAX_LISTED]) + (f" and {more} more" if more > 0 else "")
