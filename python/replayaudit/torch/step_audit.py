@@ -29,7 +29,7 @@ from replayaudit.manager import StoppedError, admit
 from replayaudit.record import reporting
 from replayaudit.record.folder import RunFolder
 from replayaudit.record.spool import Spool
-from replayaudit.torch import preflight
+from replayaudit.torch import preflight, stopping
 from replayaudit.torch.check.coverage import Coverage
 from replayaudit.torch.check.levels import level_of
 from replayaudit.torch.checkpoint import buckets, restart
@@ -392,11 +392,15 @@ class StepAudit:
             return
         self.failure = error if isinstance(error, Exception) else RuntimeError(repr(error))
         self._unwatch()
+        if isinstance(error, StoppedError):
+            stopping.hide_traceback(error)
         if isinstance(error, StoppedError) and self._joined:
             chips = {c.serial: c for c in self._world.roster.chips if c.name in error.convicted}
             if chips and not self._proof:
                 error.add_note(self._stepper.advice(chips))
             with contextlib.suppress(PeerLostError):
+                if not self._proof:
+                    error.add_note(stopping.explain(error, self._world, self._settings))
                 self._shut_down()
         elif isinstance(error, PeerLostError) or self.report_only:
             if self._joined:  # so that peers who wait for this rank fail at once
