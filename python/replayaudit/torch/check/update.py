@@ -163,7 +163,7 @@ class UpdateCheck:
         evidence = None
         if size_bytes <= self._spare_bytes or (on_host and not self._pairs):
             self._spare_bytes -= size_bytes
-            reason = f"{before.operator.name} gave two results"
+            reason = "it gave two results"
             values = [each.detach().clone() for each in outputs if on_host]
             evidence = Evidence(before.copy(), first, reason, values=values)
         self._pairs.append((first, again, evidence))

@@ -115,7 +115,7 @@ class Recorder:
     def alarm(self) -> str:
         """Why the chip seems to have contradicted itself, or ""."""
         if self.failed_a_check():
-            return self.evidence[0].reason if self.evidence else "a product failed its checksum"
+            return "a product failed its check"
         return self.recomputation_alarm()
 
     def forward_part(self) -> StepClaim:
@@ -213,7 +213,7 @@ class Recorder:
         self._failed.append(wrong := made.check()[0])
         self._tolerances.append(made.tolerance)  # type: ignore[arg-type]
         if self._is_evidence(call, wrong):
-            reason = f"{call.operator.name} failed its checksum"
+            reason = "it failed its checksum"
             self.evidence.append(Evidence.of(call, [result], reason=reason, failed_checksum=True))
         return result, True
 
@@ -228,7 +228,7 @@ class Recorder:
         pairs = zip(map(fingerprint, outputs), map(fingerprint, again), strict=True)
         self._failed.append(wrong := sum(x != y for x, y in pairs))
         if self._is_evidence(call, wrong):
-            reason, other = f"{call.operator.name} gave two results", (None, result_of(again))
+            reason, other = "it gave two results", (None, result_of(again))
             self.evidence.append(Evidence.of(before, outputs, reason=reason, other=other))
         return result, True
 

@@ -258,6 +258,7 @@ class CallInquest(Inquest):
     def _claim(self, evidence: Evidence, replay: bool, by_sample: bool) -> Claim:
         work = self.witness.offer(evidence)
         self._evidence[work.inputs] = evidence
+        self._world.log_alarm(work.step, f"{evidence.call.operator.name}: {evidence.reason}")
         claim = self.witness.claim(work, evidence.result, replay)
         claim.found_by_sample = by_sample
         return claim

@@ -175,7 +175,7 @@ class Runner:
         """Takes the tally of a run whose recorder has been resolved."""
         recorder, alarm = run.recorder, run.recorder.alarm()
         if alarm:
-            log.warning("%s, step %d: %s", self._world.chip.name, self._world.step, alarm)
+            self._world.log_alarm(self._world.step, alarm)
         run.sums = tally(alarms=bool(alarm), **fields)
         run.about_me = recorder.forward_part() if self.forward_only else recorder.claim
         run.alarmed = bool(alarm)
