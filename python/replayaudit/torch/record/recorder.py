@@ -63,7 +63,7 @@ class Recorder:
         self._weights: list[int] = []
         self._extremes: list[Any] = []
         self._seen = Counter[int]()  # forward products by form, since the last gradient
-        self._forward_forms: set[int] = set()
+        self._operators: dict[int, str] = {}  # of the forward pass, by form
         self._saved_shapes: set[torch.Size] = set()
         self._reduced: set[int] = set()
         self._node_counts = {threading.get_ident(): internals.node_count()}
@@ -115,7 +115,8 @@ class Recorder:
     def alarm(self) -> str:
         """Why the chip seems to have contradicted itself, or ""."""
         if self.failed_a_check():
-            return "a product failed its check"
+            known = (f"{each.call.operator.name}: {each.reason}" for each in self.evidence)
+            return next(known, "a product failed its checksum")
         return self.recomputation_alarm()
 
     def forward_part(self) -> StepClaim:
@@ -125,7 +126,7 @@ class Recorder:
         return any(self._failed)
 
     def recomputation_alarm(self) -> str:
-        return self._recomputation.alarm(self.claim)
+        return self._recomputation.alarm(self.claim, self._operators)
 
     @property
     def evidence_is_complete(self) -> bool:
@@ -171,7 +172,7 @@ class Recorder:
         form = number_for(b.shape[-2:], b.stride(-1) == 1, a.stride(-1) == 1, a.dim())
         backward, place = internals.in_backward(), -1
         if backward:
-            twice = form in learned.trusted and form in self._forward_forms
+            twice = form in learned.trusted and form in self._operators
             if a.stride(-1) != 1 and b.shape in self._saved_shapes:
                 self._add(Entry.REREAD, 0, b)
         else:
@@ -183,8 +184,8 @@ class Recorder:
                 self._add(Entry.SAVED, form, a)
         call.checksum = level.checksums if self.checks_all or not twice else ""
         result, checked = self._checked(call) if call.checksum else (self._run(call)[0], False)
-        if not backward or form in self._forward_forms:
-            place = self._add_result(form, backward, [result])
+        if not backward or form in self._operators:
+            place = self._add_result(call, form, backward, [result])
         matrix = result if backward else b
         self._matrices[backward][matrix.shape[-2] * matrix.shape[-1]] += matrix.numel()
         self._arithmetic += (arithmetic := products.arithmetic(func, call.args))
@@ -197,7 +198,9 @@ class Recorder:
         result = self._twice(call)[0] if twice else self._run(call)[0]
         if "backward" not in call.operator.name:
             # The second output is the log-sum-exp, which feeds no product.
-            self._add_result(number_for(call.operator.name), internals.in_backward(), result[:2])
+            self._add_result(
+                call, number_for(call.operator.name), internals.in_backward(), result[:2]
+            )
         return result
 
     def _checked(self, call: Call) -> tuple[Any, bool]:
@@ -278,13 +281,13 @@ class Recorder:
         self._reduced |= buffers
         return list(call.sent) if call.pattern == "scatter" or self.all_reduces_compare else []
 
-    def _add_result(self, form: int, backward: bool, outputs: Sequence[Tensor]) -> int:
+    def _add_result(self, call: Call, form: int, backward: bool, outputs: Sequence[Tensor]) -> int:
         for index, each in enumerate(outputs):
             self._add(Entry.RECOMPUTED if backward else Entry.FORWARD, form + index, each)
             if not backward:
                 self._seen[form + index] += 1
         if not backward:
-            self._forward_forms.add(form)
+            self._operators[form] = call.operator.name
         return len(self.claim.values) - 1
 
     def _add(self, kind: Entry, form: int, tensor: Tensor | None) -> None:
