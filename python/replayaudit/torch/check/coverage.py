@@ -69,7 +69,7 @@ class Coverages:
         """
         level, world = self._level, self._world
         shares = recorder.checked_share(), recorder.seen_share(), recorder.tolerance()
-        self._steps.append(Coverage(*shares, tuple(self._unseen(bool(learned.twice), samples))))
+        self._steps.append(Coverage(*shares, tuple(self._unseen(bool(learned.trusted), samples))))
         screened = bool(level.checksums) and not self.short
         if self.falls_short(recorder) and world.lineage.grade == Grade.screened:
             log.warning(

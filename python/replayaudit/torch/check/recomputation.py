@@ -20,8 +20,9 @@ class Recomputation:
     def __init__(self) -> None:
         #: The forms whose recomputed results all matched.
         self.trusted: set[int] = set()
-        #: The products that were recomputed, and so need no checksum.
-        self.twice: set[Site] = set()
+        #: The products that were recomputed, and so need no checksum. At first it has a site that
+        #: no job has, so that every product's input is claimed, and `reread` is learned at once.
+        self.twice: set[Site] = {(0, 0)}
         #: Those that were not, but whose input the backward pass read again with the same bits. An
         #: eager recomputation stops before a layer's last product, and only this sees its input.
         self.reread: set[Site] = set()

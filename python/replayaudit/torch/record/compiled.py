@@ -28,6 +28,8 @@ class Kernels:
     def __init__(self) -> None:
         #: A hash of all that have run since the recorder last set it.
         self.ran = 0
+        #: The names of those, and of any that have been loaded since.
+        self.seen: set[str] = set()
         #: If set, it is given each kernel and its arguments, and must run it.
         self.tracer: Callable[[Operator, Any], Any] | None = None
         #: Whether a graph's new buffers are zeroed, so that they are the same on every chip.
@@ -62,6 +64,7 @@ class Kernels:
                 ) if method in ("cpp_pybinding", "triton"):
                     source = [method, *map(ast.literal_eval, args)]
                     operator = self._describe(source, names[name])
+                    self.seen.add(operator.name)
                     run = functools.partial(self._run, operator, draw(operator.name))
                     names[name] = SimpleNamespace(run=run) if method == "triton" else run
         for name in [name for name in names if name.startswith("empty_strided")]:
@@ -90,6 +93,7 @@ class Kernels:
 
     def _run(self, operator: Operator, number: int, *args: Any, **_stream: Any) -> Any:
         self.ran = hash((self.ran, number))
+        self.seen.add(operator.name)
         return self.tracer(operator, args) if self.tracer else operator.run(*args)
 
     def _allocate(self, allocate: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:

@@ -75,6 +75,7 @@ class Recorder:
         #: The elements of matrices that products read forward, and wrote backward, by their size.
         self._matrices = Counter[int](), Counter[int]()
         self._trained: dict[int, torch.Size] = {}
+        KERNELS.seen = set()
         KERNELS.ran = number_for(kernel_switches(device.type == "cpu"))
 
     def on_call(
@@ -236,9 +237,11 @@ class Recorder:
         return result, True
 
     def _is_evidence(self, call: Call, wrong: Fingerprint) -> bool:
-        """Not if its inputs are NumPy's too, since another thread may have been writing them."""
+        """Not if it reads data that is NumPy's too, which another thread may have been writing."""
         is_known = type(wrong) is int and wrong and len(self.evidence) < MAX_EVIDENCE
-        return bool(is_known) and all(t.untyped_storage().resizable() for t in call.tensors())
+        return bool(is_known) and all(
+            t.requires_grad or t.untyped_storage().resizable() for t in call.tensors()
+        )
 
     def _collective(self, call: collectives.Collective, launch: Callable[[], Any]) -> Any:
         ranks, claim = dist.get_process_group_ranks(call.group), self.claim

@@ -72,7 +72,7 @@ class GradientAudit:
 
     @property
     def replicas_replay(self) -> bool:
-        return self._runner.pairing.count > 1 and self._unrepeatable < MAX_UNREPEATABLE
+        return self._runner.pairing.count > 1
 
     def is_due(self, step: int) -> bool:
         """Whether a step will be sampled, whatever its alarms say."""
@@ -110,7 +110,8 @@ class GradientAudit:
             if runs == MAX_REPAIR_RUNS:
                 break
             rendezvous.begin_attempt(world)  # The recorded cases are about the wrong run.
-            run, changed, self._owed = self._runner.retry(gradient, repairs), (), True
+            run, changed = self._runner.retry(gradient, repairs), ()
+            self._owed = gradient.redone = True
         self._response.manager.rescue(last_chance=True)
         raise StoppedError(finding)
 
@@ -180,7 +181,10 @@ class GradientAudit:
         seed = draw(self._key, "pairing", gradient.step)
         if self.replicas_replay:
             sample.runs += filter(None, [runner.again(gradient, runner.pairing.shifts(seed)[0])])
-        if not (complete := bool(sample.runs)):
+        # Ranks that hold other compiled graphs cannot compare claims, but can replay calls.
+        other_code = any(first.about_me.compare(r.about_me) is Difference.CODE for r in sample.runs)
+        complete = not self._world.tally.take(code=other_code and not first.compiled)["code"]
+        if not (complete := complete and bool(sample.runs)):
             sampler = Sampler(self._settings.max_sample_bytes, self._offered_bytes, seed)
             runner.again(gradient, 0, Trace(repairs=repairs, sampler=sampler))
             self._offered_bytes, sample.calls = sampler.offered_bytes, sampler.kept
@@ -200,12 +204,11 @@ class GradientAudit:
             # A first run may do more, as a pipeline's does to learn shapes. Then gradients decide.
             if comparable and not run.shift and run.about_me.kinds != first.about_me.kinds:
                 difference = Difference.NONE
-            dissents = run.alarmed or difference not in (Difference.NONE, *fed)
+            ignored = Difference.NONE, *fed, *[Difference.CODE] * (not first.compiled)
+            dissents = run.alarmed or difference not in ignored
             if dissents and runner.is_by_named_witness(run):
                 complete = dissents = False
             differs |= dissents
-            if difference is Difference.CODE and not first.compiled:
-                differs = complete = False
         sums = self._world.tally.take(differs=differs, incomplete=not complete)
         sample.failed, sample.complete = bool(sums["differs"]), not sums["incomplete"]
         return sample
@@ -222,8 +225,10 @@ class GradientAudit:
 
     def _note_unrepeatable(self, where: str) -> None:
         self._unrepeatable += 1
-        self._owed = True  # The next step will show whether it happened only once.
-        given_up = self._unrepeatable >= MAX_UNREPEATABLE
+        if given_up := self._unrepeatable >= MAX_UNREPEATABLE and self.replicas_replay:
+            # It may still repeat on its own rank, as a job with one replica does.
+            self._runner.pairing.count, self._unrepeatable = 1, 0
+        self._owed = self._unrepeatable < MAX_UNREPEATABLE  # The next step will show more.
         if self._world.rank == 0 and (given_up or where != FIRST_RUN):
             log.warning(
                 "replayaudit: a replay of step %d differs because of the script, and no chip is "

@@ -51,7 +51,7 @@ class StepInquest:
     ) -> None:
         """`repairs` are the outputs that an earlier inquest into this step put right."""
         self._calls, self._runner, self._gradient, self._repairs = calls, runner, gradient, repairs
-        self._world = calls.witness.world
+        self._world, self._is_redo = calls.witness.world, gradient.redone
         self._statements: list[Statement] = []
         self._second_try: Run | None = None
         self._traced = self._untraceable = False
@@ -143,6 +143,9 @@ class StepInquest:
     def _examine_claims(self, first: Run) -> None:
         calls, mine = self._calls, self._statements[0]
         self._statements += (replays := self.hear_witnesses())
+        assert self._second_try
+        if first.compiled and first.kernels == self._second_try.kernels:  # It ran the same graphs.
+            mine.claim.codes = self._second_try.about_me.codes
         right, wrong = self._dissent()
         self._trace([each for each in wrong if not _wavered(each, right)], not first.sums["alarms"])
         right, wrong = self._dissent()
@@ -156,11 +159,12 @@ class StepInquest:
         alarmed = mine.alarmed and not all(each.alarmed for each in comparable)
         # Memory that is never written may hold anything, unless PyTorch fills it.
         counts = alarmed and (internals.fills_new_memory() or not harmless)
-        if self._on_most_replicas(mine in wrong and not counts):
+        # One error can reach all replicas through a sum. So after a passed sample, redo it once.
+        may_be_script = harmless or self._is_redo or not self._has_passed_a_sample()
+        if may_be_script and self._on_most_replicas(mine in wrong and not counts):
             self.unrepeatable = self.unrepeatable or FIRST_RUN
         if self.unrepeatable or harmless:
             wrong = [s for s in wrong if (counts if s is mine else not self.unrepeatable)]
-        assert self._second_try
         self._judge(wrong, right, batch_was_steady=first.inputs == self._second_try.inputs)
         if calls.anyone(mine in wrong):
             calls.finding.spoiled = True
@@ -251,7 +255,7 @@ class StepInquest:
                 chip.host for chip in calls.gather("?" * bool(lasting), [s.chip for s in lasting])
             }
             same_calls = not calls.anyone(trace.parted_at and not trace.same_manner)
-            if len(hosts) == 1 and same_calls and world.lineage.HasField("last_passed_sample"):
+            if len(hosts) == 1 and same_calls and self._has_passed_a_sample():
                 self._untraceable = True
                 return
             # If only a summand differs, the gradients were right, and the script is not the cause.
@@ -274,6 +278,9 @@ class StepInquest:
     def _look_for_excuse(self, call: Call) -> None:
         if not self._excuse and self._calls.witness.reads_past_its_inputs(call):
             self._excuse = READS_PAST.format(call.operator.name)
+
+    def _has_passed_a_sample(self) -> bool:
+        return self._world.lineage.HasField("last_passed_sample")
 
     def _on_most_replicas(self, mine: bool, above: int = 1) -> bool:
         """What happens to most replicas at once is the script's doing, and not a chip's."""

@@ -36,6 +36,8 @@ class Gradient:
         #: False if the job used `begin_gradient`, and so gave no function to run again, or if the
         #: first run changed a weight on any rank.
         self.repeatable = True
+        #: Whether an inquest has had the step run again for training.
+        self.redone = False
         #: True while they are run again. It stays so if that fails halfway.
         self.replaying = False
         # Usually all None. If not, the job may be adding to them.

@@ -59,6 +59,7 @@ class Run:
     alarmed: bool = False
     #: Whether graphs were compiled in it. Their kernels are missing from its claim's `codes`.
     compiled: bool = False
+    kernels: frozenset[str] = frozenset()
     #: Fingerprints of its arguments and of its gradients, as it left them. See `Run.note_outputs`.
     inputs: list[Fingerprint] = field(default_factory=list)
     outputs: list[Fingerprint] = field(default_factory=list)
@@ -154,7 +155,7 @@ class Runner:
                 yield run
         finally:
             self._recorder = self._stale = None
-        run.compiled = KERNELS.wrap_new_graphs()
+        run.compiled, run.kernels = KERNELS.wrap_new_graphs(), frozenset(KERNELS.seen)
 
     def in_micro_batch(self, inside: bool) -> None:
         """What the job does between micro-batches is not replayed, and so not claimed."""
