@@ -32,6 +32,7 @@ from replayaudit.torch.checkpoint import saving
 from replayaudit.torch.checkpoint.shared import SharedValues
 from replayaudit.torch.checkpoint.state import SmallState, State, fingerprints_of, resolved
 from replayaudit.torch.preflight import refuse
+from replayaudit.torch.record.claim import Entry as Kind
 from replayaudit.torch.record.evidence import Sampler
 from replayaudit.torch.replay.disputes import CallInquest
 from replayaudit.torch.replay.gradients import GradientAudit
@@ -159,7 +160,8 @@ class Stepper:
         entry = Entry.of(gradient.digest(), run.about_me, runner.recomputation)
         if self._level.recomputation and not spoiled:
             runner.recomputation.learn(run.recorder.claim)
-        runner.end_step()
+        if Kind.GRADIENT in run.about_me.kinds:  # The script may have skipped the backward pass.
+            runner.end_step()
         samples = gradient.repeatable and self._gradients.replicas_replay
         self._coverages.forward_only = runner.forward_only
         self._coverages.repeatable = gradient.repeatable

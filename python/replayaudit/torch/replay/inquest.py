@@ -170,6 +170,10 @@ class StepInquest:
             calls.finding.spoiled = True
         elif not (harmless or calls.explained or calls.note or self.unrepeatable):
             self._suspect_the_rest(first, alarmed)
+        elif not (calls.explained or calls.note or self.unrepeatable or self._runner.forward_only):
+            fed = mine.claim.compare(right[0].claim) is Difference.FED and not calls.convicted
+            reason = "a collective keeps giving it another result than other replicas get"
+            self._untraceable = bool(calls.suspect(reason * (fed and self._has_passed_a_sample())))
         in_doubt = first.sums["alarms"] or calls.set_up_in_doubt or self._untraceable
         self.merely_odd = not (in_doubt or calls.convicted)
 

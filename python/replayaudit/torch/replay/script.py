@@ -2,8 +2,8 @@
 
 A replay must leave no trace, and must begin where the batch's owner began. So this covers buffers,
 the plain attributes of modules, and the variables that the function itself names: counters, running
-sums, lists of losses, generators. It reaches into the script's own objects among those, and into
-its hooks, but no deeper.
+sums, lists of losses, generators. It follows the functions and objects among those that are the
+script's own, but not a library's, nor the items of a container.
 """
 
 import contextlib
@@ -16,7 +16,7 @@ from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterable
 from functools import partial
 from pathlib import Path
-from types import CodeType, NoneType, SimpleNamespace
+from types import CodeType, FunctionType, MethodType, NoneType, SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -29,7 +29,7 @@ from replayaudit.torch import internals
 from replayaudit.torch.check.fingerprint import local
 
 #: Larger tensors and containers, such as a data set, are taken to be constant. Buffers never are.
-MAX_BYTES, MAX_ITEMS = 1 << 20, 4096
+MAX_BYTES, MAX_ITEMS, MAX_OBJECTS = 1 << 20, 4096, 100
 NUMBERS = NoneType, bool, int, float, str
 #: What a variable is bound to again. Functions and other objects may be a library's own business.
 _DATA = (*NUMBERS, Tensor, np.generic, tuple, list, dict)
@@ -44,19 +44,18 @@ class Snapshot:
     def __init__(self, modules: Iterable[nn.Module], functions: Iterable[Any]) -> None:
         self._undo: list[Callable[[], object]] = []
         self._spaces: list[tuple[dict[str, Any], dict[str, Any]]] = []
-        self._in_object = False
+        self._seen, self._names = set[int](), {"forward", "__call__"}
+        for function in functions:
+            self._keep_named_by(function)
         for module in modules:
             if isinstance(module, DistributedDataParallel):  # The rest follows its reducer.
                 self._keep(vars(module), {"require_forward_param_sync"})
-            else:
-                self._keep(vars(module), None)
-                if buffers := internals.buffers_of(module):
-                    self._keep(buffers, None, any_size=True)
-                for hook in internals.hooks_of(module):
-                    if _is_the_scripts(getattr(hook, "__module__", None)):
-                        self._keep_named_by(hook)
-        for function in functions:
-            self._keep_named_by(function)
+                continue
+            self._keep_object(module)
+            if buffers := internals.buffers_of(module):
+                self._keep(buffers, None, any_size=True)
+            for hook in internals.hooks_of(module):
+                self._keep_contents(hook, any_size=False)
 
     def restore(self) -> None:
         with internals.unwatched(), torch.no_grad():
@@ -79,7 +78,7 @@ class Snapshot:
         owner, function = getattr(function, "__self__", None), inspect.unwrap(function)
         if not hasattr(function, "__code__"):
             return
-        names = _names_in(function.__code__)
+        self._names |= (names := _names_in(function.__code__))
         self._keep(function.__globals__, names)
         if hasattr(owner, "__dict__") and not isinstance(owner, type):
             self._keep(vars(owner), names)
@@ -117,10 +116,24 @@ class Snapshot:
             undo(partial(value.__delitem__, slice(len(value), None)))
         elif type(value) in _CONTAINERS and len(value) <= MAX_ITEMS:
             undo(partial(_refill, value, value.copy()))
-        elif not (self._in_object or isinstance(value, nn.Module)) and _is_plain_object(value):
-            self._in_object = True
-            self._keep(vars(value), None)
-            self._in_object = False
+        elif isinstance(value, FunctionType | MethodType):
+            if _is_the_scripts(value.__module__) and self._is_new(
+                getattr(value, "__func__", value)
+            ):
+                self._keep_named_by(value)
+        elif not isinstance(value, nn.Module) and _is_plain_object(value) and self._is_new(value):
+            self._keep_object(value)
+
+    def _keep_object(self, value: Any) -> None:
+        self._keep(vars(value), None)
+        for kind in (each for each in type(value).__mro__ if _is_the_scripts(each.__module__)):
+            for name in vars(kind).keys() & self._names:
+                self._keep_contents(vars(kind)[name], any_size=False)
+
+    def _is_new(self, value: object) -> bool:
+        is_new = id(value) not in self._seen and len(self._seen) < MAX_OBJECTS
+        self._seen.add(id(value))
+        return is_new
 
 
 class Attributes:
