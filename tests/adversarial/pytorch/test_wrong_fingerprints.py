@@ -5,19 +5,34 @@ import pytest
 from tests.support.keys import fix_key
 from tests.torch.test_llama import STOPPED, Job, final
 
+pytestmark = [
+    pytest.mark.parametrize("key", range(3)),
+    pytest.mark.parametrize("onset", [1, 3]),
+    pytest.mark.parametrize(
+        ("parallel", "on_named"), [("tp", "repair"), ("ddp", "continue"), ("fsdp", "continue")]
+    ),
+]
 
-@pytest.mark.parametrize("key", range(3))
-@pytest.mark.parametrize("onset", [1, 3])
-@pytest.mark.parametrize(
-    ("parallel", "on_named"), [("tp", "repair"), ("ddp", "continue"), ("fsdp", "continue")]
-)
+
+def misprints(onset):
+    wrong = {"id": "c", "chips": ["h1w0"], "output": "evidence", "onset": onset, "every": 1}
+    return wrong | {"on_recompute": "identical"}
+
+
+def test_no_other_chip_is_named_between_samples(tmp_path, service, parallel, on_named, onset, key):
+    fix_key(tmp_path / "run", key)
+    job = Job(tmp_path, service, parallel, steps=6, on_named=on_named)
+    record = job.train(misprints(onset))
+    assert {chip for chip, _ in job.named} <= {"h1w0"}
+    assert (on_named, record.codes) == ("repair", {STOPPED}) or final(record) == job.unaudited()
+
+
 def test_a_wrong_fingerprint_that_repeats_names_its_chip(
     tmp_path, service, parallel, on_named, onset, key
 ):
     fix_key(tmp_path / "run", key)
     job = Job(tmp_path, service, parallel, steps=6, on_named=on_named, replay_share=1)
-    wrong = {"id": "c", "chips": ["h1w0"], "output": "evidence", "onset": onset, "every": 1}
-    record = job.train(wrong | {"on_recompute": "identical"})
+    record = job.train(misprints(onset))
     assert [chip for chip, _ in job.named] == ["h1w0"]
     # Such a chip cannot show that its gradients were right, so the audit must assume the worst.
     if on_named == "repair":

@@ -1,8 +1,8 @@
 """One bit of one chip's memory flips, in any tensor and between any two calls, in many set-ups.
 
-Every step is sampled, since the alarms alone do not see an activation that changes after its check.
-Only that chip may be named. A job that finishes must have the right weights, and so must one that
-resumes from the checkpoint on offer.
+Only that chip may be named, and a stopped job must get the right weights from the checkpoint on
+offer. So must a job that finishes, if every step is sampled: the alarms alone do not see an
+activation that changes after its check.
 For other flips: --seeds 1-10.
 """
 
@@ -83,19 +83,22 @@ class Rotting(Job):
             draws = random.Random(f"{type(self).__name__} {run.seed} {flip}")
             self.when = draws.choice([2, 3, 4, 5]), draws.choice(["train", "update"])
             self.options = {"on_error": draws.choice(["stop", "repair"]), "deadline_s": 30}
-            self.options["replay_share"] = 1
-            run.note(f"flip {flip}: {self.when} {self.options['on_error']}")
-            with run.anew():
-                yield from (f"flip {flip}: {each}" for each in self.survives(run, plain, draws))
+            seed = draws.random()
+            for share in {}, {"replay_share": 1}:
+                self.options |= share
+                run.note(f"flip {flip}: {self.when} {self.options}")
+                with run.anew():
+                    yield from (f"flip {flip}: {each}" for each in self.survives(run, plain, seed))
 
-    def survives(self, run, plain, draws):
-        self.seed = draws.random()
+    def survives(self, run, plain, seed):
+        self.seed = seed
         ended, self.seed = run.train(), None
         if not all(each.startswith(("finished", "StoppedError")) for each in ended):
             yield f"it crashed: {set(ended)}"
-        if ended[0].startswith("finished") and ended != plain:
-            yield "it finished with other weights"
-        elif ended != plain and run.train("r", run.offered()) != plain:
+        if ended[0].startswith("finished"):
+            if ended != plain and "replay_share" in self.options:
+                yield "it finished with other weights"
+        elif run.train("r", run.offered()) != plain:
             yield "the checkpoint on offer is spoilt"
         yield from innocents(run, "h2")
 
