@@ -29,7 +29,8 @@ def test_nothing_after_a_lowest_bit_is_clean(tmp_path, service, parallel, output
     trained = job.train(lowest_bit(output, elements))
     if (trained.codes, elements) == ({STOPPED}, 64):  # One of so many may fail a check.
         # A vote on a weight that two ranks share cannot tell which of them is right.
-        assert job.named == [("h2w0", 3)] or (not job.named and "h2w0" in job.suspects)
+        undecided = parallel == "tp" and not job.named and "h2w0" in job.suspects
+        assert job.named == [("h2w0", 3)] or undecided
         assert max(job.grades) == "attempt-1-step-2"
         return
     assert (trained.codes, trained.of("alarm")) == ({FINISHED}, [])
