@@ -136,9 +136,11 @@ def within_tolerance(drawn, record, fault):
     (job,) = drawn["run"]
     screened = fault["output"] in OPERATORS and job.get("replay_share") != 1
     summed = untraced(fault) and job["parallel"] != "pp"
+    if (fault["output"], job["parallel"]) == ("grad_after_evidence", "fsdp"):
+        summed = job.get("replay_share") != 1  # A claim shows what goes into a reduce-scatter.
     # A sum that is wrong anew in every run looks like a script that draws its own random numbers.
     if summed and plan_of(drawn, fault)["on_recompute"] == "different" and by_sample(record, fault):
-        return job["parallel"] == "tp"
+        return (fault["output"], job["parallel"]) == ("reduction_sum", "tp")
     return ((screened and not loud(drawn, fault)) or summed) and not noticed(record, fault)
 
 
