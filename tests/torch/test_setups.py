@@ -199,6 +199,9 @@ def test_wrong_prints_anywhere_change_no_weight_and_name_no_other_chip(tmp_path,
     sound = on_ranks(4, misprint, tmp_path / "sound", 10**9)
     for got, expected in zip(on_ranks(4, misprint, tmp_path, period), sound, strict=True):
         assert got[0] == expected[0] and all("h1" in serial for serial in got[1])
+    records = (Evidence.FromString(p.read_bytes()[8:]) for p in tmp_path.glob("spools/*/outbox/*"))
+    files = [file for record in records for file in record.report.checkpoint.files]
+    assert files and all(file.matches for file in files)
 
 
 def accumulate(rank, coordinator, root):
