@@ -62,7 +62,7 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | | [Ready for a fleet](ready-for-a-fleet.md), and four bugs in the judge |
 | | [An independent review of the fixes for faults from outside](independent-review-of-outside-faults.md) |
 | | [One test tree](one-test-tree.md), with the reviews' attacks in CI |
-| | [Restoring the fault tests](restoring-the-fault-tests.md) that we had loosened |
+| | [Restoring the fault tests](restoring-the-fault-tests.md) that we had loosened, and [an independent review of them](independent-review-of-the-fault-tests.md) |
 | | [Reading it as a newcomer](reading-it-as-a-newcomer.md) |
 | | [Release 0.2](release-0.2.md): the README, a rehearsal in your own script, the site and the wheel |
 | | [Naming the chip that damages messages in a PyTorch job](links-in-a-collective.md) |
