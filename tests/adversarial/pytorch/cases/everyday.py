@@ -60,8 +60,7 @@ class CloneLentToNumpy(NamedOnlyBySamples, HiddenFlipAfterRestart):
     def lent(self, logits):
         return logits.clone()
 
-    def check_proof(self, run):
-        yield from super().check_proof(run)
+    def check_offer(self, run):
         if "attempt-2-step-6" in run.offered():
             yield "a later checkpoint is still offered"
 
