@@ -1,6 +1,6 @@
 # An independent review of the fault tests
 
-**What was compared.** Every fault test, scenario, range of seeds, make target and CI step with its form at 8223030, after we had [put them back](restoring-the-fault-tests.md).
+**What was compared.** Every fault test, scenario, make target and CI step with its form at 8223030, after we had [put them back](restoring-the-fault-tests.md).
 Then every test that changed for [the new engine](alarms-and-samples.md), against the rule that it keep its fault and seed and catch it at `replay_share=1`.
 
 **The service, the ledger and the exact job have no looser test.** Scenarios, seeds, waits and excuses are as they were, and CI's drills can fail.
@@ -8,8 +8,9 @@ No xfail is left, and a test skips only for a missing tool. No test tolerates a 
 
 ## Looser without need, and now strict
 
-- Random damage to memory (`rot.py`) and repeated wrong fingerprints had moved wholly to `replay_share=1`, so they no longer showed that the default spares healthy chips. Both run at both shares.
+- Random damage to memory (`rot.py`) and repeated wrong fingerprints had moved wholly to `replay_share=1`. They again show that the default spares healthy chips.
 - An undecided vote was excused under any parallelism. Only tensor parallelism needs that.
+- Five cases no longer demanded that a spoilt checkpoint be withdrawn. They do after a second proof.
 - Two excuses in `draw_llamas.py` were wider than their reasons.
 
 ## Still looser, though the design does not ask for it
@@ -18,15 +19,15 @@ No xfail is left, and a test skips only for a missing tool. No test tolerates a 
 |---|---|
 | **A small error that repeats in an all-reduce is applied even at `replay_share=1`** | No alarm, other weights, and `screened`: for bit 0 of 64 sums under DDP, and bit 14 of 4 sums or summands under tensor parallelism. 8223030 named the chip for a summand. That test now passes because its flip is rounded away |
 | **So is a sum that is wrong anew in every run,** under tensor parallelism | The sample sees it and blames the script. Drill 20018 is excused |
-| **A checkpoint that `verify` refuses stays on offer,** after a wrong update or sum, or with one replica | Tests used to demand that `resume` go back. Naming nobody is forced, but saying nothing to `resume` is not |
+| A checkpoint that `verify` refuses stays on offer until a second verifier agrees, after a wrong update or sum, or with one replica | One proof used to do. The Llama tests no longer check `resume` there |
 | A counter inside a custom operator changes the job's bits | At the default share no warning came. The test used to demand the same bits or a refusal |
 
-## Looser by design, or for lack of a subject
+## Other differences
 
 - [The changelog](../CHANGELOG.md) lists what is withdrawn.
 - A drill may end on an older checkpoint once a sample has found a fault, since [doubts](../docs/protocol.md#doubts) withdraw steps. That excuse does not bound how much older.
 - `test_memory_damage.py` runs only at `replay_share=1`, also where it strikes weights and moments.
-- Five tests have another fault, to reach an inquest, a repair or a wrong state. The old faults moved to other tests.
+- Five tests have another fault, to reach an inquest, a repair or a wrong state. Other tests keep the old faults.
 - A proof may pass if a flip never reached the state. A job on one host may be `screened`.
 - The tests of tapes, flows and shadows went with their code. `make gpu-check` replaces `test_cuda.py`.
-- `make test-go` runs one package at a time, so the Go drills meet less incidental load.
+- `make test-go` runs one package at a time, which lessens incidental load.
