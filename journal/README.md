@@ -7,6 +7,7 @@ One file for each key decision: the problem, what was tried and what it gave, an
 | **The check** | [One sketch for the check, the fingerprint and the checksum](one-sketch-for-check-and-fingerprint.md) |
 | | [Making the checks cheap](making-the-checks-cheap.md) |
 | | [One pass after the micro-batch](one-pass-after-the-micro-batch.md), described once and run often |
+| | [An idle service and a rarer sample](an-idle-service-and-a-rarer-sample.md), and why the audit still costs 3%
 | | [Making the shadow cheap](making-the-shadow-cheap.md) |
 | | [The audit's own memory is on the faulty chip too](the-audits-own-memory.md), and a second injector |
 | | [Checking every buffer after its last use](after-the-last-use.md) |
