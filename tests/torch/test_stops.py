@@ -62,7 +62,8 @@ def test_the_last_lines_name_the_chip_and_their_commands_work(tmp_path, job):
     verdicts = run(tmp_path, BINARY, "verdicts", resume[-1]).stdout
     exported = run(tmp_path, *suggested(verdicts, "export"), "--out", "chip.zip")
     assert exported.returncode == 0, exported.stdout + exported.stderr
-    assert "call.json" in ZipFile(tmp_path / "chip.zip").namelist()
+    # That loop recomputes, so there the chip is named for a claim, and no one call is known.
+    assert ("call.json" in ZipFile(tmp_path / "chip.zip").namelist()) == (job == "launcher")
 
     command = suggested(last, "dashboard")
     with subprocess.Popen(command, env=ENV, stdout=subprocess.PIPE, text=True) as dashboard:

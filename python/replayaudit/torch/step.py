@@ -1,4 +1,4 @@
-"""Runs one audited step of a PyTorch job. It has two tallies:
+"""Runs one audited step of a PyTorch job. It has two tallies.
 
     gradient | tally | sample, now and then | update | tally, as the next step or a checkpoint
     begins

@@ -1,4 +1,6 @@
-"""What a rank writes down as it trains. To read the code:
+"""What a rank writes down as it trains.
+
+To read the code:
 
 1. claim.py: the short list of fingerprints that stands for one run of a step's gradient.
 2. overrides.py and recorder.py: how Python gets to see matrix products, collectives and finished

@@ -1,4 +1,6 @@
-"""How ranks replay each other's work, to find out which chip was wrong. To read the code:
+"""How ranks replay each other's work, to find out which chip was wrong.
+
+To read the code:
 
 1. runner.py: runs a step's gradient, on this rank's batch or on another replica's. pairing.py says
    whose. rerun.py, batch.py and script.py make sure that a replay leaves no trace.

@@ -12,7 +12,7 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 
 from replayaudit.digest import digest
-from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Work
+from replayaudit.evidence_pb2 import CaseFile, Chip, Claim, Grade, Work
 from replayaudit.replay.inquest import MAX_SUSPECTS, Finding, Inquest
 from replayaudit.replay.ruling import Ruling, rule
 from replayaudit.replay.witnesses import announce_replay, cases_of
@@ -163,7 +163,9 @@ class CallInquest(Inquest):
         """Given a reason, makes `chips` or else this one suspects. Returns those of all ranks."""
         everyones = self.gather(reason, chips, note=True)
         self._suspects += everyones
-        self._sampled_suspects += everyones * by_sample
+        # A tainted job's ranks may differ for good, which says nothing of earlier steps.
+        if by_sample and self._world.lineage.grade != Grade.tainted:
+            self._sampled_suspects += everyones
         return everyones
 
     def was_suspected(self, chip: Chip, of: str, occasion: str) -> bool:

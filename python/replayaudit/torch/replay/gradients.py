@@ -63,6 +63,7 @@ class GradientAudit:
         )
         self._world.note_replay_share(1 / self._period)
         self._owed, self._unrepeatable, self._offered_bytes = True, 0, 0
+        self._first_step = self._world.step
         #: Whether an outlier has had the sample that would be drawn next.
         self._prepaid = False
         #: Claims about gradients that a crash left undecided.
@@ -173,7 +174,10 @@ class GradientAudit:
         return calls.close() if changed else Finding()
 
     def _is_drawn(self, step: int) -> bool:
+        """One step of each window, but none just after the sample at the start."""
         window, place = divmod(step, self._period)
+        if step < self._first_step + self._period // 4:
+            return False
         return draw(self._key, "sample", window) % self._period == place
 
     def _sample(self, gradient: Gradient, first: Run, repairs: dict[int, bytes]) -> Sample:
