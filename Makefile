@@ -178,6 +178,11 @@ framework-overhead: torch .venv-frameworks/.installed
 pytorch-campaign: torch
 	.venv/bin/python bench/screen/campaign.py $(ARGS)
 
+# A lowest-bit fault in a Llama with activation checkpointing, in 20 seeds. About 3 minutes on 10 cores.
+.PHONY: lowest-bit
+lowest-bit: torch
+	.venv/bin/python bench/lowest_bit.py
+
 # The judge under seeded faults. A failure prints the command that replays it.
 SCHEDULES ?= 100000
 .PHONY: simulate fuzz-judge

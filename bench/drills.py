@@ -23,6 +23,7 @@ VARIANTS = {
 class Outcome:
     summary: dict
     history: list[dict]
+    plans: list[dict]  #: what each run's injector was given
 
     @property
     def run(self) -> dict:
@@ -57,7 +58,8 @@ def play(scenario: dict) -> Outcome:
             kept = shutil.copytree(folder, Path("out", Path(folder).name))
             sys.exit(f"the job did not finish; its logs are in {kept}:\n{story.read_text()}")
         history = read_lines(out / "history.jsonl")
-    return Outcome(summary, history)
+        plans = [json.loads(plan.read_text()) for plan in out.rglob("faults.json")]
+    return Outcome(summary, history, plans)
 
 
 def toml(value: object) -> str:
