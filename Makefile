@@ -64,7 +64,7 @@ demo: all
 
 .PHONY: demo-llama
 demo-llama: torch
-	.venv/bin/replayaudit drill scenarios/demo-llama.toml --out out/demo-llama $(if $(STAY),--stay)
+	.venv/bin/python scenarios/demo_llama.py $(if $(STAY),--stay)
 
 # The documentation site, in build/site. A broken link or anchor fails it. To browse: make docs SERVE=1
 .PHONY: docs dist check-dist
