@@ -130,7 +130,7 @@ short-campaign: torch
 sweep: all
 	.venv/bin/python tests/exact/sweep.py $(ARGS)
 
-# The audit's cost, and how often and how soon a chip is named; see docs/measurements.md.
+# The audit's cost, and how often and how soon a chip is named; see docs/results.md.
 # Each takes about half an hour on 8 idle cores. For less: make bench ARGS='--width 1024'
 .PHONY: bench detection plot
 bench: all
@@ -222,20 +222,20 @@ adversarial-long: torch
 llama-drills:
 	$(MAKE) test-adversarial LONG=--long ONLY=drills/test_drawn_scenarios.py ARGS='-k test_llamas $(ARGS)'
 
-# The service under synthetic hosts; see docs/scale.md. About 25 minutes on 32 cores.
+# The service under synthetic hosts; see docs/drills.md. About 25 minutes on 32 cores.
 .PHONY: scale
 scale: all
 	for name in ceiling capacity storm flood flood-and-dying-leaders fifty-runs million-in-one forty-days eighty-days; do \
 		.venv/bin/replayaudit drill scenarios/$$name.toml --out out/$$name || exit; \
 	done
 
-# The one command for a machine with a GPU; see docs/70b.md. Without one it rehearses on the CPU.
+# The one command for a machine with a GPU; see docs/limits.md. Without one it rehearses on the CPU.
 # To use your own PyTorch, pip install this package beside it: make gpu-check WITH=python3
 .PHONY: gpu-check
 gpu-check: $(if $(WITH),,torch)
 	$(or $(WITH),.venv/bin/python) bench/gpu_check.py $(ARGS)
 
-# Deployment, against the real tools; see docs/deployment.md. The first two need root, and Debian's
+# Deployment, against the real tools; see docs/operations.md. The first two need root, and Debian's
 # packages: buildah for one; slurmctld, slurmd, slurm-client and munge for the other.
 .PHONY: check-image check-slurm check-chart
 check-image: all

@@ -9,49 +9,31 @@ nav:
   - Start:
       - Overview: README.md
       - Tutorial: docs/tutorial.md
-      - docs/limits.md
-      - docs/glossary.md
-      - All documents: docs/README.md
+      - docs/concepts.md
   - Guides:
       - Trainer and other frameworks: docs/frameworks.md
       - Your own PyTorch loop: docs/pytorch.md
-      - examples/README.md
-      - docs/adapters.md
       - A trainer without PyTorch: docs/integration.md
+      - examples/README.md
   - Operate:
       - docs/operations.md
-      - docs/deployment.md
       - docs/runbook.md
-      - docs/ledger.md
       - docs/security.md
-      - docs/upgrades.md
-      - docs/vendor.md
   - Reference:
-      - docs/settings.md
-      - Commands and HTTP API: docs/api.md
-      - Python API: docs/python-api.md
-      - docs/drills.md
-      - docs/standin.md
-      - CHANGELOG.md
-      - SECURITY.md
-  - Design:
-      - docs/architecture.md
-      - docs/protocol.md
+      - docs/api.md
+      - docs/python-api.md
       - The screen: docs/screen.md
-      - Checksums of products: docs/products.md
-      - The exact self-check: docs/self-check.md
-      - Checkpoints: docs/checkpoints.md
-      - CONTRIBUTING.md
-      - tests/README.md
-  - Evidence:
+      - docs/protocol.md
+      - docs/drills.md
+  - Results and limits:
       - docs/results.md
-      - Promises and their tests: docs/promises.md
-      - PyTorch's cost: docs/pytorch-cost.md
-      - A 70B prediction: docs/70b.md
-      - The stand-in's cost: docs/measurements.md
-      - Scale: docs/scale.md
-      - Injections: docs/campaign.md
-      - Bit flips: docs/bitflips.md
+      - docs/limits.md
+      - tests/promises.md
+  - Project:
+      - CHANGELOG.md
+      - CONTRIBUTING.md
+      - SECURITY.md
+      - tests/README.md
   - Journal:
       - journal/README.md  # its entries follow, in the order in which it lists them
 

@@ -1,4 +1,4 @@
-"""Chips served by each core of the service, under scenarios/capacity.toml; see docs/scale.md.
+"""Chips served by each core of the service, under scenarios/capacity.toml.
 
 The hosts are synthetic, so this says nothing about detection. It needs Linux. To measure another
 commit, give its build as --binary: that supplies the nodes, and the agent in the synthetic hosts.

@@ -1,4 +1,4 @@
-"""What a checkpoint and a restart cost one rank, as the job grows. See docs/checkpoints.md.
+"""What a checkpoint and a restart cost one rank, as the job grows.
 
 python bench/checkpoints.py ranks 4 16 64   real processes, each holding the same number of bytes
 python bench/checkpoints.py llama           rank 0 of Llama 3 70B on 4,096 ranks, with real shards

@@ -1,4 +1,4 @@
-"""What the audit's bookkeeping costs one worker of a very large job. See docs/scale.md.
+"""What the audit's bookkeeping costs one worker of a very large job.
 
     .venv/bin/python bench/one_worker.py 4096 131072
 

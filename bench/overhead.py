@@ -1,4 +1,4 @@
-"""`make bench`: what the audit adds to training time. See docs/measurements.md. Needs Linux.
+"""`make bench`: what the audit adds to training time. See docs/results.md. Needs Linux.
 
 A round runs the scenario's job once for each variant, all at once and by turns (turns.py). On one
 machine the audited job's agents and service share its cores and its turns. For separate

@@ -1,6 +1,6 @@
 """What checking products costs, which flips it catches, and whether it stays quiet.
 
-See docs/products.md. `cost` takes the products of one Llama layer. The others train a Llama.
+See docs/screen.md. `cost` takes the products of one Llama layer. The others train a Llama.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""What a sound step and a dispute cost one rank, as a real job grows. See docs/70b.md.
+"""What a sound step and a dispute cost one rank, as a real job grows.
 
 python bench/ranks_cost.py 4 16 64
 """

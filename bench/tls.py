@@ -1,4 +1,4 @@
-"""Processor time for the same stand-in job with and without TLS; see docs/security.md.
+"""Processor time for the same stand-in job with and without TLS.
 
 The model is tiny and checkpoints often, so there is a lot of traffic for the work done.
 Nodes and agents are charged from start to exit, handshakes included.

@@ -25,7 +25,7 @@ Reading the code found one more, which that model could not show. The old moment
 some changes of 1, and a job without the feature `momentum` reads it only to multiply it by zero.
 
 The second column does no harm to the state. We closed it anyway. It is a faulty chip that goes unnamed, and the argument that it is harmless
-is of the same kind as the one that had just failed. The rule is now one sentence, [with a table](../docs/self-check.md#no-gap-between-check-and-use),
+is of the same kind as the one that had just failed. The rule is now one sentence, with a table (`docs/self-check.md` at 9d861bf),
 and the sweep fails on any changed value that the trainer reads unnoticed.
 
 ## What it costs
@@ -49,7 +49,7 @@ process with its products stubbed out, 25 steps of each version in turn, on a bu
   look at them. Each tile is compared on its own, and read twice if it differs, so that a slip in the sketch still taints nothing.
 
 With eight workers on EPYC cores, the gradient and the update together add 28 ms a step more than before, with the seal on the keys
-included. [Whole rounds of `make bench`](../docs/measurements.md#after-the-fixes-for-faults-from-outside-the-injector) read 3.6%, beside 3.9% before, which shows only
+included. Whole rounds of `make bench` (`docs/measurements.md` at 9d861bf) read 3.6%, beside 3.9% before, which shows only
 that they cannot resolve 0.3%.
 
 **Not built.** The errors could be read just before the next micro-batch overwrites them, for perhaps 9 ms. But a micro-batch's outcome would

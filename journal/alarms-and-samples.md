@@ -39,5 +39,5 @@ before a tensor was held. So only a single flipped bit names a chip at once. Any
 - **Healthy jobs found two more.** An expert without tokens looked like a product that went round the audit. And DDP with dynamic RoPE broadcasts buffers of unequal sizes, which gloo allows,
   and which looked like a damaged message.
 - **Most Python went to the state, and not to products:** a layer has 15 checksums but 36 tensors of state, each held, rechecked, copied and compared. On a GPU that part
-  cannot hide behind the device, and it is the largest item of [the estimate](../docs/70b.md). Hashing and copying whole lists of small shards in one launch is the next thing to try.
+  cannot hide behind the device, and it is the largest item of the estimate (`docs/70b.md` at 9d861bf). Hashing and copying whole lists of small shards in one launch is the next thing to try.
 - **The engine is not under 2,500 lines.** The trial that it follows had no votes, checkpoints, tracer, crashes or scripts with state, and those are most of it.

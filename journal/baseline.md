@@ -11,7 +11,7 @@ self-check off. What is left is fingerprints, sampled replays, the checksum of t
 | 0.05 | 7.8% (6.0, 7.8 and 11.4) | 22 of 100 seeds |
 | 1 | 99% (95, 99, 100 and 115) | 4 of 4 seeds |
 
-On virtual machines of 8 cores. [docs/measurements.md](../docs/measurements.md) has the commands and other widths.
+On virtual machines of 8 cores. `docs/measurements.md` at 9d861bf has the commands and other widths.
 
 ## We expected 18%, and first got 100%
 

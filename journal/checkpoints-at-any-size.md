@@ -11,7 +11,7 @@ largest, with the same 20 MB on each (`python bench/checkpoints.py ranks 4 16 64
 | 16 | 0.60 (1.22) | 0.21 (0.31) | 0.68 (0.99) | 0.12 (0.23) |
 | 64 | 0.93 (3.30) | 0.26 (0.43) | 1.42 (1.80) | 0.12 (0.24) |
 
-[The manual](../docs/checkpoints.md#what-it-costs) has the figures for Llama 3 70B.
+The manual (`docs/checkpoints.md` at 9d861bf) has the figures for Llama 3 70B.
 
 ## The metadata
 

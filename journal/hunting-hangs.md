@@ -63,7 +63,7 @@ Drills strike at six named moments, a few dozen times a minute. The fuzzer strik
    heard again, so they went to different meetings and waited 300 s. They now go by the majority's inputs.
 3. A wrong hop was put on record only after a wait for peers, so a lost peer lost it. It now comes first.
 
-Its other findings are limits, now in [the promises](../docs/promises.md#what-is-not-promised). With those excused, seeds 5,000 to 5,999 all passed.
+Its other findings are limits, now in [the list](../docs/limits.md). With those excused, seeds 5,000 to 5,999 all passed.
 
 **The only node's disk.** The drill called it a broken promise when a cluster of one lost its disk. Promise 4 is about a minority, so
 that is now a note. The check is unchanged wherever the nodes could know what they have lost.

@@ -1,9 +1,9 @@
 # An independent review of the fixes for faults from outside
 
-Faults that did not go through our injector had [broken the promises](../docs/bitflips.md) in nine ways. A reviewer who had written none of the
+Faults that did not go through our injector had broken the promises in nine ways. A reviewer who had written none of the
 fixes then checked them, in exact jobs and the service: with [faults of its own](../tests/adversarial/operations/broken_host.py), with
 [an operator's mistakes](../tests/adversarial/operations/test_mistakes.py) (`make review-mistakes`), and on separate machines, all with TLS.
-[The list of promises](../docs/promises.md#an-operators-mistakes) has what it held them to.
+[The list of promises](../tests/promises.md#an-operators-mistakes) has what it held them to.
 
 ## What it found
 
@@ -23,7 +23,7 @@ Within the fault model, no fault of one chip gave a wrong `clean` or named a hea
 
 At bf694ed all 22 cases of `make review-mistakes` pass. It leaves out the two for findings 7 and 9, which fail when asked for by name.
 
-Three more things came up. The first two are on the safe side, and are listed under [what is not promised](../docs/promises.md#what-is-not-promised):
+Three more things came up. The first two are on the safe side, and are listed under [what is not promised](../docs/limits.md):
 
 - Under `continue`, a flip in the audit's keys taints a run whose numbers are right (7 of 150 drawn drills).
 - If the job dies while a link's second fault is being heard, it takes a third (1 of 150).

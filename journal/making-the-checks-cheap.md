@@ -1,7 +1,7 @@
 # Making the checks cheap
 
 We aimed for checks and fingerprints under 1% of a step. **We got from 8.3% to between 3.2% and 3.8%,** and in
-[a second round](#the-second-round) to about 2%. [Measurements](../docs/measurements.md#overhead) has the whole audit's cost.
+[a second round](#the-second-round) to about 2%. Measurements (`docs/measurements.md` at 9d861bf) has the whole audit's cost.
 [A fourth round](one-pass-after-the-micro-batch.md) replaced much of what follows.
 
 The measure is `bench/account.py`: one process with the shape of `scenarios/overhead.toml` (width 4,096, 2 layers,
@@ -74,7 +74,7 @@ We kept the spare copy, and [later made it cheap](#the-second-round).
 
 ## The second round
 
-Whole runs could not resolve any of this, so we first built [a benchmark that can](../docs/measurements.md#overhead).
+Whole runs could not resolve any of this, so we first built a benchmark that can (`docs/measurements.md` at 9d861bf).
 It read 4.65% at 4778dfb (one round), where adding up the parts had said 3.7%. **Our sum was too low:** it had left out the
 service, and parts timed in one process do not fight for memory. Times below are on a Xeon, with other jobs running.
 
@@ -169,7 +169,7 @@ replica had. If a peer was then lost, it was never named; if not, that case stay
 
 ## What is left
 
-As of the second round, on the Xeon. [Measurements](../docs/measurements.md#the-headline) has the newest figures.
+As of the second round, on the Xeon. Measurements (`docs/measurements.md` at 9d861bf) has the newest figures.
 
 | | ms of about 4,700 | why it stays |
 |---|---|---|

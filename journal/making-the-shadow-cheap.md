@@ -1,7 +1,7 @@
 # Making the shadow cheap
 
 **The problem.** The engine that checks each call as it is made had to add at most 5% to a step at width 8,192, and at most 25 ms
-(eager) or 10 ms (compiled) of Python to each layer. [docs/pytorch-cost.md](../docs/pytorch-cost.md) has where it ended.
+(eager) or 10 ms (compiled) of Python to each layer. `docs/pytorch-cost.md` at 9d861bf has where it ended.
 
 Unless it says otherwise, a figure here is processor time on a Xeon with three times as many busy threads as cores.
 There one core reads 7 GB/s, and takes page faults at 1.5 GB/s, so fresh memory costs more than the arithmetic that fills it.

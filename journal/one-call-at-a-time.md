@@ -25,7 +25,7 @@ work number and a result number, and every dispute is two results for one work: 
 compares two runs of a script any more, so the flow graph, the tape, the preflight's trial runs and the comparison of kernels on nearby numbers all went.
 
 **The price is time.** Every value is hashed when it is written and each time that it is read, and every call pays Python's fixed cost.
-[The cost](../docs/pytorch-cost.md) has the figures, and [another entry](making-the-shadow-cheap.md) the attempts on them. If they cannot be brought down, a layer-wide
+The cost (`docs/pytorch-cost.md` at 9d861bf) has the figures, and [another entry](making-the-shadow-cheap.md) the attempts on them. If they cannot be brought down, a layer-wide
 shadow for compiled graphs is the thing to try next, with single calls kept for the inquest.
 
 ## A change at rest: the chip, or the script?

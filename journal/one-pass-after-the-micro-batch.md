@@ -8,7 +8,7 @@ end. That call is described once, and the description is kept for as long as the
 the tiles in the forward and backward passes.
 
 Figures are from one core of a Xeon (Sapphire Rapids) with other jobs running, unless they say otherwise. Differences under 10 ms at width 4,096 are
-noise. [Measurements](../docs/measurements.md#small-steps-and-release-02) has the whole job's.
+noise. Measurements (`docs/measurements.md` at 9d861bf) has the whole job's.
 
 ## Where the time went
 

@@ -3,7 +3,7 @@
 **The problem.** A checksum of a bfloat16 result must allow for the rounding of every element in it. Our first screen
 allowed 0.2 of a typical value, and caught 62% of flips. The float32 sums allow a limit 10,000 times as tight, but
 `torch.mm(out_dtype=)` raises on a CPU, and the default level may not change a job's bits.
-[docs/products.md](../docs/products.md) has the method and the tables.
+`docs/products.md` at 9d861bf has the method and the tables.
 
 ## Where to get the sums
 

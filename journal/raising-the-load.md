@@ -38,7 +38,7 @@ The same load then ran through, with the generator at most 0.07 s late. On one v
 | now | 32,768 | 28.1 s | 25,655 | 105 MiB | 92,000 |
 | now | 131,072 | 42.6 s | 46,184 | 206 MiB | 243,000 |
 
-Three alternating rounds on a slower machine later gave [37,000 and 159,000](../docs/scale.md#chips-for-each-core).
+Three alternating rounds on a slower machine later gave 37,000 and 159,000 (`docs/scale.md` at 9d861bf).
 
 Turns rely on agents behaving. So each node also passes on only 32 requests of a run at a time, and
 closes idle connections beyond 8,192 (3751225). We added both by reasoning, and have no figure without them.
@@ -89,7 +89,7 @@ Over 80 days a node's own memory then went 54, 62, 72, 72, 75, 76, 75, 77 MiB. B
 with the ledger. They are cache, which the kernel can take back, so we hesitated. But they count as resident for
 every monitor and for the out-of-memory killer, and the scrub touches them all, so a node would look as large as its
 ledger. Now it unmaps them as the ledger grows and after each scrub (d5dd4a7). That frees nothing by itself: the pages stay cached.
-[The result](../docs/scale.md#a-long-history).
+`docs/scale.md` at 9d861bf has the result.
 
 What still grows is small: each verdict, a line for each checkpoint that was found deleted, etcd's index, and every
 run that ever was, at up to about 4 MiB (our estimate).
@@ -168,7 +168,7 @@ of one such job. Every healthy chip was in a dispute too, as an auditor, so none
 in their own work, and the judge had named those by then. Now a chip that failed its checks or was outvoted is called last, and a case that would not stand without such
 chips gets another round, of other chips only. The rules of naming are unchanged. A case can still be lost if a witness is first found out in a later sitting.
 
-The service needed no change to [name 12,288](../docs/scale.md#many-runs-one-huge-run-and-a-storm). We did not make it faster.
+The service needed no change to name 12,288 (`docs/scale.md` at 9d861bf). We did not make it faster.
 
 ## What would break at ten million, on paper
 

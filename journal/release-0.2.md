@@ -25,7 +25,7 @@ A rehearsal names a *healthy* chip on purpose, and a GPU is known by its UUID un
 machine drained. So a rehearsal ignores `REPLAYAUDIT_SERVICE`, runs its own service, and refuses a folder that is in use.
 
 It flips the top bit of a float32's mantissa in one product, which is large enough for the screen. It shows the path from a fault to a verdict, and
-says nothing about [how many faults are caught](../docs/screen.md#what-it-catches).
+says nothing about how many faults are caught (`docs/screen.md` at 9d861bf).
 
 We then tried scripts that were not written for it: a BERT classifier with evaluation, and GPT-2 in bfloat16 with recomputation, without checkpoints, and without `use_cpu`.
 The first three had their chip named. The last was refused with advice about pipeline stages. Without a GPU, `Trainer` under `torchrun` starts no DDP unless it is told to

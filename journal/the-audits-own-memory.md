@@ -7,7 +7,7 @@ what a step writes.
 
 ## It was worse than reported
 
-We wrote [a second injector](../docs/bitflips.md) first, before reading the checks again, and then tests for the neighbours of the bug.
+We wrote [a second injector](../docs/drills.md) first, before reading the checks again, and then tests for the neighbours of the bug.
 All of this is at 8223030:
 
 | damage | what happened |

@@ -25,7 +25,7 @@ func init() {
 		Use:   "export VERDICT",
 		Short: "Write a verdict's evidence to one file, for the chip's vendor",
 		Long: `Write a verdict's evidence to one ZIP file: the chip's serial and the claims; and for a PyTorch job the
-operator, its first wrong value, versions, and a reproducer. See docs/vendor.md.
+operator, its first wrong value, versions, and a reproducer. See docs/runbook.md.
 
 Run it as the job's user, on a healthy machine like the job's that sees the run's folder. The
 reproducer gets made-up inputs, unless --with-data asks for the job's own weights and data.

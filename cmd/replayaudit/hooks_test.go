@@ -137,7 +137,7 @@ func TestAChipStaysNamedUntilItsRepairIsRecorded(t *testing.T) {
 	expect(t, "check h2"+as("reader-bo"), exitFinding, "h2 is named", "since repaired")
 }
 
-// The schedulers' own commands are played by echo here; docs/operations.md says what ran for real.
+// The schedulers' own commands are played by echo here; docs/limits.md says what ran for real.
 func TestTheExampleHooksTouchOneHostAtMost(t *testing.T) {
 	t.Parallel()
 	bin := t.TempDir()

@@ -18,7 +18,7 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "ledger",
 		Short: "Look after the ledger: its nodes, backups and integrity",
-		Long: `Look after the ledger: its nodes, backups and integrity. See docs/ledger.md.
+		Long: `Look after the ledger: its nodes, backups and integrity. See docs/operations.md.
 
 Exit codes:
   0  done, and all is well

@@ -1,5 +1,5 @@
 // Package ledger stores opaque entries in named, append-only, hash-chained streams, replicated by an
-// embedded etcd. docs/ledger.md says how to operate it and why it is safe.
+// embedded etcd. docs/operations.md says how to operate it, and docs/protocol.md why it is safe.
 //
 // It differs from plain etcd in one way: a node never trusts its own disk after a restart, because the disk
 // may have been wiped or rolled back. Each time it joins under a new raft ID, and copies the ledger from a

@@ -229,7 +229,7 @@ type Evidence struct {
 	RelayedFor []string `protobuf:"bytes,7,rep,name=relayed_for,json=relayedFor,proto3" json:"relayed_for,omitempty"`
 	// The agent sends this with its calls, as proof of membership. It never goes into the ledger.
 	Membership *Membership `protobuf:"bytes,40,opt,name=membership,proto3" json:"membership,omitempty"`
-	// See docs/upgrades.md. 0 means 1. A service that knows only older formats leaves the record with its agent.
+	// See docs/operations.md. 0 means 1. A service that knows only older formats leaves the record with its agent.
 	Format        uint32 `protobuf:"varint,42,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

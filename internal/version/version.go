@@ -1,7 +1,7 @@
 // Package version says which release this is, and which formats it reads and writes.
 //
 // A format's number goes up only when an older program would misread it. Adding a field that is safe to
-// ignore does not count. Data that carries no number has format 1. See docs/upgrades.md.
+// ignore does not count. Data that carries no number has format 1. See docs/operations.md.
 package version
 
 import (

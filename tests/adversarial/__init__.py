@@ -1,1 +1,1 @@
-"""Attacks on the promises in docs/promises.md. Most came from independent reviews."""
+"""Attacks on the promises in tests/promises.md. Most came from independent reviews."""

@@ -2,7 +2,7 @@
 image: replayaudit:0.2.0
 
 service:
-  # 3 or 5. It is fixed once the cluster has formed; docs/ledger.md says how to add or remove a node.
+  # 3 or 5. It is fixed once the cluster has formed; docs/operations.md says how to add or remove a node.
   nodes: 3
   # A Secret with the files of a node's credential:
   #   kubectl create secret generic replayaudit-node --from-file=secrets/node-replayaudit

@@ -4,7 +4,7 @@ With no rounding error, a cheap check can verify every bit of every step, so suc
 grade `clean` as it runs. The trainer implements `replayaudit.Job`, checks its own buffers with the
 classes here, and lets `Audit` run its steps. To read the code:
 
-1. check.py: the building blocks of a trainer's self-check. docs/self-check.md has the method.
+1. check.py: the building blocks of a trainer's self-check. docs/integration.md has the method.
    kernels.py is their arithmetic, and key_guard.py protects their keys.
 2. audit.py: the calls that a trainer makes. world.py gives new ranks the state.
 3. stepping.py: one step, healthy or not. saving.py: a checkpoint.

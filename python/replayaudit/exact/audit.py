@@ -45,7 +45,7 @@ class Audit:
         settings: How to audit.
         resume: A checkpoint to load into `job`. With None the job starts from its present state.
         observer: Is called with the kind and the fields of each event, such as an alarm, a replay
-            or a checkpoint. docs/standin.md lists them.
+            or a checkpoint. docs/drills.md lists them.
 
     Raises:
         ValueError: If `resume` is damaged, unaudited or of another model, or if this host could not

@@ -1,4 +1,4 @@
-"""Building blocks with which an exact trainer checks its own arithmetic. See docs/self-check.md.
+"""Building blocks with which an exact trainer checks its own arithmetic. See docs/integration.md.
 
 The *sketch* of a matrix is `rows @ matrix @ columns` modulo a prime, for two random vectors (the
 *keys*). It is one number that almost any error changes. Its two halves, `rows @ matrix` and `matrix

@@ -1,4 +1,4 @@
-// The self-check's inner loops, compiled once for each instruction set. See docs/self-check.md.
+// The self-check's inner loops, compiled once for each instruction set. See docs/integration.md.
 #include <stdint.h>
 #include <string.h>
 

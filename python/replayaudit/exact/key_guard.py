@@ -2,7 +2,7 @@
 
 A check with a damaged key can miss an error, and its checksums differ from every other chip's. So a
 job calls `KeyGuard.restore` *after* each use of its keys, and trusts the result only if they were
-intact. See docs/self-check.md.
+intact. See docs/integration.md.
 """
 
 from collections.abc import Callable, Mapping

@@ -15,7 +15,7 @@ from replayaudit.job import Outcome, PeerLostError, Ranks
 from replayaudit.record.folder import RunFolder
 from replayaudit.record.spool import Spool
 
-#: Is called with the kind and the fields of each event, such as an alarm. See docs/standin.md.
+#: Is called with the kind and the fields of each event, such as an alarm. See docs/drills.md.
 Observer = Callable[[str, dict[str, Any]], None]
 
 log = logging.getLogger("replayaudit")

@@ -1,4 +1,4 @@
-"""The version numbers of the file formats that this release writes. See docs/upgrades.md.
+"""The version numbers of the file formats that this release writes. See docs/operations.md.
 
 It reads these and older ones. A file without a number is of format 1. The Go side has the same
 numbers in internal/version.

@@ -1,4 +1,4 @@
-"""Starts one host of the stand-in trainer. See docs/standin.md."""
+"""Starts one host of the stand-in trainer. See docs/drills.md."""
 
 import argparse
 import faulthandler

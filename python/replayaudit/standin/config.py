@@ -1,4 +1,4 @@
-"""JOB.json: the settings of a stand-in job. docs/standin.md describes each key."""
+"""JOB.json: the settings of a stand-in job. docs/drills.md describes each key."""
 
 import json
 import math
@@ -125,7 +125,7 @@ class Config:
             if not isinstance(keys, dict):
                 raise ValueError("expected a JSON object")
             if unknown := keys.keys() - {known.name for known in fields(cls)}:
-                raise ValueError(f"unknown key {min(unknown)!r}; docs/standin.md lists the keys")
+                raise ValueError(f"unknown key {min(unknown)!r}; docs/drills.md lists the keys")
             return cls(**{name: value for name, value in keys.items() if value is not None})
         except (OSError, ValueError) as error:
             raise ValueError(f"{path}: {error}") from error

@@ -28,7 +28,7 @@ def seeded(*names: object) -> int:
 
 @dataclass(frozen=True, slots=True)
 class Corruption:
-    """One entry of the plan. docs/standin.md describes its keys."""
+    """One entry of the plan. docs/drills.md describes its keys."""
 
     id: str
     output: str
@@ -91,7 +91,7 @@ def load_plan(path: str | os.PathLike[str], chip: str) -> tuple[int, list[Corrup
         mine = [_corruption(index, keys) for index, keys in listed if chip in keys["chips"]]
         return int(plan.get("seed", 0)), mine
     except (OSError, ValueError, TypeError, KeyError, AttributeError) as error:
-        raise ValueError(f"{path}: not a plan as in docs/standin.md: {error}") from error
+        raise ValueError(f"{path}: not a plan as in docs/drills.md: {error}") from error
 
 
 def _corruption(index: int, keys: dict[str, Any]) -> Corruption:

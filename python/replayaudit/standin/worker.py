@@ -30,13 +30,13 @@ _ON_ERROR: dict[str, Literal["stop", "continue", "repair"]] = {
     "repair": "repair",
 }
 
-#: One line of what a worker prints; see docs/standin.md.
+#: One line of what a worker prints; see docs/drills.md.
 Line = dict[str, Any]
 
 
 @dataclass(frozen=True, kw_only=True)
 class Host:
-    """Where and how this host takes part; see docs/standin.md."""
+    """Where and how this host takes part; see docs/drills.md."""
 
     name: str
     slot: int

@@ -78,7 +78,7 @@ class Framework(abc.ABC):
         Frozen weights always may. Any other missing tensor taints the checkpoint.
 
         Args:
-            name: The tensor's name, such as "model.head.weight". See docs/checkpoints.md.
+            name: The tensor's name, such as "model.head.weight". See docs/pytorch.md.
 
         Returns:
             True if it is saved in another form or by another rank, or is rebuilt at a restart.

@@ -72,7 +72,7 @@ class StepAudit:
         chip: The identity under which this rank's chip is reported. By default it is made from the
             host's name and the GPU's UUID.
         observer: Is called with the kind and the fields of each event, such as an alarm, a replay
-            or a checkpoint. docs/standin.md lists them.
+            or a checkpoint. docs/drills.md lists them.
         inner_mode: For fault injectors. Given the step, and "train", "update" or "replay", it
             returns a context that is entered beneath the audit.
         **options: The fields of `TorchSettings`, of which only `run` is required.

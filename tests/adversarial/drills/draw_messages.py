@@ -27,7 +27,7 @@ def scenario(seed):
 
 
 def excuses(scenario, outcome):
-    """Two limits that docs/promises.md lists. Each holds only if the record shows its cause."""
+    """Two limits that docs/limits.md lists. Each holds only if the record shows its cause."""
     run, (job,), (fault,) = Run(outcome.history, "r"), scenario["run"], scenario["corruption"]
     if fault["output"] == "checker" and job["on_named"] == "continue":
         # A step that was checked with damaged keys taints the run, though it may be right. But

@@ -48,6 +48,6 @@ def scenario(seed):
 
 
 def excuses(drawn, _outcome):
-    """docs/promises.md: with other data and no checkpoint of the step before, a case stays open."""
+    """docs/limits.md: with other data and no checkpoint of the step before, a case stays open."""
     if not drawn["run"][0]["rescue"] and any("data_seed" in event for event in drawn["event"]):
         yield "^r: P3"

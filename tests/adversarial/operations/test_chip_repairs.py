@@ -89,7 +89,7 @@ def test_a_repaired_chip_is_named_again_only_for_new_errors(seed, tmp_path, clus
     try:
         faults = [fault | {"steps": BEFORE + again}]
         train(job | {"folder": str(tmp_path / "run")}, tmp_path, faults, seed, watch=watch)
-        # docs/operations.md: a tainted job does not hear a convicted chip again for 200 steps.
+        # docs/limits.md: a tainted job does not hear a convicted chip again for 200 steps.
         heard = [step for step in again if policy == "repair" or step >= BEFORE[0] + 200]
         named(1 + bool(heard))
         time.sleep(3)

@@ -84,7 +84,7 @@ def draw_storm(r):
 
 
 def lost_with_a_peer(injection, run, trial, peers_lost):
-    """A limit in docs/promises.md: a fault that only peers can show, in a step that is redone."""
+    """A limit in docs/limits.md: a fault that only peers can show, in a step that is redone."""
     step, chip = injection["step"], injection["chip"]
     others = [line for line in run.tainting if line["step"] == step and line["chip"] != chip]
     redone = step > run.ancestry(max(run.attempts), STEPS).get(injection["attempt"], 0)

@@ -12,8 +12,7 @@ class Level:
             results, which is cheaper and about a hundred times less sensitive, or "" for not at
             all.
         recomputation: Compare the two forward passes of activation checkpointing. Products that
-        come
-            twice then need no checksum.
+            come twice then need no checksum.
         everything: Give those products checksums all the same, and run attention twice.
         update: Run the update twice, unless replicas vote on it.
     """

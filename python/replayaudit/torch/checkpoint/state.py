@@ -307,7 +307,7 @@ class Variables:
         *names: The variables to save.
         shared_by_ranks: True if all ranks must have the same values, which they then vote on from
             the start. False if each has its own. By default the audit finds out; see
-            docs/checkpoints.md.
+            docs/pytorch.md.
     """
 
     def __init__(

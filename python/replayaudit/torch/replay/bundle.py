@@ -2,7 +2,7 @@
 
 A convicted rank saves the call that it got wrong in the run's folder. `replayaudit export` makes a
 bundle of the verdict, and runs this module to add that call. `replayaudit reproduce` runs this
-module to try the call on a chip. See docs/vendor.md.
+module to try the call on a chip. See docs/runbook.md.
 """
 
 import argparse

@@ -1,7 +1,7 @@
 """Checks matrix products with checksums, where possible before their results are rounded.
 
 `multiply` is called from inside a dispatch mode, in place of the operator. The product itself
-reaches the modes beneath, and the check's own arithmetic does not. docs/products.md has the method.
+reaches the modes beneath, and the check's own arithmetic does not. docs/screen.md has the method.
 The other modules, in the order to read them:
 
 1. terms.py: one form for the arguments of all kinds of product.
