@@ -4,7 +4,7 @@
 three nodes and four agents used 66 ms of each core for each step of 4.8 s. We aimed for 2%, with a limit of 3% for the mean of six rounds and 4% for the worst.
 
 **What came of it: 3.06% ± 0.97, and 4.02% at worst. Both limits are missed, narrowly, and the goal by far.** Three earlier rounds of nearly the same code gave 3.7, 4.0 and 3.8%,
-so the best estimate is 3.3%. With 24 workers at width 512 we aimed for 12%, and gained nothing. [Measurements](../docs/measurements.md#the-headline) has every round.
+so the best estimate is 3.3%. With 24 workers at width 512 we aimed for 12%, and gained nothing. [The results](../docs/results.md#training-time-added) have every round.
 
 ## The idle service
 
