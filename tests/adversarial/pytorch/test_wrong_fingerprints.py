@@ -34,13 +34,9 @@ def test_a_wrong_fingerprint_that_repeats_names_its_chip(
     job = Job(tmp_path, service, parallel, steps=6, on_named=on_named, replay_share=1)
     record = job.train(misprints(onset))
     assert [chip for chip, _ in job.named] == ["h1w0"]
-    # Such a chip cannot show that its gradients were right, so the audit must assume the worst.
     if on_named == "repair":
-        assert record.codes == {STOPPED}
-        service.repair("h1w0")
-        offered = service.command("resume", job.run, "--accept", "screened").stdout.strip()
-        record = job.train(resume=offered)
-    else:
+        assert [grade for name, grade in job.grades.items() if name.endswith("-6")] == ["screened"]
+    else:  # It cannot show that its first gradients were right, and the job went on from them.
         later = {grade for name, grade in job.grades.items() if int(name.split("-")[-1]) >= onset}
         assert later == {"tainted"}
     assert final(record) == job.unaudited()

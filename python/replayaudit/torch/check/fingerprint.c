@@ -76,6 +76,7 @@ static inline uint64_t mix(uint64_t x) {
 #define MULTIPLY_AVX2(a, b) _mm256_mul_epu32((__m256i)(a), (__m256i)(b))
 #define MULTIPLY_AVX512(a, b) _mm512_mul_epu32((__m512i)(a), (__m512i)(b))
 
+DEFINE_HASH(hash_scalar, 8, MULTIPLY_PLAIN)
 DEFINE_HASH(hash_plain, 16, MULTIPLY_PLAIN)
 #ifdef __x86_64__
 __attribute__((target("avx2"))) DEFINE_HASH(hash_avx2, 32, MULTIPLY_AVX2)
@@ -117,6 +118,7 @@ static void share(uint64_t count, int in_parallel, uint64_t *first, uint64_t *en
 struct scan {
     const uint8_t *bytes;
     uint64_t size;
+    block_function *hash;
     int in_parallel;
     uint64_t total;
 };
@@ -127,16 +129,21 @@ static void scan_blocks(void *shared) {
     share((job->size + BLOCK_BYTES - 1) / BLOCK_BYTES, job->in_parallel, &first, &end);
     for (uint64_t i = first; i < end; i++) {
         uint64_t start = i * BLOCK_BYTES, size = job->size - start < BLOCK_BYTES ? job->size - start : BLOCK_BYTES;
-        total += mix(hash_block(job->bytes + start, size) + i * ODD);
+        total += mix(job->hash(job->bytes + start, size) + i * ODD);
     }
     __atomic_fetch_add(&job->total, total, __ATOMIC_RELAXED);
 }
 
 // Returns the fingerprint of `size` bytes.
-int64_t scan(uintptr_t address, uint64_t size) {
-    struct scan job = {(const uint8_t *)address, address ? size : 0, parallel && size >= PARALLEL_BYTES, 0};
+//
+// A chip may repeat its error whenever the same instructions meet the same data. So each `retry`
+// takes the next width of vector, and returns the fingerprint times (2 * retry + 1).
+int64_t scan(uintptr_t address, uint64_t size, uint64_t retry) {
+    block_function *widths[] = {hash_block, hash_plain, hash_scalar};
+    struct scan job = {(const uint8_t *)address, address ? size : 0, widths[retry % 3],
+                       parallel && size >= PARALLEL_BYTES, 0};
     job.in_parallel ? parallel(scan_blocks, &job, 0, 0) : scan_blocks(&job);
-    return job.total;
+    return job.total * (2 * retry + 1);
 }
 
 struct fold {

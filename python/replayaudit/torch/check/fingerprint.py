@@ -25,13 +25,15 @@ from replayaudit.torch.internals import unwatched
 Fingerprint = int | Tensor
 
 BLOCK_BYTES = 1 << 16
+#: How often a fingerprint is taken again, at most, in search of two results that agree.
+MAX_RETRIES = 5
 #: `list | tuple` would be built again at each use.
 SEQUENCES = list, tuple
 
 _ffi = cffi.FFI()
 _ffi.cdef("""
     void prepare(uintptr_t, uintptr_t, uintptr_t);
-    int64_t scan(uintptr_t, uint64_t);
+    int64_t scan(uintptr_t, uint64_t, uint64_t);
     void fold(uintptr_t, uint64_t, uint64_t, uintptr_t);
 """)
 _native: Any = _ffi.dlopen(str(Path(__file__).with_name("libfingerprint.so")))
@@ -41,6 +43,15 @@ _native.prepare(*(ctypes.cast(each, ctypes.c_void_p).value or 0 for each in _loa
 _fold = _native.fold
 # Asking for a writable pointer would make held.py drop the fingerprint.
 address_of = _address = getattr(Tensor, "const_data_ptr", Tensor.data_ptr)
+
+
+class Rehashing:
+    """A switch for taking every fingerprint until two results agree, once one has been wrong.
+
+    The chip that hashes may itself be faulty, and a wrong fingerprint looks like a wrong value.
+    """
+
+    enabled = False
 
 
 @functools.cache
@@ -78,12 +89,12 @@ def fingerprint(tensor: Tensor) -> Fingerprint:
         and tensor.layout is torch.strided
         and tensor.is_contiguous()
     ):
-        return int(_native.scan(_address(tensor), tensor.nbytes))
+        return _of_host(_address(tensor), tensor.nbytes)
     with unwatched():
         tensor = local(tensor).detach()
         tensor = (tensor if tensor.layout == torch.strided else tensor.to_dense()).contiguous()
         if tensor.is_cpu or not tensor.numel():
-            return int(_native.scan(_address(tensor), tensor.nbytes))
+            return _of_host(_address(tensor), tensor.nbytes)
         scan = device_kernels().scan
         return scan(internals.address(tensor), tensor.nbytes, tensor.device)  # type: ignore[no-any-return]
 
@@ -162,3 +173,20 @@ def fetch(words: Tensor) -> Any:
 def combine(fingerprints: list[Fingerprint]) -> int:
     """One number for a list of resolved fingerprints."""
     return draw(*map(int, fingerprints))
+
+
+def _of_host(address: int, size_bytes: int) -> int:
+    now: int = _native.scan(address, size_bytes, 0)
+    return _again(now, address, size_bytes) if Rehashing.enabled else now
+
+
+def _again(now: int, address: int, size_bytes: int) -> int:
+    """Takes a fingerprint again, each time in another way, until two results agree."""
+    seen = set[int]()
+    for retry in range(1, MAX_RETRIES + 1):
+        seen.add(now)
+        scaled = _native.scan(address, size_bytes, retry)
+        now = (scaled * pow(2 * retry + 1, -1, 2**64) + 2**63) % 2**64 - 2**63
+        if now in seen:
+            break
+    return now

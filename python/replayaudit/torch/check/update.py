@@ -13,7 +13,14 @@ from torch import Tensor
 
 from replayaudit.torch import internals
 from replayaudit.torch.check.exchange import Exchange
-from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, resolve, tensors_in
+from replayaudit.torch.check.fingerprint import (
+    Fingerprint,
+    Rehashing,
+    fingerprint,
+    packed,
+    resolve,
+    tensors_in,
+)
 from replayaudit.torch.check.held import Held, Recheck
 from replayaudit.torch.record import collectives
 from replayaudit.torch.record.call import Call, digest_of
@@ -126,6 +133,12 @@ class UpdateCheck:
         with internals.unwatched():
             outputs = call.outputs(result)
             first, again = (list(map(fingerprint, each)) for each in (outputs, twins))
+            on_host = all(each.is_cpu for each in outputs)
+            if on_host and first != again and packed(outputs) == packed(twins):
+                # Only a fingerprint was wrong. The chip answers for that, but training is unharmed.
+                Rehashing.enabled = True
+                right = list(map(fingerprint, outputs))
+                first, again = right, again if first == right else first
             self._compare(before, outputs, first, again)
             if self.sampler and outputs:
                 self.sampler.offer(before, first)

@@ -7,6 +7,7 @@ from replayaudit.evidence_pb2 import Chip
 from replayaudit.group.world import World
 from replayaudit.manager import Manager
 from replayaudit.replay.inquest import Finding
+from replayaudit.torch.check.fingerprint import Rehashing
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.replay.disputes import CallInquest
 
@@ -29,6 +30,7 @@ class Response:
 
     def to(self, finding: Finding, repairable: bool) -> None:
         """Raises StoppedError, or warns of convicted chips if the job goes on."""
+        Rehashing.enabled |= self._world.chip.serial in finding.convicted
         if finding.spoiled or finding.convicted:
             self.manager.respond(finding, repairable)
         if finding.convicted and self._world.rank == 0:
