@@ -9,11 +9,12 @@ script's own, but not a library's, nor the items of a container.
 import contextlib
 import functools
 import inspect
+import os
 import random
 import sys
 import sysconfig
 from collections import Counter, OrderedDict, defaultdict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from functools import partial
 from pathlib import Path
 from types import CodeType, FunctionType, MethodType, NoneType, SimpleNamespace
@@ -43,7 +44,9 @@ class Snapshot:
 
     def __init__(self, modules: Iterable[nn.Module], functions: Iterable[Any]) -> None:
         self._undo: list[Callable[[], object]] = []
-        self._spaces: list[tuple[dict[str, Any], dict[str, Any]]] = []
+        self._spaces: list[tuple[Mapping[str, Any], dict[str, Any]]] = [
+            (os.environ, {**os.environ})
+        ]
         self._seen, self._names = set[int](), {"forward", "__call__"}
         for function in functions:
             self._keep_named_by(function)
