@@ -44,9 +44,10 @@ class Snapshot:
 
     def __init__(self, modules: Iterable[nn.Module], functions: Iterable[Any]) -> None:
         self._undo: list[Callable[[], object]] = []
-        self._spaces: list[tuple[Mapping[str, Any], dict[str, Any]]] = [
-            (os.environ, {**os.environ})
-        ]
+        # The environment is not put back, but only watched for changes during each run.
+        environment = dict(os.environ)
+        self._spaces: list[tuple[Mapping[str, Any], dict[str, Any]]] = [(os.environ, environment)]
+        self._undo.append(partial(environment.update, os.environ))
         self._seen, self._names = set[int](), {"forward", "__call__"}
         for function in functions:
             self._keep_named_by(function)
