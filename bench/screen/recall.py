@@ -29,6 +29,7 @@ import torch
 import torch.distributed as dist
 import xxhash
 from job import alone, record
+from torch.utils._pytree import tree_map_only
 from torch.utils.checkpoint import checkpoint
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
@@ -38,7 +39,7 @@ from replayaudit.standin.torch_memory import bits, storage_of, tensors_in
 from replayaudit.standin.torch_work import LocalMode
 from replayaudit.torch import Audit
 
-WARM_STEPS, TRIALS_PER_STEP, PATIENCE_S = 8, 12, 300
+WARM_STEPS, TRIALS_PER_STEP, PATIENCE_S = 8, 12, 60
 SITES, KINDS = {"product": 5, "attention": 2, "other": 3}, ["flip", "flip", "burst", "spray"]
 
 
@@ -55,6 +56,26 @@ def trained_model(recompute):
     texts = "\n".join(topics.values()), "\n".join(each.read_text() for each in code)
     tokenizer = AutoTokenizer.from_pretrained(file.parent, gguf_file=file.name)
     return model, [tokenizer(text, return_tensors="pt").input_ids for text in texts]
+
+
+def emulate_bfloat16():
+    """For a processor that lacks it. As its instructions do, this adds in float32, then rounds."""
+    library = torch.library.Library("aten", "IMPL")
+
+    def widened(kernel, narrowed, keys, *args, **kwargs):
+        if args[0].dtype != torch.bfloat16:
+            return kernel.call_boxed(keys, *args, **kwargs)
+        args, kwargs = tree_map_only(torch.Tensor, torch.Tensor.float, (args, kwargs))
+        result = kernel.call_boxed(keys, *args, **kwargs)
+        if torch.is_tensor(result):
+            return result.bfloat16()
+        return (*(each.bfloat16() for each in result[:narrowed]), *result[narrowed:])
+
+    attention = "_scaled_dot_product_flash_attention_for_cpu"
+    for name, narrowed in ("mm", 1), (attention, 1), (f"{attention}_backward", 3):
+        kernel = torch.library.get_kernel(f"aten::{name}", "CPU")
+        library.impl(name, partial(widened, kernel, narrowed), "CPU", with_keyset=True)
+    return library
 
 
 def damage(tensor, kind, seed):
@@ -161,6 +182,8 @@ class Trials:
 
     def fork(self, count):
         for _ in range(count):
+            if time.time() > self.deadline:
+                return
             [site], kind = self.draws.choices([*SITES], [*SITES.values()]), self.draws.choice(KINDS)
             when, target = self.draws.choice(self.options.when), None
             while target is None or (not self.calls.readers[target] and when == "at rest"):
@@ -173,7 +196,9 @@ class Trials:
                 dist.all_reduce = lambda *_, **__: None
                 self.trial, self.chip = {"site": site, "kind": kind, "when": when}, chip
                 return
-            os.waitpid(child, 0)
+            if os.waitpid(child, 0)[1]:
+                self.results.append({"kind": "lost"})
+                continue
             self.results.append(json.loads((self.folder / "result").read_text()))
             (self.folder / "result").unlink()
 
@@ -234,6 +259,7 @@ def sdcguard(trials, count):
 
 def measure(options, seed, count):
     torch.use_deterministic_algorithms(True)
+    _kept = torch.ops.mkldnn._is_mkldnn_bf16_supported() or emulate_bfloat16()
     with alone() as folder:
         trials = Trials(options, seed, folder)
         trials.run({"audit": audit, "sdcguard": sdcguard}[options.detector], count)
@@ -257,6 +283,7 @@ def report(options, results):
     cost = median(each["checked_s"] / each["plain_s"] for each in timed) - 1
     figures = {"sound steps": len(sound), "false alarms": false["alarm"]}
     figures |= {"false outliers": false["outlier"], "time added to the gradient": f"{cost:.0%}"}
+    figures["trials that crashed or hung"] = sum(each["kind"] == "lost" for each in results)
     print(figures)
     record(options, counts=counts, **figures)
 
@@ -272,7 +299,7 @@ if __name__ == "__main__":
     )
     parser.add_argument("--tokens", type=int, default=1024)
     parser.add_argument("--trials", type=int, default=2400)
-    parser.add_argument("--minutes", type=float, default=600, help="after which no step begins")
+    parser.add_argument("--minutes", type=float, default=600, help="after which no trial begins")
     parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--out", type=Path, help="also append the results to this file, as JSON")
