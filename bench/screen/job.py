@@ -4,7 +4,10 @@ import argparse
 import json
 import logging
 import os
+import re
+import shlex
 import subprocess
+import sys
 import tempfile
 import warnings
 from contextlib import contextmanager
@@ -49,9 +52,17 @@ def record(options, **results):
     if options.out:
         described = subprocess.run(["git", "describe", "--always"], capture_output=True, text=True)
         settings = {name: value for name, value in vars(options).items() if name != "out"}
-        line = {"commit": described.stdout.strip(), "settings": settings, **results}
+        line = {"commit": described.stdout.strip(), "machine": machine()}
+        line |= {"command": shlex.join(["python", *sys.argv]), "settings": settings, **results}
         with options.out.open("a") as file:
             print(json.dumps(line), file=file)
+
+
+def machine():
+    info = Path("/proc/cpuinfo").read_text()
+    facts = re.findall(r"^(?:cpu family|model name)\s*: (.*)", info, re.M)[:2]
+    cores = f"{len(os.sched_getaffinity(0))} of {os.cpu_count()} cores"
+    return ", family ".join(reversed(facts)) + f", {cores}"
 
 
 class Job:

@@ -41,6 +41,8 @@ from replayaudit.torch import Audit
 
 WARM_STEPS, TRIALS_PER_STEP, PATIENCE_S = 8, 12, 60
 SITES, KINDS = {"product": 5, "attention": 2, "other": 3}, ["flip", "flip", "burst", "spray"]
+#: The bar for outliers rises in a large job, so recall is also given for these higher ones.
+BARS = 12, 24, 48, 96
 
 
 def trained_model(recompute):
@@ -56,6 +58,11 @@ def trained_model(recompute):
     texts = "\n".join(topics.values()), "\n".join(each.read_text() for each in code)
     tokenizer = AutoTokenizer.from_pretrained(file.parent, gguf_file=file.name)
     return model, [tokenizer(text, return_tensors="pt").input_ids for text in texts]
+
+
+def passage(draws, texts, tokens):
+    text = draws.choice(texts)
+    return text[:, draws.randrange(text.shape[1] - tokens) :][:, :tokens].clone()
 
 
 def emulate_bfloat16():
@@ -150,8 +157,7 @@ class Trials:
         for done in steps:
             if time.time() > self.deadline:
                 return
-            text, tokens = self.draws.choice(self.texts), self.options.tokens
-            batch = text[:, self.draws.randrange(text.shape[1] - tokens) :][:, :tokens].clone()
+            batch = passage(self.draws, self.texts, self.options.tokens)
             self.chip = FaultyChip() if done == WARM_STEPS - 1 else None
             self.calls, self.sound = self.chip or self.calls, {"kind": "sound"}
             if done >= WARM_STEPS:
@@ -159,6 +165,7 @@ class Trials:
                 self.model(batch, labels=batch).loss.backward()
                 self.sound["plain_s"] += time.perf_counter()
                 self.right = [each.grad for each in self.model.parameters()]
+                self.sound["norm"] = norm(self.right)
                 self.optimizer.zero_grad()
                 self.fork(min(TRIALS_PER_STEP, count - (done - WARM_STEPS) * TRIALS_PER_STEP))
             began_s = time.perf_counter()
@@ -177,8 +184,9 @@ class Trials:
         if self.trial:
             with torch._C._DisableTorchDispatch():
                 wrong = [each.grad for each in self.model.parameters()]
-                changes = (a.float() - b.float() for a, b in zip(wrong, self.right, strict=True))
-                self.trial |= {"harm": norm(changes) / norm(self.right), "norm": norm(wrong)}
+                pairs = zip(pieces(wrong), pieces(self.right), strict=True)
+                changes = (a.float() - b.float() for a, b in pairs if not torch.equal(a, b))
+                self.trial |= {"harm": norm(changes) / self.sound["norm"], "norm": norm(wrong)}
 
     def fork(self, count):
         for _ in range(count):
@@ -210,14 +218,26 @@ class Trials:
         os._exit(0)
 
 
+def pieces(tensors):
+    """Small enough to stay in the cache."""
+    return (piece for each in tensors for piece in each.flatten().split(1 << 17))
+
+
 def norm(tensors):
-    return sum(float(each.float().norm().nan_to_num(1e18, 1e18)) ** 2 for each in tensors) ** 0.5
+    norms = (each.float().norm().nan_to_num(1e18, 1e18) for each in pieces(tensors))
+    return sum(float(each) ** 2 for each in norms) ** 0.5
 
 
 def audit(trials, count):
     Sampling.at = lambda *_: None  # in commit 9d861bf
     with suppress(ImportError):
+        from replayaudit.torch.check.outliers import Outliers
         from replayaudit.torch.replay.gradients import GradientAudit, Sample
+
+        def alarm(self, largest, original=Outliers.alarm):
+            if trials.trial:
+                trials.trial["growth"] = max(self._ratios(largest).values(), default=0)
+            return original(self, largest)
 
         def sample(self, *_):
             """It would see any fault, but needs other ranks."""
@@ -225,6 +245,7 @@ def audit(trials, count):
             return Sample()
 
         GradientAudit.is_due, GradientAudit._sample = lambda *_: False, sample
+        Outliers.alarm = alarm
     made = Audit(
         trials.model,
         trials.optimizer,
@@ -272,7 +293,9 @@ def report(options, results):
     limit, counts = mean(norms) + 6 * stdev(norms), defaultdict(Counter)
     for each in (each for each in results if each.get("harm")):
         for row in "all", each["site"], *["large"] * (each["harm"] > 0.25):
-            found = each["caught"], "by the norm" * (each["norm"] > limit)
+            found = [each["caught"], "by the norm" * (each["norm"] > limit)]
+            if each["caught"] == "outlier":
+                found += (f"outlier over {bar}" for bar in BARS if each["growth"] > bar)
             counts[f"{each['when']}, {row}"].update(["faults", *filter(None, found)])
     for row, n in sorted(counts.items()):
         caught = (n["alarm"] + n["outlier"]) / n["faults"]
