@@ -133,12 +133,14 @@ class Stepper:
 
     def end_micro_batch(self) -> None:
         self._runner.in_micro_batch(False)
+        self.current.end_micro_batch()
 
     def end_gradient(self) -> None:
         """Takes the gradient's tally, deals with what that shows, and begins the update."""
         assert self._run
         world, runner, gradient = self._world, self._runner, self.current
         self._watching.close()
+        gradient.close()
         run, self._run = self._run, None
         changed = self._tally_gradient(run)
         if world.step == self._first_step:

@@ -29,6 +29,9 @@ class Gradient:
         self._batches: list[Batch] = []
         self._script: Script = []
         self._before: Snapshot | None = None
+        #: What the job's own loop changed before each micro-batch, which a rerun must do for it.
+        self._between: list[list[Callable[[], object]]] = []
+        self._since_last: Callable[[], list[Callable[[], object]]] = list
         #: The fingerprints of the micro-batches' arguments.
         self.fingerprints: list[Fingerprint] = []
         #: What their functions returned, in the run that counts.
@@ -70,12 +73,21 @@ class Gradient:
 
     def add(self, function: Callable[..., Any] | None, call: Any) -> None:
         """Call it just before a micro-batch's first run."""
+        self._between.append(self._since_last())
         self._batches.append(batch := Batch(call, self._state.holders))
         self._script.append((function, batch.again, self._state.rng_state()))
         self.fingerprints += batch.fingerprints()
         self.repeatable &= function is not None
         if self.repeatable and not self._before:
             self._before = Snapshot(self._state.modules, [function])
+
+    def end_micro_batch(self) -> None:
+        if self._before:
+            self._since_last = self._before.mark()
+
+    def close(self) -> None:
+        """Call it as the first run ends."""
+        self._between.append(self._since_last())
 
     def rewind(self) -> None:
         """Undoes the last run."""
@@ -92,11 +104,15 @@ class Gradient:
     def run(self, script: Script | None, after_each: Callable[[], None]) -> None:
         """Runs all micro-batches again, or another rank's. Call `rewind` first."""
         self.results, self.replaying = [], True
-        for function, arguments, rng_state in script or self._script:
+        for index, (function, arguments, rng_state) in enumerate(script or self._script):
+            for change in self._between[index]:
+                change()
             args, kwargs = arguments()  # only now, since a job may load all into one buffer
             self._state.set_rng_state(rng_state)
             self.results.append(function(*args, **kwargs))
             after_each()
+        for change in self._between[-1]:
+            change()
         self.replaying = False
 
     def pack(self, attributes: Attributes, note: Any) -> bytes:
@@ -159,8 +175,8 @@ class Gradient:
             )
             for each, was in zip(state.parameters.values(), self._gradients, strict=True)
         ]
-        after, rng_state = Snapshot(state.modules, [self._script[0][0]]), state.rng_state()
-        batches = [batch.now() for batch in self._batches]
+        after = Snapshot(state.modules, [self._script[0][0]], self._before)
+        batches, rng_state = [batch.now() for batch in self._batches], state.rng_state()
         yield
         self.results = results
         after.restore()

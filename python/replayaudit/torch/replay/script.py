@@ -9,16 +9,17 @@ script's own, but not a library's, nor the items of a container.
 import contextlib
 import functools
 import inspect
+import operator
 import os
 import random
 import sys
 import sysconfig
 from collections import Counter, OrderedDict, defaultdict, deque
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable
 from functools import partial
 from pathlib import Path
 from types import CodeType, FunctionType, MethodType, NoneType, SimpleNamespace
-from typing import Any
+from typing import Any, Self
 
 import numpy as np
 import torch
@@ -42,13 +43,18 @@ _OF_EVERY_MODULE = frozenset(vars(nn.Module())) - {"training"}
 class Snapshot:
     """Those variables as they are now. `restore` may be called any number of times."""
 
-    def __init__(self, modules: Iterable[nn.Module], functions: Iterable[Any]) -> None:
+    def __init__(
+        self, modules: Iterable[nn.Module], functions: Iterable[Any], earlier: Self | None = None
+    ) -> None:
+        """It covers all that an `earlier` one does, so that it can undo that one's `restore`."""
         self._undo: list[Callable[[], object]] = []
+        self._containers: list[Any] = []
         # The environment is not put back, but only watched for changes during each run.
         environment = dict(os.environ)
-        self._spaces: list[tuple[Mapping[str, Any], dict[str, Any]]] = [(os.environ, environment)]
+        self._spaces: list[tuple[Any, dict[str, Any]]] = [(os.environ, environment)]
         self._undo.append(partial(environment.update, os.environ))
-        self._seen, self._names = set[int](), {"forward", "__call__"}
+        self._seen, self._required = set[int](), earlier._seen if earlier else set[int]()
+        self._names: set[str] = {"forward", "__call__", *(earlier._names if earlier else ())}
         for function in functions:
             self._keep_named_by(function)
         for module in modules:
@@ -65,6 +71,21 @@ class Snapshot:
         with internals.unwatched(), torch.no_grad():
             for undo in self._undo:
                 undo()
+
+    def mark(self) -> Callable[[], list[Callable[[], object]]]:
+        """Returns a function that lists the job's changes from now on, as calls that redo them."""
+        spaces = [(s, {key: s.get(key) for key in values}) for s, values in self._spaces[1:]]
+        containers = [(each, each.copy()) for each in self._containers]
+
+        def since() -> list[Callable[[], object]]:
+            redo: list[Callable[[], object]] = []
+            for space, was in spaces:
+                if now := {k: space[k] for k in was if space.get(k, was[k]) is not was[k]}:
+                    redo.append(partial(_rebind, space, now, False))
+            changed = (each for each, was in containers if not _same_items(each, was))
+            return redo + [partial(_refill, each, each.copy()) for each in changed]
+
+        return since
 
     def changes(self) -> int:
         """A hash of which plain values have been replaced since."""
@@ -95,7 +116,7 @@ class Snapshot:
     def _keep(self, space: dict[str, Any], names: Any, any_size: bool = False) -> None:
         """Without `names` it keeps all of a module's, and also undoes new ones."""
         keys = space.keys() - _OF_EVERY_MODULE if names is None else space.keys() & names
-        values = {key: space[key] for key in keys}
+        values = {key: space[key] for key in sorted(keys, key=str)}
         self._spaces.append((space, values))
         self._undo.append(partial(_rebind, space, values, names is None))
         for value in values.values():
@@ -120,6 +141,7 @@ class Snapshot:
             undo(partial(value.__delitem__, slice(len(value), None)))
         elif type(value) in _CONTAINERS and len(value) <= MAX_ITEMS:
             undo(partial(_refill, value, value.copy()))
+            self._containers.append(value)
         elif isinstance(value, FunctionType | MethodType):
             if _is_the_scripts(value.__module__) and self._is_new(
                 getattr(value, "__func__", value)
@@ -131,12 +153,13 @@ class Snapshot:
     def _keep_object(self, value: Any) -> None:
         self._keep(vars(value), None)
         for kind in (each for each in type(value).__mro__ if _is_the_scripts(each.__module__)):
-            for name in vars(kind).keys() & self._names:
+            for name in sorted(vars(kind).keys() & self._names):
                 self._keep_contents(vars(kind)[name], any_size=False)
 
     def _is_new(self, value: object) -> bool:
-        is_new = id(value) not in self._seen and len(self._seen) < MAX_OBJECTS
-        self._seen.add(id(value))
+        has_room = len(self._seen) < MAX_OBJECTS or id(value) in self._required
+        if is_new := has_room and id(value) not in self._seen:
+            self._seen.add(id(value))
         return is_new
 
 
@@ -205,8 +228,15 @@ def _rebind(space: dict[str, Any], values: dict[str, Any], drop_others: bool) ->
 
 
 def _refill(container: Any, items: Any) -> None:
-    container.clear()
-    (container.extend if isinstance(container, list | deque) else container.update)(items)
+    """It writes only if it must, since the job may be in the middle of a loop over it."""
+    if not _same_items(container, items):
+        container.clear()
+        (container.extend if isinstance(container, list | deque) else container.update)(items)
+
+
+def _same_items(*both: Any) -> bool:
+    one, other = ([*each, *each.values()] if isinstance(each, dict) else each for each in both)
+    return len(one) == len(other) and all(map(operator.is_, one, other))
 
 
 def _is_plain_object(value: Any) -> bool:
