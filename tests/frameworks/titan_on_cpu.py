@@ -44,6 +44,18 @@ def with_out_dtype(product):
     return widened
 
 
+def padded(all_to_all, rows=128):
+    """gloo's takes only pieces of one size."""
+
+    def uneven(outputs, inputs, group):
+        sent = [torch.cat([each, each.new_zeros(rows - len(each), *each.shape[1:])]) for each in inputs]
+        all_to_all(received := list(map(torch.empty_like, sent)), sent, group)
+        for output, piece in zip(outputs, received, strict=True):
+            output.copy_(piece[: len(output)])
+
+    return uneven
+
+
 def patch():
     from torchtitan.tools import utils
 
@@ -55,6 +67,7 @@ def patch():
 
     kernels.varlen_attn = attention
     torch.mm, torch.addmm = with_out_dtype(torch.mm), with_out_dtype(torch.addmm)
+    torch.distributed.all_to_all = padded(torch.distributed.all_to_all)
     divide_by = FSDPModule.set_gradient_divide_factor
 
     def divide_and_sum(module, factor):  # gloo has no PREMUL_SUM
@@ -65,11 +78,29 @@ def patch():
 
 
 def llama():
-    """TorchTitan's debug Llama, cut to two layers. $RECIPE sets fields, as JSON: {"a.b": 1}."""
+    """TorchTitan's debug Llama."""
+    from torchtitan_recipes.tests.models.llama3 import llama3_debugmodel
+
+    return cut_down(llama3_debugmodel)
+
+
+def experts():
+    """TorchTitan's debug Qwen3 with experts, of which it gets fewer and smaller ones."""
+    from torchtitan.models.qwen3 import flavors
+    from torchtitan_recipes.tests.models.qwen3 import qwen3_moe_debug
+
+    build = flavors._build_qwen3_moe_layers
+    sizes = {"n_heads": 2, "n_kv_heads": 2, "moe_hidden_dim": 64, "num_experts": 4, "top_k": 2}
+    flavors._build_qwen3_moe_layers = lambda **given: build(**given | sizes)
+    return cut_down(qwen3_moe_debug)
+
+
+def cut_down(recipe):
+    """A recipe with two layers, on $TEXTS. $RECIPE sets fields, as JSON: {"a.b": 1}."""
     from torchtitan.components.checkpointer import CheckpointManager
     from torchtitan.components.data.sources import IndexedJsonlSource
     from torchtitan.components.tokenizer import BaseTokenizer
-    from torchtitan_recipes.tests.models.llama3 import llama3_debugmodel
+    from torchtitan.config.parallelism import ParallelismConfig
 
     class Bytes(BaseTokenizer):
         @dataclass(kw_only=True, slots=True)
@@ -88,7 +119,9 @@ def llama():
         def get_vocab_size(self):
             return 256
 
-    config = llama3_debugmodel(seq_len=32)
+    fields = [(*k.split("."), v) for k, v in json.loads(os.environ.get("RECIPE", "{}")).items()]
+    split = ParallelismConfig(**{name: v for part, name, v in fields if part == "parallelism"})
+    config = recipe(seq_len=32, parallelism=split)
     config.model.layers = config.model.layers[:2]
     config.tokenizer, config.hf_assets_path = Bytes.Config(), "."
     packing = config.dataloader.dataset
@@ -99,9 +132,8 @@ def llama():
     config.training.num_tokens_per_train_step = 2 * 64 * int(os.environ["WORLD_SIZE"])
     config.metrics.enable_tensorboard = True
     config.checkpointer = CheckpointManager.Config(interval=3, keep_latest_k=2)
-    for name, value in json.loads(os.environ.get("RECIPE", "{}")).items():
-        part, field = name.split(".")
-        setattr(getattr(config, part), field, value)
+    for part, name, value in fields:
+        setattr(getattr(config, part), name, value)
     return config
 
 

@@ -9,6 +9,7 @@ from typing import Any
 from unittest import mock
 
 from torchtitan.components.checkpointer import CheckpointManager
+from torchtitan.distributed.pipeline_parallel import prepare_pipeline_schedule_for_cuda_graph
 from torchtitan.models.common.attention import FlexInnerAttention
 from torchtitan.tools import filesystem
 from torchtitan.trainer import Trainer
@@ -97,11 +98,8 @@ class AuditedTitan(Framework):
 
     def _unsupported(self) -> str:
         engine, config, checkpointer = self._engine, self._config, self._checkpointer
-        context = engine.parallelism_context
         if type(engine) is not TrainingEngine:
             return f"TorchTitan's {type(engine).__name__} cannot be audited, only TrainingEngine"
-        if context.non_data_parallel_size > 1 or context.ep_enabled:
-            return "TorchTitan can be audited only with data parallelism (FSDP2, HSDP)"
         if engine._forward_backward_cuda_graph_enabled or config.optim.enable_cuda_graph:
             return "a CUDA graph hides its operators; set training.disable_cuda_graphs = True"
         if config.training.preprocess_microbatch_groups_lazily:
@@ -154,14 +152,31 @@ class AuditedTitan(Framework):
         self.audit.begin_step()
         step(batches)
 
-    def _run_forward_backward(self, run: Callable[..., Any], *batches: Any) -> Any:
+    def _run_forward_backward(self, run: Callable[..., Any], groups: Any, tokens: Any) -> Any:
         """Runs all of a step's micro-batches.
 
         It is safe to repeat: TorchTitan's own replayer does.
         """
-        result = self.audit.micro_batch(run, *batches)
+        if self._engine.parallelism_context.pp_enabled:
+            self._learn_shapes(groups[0], tokens)
+        result = self.audit.micro_batch(run, groups, tokens)
         repaired = self.audit.end_gradient()
         return repaired[0] if repaired else result
+
+    def _learn_shapes(self, group: Any, tokens: Any) -> None:
+        """Has a pipeline make the trial run that it needs at its start, and after a validation.
+
+        Within the step that run would be in the claim, and no replay would match it.
+        """
+        args, kwargs, target, for_loss = (each and each[0] for each in group)
+        with self._engine.parallelism_context.activate_spmd():
+            prepare_pipeline_schedule_for_cuda_graph(
+                self._engine.pp_schedule,
+                args=args or (),
+                kwargs=kwargs,
+                target=target,
+                loss_kwargs=for_loss | {"global_loss_token_counts": tokens},
+            )
 
     def optim_step(self, step: Callable[[], Any]) -> Any:
         norm = step()
