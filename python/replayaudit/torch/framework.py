@@ -334,7 +334,7 @@ class FrameworkAudit(StepAudit):
     def _shut_down(self) -> None:
         with contextlib.suppress(PeerLostError) if self.failure else contextlib.nullcontext():
             self._certify(wait=True)
-        if self._resumed and self.lineage.step == self._first_step and self._world.rank == 0:
+        if self._resumed and not self._steps_run and self._world.rank == 0:
             log.warning(
                 "replayaudit: NO STEP WAS TRAINED, since the job resumed from %s, where its run "
                 "had ended. To train again from the start, use a new output folder",

@@ -40,7 +40,7 @@ from replayaudit.torch.replay.replicas import Replicas
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.response import Response
 from replayaudit.torch.replay.runner import InnerMode, Run, Runner, exchange_failed, exchange_fields
-from replayaudit.torch.replay.step_log import Entry, StepLog, advice
+from replayaudit.torch.replay.step_log import FRAMEWORK, Entry, StepLog, advice
 from replayaudit.torch.replay.updates import Ballot, UpdateInquest
 from replayaudit.torch.replay.verify import Proof, Verifier
 from replayaudit.torch.replay.witness import Witness
@@ -62,6 +62,8 @@ class Update:
     to_step: set[int]
     #: The fingerprints of the buffers, as the gradient left them.
     buffers: list[Fingerprint] = field(default_factory=list)
+    #: Those of the buffers that checkpoints hold. A verifier that starts at one lacks the others.
+    saved: list[Fingerprint] = field(default_factory=list)
     ballot: Ballot | None = None
 
 
@@ -289,7 +291,9 @@ class Stepper:
         spares = sum(each.nbytes for each in gradients.values()) <= self._spare_bytes
         check = UpdateCheck(state.device, self.held, gradients, twice, limit, spares, sampler)
         self._update = Update(check, entry, grade, set(map(id, state.optimizers)))
-        self._update.buffers = fingerprints_of(state.buffers())
+        self._update.buffers = self._update.saved = fingerprints_of(state.buffers())
+        if FRAMEWORK in self.step_log.setup:
+            self._update.saved = fingerprints_of(state.persistent_buffers())
         for each in self._carried().values():
             self.held.hold(each)
         self._watching.enter_context(
@@ -304,7 +308,7 @@ class Stepper:
         wrong_sums = [check.exchange.sums.wrong()]
         self._hold_state()
         waiting = self.state_fingerprints, update.buffers, *(each.fingerprints for each in found)
-        check.resolve(wrong_sums, *waiting)
+        check.resolve(wrong_sums, update.saved, *waiting)
         changed = [*check.changed(), *(each for each in found if each.changed)]
         if check.sampler:
             self._sampled_bytes = check.sampler.offered_bytes
@@ -372,7 +376,7 @@ class Stepper:
 
     def _reached(self, update: Update) -> int:
         """The fingerprint of this rank's state and buffers."""
-        return combine([*self.state_fingerprints, *update.buffers])
+        return combine([*self.state_fingerprints, *update.saved])
 
     def _hold_state(self) -> None:
         state = self._state

@@ -117,6 +117,11 @@ class State:
     def buffers(self) -> dict[str, Tensor]:
         return layouts.plain_parts(self._named("_buffers"))
 
+    def persistent_buffers(self) -> dict[str, Tensor]:
+        """Those of `buffers` that a `state_dict` has."""
+        others = {p + name for p, m in self._modules for name in m._non_persistent_buffers_set}
+        return {name: each for name, each in self.buffers().items() if name not in others}
+
     def gradients(self) -> list[Tensor]:
         return list(self.named_gradients().values())
 
