@@ -1,4 +1,4 @@
-"""TorchTitan's own `train.py` and debug Llama, under the launcher."""
+"""TorchTitan's own `train.py` and debug models, under the launcher."""
 
 import json
 from functools import partial
@@ -13,19 +13,29 @@ from tests.support.framework_jobs import Job, fault
 from tests.support.proofs import prove_refuse_and_resume
 
 COMPARED = "loss_metrics/", "grad_norm", "n_tokens_seen", "lr"
-HSDP = {"parallelism.data_parallel_replicate_degree": 2}
+#: How four ranks are split. What is left over goes to FSDP2.
+SPLITS = {
+    "replicas": {"data_parallel_replicate_degree": 2},
+    "tensors": {"tensor_parallel_degree": 2},
+    "stages": {"pipeline_parallel_degree": 2, "num_pp_microbatches": 2},
+    "experts": {"expert_parallel_degree": 2},
+}
 
 
 class Titan(Job):
-    def __init__(self, root, service, ranks=3):
-        super().__init__(root, service, Path(__file__).with_name("titan_on_cpu.py"), ranks=ranks)
+    def __init__(self, root, service, split=""):
+        script = Path(__file__).with_name("titan_on_cpu.py")
+        super().__init__(root, service, script, ranks=4 if split else 3)
+        self.config = "experts" if split == "experts" else "llama"
+        self.recipe = {f"parallelism.{k}": v for k, v in SPLITS.get(split, {}).items()}
         texts = (json.dumps({"text": f"{n} squared is {n * n}"}) for n in range(400))
         (root / "texts.jsonl").write_text("\n".join(texts))
         self.env["TEXTS"], self.output = str(root / "texts.jsonl"), root / "out"
 
     def errors(self, recipe=None, **how):
-        args = "--module", "titan_on_cpu", "--config", "llama", "--output-dir", self.output
-        return {each.error for each in self.train(*args, RECIPE=json.dumps(recipe or {}), **how)}
+        args = "--module", "titan_on_cpu", "--config", self.config, "--output-dir", self.output
+        recipe = json.dumps(self.recipe | (recipe or {}))
+        return {each.error for each in self.train(*args, RECIPE=recipe, **how)}
 
     def logged(self, *prefixes):
         """What TensorBoard would show, from all of the job's starts."""
@@ -43,8 +53,8 @@ class Titan(Job):
         return {k: v.numpy().tobytes() for k, v in weights.items()}, self.logged(*COMPARED)
 
 
-def outcome_unaudited(job, recipe=None):
-    assert job.errors(recipe, audited=False) == {""}
+def outcome_unaudited(job):
+    assert job.errors(audited=False) == {""}
     weights, logged = job.outcome()
     assert weights and len(logged["loss_metrics/global_avg_loss"]) == 8
     return weights, logged
@@ -92,12 +102,16 @@ def test_report_only_trains_on_and_retention_spares_the_last_good_checkpoint(job
     assert not (job.output / "checkpoint/step-5").exists()
 
 
-def test_replicas_of_shards(tmp_path_factory, service):
-    plain, job = (Titan(tmp_path_factory.mktemp("hsdp"), service, ranks=4) for _ in range(2))
-    assert job.errors(HSDP, faults=[fault(5)]) == {"StoppedError: replays went against h1/cpu1"}
-    assert job.errors(HSDP, REPLAYAUDIT_HOST="new{rank}") == {""}
+@pytest.mark.parametrize("split", SPLITS)
+def test_a_split_job_names_its_chip_keeps_its_bits_and_is_proved(tmp_path_factory, service, split):
+    plain, job = (Titan(tmp_path_factory.mktemp(split), service, split) for _ in range(2))
+    assert job.errors(faults=[fault(5)]) == {"StoppedError: replays went against h1/cpu1"}
+    assert job.errors(REPLAYAUDIT_HOST="new{rank}") == {""}
     assert job.named == [("h1/cpu1", 5)]
-    assert job.outcome() == outcome_unaudited(plain, HSDP)
+    assert job.outcome() == outcome_unaudited(plain)
+    last = str(job.output / "checkpoint/step-6")
+    assert job.errors(REPLAYAUDIT_VERIFY=last, REPLAYAUDIT_HOST="v{rank}") == {""}
+    assert job.grades["step-6"] == "clean"
 
 
 def test_what_cannot_be_audited_is_refused_before_the_first_step(job):

@@ -48,7 +48,7 @@ def padded(all_to_all, rows=128):
     """gloo's takes only pieces of one size."""
 
     def uneven(outputs, inputs, group):
-        sent = [torch.cat([each, each.new_zeros(rows - len(each), *each.shape[1:])]) for each in inputs]
+        sent = [F.pad(each, (0, 0) * (each.dim() - 1) + (0, rows - len(each))) for each in inputs]
         all_to_all(received := list(map(torch.empty_like, sent)), sent, group)
         for output, piece in zip(outputs, received, strict=True):
             output.copy_(piece[: len(output)])

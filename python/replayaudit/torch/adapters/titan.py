@@ -1,4 +1,4 @@
-"""Audits TorchTitan's `Trainer`, with FSDP2."""
+"""Audits TorchTitan's `Trainer`, with data, tensor, pipeline and expert parallelism."""
 
 import contextlib
 import copy
@@ -10,7 +10,6 @@ from unittest import mock
 
 from torchtitan.components.checkpointer import CheckpointManager
 from torchtitan.distributed.pipeline_parallel import prepare_pipeline_schedule_for_cuda_graph
-from torchtitan.models.common.attention import FlexInnerAttention
 from torchtitan.tools import filesystem
 from torchtitan.trainer import Trainer
 from torchtitan.training_engine import TrainingEngine
@@ -21,6 +20,12 @@ from replayaudit.torch.framework import Framework, FrameworkAudit
 
 #: The parts of a checkpoint that advance as a step draws its batches, before its update.
 _POSITION = "dataloader", "train_state"
+#: Modules that send activations without PyTorch's collectives. The audit would not see those
+#: messages, and might blame a chip for a wrong value that it was sent.
+_OWN_TRANSPORT = {
+    *("AsyncColumnParallelLinear", "AsyncRowParallelLinear", "DistMoeRoutedExperts"),
+    *("DeepEPTokenDispatcher", "HybridEPTokenDispatcher"),
+}
 
 
 def install(**options: Any) -> None:
@@ -99,15 +104,20 @@ class AuditedTitan(Framework):
     def _unsupported(self) -> str:
         engine, config, checkpointer = self._engine, self._config, self._checkpointer
         if type(engine) is not TrainingEngine:
-            return f"TorchTitan's {type(engine).__name__} cannot be audited, only TrainingEngine"
+            return f"TorchTitan's {type(engine).__name__} cannot be audited; use TrainingEngine"
+        if engine.parallelism_context.cp_enabled:
+            return "context parallelism is not supported; set parallelism.context_parallel_degree=1"
         if engine._forward_backward_cuda_graph_enabled or config.optim.enable_cuda_graph:
             return "a CUDA graph hides its operators; set training.disable_cuda_graphs = True"
         if config.training.preprocess_microbatch_groups_lazily:
             return "a step is run again; turn off training.preprocess_microbatch_groups_lazily"
         if config.training.enable_cpu_offload or config.optim.ema or config.sdc_replayer:
-            return "training.enable_cpu_offload, optim.ema and sdc_replayer cannot be audited"
+            return "turn off training.enable_cpu_offload, optim.ema and sdc_replayer"
         modules = (each for part in engine.model_parts for each in part.modules())
-        if any(isinstance(each, FlexInnerAttention) for each in modules):
+        kinds = {kind.__name__ for each in modules for kind in type(each).__mro__}
+        if hidden := kinds & _OWN_TRANSPORT:
+            return f"{min(hidden)} hides its messages; remove the transform that adds it"
+        if "FlexInnerAttention" in kinds:
             return "FlexAttention's masks cannot be fingerprinted; use attn_backend='varlen'"
         if checkpointer and (
             type(checkpointer) is not CheckpointManager
