@@ -66,6 +66,20 @@ were byte for byte the fault-free ones, so the fault had not reached training. T
 
 Without Transformer Engine or Apex, Megatron-Core 0.16 cannot resume its distributed optimizer: it asserts that Adam has stepped. The tests patch that.
 
+## TorchTitan's tensor, pipeline and expert parallelism
+
+We lifted the refusal and ran each on four ranks. Tensor parallelism needed nothing. The others showed three things.
+
+- **A pipeline makes a trial run to learn its shapes,** within its first step and again after each validation. The claim was then longer than any replay's,
+  and the inquest crashed in a healthy job. Running the first step twice, as for DDP, would miss the steps after a validation. Pausing the recorder inside PyTorch's schedule would mean
+  patching a private method. TorchTitan has a function that makes the trial run ahead, for CUDA graphs, so the adapter calls that before the step.
+- **`verify` could not go on from a checkpoint of a model with experts.** The router counts tokens in a buffer that is never saved, so the verifier's count began at 0.
+  A framework's proof now compares only the buffers that a `state_dict` has. Any other matters only if it reaches those or the weights, where it still shows.
+- gloo's `all_to_all` takes only pieces of one size, so the tests pad them. Replacing it by `all_to_all_single` would have tested another operator than a GPU runs.
+
+DeepEP, HybridEP, Dist-MoE and asynchronous tensor parallelism send activations without PyTorch's collectives. A claim would then lack what the rank received,
+and the rule that a chip does not answer for a wrong message could not protect it. They are refused, and need a GPU anyway. Context parallelism was not tried.
+
 ## Lightning and DeepSpeed
 
 Lightning runs a micro-batch in a closure, which is just what `micro_batch` wants. Muting `self.log` in a replay would have kept a wrong loss after a repair. So the totals of
