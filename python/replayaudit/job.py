@@ -176,7 +176,7 @@ class Job(Protocol):
     def update(self, step: int, total: Array) -> Update:
         """Computes the next state, and keeps the old one until `commit` or `discard`.
 
-        The audit asks for no replay between this call and one of those two.
+        The audit asks for no replay, and not for `state`, until one of those two.
 
         Args:
             step: The step in progress.

@@ -136,7 +136,8 @@ def test_a_replay_matches_and_leaves_the_own_gradient_alone():
     assert own.whole.checksum == sum(part.checksum for part in own.parts) % PRIME
 
 
-def test_an_update_can_be_discarded_or_committed():
+@pytest.mark.parametrize("tiles_ahead", [0, 2, 100])
+def test_an_update_can_be_discarded_or_committed(tiles_ahead):
     model = train(ODD, 2)[0]
     before, fingerprint = state_bytes(model), model.adopt()
     gradient = model.gradient(3, 0)
@@ -144,12 +145,45 @@ def test_an_update_can_be_discarded_or_committed():
     update = model.update(3, total)
     assert update.total_checksum == model.checksum(gradient.values) == gradient.whole.checksum
     proposed = b"".join(array.tobytes() for array in model.proposed().values())
+    assert sum(model.cast_ahead() for _ in range(tiles_ahead)) == min(tiles_ahead, 2 * ODD.layers)
     model.discard()
-    assert (state_bytes(model), model.adopt()) == (before, fingerprint)
     assert model.replay_part(3, 0, 1) == gradient.parts[1]
+    assert (state_bytes(model), model.adopt()) == (before, fingerprint)
     assert model.update(3, total) == update
+    for _ in range(tiles_ahead):
+        model.cast_ahead()
     model.commit()
+    parts = model.gradient(4, 0).parts
     assert (state_bytes(model), model.adopt()) == (proposed, update.outcome.fingerprint)
+    assert model.gradient(4, 0).parts == parts
+
+
+@pytest.mark.parametrize("buffer", ["weights1", "weights_momentum1", "bias0"])
+def test_a_wrong_update_leaves_the_old_state_intact(buffer):
+    model = train(ODD, 2)[0]
+    before, total = state_bytes(model), model.gradient(3, 0).values
+
+    def wrote(name, values, _tile):
+        if name == buffer:
+            values[0, 5] ^= 64
+
+    model._chip.wrote = wrote
+    assert model.update(3, total).outcome.checks == Claim.failed
+    model.discard()
+    assert state_bytes(model) == before
+
+
+@pytest.mark.parametrize("tiles_ahead", [1, 100])
+@pytest.mark.parametrize("name", ["weights", "scales", "weights as used"])
+def test_what_rots_after_a_cast_ahead_fails_the_next_step(name, tiles_ahead):
+    model = train(ODD, 2)[0]
+    model.update(3, model.gradient(3, 0).values)
+    for _ in range(tiles_ahead):
+        model.cast_ahead()
+    model.commit()
+    model.state().get(name, model._used).reshape(-1)[0] ^= 1
+    gradient = model.gradient(4, 0)
+    assert Claim.failed in (gradient.whole.checks, model.update(4, gradient.values).outcome.checks)
 
 
 @pytest.mark.parametrize("buffer", ["weight_gradient0", "relu0", "error1", "bias_as_used0"])

@@ -1,8 +1,8 @@
 """Runs one audited step of an exact job. See docs/protocol.md.
 
-A healthy step computes its gradient, exchanges it, and computes the next state beside the old one.
-One tally then covers all of that, and the next state is committed. If the tally fails, the next
-state is set aside while an inquest finds the error (disputes.py).
+A healthy step computes its gradient, exchanges it, and computes the next state. One tally then
+covers all of that, and the next state is committed. If the tally fails, the job goes back to the
+old state, and the next one is set aside while an inquest finds the error (disputes.py).
 """
 
 from collections.abc import Mapping, Sequence
@@ -134,7 +134,7 @@ class Stepper:
         return replays, mismatch
 
     def _draft(self, total: Array, sent: Array, claimed: int, **more: int) -> Draft:
-        """Computes the next state beside the old one, and then takes the step's only tally."""
+        """Computes the next state, and then takes the step's only tally."""
         world = self.world
         update = world.job.update(world.step, total)
         vote, failed = draw(update.outcome.fingerprint), update.outcome.checks == Claim.failed

@@ -321,13 +321,13 @@ class UpdateCheck:
     """
 
     def __init__(
-        self, check: Check, keys: Keys, config: Config, total: Array, state: State, spare: State
+        self, check: Check, keys: Keys, config: Config, total: Array, state: State, after: State
     ) -> None:
         """It serves every update that has the same buffers."""
         self._check, self._config = check, config
         self._total = total  # so that no other array gets its id while this check is kept
         rows, total = keys.statistics_rows.start, total.reshape(state.weights.shape)
-        buffers = state.weights[:rows], spare.momentum[:rows], state.momentum[:rows], total
+        buffers = state.weights[:rows], after.momentum[:rows], state.momentum[:rows], total
         self._sketches = [check.sketch(each, keys.parameters, keys.outputs) for each in buffers]
         self._reader = check.reader(*self._sketches)
         self._tile_rows = tiles(*total.shape)[0].stop
@@ -350,22 +350,22 @@ class UpdateCheck:
             self._rows_read = rows
 
     def finish(
-        self, accepted: StateSketch, data: DataSums, statistics: Array, state: State, spare: State
+        self, accepted: StateSketch, data: DataSums, statistics: Array, state: State, after: State
     ) -> tuple[StateSketch, Update]:
-        """`statistics` are the total's. `spare` holds the next exponents."""
+        """`statistics` are the total's."""
         expected = self._expected_exponents(accepted, statistics.tolist())
         self._reader.read(slice(self._rows_read, ALL.stop))
         findings = self._check.finish()
         weights, momentum, old_momentum, total = map(self._check.value, self._sketches)
-        after = StateSketch(weights, momentum, spare.exponents.tolist())
+        sketch = StateSketch(weights, momentum, after.exponents.tolist())
         findings.equal(weights + momentum, accepted.weights)
-        findings.require(after.exponents == expected)
+        findings.require(sketch.exponents == expected)
         # The decay of the momentum and the clamps on the exponents can hide a change to either.
         as_read = StateSketch(accepted.weights, old_momentum, state.exponents.tolist())
         intact = as_read == accepted and not any(look.changed for look in self._used)
         damage = b"" if intact else as_read.outcome(findings, data).fingerprint
         findings.failed |= bool(damage)
-        return after, Update(after.outcome(findings, data), total, damage)
+        return sketch, Update(sketch.outcome(findings, data), total, damage)
 
     def _expected_exponents(self, accepted: StateSketch, statistics: list[int]) -> list[int]:
         """A second computation, from the accepted state."""

@@ -1,6 +1,5 @@
 // The trainer's elementwise kernels. They work in floating point where the checks work in integers.
 #include <stdint.h>
-#include <string.h>
 
 #define INLINE static inline __attribute__((always_inline))
 #define CLAMP(value, low, high) (value = value < (low) ? (low) : value, value = value > (high) ? (high) : value)
@@ -9,8 +8,7 @@
 #define TILE int64_t start, int64_t stop, int64_t rows, int64_t columns
 #define EACH(i, step) for (int64_t i = start * columns, end = (stop < rows ? stop : rows) * columns; i < end; i += step)
 
-#define LINE 16                    // 32-bit values in a cache line
-#define CACHED_ELEMENTS (1 << 18)  // Buffers smaller than this stay in cache from step to step.
+#define LINE 16                      // 32-bit values in a cache line
 #define STREAMED_ELEMENTS (1 << 21)  // Results this large leave the cache before they are read.
 #define MAX_STAGED (16 * LINE)
 
@@ -50,23 +48,6 @@ INLINE int64_t requantise_as(TILE, const void *source, int is_float, float *resu
     return energy;
 }
 
-// Without `next_momentum`, the momentum is updated in place like the weights.
-INLINE void descend_by(int64_t count, const int32_t *restrict gradient, int32_t *restrict weights,
-                       int32_t *restrict momentum, int32_t *restrict next_momentum, int32_t cap, int up, int down,
-                       int decay, int32_t limit) {
-#pragma GCC unroll 1  // Unrolled first, a line's loop is not vectorised.
-    for (int64_t i = 0; i < count; i++) {
-        int32_t step = gradient[i], old = weights[i], speed = momentum[i];
-        CLAMP(step, -cap, cap);
-        step = ((int32_t)((uint32_t)step << up) + ((1 << down) >> 1)) >> down;
-        int32_t next = old - step - speed + ((speed + ((1 << decay) >> 1)) >> decay);
-        CLAMP(next, -limit, limit);
-        weights[i] = next;
-        if (next_momentum) next_momentum[i] = old - next;
-        else momentum[i] = old - next;
-    }
-}
-
 #define KERNEL(name) name##_portable
 #define TARGET
 #include "chip_loops.h"
@@ -79,7 +60,6 @@ INLINE void descend_by(int64_t count, const int32_t *restrict gradient, int32_t 
 #define LANES 8
 #define STREAM(to, from) _mm256_stream_si256(to, _mm256_loadu_si256(from))
 #define STAGING MAX_STAGED
-#define BURST (16 * LINE)  // Zen 3 streams best in bursts of many lines.
 #include "chip_loops.h"
 
 #define KERNEL(name) name##_avx512
@@ -87,6 +67,5 @@ INLINE void descend_by(int64_t count, const int32_t *restrict gradient, int32_t 
 #define LANES 16
 #define STREAM(to, from) _mm512_stream_si512(to, _mm512_loadu_si512(from))
 #define STAGING (4 * LINE)
-#define BURST LINE
 #include "chip_loops.h"
 #endif

@@ -30,7 +30,8 @@ _ffi.cdef(
         int64_t requantise_{name}({C_TILE}, {C_REQUANTISE}, void *);
         void widen_{name}({C_TILE}, void *, void *);
         int accumulate_{name}({C_TILE}, void *, void *, int, int);
-        void descend_{name}({C_TILE}, {_C_DESCENT});"""
+        void descend_{name}({C_TILE}, {_C_DESCENT});
+        int adds_up_{name}({C_TILE}, void *, void *, void *);"""
         for name in INSTRUCTION_SETS
     )
 )
@@ -62,8 +63,8 @@ class Descent:
 
     `cap * 2**up` may be at most 2**29, `down` at most 28, and `limit * 2**decay` at most 2**29.
 
-    The weights are updated in place, and by default so is the momentum. To keep the old state, give
-    both `kept_weights`, which gets a copy of the old weights, and a separate `next_momentum`.
+    The weights are updated in place, and by default so is the momentum. To be able to `undo` that,
+    give both a separate `next_momentum`, and `old_tile`, which has room for one tile of weights.
     """
 
     gradient: Array
@@ -74,16 +75,25 @@ class Descent:
     down: int
     decay: int
     limit: int
-    kept_weights: Array | None = None
+    old_tile: Array | None = None
     next_momentum: Array | None = None
+    #: The old weights of the tiles that came out wrong, by their first row.
+    saved: dict[int, Array] = field(default_factory=dict)
     arguments: tuple[Any, ...] = field(init=False)
 
     def __post_init__(self) -> None:
         buffers = map(_at, (self.gradient, self.weights, self.momentum))
         settings = self.cap, self.up, self.down, self.decay, self.limit
-        spare = self.kept_weights, self.next_momentum
-        kept = (_ffi.NULL, _ffi.NULL) if self.kept_weights is None else map(_at, spare)
+        spare = self.old_tile, self.next_momentum
+        kept = (_ffi.NULL, _ffi.NULL) if self.old_tile is None else map(_at, spare)
         self.arguments = (*self.gradient.shape, *buffers, *settings, *kept)
+
+    def undo(self) -> None:
+        """Brings back the old weights: the sum of the next ones and the next momentum."""
+        assert self.next_momentum is not None
+        self.weights += self.next_momentum
+        for top, old in self.saved.items():
+            self.weights[top : top + len(old)] = old
 
 
 class Chip:
@@ -99,6 +109,7 @@ class Chip:
         self._widen = getattr(_library, f"widen_{isa}")
         self._accumulate = getattr(_library, f"accumulate_{isa}")
         self._descend = getattr(_library, f"descend_{isa}")
+        self._adds_up = getattr(_library, f"adds_up_{isa}")
         self._signs_zero = False
 
     def probe(self, a: Array, b: Array, result: Array) -> None:
@@ -162,8 +173,13 @@ class Chip:
         self._descend(tile.start, tile.stop, *op.arguments)
         self.wrote(names[0], op.weights, tile)
         self.wrote(names[1], op.momentum if op.next_momentum is None else op.next_momentum, tile)
-        if op.kept_weights is not None:
-            self.wrote("old_state", op.kept_weights, tile)
+        if op.old_tile is not None:
+            self.wrote("old_state", old := op.old_tile[: len(op.weights[tile])], ALL)
+            height, width, _, weights, *_, old_tile, next_momentum = op.arguments
+            if not self._adds_up(
+                tile.start, tile.stop, height, width, weights, old_tile, next_momentum
+            ):
+                op.saved[tile.start] = old.copy()
 
 
 class IdleChip(Chip):

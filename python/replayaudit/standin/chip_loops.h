@@ -51,33 +51,31 @@ TARGET int KERNEL(accumulate)(TILE, const float *restrict part, int32_t *restric
     return !inexact;
 }
 
-// If given `kept_weights` and `next_momentum`, it copies the old weights to the first, and leaves `momentum` as it is.
+// If given `old_tile` and `next_momentum`, it copies the old weights to the first, and leaves `momentum` as it is.
 TARGET void KERNEL(descend)(TILE, const int32_t *restrict gradient, int32_t *restrict weights,
                             int32_t *restrict momentum, int32_t cap, int up, int down, int decay, int32_t limit,
-                            int32_t *kept_weights, int32_t *next_momentum) {
-    int64_t at = start * columns, end = (stop < rows ? stop : rows) * columns;
-    if (!kept_weights) {
-        descend_by(end - at, gradient + at, weights + at, momentum + at, 0, cap, up, down, decay, limit);
-        return;
+                            int32_t *restrict old_tile, int32_t *restrict next_momentum) {
+    EACH(i, 1) {  // The compiler makes a loop for each choice of `old_tile`.
+        int32_t step = gradient[i], old = weights[i], speed = momentum[i];
+        CLAMP(step, -cap, cap);
+        step = ((int32_t)((uint32_t)step << up) + ((1 << down) >> 1)) >> down;
+        int32_t next = old - step - speed + ((speed + ((1 << decay) >> 1)) >> decay);
+        CLAMP(next, -limit, limit);
+        weights[i] = next;
+        if (old_tile) old_tile[i - start * columns] = old, next_momentum[i] = old - next;
+        else momentum[i] = old - next;
     }
-#ifdef STREAM
-    // Old weights are hardly ever read again. Stored past the cache, their lines need not be fetched first.
-    int aligned = ((uintptr_t)kept_weights | columns * sizeof(int32_t)) % 64 == 0;
-    if (aligned && rows * columns >= CACHED_ELEMENTS) {
-        for (; at + BURST <= end; at += BURST) {
-            KERNEL(stream)(kept_weights + at, weights + at, BURST);
-            descend_by(BURST, gradient + at, weights + at, momentum + at, next_momentum + at, cap, up, down, decay, limit);
-        }
-        _mm_sfence();
-    }
-#endif
-    memcpy(kept_weights + at, weights + at, (end - at) * sizeof(int32_t));
-    descend_by(end - at, gradient + at, weights + at, momentum + at, next_momentum + at, cap, up, down, decay, limit);
+}
+
+// Whether a tile's next weights and next momentum add up to its old weights.
+TARGET int KERNEL(adds_up)(TILE, const int32_t *weights, const int32_t *old_tile, const int32_t *next_momentum) {
+    int32_t differ = 0;
+    EACH(i, 1) differ |= (weights[i] + next_momentum[i]) ^ old_tile[i - start * columns];
+    return !differ;
 }
 
 #undef STREAM
 #undef LANES
-#undef BURST
 #undef STAGING
 #undef KERNEL
 #undef TARGET

@@ -8,7 +8,7 @@ A worker's cost grows only with the number of stages.
 import json
 from abc import ABC, abstractmethod
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import zip_longest
 
 import numpy as np
@@ -201,9 +201,10 @@ class Butterfly(Exchange):
         size: int,
         injector: Injector | None,
         audited: bool = True,
+        meanwhile: Callable[[], bool] = bool,
     ) -> None:
         super().__init__(rank, size, injector, audited)
-        self._coordinator, self._run = coordinator, run
+        self._coordinator, self._run, self._meanwhile = coordinator, run, meanwhile
         self._links = links.Links({})
 
     def form(self) -> None:
@@ -260,6 +261,7 @@ class Butterfly(Exchange):
             phase,
             {peer: array.view(np.uint8).data for peer, array in outgoing.items()},
             {peer: array.view(np.uint8).data for peer, array in incoming.items()},
+            self._meanwhile,
         )
 
     def _connect(self, peers: set[int]) -> None:

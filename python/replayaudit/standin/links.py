@@ -46,9 +46,16 @@ class Links:
         self._configure()
 
     def swap(
-        self, phase: int, outgoing: Mapping[int, memoryview], incoming: Mapping[int, memoryview]
+        self,
+        phase: int,
+        outgoing: Mapping[int, memoryview],
+        incoming: Mapping[int, memoryview],
+        meanwhile: Callable[[], bool] = bool,
     ) -> None:
-        """Sends and receives one message a peer, all at once, so that big ones cannot deadlock."""
+        """Sends and receives one message a peer, all at once, so that big ones cannot deadlock.
+
+        While it waits it calls `meanwhile`, for as long as that finds something to do.
+        """
         headers = {peer: bytearray(_HEADER.size) for peer in incoming}
         sending = {p: [memoryview(_HEADER.pack(phase, len(m))), m] for p, m in outgoing.items()}
         receiving = {p: [memoryview(headers[p]), m] for p, m in incoming.items()}
@@ -71,7 +78,7 @@ class Links:
                         raise ConnectionError(f"rank {peer} is in another phase")
                 if not (sending or receiving):
                     return
-                writable, readable = self._wait(sending, receiving)
+                writable, readable = self._wait(sending, receiving, meanwhile)
         except OSError as error:
             raise PeerLostError(str(error)) from error
 
@@ -85,7 +92,10 @@ class Links:
             each.setblocking(False)
 
     def _wait(
-        self, sending: Mapping[int, object], receiving: Mapping[int, object]
+        self,
+        sending: Mapping[int, object],
+        receiving: Mapping[int, object],
+        meanwhile: Callable[[], bool],
     ) -> tuple[list[int], list[int]]:
         poll, peers = select.poll(), {}
         for peer in {*sending, *receiving}:
@@ -93,6 +103,8 @@ class Links:
             peers[descriptor] = peer
             wanted = select.POLLOUT * (peer in sending) | select.POLLIN * (peer in receiving)
             poll.register(descriptor, wanted)
+        while meanwhile() and not poll.poll(0):
+            pass
         ready = [(peers[each], events) for each, events in poll.poll(DEADLINE_S * 1000)]
         if not ready:
             raise TimeoutError(f"ranks {sorted(peers.values())} were silent past the deadline")

@@ -1,6 +1,6 @@
 """The exact workload as a `replayaudit.Job`: the network, its checks, and their shared state."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import replace
 from functools import partial
@@ -33,7 +33,7 @@ from replayaudit.standin.checks import (
     UpdateCheck,
     WeightsCheck,
 )
-from replayaudit.standin.chip import Chip, IdleChip, allocate
+from replayaudit.standin.chip import Chip, Descent, IdleChip, allocate
 from replayaudit.standin.config import ANOMALIES, Config
 from replayaudit.standin.data import Batch, Dataset
 from replayaudit.standin.injector import FaultyKernels, Injector
@@ -100,7 +100,9 @@ class Model:
             injector.attach(config, catalogue(config), tables)
         self._used, self._gradient = self._buffer(), self._buffer()
         self._spare_exponents = self._state.exponents.copy()
-        self._next: tuple[State, StateSketch] | None = None
+        #: Between `update` and `commit`, `_state` is the next one, and this leads back.
+        self._old: tuple[State, StateSketch, list[Descent]] | None = None
+        self._ahead: Iterator[bool] | None = None  # the rest of a cast that has been begun
         self._scales: Scales | None = None  # None when `_used` is not the state's weights.
         self._weights_check: WeightsCheck | None = None
         # Describing a check costs more than running it on a small model, so they are kept.
@@ -119,11 +121,12 @@ class Model:
         self._data.seed = int(order)
 
     def state(self) -> Mapping[str, Array]:
+        assert not self._old, "the weights are the next state's until commit or discard"
         return self._state.tensors(self._layout)
 
     def proposed(self) -> Mapping[str, Array]:
-        assert self._next, "there is a next state only between update and commit"
-        return self._next[0].tensors(self._layout)
+        assert self._old, "there is a next state only between update and commit"
+        return self._state.tensors(self._layout)
 
     def export(self, step: int, piece: Array) -> Array:
         return self._injector.exported(step, piece) if self._injector else piece
@@ -137,7 +140,8 @@ class Model:
 
     def adopt(self) -> bytes:
         self.discard()
-        self._scales, self._accepted = None, self._key_guard.with_intact_keys(self._sketch_state)
+        self._scales = self._ahead = None
+        self._accepted = self._key_guard.with_intact_keys(self._sketch_state)
         if not self._key_guard.intact:
             raise RuntimeError("this chip's memory does not keep the audit's keys; replace it")
         return self._accepted.outcome(Findings(Kernels()), self._sums).fingerprint
@@ -153,6 +157,8 @@ class Model:
             self._injector.begin_step(step, rank)
             for name, buffer in self._state.buffers(self._layout).items():
                 self._injector.inherited(name, buffer)
+            if self._injector.watches_checks:  # This step's faults must be able to hit its cast.
+                self._ahead = None
         self._cast()
         gradient = self._all_parts(step, rank, self._gradient)
         self._key_guard.forget_damage()
@@ -195,32 +201,43 @@ class Model:
         if not self._audited:
             self._network.descend(self._chip, None, total, state, None)
             return Update(_NO_OUTCOME, 0)
-        # The two large buffers are dead by now, so keeping the old state takes no memory.
-        spare = State(self._network.part.view(np.int32), self._used, self._spare_exponents)
+        # The weights as used are dead by now, so keeping the old momentum takes no memory.
+        after, descents = State(state.weights, self._used, self._spare_exponents), []
         for chip in self._chip, self._idle:
-            check = self._update_check(given, state, spare)
+            check = self._update_check(given, state, after)
             check.begin(used)
-            self._network.descend(chip, check, total, state, spare)
+            descents.append(self._network.descend(chip, check, total, state, after))
             statistics = self._network.statistics(total)
-            sketch, update = check.finish(self._accepted, self._sums, statistics, state, spare)
+            sketch, update = check.finish(self._accepted, self._sums, statistics, state, after)
             if self._key_guard.restore():
                 update = replace(update, outcome=self._key_guard.fail_if_damaged(update.outcome))
             if update.outcome.checks != Claim.failed:
                 break
             self._kept_update_checks = {}
-        self._state = State(state.weights, spare.momentum, spare.exponents)
-        self._next = self._state, sketch
-        self._replace_state(State(spare.weights, state.momentum, state.exponents))
+        self._old = state, self._accepted, descents[0]
+        self._replace_state(after, sketch)
         return Update(update.outcome, self._stored(update.total_checksum), update.damage)
 
+    def cast_ahead(self) -> bool:
+        """Does a little of the next step's cast, if there is any to do. Call it while waiting.
+
+        A worker that is early at the tally thus loses no time. The old state is not touched, and
+        the cast is checked as always, so a failure shows in the next gradient.
+        """
+        if not self._old or (self._injector and self._injector.watches_checks):
+            return False
+        self._ahead = self._ahead or self._casting()
+        return next(self._ahead, False)
+
     def commit(self) -> None:
-        if self._next:
-            state, self._accepted = self._next
-            self._replace_state(state)
-            self._next = None
+        self._old = None
 
     def discard(self) -> None:
-        self._next = None
+        if self._old:
+            (state, sketch, descents), self._old = self._old, None
+            for descent in descents:
+                descent.undo()
+            self._replace_state(state, sketch)
 
     def _sketch_state(self) -> StateSketch:
         keys, state = self._keys, self.state()
@@ -230,11 +247,13 @@ class Model:
         )
         return StateSketch(weights, momentum, state["scales"].tolist())
 
-    def _replace_state(self, state: State) -> None:
-        """The buffers of the state that it replaces become scratch space."""
-        self._used, self._network.part = self._state.weights, self._state.momentum.view(np.float32)
-        self._spare_exponents = self._state.exponents
-        self._state, self._scales = state, None
+    def _replace_state(self, state: State, sketch: StateSketch) -> None:
+        """The buffers of the state that it replaces become scratch space, but not for the cast."""
+        network, spent = self._network, self._state
+        free = self._used if state.momentum is not self._used else network.part.view(np.int32)
+        self._used, network.part = free, spent.momentum.view(np.float32)
+        self._state, self._accepted, self._spare_exponents = state, sketch, spent.exponents
+        self._scales = self._ahead = None
 
     def _buffer(self) -> Array:
         return allocate(self._layout.rows, self._config.width, np.int32)
@@ -252,40 +271,45 @@ class Model:
         return self._injector.replay(step, rank, work, parts) if self._injector else nullcontext()
 
     def _cast(self) -> None:
-        self._scales = scales = Scales(self._config, self._chip.fetch(self._state.exponents))
+        casting, self._ahead = self._ahead or self._casting(), None
+        all(casting)
+
+    def _casting(self) -> Iterator[bool]:
+        scales = Scales(self._config, self._chip.fetch(self._state.exponents))
         ops = self._network.casts(self._state.weights, scales, self._used.view(np.float32))
         if not self._audited:
-            self._network.cast(self._chip, None, ops)
-        elif not self._cast_on(self._chip, scales, ops, self._kept_check(ops)):
-            self._check_cast_again(scales)
+            yield from self._network.cast(self._chip, None, ops)
+        else:
+            yield from self._cast_on(self._chip, scales, ops, check := self._kept_check(ops))
+            if check.outcome.checks == Claim.failed:
+                self._check_cast_again(scales)
+        self._scales = scales
 
     def _cast_on(
         self, chip: Chip, scales: Scales, ops: list[Requantise], check: WeightsCheck
-    ) -> bool:
-        """Returns whether the check passed."""
+    ) -> Iterator[bool]:
         self._weights_check = check
         check.begin()
-        self._network.cast(chip, check, ops)
+        yield from self._network.cast(chip, check, ops)
         check.finish(self._accepted, scales)
-        return check.outcome.checks != Claim.failed
 
     def _check_cast_again(self, scales: Scales) -> bool:
         """With a new check, as the fault may have been in one that was kept."""
         self._kept_checks = {}
         ops = self._network.casts(self._state.weights, scales, self._used.view(np.float32))
-        return self._cast_on(self._idle, scales, ops, self._new_check(ops))
+        all(self._cast_on(self._idle, scales, ops, check := self._new_check(ops)))
+        return check.outcome.checks != Claim.failed
 
     def _kept_check(self, ops: list[Requantise]) -> WeightsCheck:
-        buffers = self._state.weights, self._used, self._network.part
-        key = *[id(buffer.base) for buffer in buffers], *self._accepted.exponents
+        key = id(self._used.base), id(self._network.part.base), *self._accepted.exponents
         kept = self._kept_checks
         return kept.get(key) or _keep(kept, key, self._new_check(ops), _MAX_KEPT_CHECKS)
 
-    def _update_check(self, total: Array, state: State, spare: State) -> UpdateCheck:
-        key = id(total), id(state.weights.base), id(state.momentum.base), id(spare.momentum.base)
+    def _update_check(self, total: Array, state: State, after: State) -> UpdateCheck:
+        key = id(total), id(state.momentum.base), id(after.momentum.base)
         kept = self._kept_update_checks
         if key not in kept:
-            check = UpdateCheck(self._check(), self._keys, self._config, total, state, spare)
+            check = UpdateCheck(self._check(), self._keys, self._config, total, state, after)
             _keep(kept, key, check, _TURNS)
         return kept[key]
 
@@ -293,7 +317,7 @@ class Model:
         return WeightsCheck(self._check(), self._keys, self._config, self._accepted.exponents, ops)
 
     def _cast_for_replay(self) -> None:
-        assert not self._next, "a replay would overwrite the next state"
+        assert not self._old, "a replay would overwrite the next state"
         check = self._weights_check
         if not self._scales or (check and check.outcome.checks == Claim.failed):
             self._cast()

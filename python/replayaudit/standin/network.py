@@ -4,6 +4,8 @@ The cast and the update show their check every tile while that is in cache. With
 are not cut into tiles and no audit code runs.
 """
 
+from collections.abc import Iterator
+
 import numpy as np
 
 from replayaudit.exact import ALL, Requantise, tiles
@@ -38,6 +40,7 @@ class Network:
         self._masks = activations(layers - 1 if "masks" in data.tables else 0)
         #: One micro-batch's gradient.
         self.part = allocate(layout.rows, config.width, np.float32)
+        self._old_tile = allocate(tiles(*self.part.shape)[0].stop, config.width, np.int32)
 
     def probe(self, chip: Chip, scratch: Array) -> None:
         """Shows the chip each shape of product that it will be asked for."""
@@ -56,13 +59,15 @@ class Network:
             ops.append(Requantise(master[rows], used[rows], shift, -limit, limit))
         return ops
 
-    def cast(self, chip: Chip, check: WeightsCheck | None, ops: list[Requantise]) -> None:
+    def cast(self, chip: Chip, check: WeightsCheck | None, ops: list[Requantise]) -> Iterator[bool]:
+        """Does one tile each time that it is advanced."""
         for number, op in enumerate(ops):
             name = f"{'bias' if number % 2 else 'weights'}_as_used{number // 2}"
             for tile in _tiles(op.result, check):
                 chip.requantise(name, op, tile, None)
                 if check:
                     check.read(number, tile)
+                yield True
 
     def differentiate(self, chip: Chip, batch: Batch, scales: Scales, used: Array) -> PartOps:
         """Leaves one micro-batch's gradient for `collect`, and returns how it was made."""
@@ -125,25 +130,26 @@ class Network:
             check.doubt_gradient()
 
     def descend(
-        self, chip: Chip, check: UpdateCheck | None, total: Array, state: State, spare: State | None
-    ) -> None:
-        """Updates `state` in place.
+        self, chip: Chip, check: UpdateCheck | None, total: Array, state: State, after: State | None
+    ) -> list[Descent]:
+        """Updates `state` in place, and returns the operations that did so.
 
-        With `spare`, only the weights change in place. `spare` gets a copy of the old weights, and
-        the next momentum and exponents, so that the old ones can be checked after their last use.
+        With `after`, only the weights change in place, and each operation can be undone. `after`
+        gets the next momentum and exponents, so that the old ones can be checked after their last
+        use.
         """
         features = self._config.features
         scales = Scales(self._config, chip.fetch(state.exponents))
         largest_step = 1 << (MASTER_BITS - 3 if "grad_clip" in features else 24)
-        decay = 3 if "momentum" in features else 0
+        decay, ops = 3 if "momentum" in features else 0, []
         for layer, bias, rows in self._layout.tensors:
             shift = scales.step_shift(layer, bias)
             up, down = min(max(-shift, 0), 24), min(max(shift, 0), 28)
             cap = max(1, min(largest_step << down >> up, 1 << 29))
             gradient, limit = total[rows], self._limit << MASTER_BITS
             buffers = gradient, state.weights[rows], state.momentum[rows]
-            kept = (spare.weights[rows], spare.momentum[rows]) if spare else (None, None)
-            op = Descent(*buffers, cap, up, down, decay, limit, *kept)
+            kept = (self._old_tile, after.momentum[rows]) if after else (None, None)
+            ops.append(op := Descent(*buffers, cap, up, down, decay, limit, *kept))
             kind = "bias" if bias else "weights"
             names = f"{kind}{layer}", f"{kind}_momentum{layer}"
             before = check.before_descent(layer, bias) if check else ()
@@ -154,7 +160,8 @@ class Network:
                 if check:
                     check.updated(rows.start + tile.stop)
         adapted = scales.adapted(chip.fetch(self.statistics(total)))
-        chip.store("scales", adapted.exponents(), (spare or state).exponents)
+        chip.store("scales", adapted.exponents(), (after or state).exponents)
+        return ops
 
     def statistics(self, total: Array) -> Array:
         return total[self._layout.parameter_rows :].reshape(-1)[: self._layout.statistics]

@@ -121,9 +121,8 @@ class Worker(BaseWorker):
 
             self._group = gloo.Gloo(host.coordinator, self.rank, config.chips, injector, audited)
         else:
-            self._group = Butterfly(
-                host.coordinator, config.id, self.rank, config.chips, injector, audited
-            )
+            place = host.coordinator, config.id, self.rank, config.chips
+            self._group = Butterfly(*place, injector, audited, self._model.cast_ahead)
         self._trainer: Audit | Unaudited
         if config.audit == "off":
             self._trainer = Unaudited(self._model, config, host.resume, self.tell)
