@@ -1,6 +1,6 @@
 """A small GPT on Megatron-Core, in bfloat16 with its distributed optimizer. It has no audit code.
 
-torchrun --nproc-per-node 3 -m replayaudit.launch examples/megatron_gpt.py OUTPUT_DIR [TP]
+torchrun --nproc-per-node 3 -m replayaudit.launch examples/megatron_gpt.py OUTPUT_DIR [TP PP CHUNKS]
 """
 
 import json
@@ -39,14 +39,22 @@ def forward_step(batches, model):
     return losses, lambda losses: (losses.mean(), {"loss": losses.mean().detach()})
 
 
-def main(output, tensor_ranks=1):
+def chunk_of_gpt(config, chunk):
+    first = parallel_state.is_pipeline_first_stage(ignore_virtual=False, vp_stage=chunk)
+    last = parallel_state.is_pipeline_last_stage(ignore_virtual=False, vp_stage=chunk)
+    layer = get_gpt_layer_local_spec()
+    return GPTModel(config, layer, WORDS, LENGTH, first, last, vp_stage=chunk).cuda()
+
+
+def main(output, tensor_ranks=1, stages=1, chunks=1):
     torch.cuda.set_device(int(os.environ["LOCAL_RANK"]))
     dist.init_process_group()
-    parallel_state.initialize_model_parallel(tensor_ranks)
+    virtual = chunks if chunks > 1 else None  # for an interleaved pipeline
+    parallel_state.initialize_model_parallel(tensor_ranks, stages, virtual)
     torch.manual_seed(0)
     tensor_parallel.model_parallel_cuda_manual_seed(0)
     config = TransformerConfig(
-        num_layers=2,
+        num_layers=2 * chunks,
         hidden_size=64,
         num_attention_heads=4,
         hidden_dropout=0,
@@ -55,33 +63,39 @@ def main(output, tensor_ranks=1):
         params_dtype=torch.bfloat16,
         use_cpu_initialization=True,
         tensor_model_parallel_size=tensor_ranks,
+        pipeline_model_parallel_size=stages,
+        virtual_pipeline_model_parallel_size=virtual,
+        pipeline_dtype=torch.bfloat16,
         finalize_model_grads_func=finalize_model_grads,
     )
-    gpt = GPTModel(config, get_gpt_layer_local_spec(), WORDS, LENGTH).cuda()
+    gpts = [chunk_of_gpt(config, virtual and chunk) for chunk in range(chunks)]
     sums = DistributedDataParallelConfig(grad_reduce_in_fp32=True, use_distributed_optimizer=True)
-    model = DistributedDataParallel(config, sums, Float16Module(config, gpt))
+    models = [DistributedDataParallel(config, sums, Float16Module(config, gpt)) for gpt in gpts]
     adam = OptimizerConfig(lr=1e-3, bf16=True, use_distributed_optimizer=True)
-    optimizer = get_megatron_optimizer(adam, [model])
+    optimizer = get_megatron_optimizer(adam, models)
 
     def checkpoint(iteration, is_loading=False):
-        weights, how = gpt.sharded_state_dict(), {"distrib_optim_sharding_type": "dp_reshardable"}
+        weights = [gpt.sharded_state_dict() for gpt in gpts]
+        how = {"distrib_optim_sharding_type": "dp_reshardable"}
         moments = optimizer.sharded_state_dict(weights, is_loading=is_loading, metadata=how)
         return {"model": weights, "optimizer": moments, "iteration": iteration}
 
     iteration, latest = 0, output / "latest"
     if latest.exists():
         loaded = dist_checkpointing.load(checkpoint(0, True), output / latest.read_text())
-        gpt.load_state_dict(loaded["model"])
+        for gpt, weights in zip(gpts, loaded["model"], strict=True):
+            gpt.load_state_dict(weights)
         optimizer.load_state_dict(loaded["optimizer"])
         iteration = loaded["iteration"]
 
     while iteration < STEPS:
-        model.zero_grad_buffer()
+        for model in models:
+            model.zero_grad_buffer()
         optimizer.zero_grad()
         results = get_forward_backward_func()(
             forward_step_func=forward_step,
-            data_iterator=batches(iteration),
-            model=[model],
+            data_iterator=[batches(iteration) for _ in models],
+            model=models,
             num_microbatches=2,
             seq_length=LENGTH,
             micro_batch_size=SEQUENCES,
@@ -89,7 +103,7 @@ def main(output, tensor_ranks=1):
         _, norm, _ = optimizer.step()
         iteration += 1
         folder = output / f"iter_{iteration}"
-        if dist.get_rank() == 0:
+        if dist.get_rank() == dist.get_world_size() - 1:  # The last stage has the losses.
             output.mkdir(exist_ok=True)
             with open(output / "log.jsonl", "a") as log:
                 losses = [each["loss"].item() for each in results]

@@ -57,14 +57,41 @@ gives that one to `micro_batch`. The method around it would also cover the atten
 gradients only after the audit has looked for stale ones. Its last checkpoint has only weights by default. Certifying that would make it
 the recommended one, from which no job can resume, so it is written after `finish` and has no grade.
 
-Megatron-Core has no loop. To run a step again we would have to draw its batches ahead, but only the script knows how many it takes for a micro-batch. So the adapter notes
-each batch as it is drawn, and gives up repair. Two things in the engine were wrong for Megatron: its gradients are in `main_grad`, which the state did not list, and its
+Megatron-Core has no loop. To run a step again we would have to draw its batches ahead, but only the script knows how many it takes for a micro-batch. So the first run notes
+each batch as it is drawn, and a rerun is handed those (`draw`), with the random state that the loader left. Two things in the engine were wrong for Megatron: its gradients are in `main_grad`, which the state did not list, and its
 tensor-parallel shards are plain tensors of one name, which were refused as copies that differ.
 
 We first expected any fault in a weight's gradient to taint what follows. One was named, and all later checkpoints were still `screened`. Their files
 were byte for byte the fault-free ones, so the fault had not reached training. That test now compares the weights, and demands the grade that follows from them.
 
 Without Transformer Engine or Apex, Megatron-Core 0.16 cannot resume its distributed optimizer: it asserts that Adam has stepped. The tests patch that.
+
+### Running a Megatron-Core step again
+
+The adapter at first used `begin_gradient`, and so had no samples. Now the forward-backward function is one micro-batch. What that took:
+
+| problem | choice |
+|---|---|
+| Gradients add up in one buffer, which a rerun must find as it was | Copying it in every step is dear, so a rerun zeroes it, and a script that does not is refused. Only a sample or an inquest copies it |
+| The script may change gradients before `optimizer.step`, which a repair would lose | The gradient ends as the function returns, and the rest counts as the update |
+| After the sum over replicas, stages exchange tied gradients, whose bits depend on who had which batch | That part is `unclaimed`: only its collectives are checked |
+| Dropout uses generators of Megatron's own | They are part of the random state |
+| Every stage calls its first layer `layers.0` | The audit's names begin with the stage |
+
+Two things showed only in a run. Two stages that overlap their messages talk through the world's group, so all ranks were taken for one replica, and samples quietly
+fell back to single calls. And Megatron's embedding is no `nn.Embedding`, so it counted as an unchecked matrix, and a first stage was only `sampled`.
+
+`begin_gradient` stays, for DeepSpeed, nanoGPT, and a Megatron script that sums its gradients itself.
+
+Besides the tests, seven layouts ran once at `replay_share=1` with one flip in attention's backward pass: tensor, pipeline, both, interleaved, and with overlapped sums, recomputation or tied embeddings. Each redid the step and ended on the unaudited bits.
+
+## `Trainer` with FSDP2
+
+Each rank lists its shards, which are found in the gathered files or the sharded ones. A gathered checkpoint has the weights twice, and two hosts compare those copies.
+It also ran once with bfloat16 and activation checkpointing, with evaluation, with Mixtral and with LoRA, in both forms. All ended on the unaudited bits, but for one:
+a sharded checkpoint keeps an arbitrary rank's copy of a buffer, so one that differs between ranks taints it.
+
+A model that is sharded as it loads stays refused, since `Trainer` itself cannot resume it.
 
 ## TorchTitan's tensor, pipeline and expert parallelism
 

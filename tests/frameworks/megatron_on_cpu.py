@@ -1,7 +1,8 @@
 """Runs examples/megatron_gpt.py with the CPU in CUDA's place. Nothing here knows of the audit."""
 
-import contextlib
+import json
 import multiprocessing
+import os
 import runpy
 import sys
 from pathlib import Path
@@ -39,9 +40,8 @@ def mend_resuming(kind):
 
 def patch():
     torch.jit.script = lambda function: function  # PyTorch 2.16 has none, and Megatron names it
-    from megatron.core import tensor_parallel
     from megatron.core.optimizer import DistributedOptimizer
-    from megatron.core.tensor_parallel.random import CudaRNGStatesTracker
+    from megatron.core.tensor_parallel import random
 
     torch.cuda.set_device = torch.cuda.synchronize = lambda *_: None
     torch.cuda.current_device = lambda: "cpu"
@@ -50,16 +50,42 @@ def patch():
         setattr(torch, name, on_cpu(getattr(torch, name)))
     kind = torch.Tensor.type
     torch.Tensor.type = lambda t, *to: kind(t, *to) if to else kind(t).replace(".", ".cuda.", 1)
-    tensor_parallel.model_parallel_cuda_manual_seed = lambda _: None
-    CudaRNGStatesTracker.fork = lambda *_: contextlib.nullcontext()
+    torch.cuda.manual_seed = torch.default_generator.manual_seed
+    torch.cuda.get_rng_state = random._get_cuda_rng_state = lambda **_: torch.get_rng_state()
+    random._set_cuda_rng_state = lambda state, **_: torch.set_rng_state(state)
     mend_resuming(DistributedOptimizer)
+
+
+def vary(example, changes):
+    """`changes` has other arguments for the classes that the example uses, by their names."""
+
+    def varied(make, others):
+        return lambda *args, **given: make(*args, **given | others)
+
+    example.update({name: varied(example[name], others) for name, others in changes.items()})
+
+
+def sum_in_the_script(example):
+    """Sums the gradients after the forward-backward function, and not within it."""
+    vary(example, {"TransformerConfig": {"finalize_model_grads_func": None}})
+    schedule = example["get_forward_backward_func"]
+
+    def run(**call):
+        results = schedule()(**call)
+        example["finalize_model_grads"](call["model"])
+        return results
+
+    example["get_forward_backward_func"] = lambda: run
 
 
 if __name__ == "__main__":
     patch()
-    example = runpy.run_path(str(Path(__file__).parents[2] / "examples/megatron_gpt.py"))
+    main = runpy.run_path(str(Path(__file__).parents[2] / "examples/megatron_gpt.py"))["main"]
+    vary(main.__globals__, json.loads(os.environ.get("CHANGES", "{}")))
+    if "SUMS_ITSELF" in os.environ:
+        sum_in_the_script(main.__globals__)
     try:
-        example["main"](Path(sys.argv[1]), *map(int, sys.argv[2:]))
+        main(Path(sys.argv[1]), *map(int, sys.argv[2:]))
     finally:  # Megatron's checkpoint writer has a process, which would outlive a killed rank.
         for child in multiprocessing.active_children():
             child.kill()

@@ -1,5 +1,6 @@
 """A loop on Megatron-Core, in bfloat16 with its distributed optimizer, under the launcher."""
 
+import json
 from pathlib import Path
 
 import pytest
@@ -18,14 +19,15 @@ def fill_padding():
 
 
 class Megatron(Job):
-    def __init__(self, root, service, ranks=3, tensor_ranks=1):
+    def __init__(self, root, service, ranks=3, layout=(), **changes):
         script = Path(__file__).with_name("megatron_on_cpu.py")
+        root.mkdir(exist_ok=True)
         super().__init__(root, service, script, fill_padding, ranks)
-        self.output, self.tensor_ranks = root / "out", tensor_ranks
-        self.env["REPLAYAUDIT_FOLDER"] = str(root / "audit")
+        self.output, self.layout = root / "out", layout
+        self.env |= {"REPLAYAUDIT_FOLDER": str(root / "audit"), "CHANGES": json.dumps(changes)}
 
     def errors(self, **how):
-        return {each.error for each in self.train(self.output, self.tensor_ranks, **how)}
+        return {each.error for each in self.train(self.output, *self.layout, **how)}
 
     def outcome(self):
         """The last checkpoint's weights and optimizer state, and each distinct line of the log."""
@@ -40,12 +42,14 @@ class Megatron(Job):
         return weights, lines
 
 
-@pytest.mark.parametrize(("ranks", "tensor_ranks"), [(3, 1), (4, 2)])
+@pytest.mark.parametrize(
+    ("ranks", "layout"), [(3, ()), (4, (2,)), (4, (1, 2))], ids=["data", "tensor", "pipeline"]
+)
 def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(
-    tmp_path_factory, service, ranks, tensor_ranks
+    tmp_path_factory, service, ranks, layout
 ):
     roots = tmp_path_factory.mktemp("plain"), tmp_path_factory.mktemp("audited")
-    plain, job = (Megatron(root, service, ranks, tensor_ranks) for root in roots)
+    plain, job = (Megatron(root, service, ranks, layout) for root in roots)
     assert job.errors(faults=[fault(6, bits=[14])]) == STOPPED
     assert job.named == [("h1/cpu1", 6)]
     assert job.grades == {"iter_2": "screened", "iter_4": "screened"}
@@ -97,9 +101,32 @@ def test_a_script_that_asks_for_a_tainted_checkpoint_gets_the_last_good_one(
     assert error.startswith("SetupError") and "the script must resume" in error
 
 
+def test_a_sample_catches_what_the_alarms_missed_and_leaves_no_trace(tmp_path, service):
+    """The first step is sampled. Attention's dropout has a generator of Megatron's own."""
+    dropout = {"TransformerConfig": {"hidden_dropout": 0.1, "attention_dropout": 0.1}}
+    plain, job = (Megatron(tmp_path / name, service, **dropout) for name in ("plain", "audited"))
+    assert job.errors(flip_step=1) == plain.errors(audited=False) == {""}
+    assert job.outcome() == plain.outcome()
+    assert "h1/cpu1: it got another result" in service.command("status", job.run).stdout
+
+
+def test_verify_has_other_pipelines_replay_what_the_alarms_missed(tmp_path, service):
+    """Three interleaved pipelines of two stages, whose ends share the embedding."""
+    changes = {
+        "TransformerConfig": {"batch_p2p_comm": False, "overlap_p2p_comm": True},
+        "GPTModel": {"share_embeddings_and_output_weights": True},
+    }
+    plain, job = (Megatron(tmp_path / n, service, 6, (1, 2, 2), **changes) for n in "ab")
+    good, bad = job.output / "iter_4", job.output / "iter_8"
+    prove_refuse_and_resume(job, job.errors, good, bad, flip_step=6)
+    assert plain.errors(audited=False) == {""}
+    assert job.outcome()[0] == plain.outcome()[0]
+
+
 def test_two_verifiers_refuse_what_the_alarms_missed(tmp_path, service, unaudited):
     """A step cannot be run again here, so there are no witnesses. One host cannot count twice."""
     job = Megatron(tmp_path, service)
+    job.env["SUMS_ITSELF"] = "1"
     good, bad = job.output / "iter_4", job.output / "iter_8"
     prove_refuse_and_resume(job, job.errors, good, bad, flip_step=6, verifiers=("w", "w", "x"))
     assert job.outcome()[0] == unaudited[0]

@@ -8,7 +8,9 @@ import importlib.metadata
 import os
 import platform
 import re
+import sys
 from collections import Counter
+from collections.abc import Sequence
 from pathlib import Path
 
 import torch
@@ -95,6 +97,8 @@ def unsupported(state: State) -> str:
         return "with static_graph, a step that is run again would change DDP's sums; turn it off"
     if any(isinstance(each, nn.Embedding | nn.EmbeddingBag) and each.sparse for each in modules):
         return "sparse gradients are not supported; make embeddings with sparse=False"
+    if state.tracker and not all(map(torch.is_tensor, state.tracker.get_states().values())):
+        return "a replay cannot restore graph-safe random states; use Megatron's plain RNG tracker"
     if any(isinstance(each, torch.optim.LBFGS) for each in state.optimizers):
         return "LBFGS computes gradients inside its update; use another optimizer"
     return ""
@@ -145,6 +149,18 @@ def environment(device: torch.device) -> dict[str, str]:
     facts["torch.backends, OMP_NUM_THREADS or the flushing of denormals"] = switches
     facts["the builds of PyTorch, libm, BLAS or Triton"] = _builds()
     return {name: str(value) for name, value in facts.items()}
+
+
+def program(models: Sequence[nn.Module]) -> dict[str, str]:
+    """Digests of the code.
+
+    `verify` refuses other code, whose results would differ on healthy chips.
+    """
+    script = Path(getattr(sys.modules["__main__"], "__file__", ""))
+    return {
+        "the training script": digest(script.read_bytes() if script.is_file() else b"").hex(),
+        "the model": digest(*(type(each).__name__ for m in models for each in m.modules())).hex(),
+    }
 
 
 def difference(mine: dict[str, str], theirs: dict[str, str], whose: str) -> str:

@@ -8,7 +8,7 @@ So a wrong gradient is never applied, and a wrong update is never saved or train
 
 import contextlib
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any
@@ -136,6 +136,15 @@ class Stepper:
     def end_micro_batch(self) -> None:
         self._runner.in_micro_batch(False)
         self.current.end_micro_batch()
+
+    @contextlib.contextmanager
+    def unclaimed(self) -> Iterator[None]:
+        """For a part of a micro-batch that another replica would not repeat bit for bit."""
+        self._runner.in_micro_batch(False)
+        try:
+            yield
+        finally:
+            self._runner.in_micro_batch(True)
 
     def end_gradient(self) -> None:
         """Takes the gradient's tally, deals with what that shows, and begins the update."""

@@ -11,13 +11,12 @@ import logging
 import sys
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any, ClassVar, ParamSpec, TypeVar
+from typing import Any, ClassVar, ParamSpec, TypeVar, cast
 
 import torch
 from torch import nn
 from torch.optim import Optimizer
 
-from replayaudit.digest import digest
 from replayaudit.doctor import check_set_up
 from replayaudit.embedded import EmbeddedService
 from replayaudit.evidence_pb2 import Chip, Grade, Lineage
@@ -188,6 +187,32 @@ class StepAudit:
             self._stepper.end_micro_batch()
         return result
 
+    def draw(self, batches: Iterator[T]) -> T:
+        """Gives `next(batches)` to a micro-batch that reads its data as it goes.
+
+        Args:
+            batches: The job's data. A rerun does not touch it, and gets what the first run drew.
+
+        Returns:
+            The batch, which may be of the kinds that `micro_batch` takes.
+        """
+        with self.unclaimed():
+            if self.replaying:
+                return cast(T, self._stepper.current.drawn())
+            batch = next(batches)
+        if not self.failure:
+            with self._auditing():
+                self._stepper.current.add_drawn(batch)
+        return batch
+
+    def unclaimed(self) -> contextlib.AbstractContextManager[None]:
+        """Marks work in a micro-batch that no other replica can repeat, as on summed gradients.
+
+        Returns:
+            A context in which only collectives are checked.
+        """
+        return contextlib.nullcontext() if self.failure else self._stepper.unclaimed()
+
     def begin_gradient(self, *batch: Any) -> None:
         """Checks all that is computed from here to `end_gradient`, in place of `micro_batch`.
 
@@ -313,7 +338,7 @@ class StepAudit:
             world.side_channel.all_reduce(json.dumps(setup).encode() * (world.rank == 0))
         )
         preflight.refuse(world, preflight.difference(setup, first, world.roster.chips[0].name))
-        self._setup = setup | _program(models)
+        self._setup = setup | preflight.program(models)
 
     def _start(self, checkpoint: str) -> None:
         """Takes the first tally, once `checkpoint` has been loaded ("" for none).
@@ -462,15 +487,3 @@ def _form_world(group: GlooGroup, chip: Chip, settings: TorchSettings, observer:
     )
     lineage = Lineage(grade=Grade.screened if settings.screen else Grade.sampled)
     return rendezvous.form_world(group, side_channel, spool, chip, settings, observer, lineage)[0]
-
-
-def _program(models: Sequence[nn.Module]) -> dict[str, str]:
-    """Digests of the code.
-
-    `verify` refuses other code, whose results would differ on healthy chips.
-    """
-    script = Path(getattr(sys.modules["__main__"], "__file__", ""))
-    return {
-        "the training script": digest(script.read_bytes() if script.is_file() else b"").hex(),
-        "the model": digest(*(type(each).__name__ for m in models for each in m.modules())).hex(),
-    }

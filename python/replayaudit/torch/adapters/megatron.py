@@ -2,7 +2,7 @@
 
 Megatron-Core has no loop of its own, so the adapter follows the calls that every such loop makes:
 the forward-backward function, the optimizer's `step`, and `dist_checkpointing.save` and `load`.
-A step reads the script's data iterator as it goes, so it cannot be run again.
+One call of the forward-backward function is the audit's micro-batch.
 """
 
 import atexit
@@ -15,8 +15,10 @@ import sys
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import torch.distributed as dist
+from torch import nn
 
 from replayaudit.record import checkpoint
 from replayaudit.torch import adapters
@@ -25,6 +27,9 @@ from replayaudit.torch.framework import Framework, FrameworkAudit
 
 #: The optimizer's tensors that are constant, or are overwritten in each update.
 _SCRATCH = "._scale", "._scale_one", ".found_inf", "._dummy_overflow_buf"
+_SCHEDULES = "no_pipelining", "pipelining_without_interleaving", "pipelining_with_interleaving"
+#: The forward-backward function's arguments that go with a batch to another replica.
+_SIZES = "num_microbatches", "seq_length", "micro_batch_size", "decoder_seq_length"
 
 
 def _core(name: str) -> Any:
@@ -36,12 +41,14 @@ def install(**options: Any) -> None:
     adapter = AuditedLoop(options)
     for owner, name in (
         (_core("optimizer"), "get_megatron_optimizer"),
-        (_core("pipeline_parallel.schedules"), "forward_backward_no_pipelining"),
         (_core("dist_checkpointing"), "load"),
         (_core("dist_checkpointing"), "save"),
         (dist, "destroy_process_group"),
     ):
         setattr(owner, name, _wrap(getattr(adapter, name), getattr(owner, name)))
+    schedules = vars(_core("pipeline_parallel.schedules"))
+    for name in (f"forward_backward_{each}" for each in _SCHEDULES):
+        schedules[name] = _wrap(adapter.forward_backward, schedules[name])
 
 
 def _wrap(wrapper: Callable[..., Any], function: Callable[..., Any]) -> Callable[..., Any]:
@@ -68,6 +75,7 @@ class AuditedLoop(Framework):
         #: The step of the checkpoint that the script has loaded, if it has asked for one.
         self._loaded_step: int | None = None
         self._started = self._in_step = False
+        self._zeroed = True
 
     def contents(self) -> Mapping[str, Any]:
         """Every replica lists its own copy, so all of them are compared with the files."""
@@ -111,22 +119,46 @@ class AuditedLoop(Framework):
         atexit.register(self.audit.close)
         self.audit.refuse(self._unsupported())
         optimizer.step = functools.partial(self.step, optimizer.step)
+        last = self._models[-1]
+        last.zero_grad_buffer = functools.partial(self.zero_grad_buffer, last.zero_grad_buffer)
         return optimizer
 
-    def forward_backward_no_pipelining(self, run: Callable[..., Any], **call: Any) -> Any:
-        if self._optimizer and not call.get("forward_only"):
-            self._start()
+    def zero_grad_buffer(self, zero: Callable[[], None]) -> None:
+        self._zeroed = True
+        zero()
+
+    def forward_backward(self, run: Callable[..., Any], **call: Any) -> Any:
+        if not self._optimizer or call.get("forward_only"):
+            return run(**call)
+        self._start()
+        audit, given = self.audit, call["data_iterator"]
+        call["data_iterator"] = self._drawing(given)
+        if not self._sums_gradients():  # The script will, so the step cannot be run again.
             if not self._in_step:
                 self._in_step = True
-                self.audit.begin_step()
-            self.audit.begin_gradient()
-            given = call["data_iterator"]
-            given = given[0] if isinstance(given, list) else given
-            call["data_iterator"] = given if given is None else self._noting(given)
-        return run(**call)
+                audit.begin_step()
+            audit.begin_gradient()
+            return run(**call)
+        if not self._zeroed:
+            audit.refuse("call zero_grad_buffer before each call of the forward-backward function")
+        if self._in_step:  # The script has skipped the last update.
+            audit.end_step()
+        self._in_step, forward_step = True, call.pop("forward_step_func")
+
+        def micro_batch(**sizes: Any) -> Any:
+            for each in self._models if audit.replaying else ():
+                each.zero_grad_buffer()
+            with self._claiming_until_summed():
+                return run(forward_step_func=forward_step, **call | sizes)
+
+        audit.begin_step()
+        losses = audit.micro_batch(micro_batch, **{k: call[k] for k in _SIZES if k in call})
+        [losses], self._zeroed = audit.end_gradient() or [losses], False
+        return losses
 
     def step(self, step: Callable[[], Any]) -> Any:
-        self.audit.end_gradient()
+        if not self._sums_gradients():
+            self.audit.end_gradient()
         result, self._in_step = step(), False
         self.audit.end_step()
         return result
@@ -165,11 +197,29 @@ class AuditedLoop(Framework):
             self.audit.finish()
         destroy(**call)
 
-    def _noting(self, batches: Iterator[Any]) -> Iterator[Any]:
-        """Passes each batch that the model draws to the audit too."""
-        for batch in map(next, itertools.repeat(batches)):  # Megatron's own have no __iter__
-            self.audit.begin_gradient(batch)
-            yield batch
+    def _sums_gradients(self) -> bool:
+        """Whether the forward-backward function ends by summing the gradients over the replicas."""
+        return bool(self._models[0].config.finalize_model_grads_func)
+
+    def _drawing(self, given: Any) -> Any:
+        """Puts the audit between the model and an iterator, or each chunk's in a list."""
+        if isinstance(given, list):
+            return list(map(self._drawing, given))
+        return given if given is None else map(self.audit.draw, itertools.repeat(given))
+
+    @contextlib.contextmanager
+    def _claiming_until_summed(self) -> Iterator[None]:
+        """Stages go on to exchange summed gradients, whose bits depend on who had which batch."""
+        last = self._models[-1]
+        finish = last.finish_grad_sync
+
+        def finish_grad_sync(*args: Any, **kwargs: Any) -> None:
+            finish(*args, **kwargs)
+            stack.enter_context(self.audit.unclaimed())
+
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(mock.patch.object(last, "finish_grad_sync", finish_grad_sync))
+            yield
 
     def _start(self) -> None:
         if not self._started:
@@ -177,18 +227,21 @@ class AuditedLoop(Framework):
             if self._loaded_step is None:
                 path = self.audit.resume_point()
                 self.audit.refuse(f"the script must resume, from {path}" if path else "")
-            self.audit.start(self._models, self._optimizer, self._loaded_step or 0)
+            # Each stage of a pipeline numbers its layers from 0.
+            stage = f"stage{_core('parallel_state').get_pipeline_model_parallel_rank()}"
+            model = nn.ModuleDict({stage: nn.ModuleList(self._models)})
+            self.audit.start(model, self._optimizer, self._loaded_step or 0)
 
     def _unsupported(self) -> str:
         model, settings = self._models[0], self._optimizer.config
         config, sums = model.config, model.ddp_config
         others = config.context_parallel_size, config.expert_model_parallel_size
-        if max(config.pipeline_model_parallel_size, *others) > 1 or sums.use_megatron_fsdp:
-            return "Megatron can be audited only with its DDP and tensor parallelism"
+        if max(others) > 1 or sums.use_megatron_fsdp:
+            return "Megatron can be audited only with its DDP, and tensor and pipeline parallelism"
         if sums.overlap_param_gather or settings.optimizer_cpu_offload:
-            return "overlap_param_gather and optimizer_cpu_offload cannot be audited"
+            return "overlap_param_gather and optimizer_cpu_offload cannot be audited; turn them off"
         if config.cuda_graph_impl != "none" or config.fp8 or config.fp4:
-            return "CUDA graphs, fp8 and fp4 hide their operators, and cannot be audited"
+            return "CUDA graphs, fp8 and fp4 hide their operators; turn them off"
         return ""
 
 

@@ -17,10 +17,13 @@ import numpy as np
 import safetensors.torch
 import torch
 import transformers.trainer
+from torch.distributed.checkpoint.state_dict import get_optimizer_state_dict
+from torch.distributed.fsdp import FSDPModule
 from transformers import modeling_utils, trainer_utils
 
 from replayaudit.torch import adapters
-from replayaudit.torch.checkpoint.formats import read_torch
+from replayaudit.torch.checkpoint.formats import read_distributed, read_torch
+from replayaudit.torch.checkpoint.state import first_difference
 from replayaudit.torch.framework import Framework, FrameworkAudit
 
 #: The trainer's methods that `AuditedTrainer` wraps, in methods of the same names.
@@ -99,9 +102,14 @@ class AuditedTrainer(Framework):
         if not self._lists_the_model():
             return mine
         scaler = trainer.accelerator.scaler
+        if trainer.is_fsdp_enabled:
+            optimizer = trainer.optimizer.optimizer  # inside Accelerate's wrapper
+            weights, moments = self._shards(), get_optimizer_state_dict(self._model(), optimizer)
+        else:
+            weights, moments = self._as_saved(self._weights()), trainer.optimizer.state_dict()
         return mine | {
-            "model": self._weights(),
-            "optimizer": trainer.optimizer.state_dict(),
+            "model": weights,
+            "optimizer": moments,
             "scheduler": trainer.lr_scheduler.state_dict(),
             "scaler": scaler.state_dict() if scaler else {},
         }
@@ -115,7 +123,16 @@ class AuditedTrainer(Framework):
                 found[name] = read_torch(path / f"{name}.pt")
         for file in path.glob("*.safetensors"):
             found["model"] |= safetensors.torch.load_file(file)
-        return found
+        if not self._trainer.is_fsdp_enabled:
+            return found
+        if self._saves_shards():
+            model, optimizer = path / "pytorch_model_fsdp_0", path / "optimizer_0"
+            return found | read_distributed(model) | read_distributed(optimizer)
+        # A restart loads these files. The safetensors are a copy, for `from_pretrained`.
+        weights = read_torch(path / "pytorch_model_fsdp.bin")
+        if rank == 0 and (name := first_difference(found["model"], self._as_saved(dict(weights)))):
+            raise ValueError(f"its two copies of {name} differ")
+        return found | {"model": weights, "optimizer": read_torch(path / "optimizer.bin")}
 
     def rescue(self) -> None:
         self._trainer._save_checkpoint(self._trainer.model_wrapped, None)
@@ -127,20 +144,37 @@ class AuditedTrainer(Framework):
     def _lists_the_model(self) -> bool:
         """Whether this rank checks the saved weights.
 
-        Replicas are known to be equal, so two suffice.
+        Under DDP the replicas are known to be equal, so two suffice.
         """
-        return self._args.process_index in (0, self._args.world_size - 1)
+        ends = 0, self._args.world_size - 1
+        return self._trainer.is_fsdp_enabled or self._args.process_index in ends
+
+    def _saves_shards(self) -> bool:
+        return "SHARDED" in str(self._trainer.accelerator.state.fsdp_plugin.state_dict_type)
 
     def _model(self) -> Any:
         return self._trainer.accelerator.unwrap_model(self._trainer.model, keep_torch_compile=False)
 
     def _weights(self) -> dict[str, Any]:
-        """The weights under the names and in the shapes that `Trainer` saves them in."""
         model = self._model()
         weights: dict[str, Any] = model.state_dict()
         if self._args.process_index:  # Buffers may differ between ranks, and rank 0's are saved.
             for name, _ in model.named_buffers(remove_duplicate=False):
                 weights.pop(name, None)
+        return weights
+
+    def _shards(self) -> dict[str, Any]:
+        """This rank's part of the weights that Accelerate saves under FSDP2."""
+        if not hasattr(self._model(), "peft_config"):
+            return self._weights()
+        if self._saves_shards():
+            return self._as_saved(self._weights())
+        weights = self._model().state_dict(keep_vars=True)
+        return {name: each for name, each in weights.items() if each.requires_grad}
+
+    def _as_saved(self, weights: dict[str, Any]) -> dict[str, Any]:
+        """The weights under the names and in the shapes that `save_pretrained` gives them."""
+        model = self._model()
         if hasattr(model, "peft_config"):
             return dict(importlib.import_module("peft").get_peft_model_state_dict(model, weights))
         if isinstance(model, modeling_utils.PreTrainedModel):
@@ -153,9 +187,12 @@ class AuditedTrainer(Framework):
 
     def _unsupported(self) -> str:
         trainer, args = self._trainer, self._args
-        sharded = trainer.is_fsdp_enabled or trainer.is_distributed_loading_by_transformers
-        if sharded or trainer.is_deepspeed_enabled or args.n_gpu > 1:
-            return "Trainer can be audited only with one device in each process, alone or under DDP"
+        if trainer.is_deepspeed_enabled or args.n_gpu > 1:
+            return "Trainer can be audited only with one device in each process, and DDP or FSDP2"
+        mesh = trainer.accelerator.parallelism_config
+        split = mesh and mesh.non_data_parallel_size > 1
+        if split or trainer.is_distributed_loading_by_transformers:
+            return "Trainer can be audited only with data parallelism; to shard, set fsdp=True"
         if args.world_size != torch.distributed.get_world_size():
             return (
                 "Trainer has not started DDP, so each process would train a model of its own. On a "
@@ -175,17 +212,23 @@ class AuditedTrainer(Framework):
         """
         load(path, *args)
         model = self._model()
-        if self.audit.report_only or hasattr(model, "peft_config"):
+        if self.audit.report_only or hasattr(model, "peft_config") or self._trainer.is_fsdp_enabled:
             return
-        if self._weights().keys() - model.state_dict().keys():
+        if self._as_saved(self._weights()).keys() - model.state_dict().keys():
             saved = type(model).from_pretrained(path, config=model.config, dtype=model.dtype)
             model.load_state_dict(saved.state_dict(), strict=False)
+
+    def _start(self) -> None:
+        trainer, self._started = self._trainer, True
+        for each in trainer.model_wrapped.modules():
+            if isinstance(each, FSDPModule):  # An evaluation may have left its weights gathered.
+                each.reshard()
+        self.audit.start(trainer.model_wrapped, trainer.optimizer, trainer.state.global_step)
 
     def _run_epoch(self, run_epoch: Callable[..., None], *args: Any, **kwargs: Any) -> None:
         trainer = self._trainer
         if not self._started:
-            self._started = True
-            self.audit.start(trainer.model_wrapped, trainer.optimizer, trainer.state.global_step)
+            self._start()
             self.audit.begin_step()
         if trainer.state.global_step < trainer.state.max_steps:
             run_epoch(*args, **kwargs)
@@ -259,8 +302,7 @@ class AuditedTrainer(Framework):
 
     def _finalize_training(self, finalize: Callable[..., Any], *args: Any, **kwargs: Any) -> Any:
         if not self._started:  # It resumed after its last step.
-            trainer = self._trainer
-            self.audit.start(trainer.model_wrapped, trainer.optimizer, trainer.state.global_step)
+            self._start()
         self.audit.finish()
         return finalize(*args, **kwargs)
 

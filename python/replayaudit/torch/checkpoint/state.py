@@ -6,6 +6,7 @@ are fingerprinted and saved where they lie. `State.small_state` is a copy of eve
 
 import copy
 import random
+import sys
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
@@ -74,6 +75,9 @@ class State:
         self.device = local(next(iter(self.parameters.values()))).device
         #: The ranks that hold the same `replicated` tensors as this one, which is among them.
         self.replica_ranks, self._replicated = _replication(models, self.parameters)
+        #: Megatron keeps random states of its own, for dropout under tensor parallelism.
+        megatron = sys.modules.get("megatron.core.tensor_parallel.random")
+        self.tracker = getattr(megatron, "_CUDA_RNG_STATE_TRACKER", None)
         self._stateful = [
             module
             for module in self.modules
@@ -174,15 +178,19 @@ class State:
         """The state of every global random generator."""
         kind, words, *more = np.random.get_state()
         devices = {"cpu": torch.device("cpu"), self.device.type: self.device}
+        states = {name: _generator(each).get_state() for name, each in devices.items()}
         return {
-            "torch": {name: _generator(each).get_state() for name, each in devices.items()},
+            "torch": states | (self.tracker.get_states() if self.tracker else {}),
             "python": random.getstate(),
             "numpy": (kind, np.asarray(words).tolist(), *more),
         }
 
     def set_rng_state(self, rng_state: dict[str, Any]) -> None:
-        for name, state in rng_state["torch"].items():
-            _generator(torch.device(name)).set_state(state)
+        states = dict(rng_state["torch"])
+        for name in states.keys() & {"cpu", "cuda"}:
+            _generator(torch.device(name)).set_state(states.pop(name))
+        if self.tracker:
+            self.tracker.set_states(states)
         random.setstate(rng_state["python"])
         np.random.set_state(rng_state["numpy"])
 

@@ -44,7 +44,9 @@ class Collective:
         self.size, self.index = self.group.size(), self.group.rank()
         #: Names the ranks that take part: the group, and the two ends if it is a single message.
         self.party: str = self.group.group_name
-        if (other := named.get("dst", named.get("src"))) is not None:
+        #: The other end of a single message, by its place in the group.
+        self.other: int | None = named.get("dst", named.get("src"))
+        if (other := self.other) is not None:
             self.party += f"/{min(self.index, other)}-{max(self.index, other)}"
         if self.pattern == "broadcast" and self.index != named["root_rank"]:
             source = None

@@ -248,15 +248,18 @@ class Recorder:
         places, summands = range(0), list[Tensor]()
         in_replica = call.moves_activations or sum(rank in self._peers for rank in ranks) < 2
         if in_replica or call.is_exact:
-            self.partners.update(ranks if call.moves_activations else ())
+            # A pipeline's stages may talk through a group that holds other replicas too.
+            to_stage = call.other is not None and ranks[call.other] not in self._peers
+            self.partners.update(ranks if call.moves_activations and not to_stage else ())
             for each in call.sent if in_replica else ():
                 self._add(Entry.SENT, 0, each)
             # What it will receive has its place now, since it may arrive on another thread.
             places = range(len(claim.values), len(claim.values) + len(call.received))
             for _ in places:
                 self._add(Entry.RECEIVED, 0, None)
-        elif call.scale and self.claims_summands and internals.in_backward():
-            summands = self._summands(call)
+        elif call.scale and self.claims_summands:
+            of_gradients = internals.in_backward() or call.pattern == "scatter"
+            summands = self._summands(call) if of_gradients else []
 
         if call.pattern == "gather":
             self._gathers.append((len(claim.values), len(self.exchange.shards)))

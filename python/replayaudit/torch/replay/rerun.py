@@ -28,6 +28,7 @@ class Gradient:
         self._state, self.step, self.sampled = state, step, sampled
         self._batches: list[Batch] = []
         self._script: Script = []
+        self._rest = enumerate(self._script)  # what a rerun has yet to get to
         self._before: Snapshot | None = None
         #: What the job's own loop changed before each micro-batch, which a rerun must do for it.
         self._between: list[list[Callable[[], object]]] = []
@@ -81,6 +82,16 @@ class Gradient:
         if self.repeatable and not self._before:
             self._before = Snapshot(self._state.modules, [function])
 
+    def add_drawn(self, batch: Any) -> None:
+        """Call it as the first run of a micro-batch draws data."""
+        self.add(_not_drawn, ([batch], {}))
+
+    def drawn(self) -> Any:
+        """In a rerun, what the first run drew at this point."""
+        _, (_, arguments, rng_state) = next(self._rest)
+        self._state.set_rng_state(rng_state)  # The loader may have taken random numbers.
+        return arguments()[0][0]
+
     def end_micro_batch(self) -> None:
         if self._before:
             self._since_last = self._before.mark()
@@ -103,8 +114,8 @@ class Gradient:
 
     def run(self, script: Script | None, after_each: Callable[[], None]) -> None:
         """Runs all micro-batches again, or another rank's. Call `rewind` first."""
-        self.results, self.replaying = [], True
-        for index, (function, arguments, rng_state) in enumerate(script or self._script):
+        self.results, self.replaying, self._rest = [], True, enumerate(script or self._script)
+        for index, (function, arguments, rng_state) in self._rest:
             for change in self._between[index]:
                 change()
             args, kwargs = arguments()  # only now, since a job may load all into one buffer
@@ -175,6 +186,8 @@ class Gradient:
             )
             for each, was in zip(state.parameters.values(), self._gradients, strict=True)
         ]
+        weights = state.parameters.values()  # Megatron's gradients stay in one buffer.
+        sums = [(w.main_grad, _clone(w.main_grad)) for w in weights if hasattr(w, "main_grad")]
         after = Snapshot(state.modules, [self._script[0][0]], self._before)
         batches, rng_state = [batch.now() for batch in self._batches], state.rng_state()
         yield
@@ -184,6 +197,8 @@ class Gradient:
         torch.clear_autocast_cache()
         for batch in batches:
             batch.again()
+        for main_grad, kept in sums:
+            main_grad.copy_(kept)
         for parameter, (gradient, values) in zip(state.parameters.values(), gradients, strict=True):
             if values is None or not in_buckets or parameter.grad is None:
                 parameter.grad = gradient  # or else keep DDP's view, as it may have new buckets
@@ -192,6 +207,10 @@ class Gradient:
 
     def _weight_versions(self) -> list[int]:
         return [internals.version_of(each) for each in self._state.parameters.values()]
+
+
+def _not_drawn(_: Any) -> None:
+    raise RuntimeError("a micro-batch drew fewer batches than in its first run")
 
 
 def _clone(tensor: Tensor) -> Tensor:

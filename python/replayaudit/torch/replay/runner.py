@@ -10,7 +10,7 @@ from functools import partial
 from typing import Any
 
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 
 from replayaudit.digest import draw
 from replayaudit.group.world import World
@@ -89,9 +89,8 @@ class Runner:
         self._stale: Callable[[], list[Tensor]] | None = None
         self._hooks: dict[int, Any] = {}
         self._unhooked = _weights_that_autograd_sees(state)
-        self._lookups = {
-            id(m.weight) for m in state.modules if isinstance(m, nn.Embedding | nn.EmbeddingBag)
-        }
+        tables = (each for each in state.modules if hasattr(each, "num_embeddings"))
+        self._lookups = {id(getattr(each, "weight", None)) for each in tables}
         self._is_first_step = True
         #: Whether the job's backward pass is not deterministic, and so is left out of claims.
         self.forward_only = False
