@@ -11,6 +11,7 @@ import sys
 import time
 import timeit
 from dataclasses import asdict
+from itertools import pairwise
 
 import torch
 
@@ -30,10 +31,10 @@ def main() -> None:
     print(f"{flops / 1e9:.0f} GFLOP/s, {rate / 1e9:.1f} GB/s. Processor seconds for a step:")
     for level in "", *LEVELS:
         marks: list[float] = []
-        job.train(level, 6, lambda _part, marks=marks: marks.append(time.process_time()))  # type: ignore[misc]
-        measured = statistics.median(b - a for a, b in zip(marks[2::2], marks[4::2], strict=False))
+        job.train(level, 6, lambda marks=marks: marks.append(time.process_time()))  # type: ignore[misc]
+        measured = statistics.median(b - a for a, b in pairwise(marks[1:]))
         found = predicted["levels"].get(level)
-        parts = [found["gradient"], found["rest"]] if found else [predicted["unaudited"]]
+        parts = found["parts"] if found else [predicted["unaudited"]]
         expected = sum(part["host_s"] + part["device_s"] for part in parts)
         print(f"{level or 'unaudited':10} predicted {expected:.2f}, measured {measured:.2f}")
 

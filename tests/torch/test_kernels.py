@@ -101,7 +101,8 @@ def compiled():
     kernels.scan(1 << 40, 1 << 20, a.device)
     kernels.fold_buckets(a, torch.zeros(2, 4096, dtype=torch.float64))
     kernels.check_product(Terms(a, a.T, a.dtype, a[0]), sums, a.clone(), 0.0)
-    assert len(built) == 5 and "wgmma" in built[3]
+    kernels.scan_all([a, sums])
+    assert len(built) == 6 and "wgmma" in built[3]
     for ptx in built:
         assert ".target sm_90" in ptx and ("ld.global.v" in ptx or "cp.async.cg" in ptx)
     kernels.scan((1 << 40) + 2, 1 << 20, a.device)

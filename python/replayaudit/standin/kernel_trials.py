@@ -16,10 +16,11 @@ from replayaudit.torch.internals import address
 def fingerprints(device: torch.device) -> None:
     """Any address and length give NumPy's answer."""
     raw = torch.randint(256, [3 * BLOCK_BYTES], dtype=torch.uint8).to(device)
-    for start, size in (0, 2 * BLOCK_BYTES), (16, BLOCK_BYTES + 4099), (3, BLOCK_BYTES + 1), (2, 2):
-        part = raw[start : start + size]
-        found = kernels.scan(address(part), size, device)
-        assert int(found) == _fingerprint(part), (start, size)
+    spans = (0, 2 * BLOCK_BYTES), (16, BLOCK_BYTES + 4099), (3, BLOCK_BYTES + 1), (2, 2)
+    parts = [raw[start : start + size] for start, size in spans]
+    for part, among_many in zip(parts, kernels.scan_all(parts), strict=True):
+        alone = kernels.scan(address(part), len(part), device)
+        assert int(alone) == int(among_many) == _fingerprint(part), len(part)
 
 
 def sums(device: torch.device) -> None:

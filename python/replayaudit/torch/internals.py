@@ -56,6 +56,15 @@ def address(tensor: Tensor) -> int:
     return start + int(tensor.storage_offset()) * tensor.element_size()
 
 
+def clones(tensors: list[Tensor]) -> list[Tensor]:
+    """On a GPU a few launches copy them all."""
+    with unwatched():
+        if len(tensors) < 2 or tensors[0].is_cpu or not hasattr(torch, "_foreach_clone"):
+            return [each.detach().clone() for each in tensors]
+        with torch.no_grad():
+            return list(torch._foreach_clone(tensors))
+
+
 def raw_stream(device: torch.device) -> int:
     return torch._C._cuda_getCurrentRawStream(device.index)
 

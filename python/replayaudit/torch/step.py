@@ -241,7 +241,7 @@ class Stepper:
         """Looks at the state once more, since the script has run since it was loaded."""
         world, trained, was = self._world, self._state.trained, self.state_fingerprints
         tensors = self._state.tensors().values()
-        now = resolved([self.held.hold(local(each)) for each in tensors])
+        now = resolved(self.held.hold(list(map(local, tensors))))
         changed = [a != b for t, a, b in zip(tensors, now, was, strict=False) if id(t) in trained]
         # A script's own code for resuming may load the newest checkpoint, which may be tainted.
         replaced = world.step > 1 and 2 * sum(changed) > len(changed)
@@ -256,9 +256,7 @@ class Stepper:
         recorder, runner, gradient = run.recorder, self._runner, self.current
         # The update rechecks an optimizer's state. Doing so now too pays only with a spare copy.
         later = "optimizer." if self._level.update and self._spare_bytes < 0 else ()
-        rechecks = self._recheck(
-            {n: t for n, t in self._lasting.items() if not n.startswith(later)}
-        )
+        rechecks = self.held.recheck(p for p in self._lasting.items() if not p[0].startswith(later))
         wrong_sums = [recorder.exchange.sums.wrong()]
         waiting = gradient.fingerprints, runner.added_to, *(each.fingerprints for each in rechecks)
         recorder.resolve(wrong_sums, *waiting)
@@ -303,8 +301,7 @@ class Stepper:
         self._update.buffers = self._update.saved = fingerprints_of(state.buffers())
         if FRAMEWORK in self.step_log.setup:
             self._update.saved = fingerprints_of(state.persistent_buffers())
-        for each in self._carried().values():
-            self.held.hold(each)
+        self.held.hold(list(self._carried().values()))
         self._watching.enter_context(
             self._runner.watching(step, "update", check.on_call, check.run)
         )
@@ -313,7 +310,7 @@ class Stepper:
         """Takes the update's tally, deals with what that shows, and advances the lineage."""
         world, check, replicas, dispute = self._world, update.check, self._replicas, None
         # Otherwise the next gradient's tally rechecks the state, but not what that has written.
-        found = self._recheck((self._lasting if rechecks else {}) | self._carried())
+        found = self.held.recheck(((self._lasting if rechecks else {}) | self._carried()).items())
         wrong_sums = [check.exchange.sums.wrong()]
         self._hold_state()
         waiting = self.state_fingerprints, update.buffers, *(each.fingerprints for each in found)
@@ -393,17 +390,13 @@ class Stepper:
         others = state.buffers() | {f"extra.{i}": t for i, t in enumerate(state.extra_tensors())}
         self._lasting = own | _plain(others)
         self._spare_bytes = self._settings.max_spare_bytes - sum(t.nbytes for t in own.values())
-        held = [self.held.hold(t, spare=self._spare_bytes >= 0) for t in self._lasting.values()]
+        held = self.held.hold(list(self._lasting.values()), spares=self._spare_bytes >= 0)
         self.state_fingerprints = held[: len(own)]
 
     def _carried(self) -> dict[str, Tensor]:
         """What one gradient leaves for the next to write: buffers, and gradients not yet used."""
         gradients = self._state.named_gradients() if self._state.pending else {}
         return _plain(self._state.buffers() | {f"{n}.grad": t for n, t in gradients.items()})
-
-    def _recheck(self, tensors: dict[str, Tensor]) -> list[Recheck]:
-        found = (self.held.recheck(each, name) for name, each in tensors.items())
-        return list(filter(None, found))
 
     def _is_intact(self) -> bool:
         """Whether every rank's state is that of the last tally."""

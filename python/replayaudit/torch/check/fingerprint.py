@@ -8,7 +8,6 @@ import functools
 import importlib
 import math
 from collections.abc import Sequence
-from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
@@ -29,6 +28,7 @@ BLOCK_BYTES = 1 << 16
 MAX_RETRIES = 5
 #: `list | tuple` would be built again at each use.
 SEQUENCES = list, tuple
+_PLAIN = Tensor, torch.nn.Parameter
 
 _ffi = cffi.FFI()
 _ffi.cdef("""
@@ -83,12 +83,7 @@ def tensors_in(value: Any) -> list[Tensor]:
 
 def fingerprint(tensor: Tensor) -> Fingerprint:
     """Depends on every bit of a tensor's elements, and on their order."""
-    if (
-        type(tensor) in (Tensor, torch.nn.Parameter)
-        and tensor.is_cpu
-        and tensor.layout is torch.strided
-        and tensor.is_contiguous()
-    ):
+    if tensor.is_cpu and _is_dense(tensor):
         return _of_host(_address(tensor), tensor.nbytes)
     with unwatched():
         tensor = local(tensor).detach()
@@ -97,6 +92,16 @@ def fingerprint(tensor: Tensor) -> Fingerprint:
             return _of_host(_address(tensor), tensor.nbytes)
         scan = device_kernels().scan
         return scan(internals.address(tensor), tensor.nbytes, tensor.device)  # type: ignore[no-any-return]
+
+
+def fingerprints(tensors: Sequence[Tensor]) -> list[Fingerprint]:
+    """The same for many. On a GPU one launch takes them all, as shards are many and small."""
+    together = [each for each in tensors if not each.is_cpu and each.numel() and _is_dense(each)]
+    if len(together) < 2:
+        return list(map(fingerprint, tensors))
+    with unwatched():
+        taken = dict(zip(map(id, together), device_kernels().scan_all(together), strict=True))
+    return [taken[id(each)] if id(each) in taken else fingerprint(each) for each in tensors]
 
 
 def bytes_of(storage: torch.UntypedStorage, start: int, stop: int) -> Tensor:
@@ -148,21 +153,20 @@ def resolve(*lists: list[Fingerprint]) -> None:
     if not places:
         return
     # Most are slots in a few pages (kernels.py). Any other is a page by itself.
-    pages = {id(page := getattr(value, "page", value)): page for _, _, value in places}
+    slots = [getattr(value, "place", (value, 0)) for _, _, value in places]
+    pages = {id(page): page for page, _ in slots}
     device = next((page.device for page in pages.values() if not page.is_cpu), "cpu")
-    starts = dict(
-        zip(pages, accumulate(map(Tensor.numel, pages.values()), initial=0), strict=False)
-    )
     with unwatched():
         if any(page.is_cuda for page in pages.values()):
             torch.cuda.synchronize()  # The job may have several streams.
         words = [p.view(torch.int64) if p.is_floating_point() else p.long() for p in pages.values()]
-        joined = torch.cat([each.to(device, non_blocking=True).view(-1) for each in words])
-        numbers = fetch(joined)
-    for row, i, value in places:
-        page = getattr(value, "page", value)
-        number = numbers[starts[id(page)] + (page is not value and value.storage_offset())]
-        row[i] = (number.view("float64") if value.is_floating_point() else number).item()
+        joined = fetch(torch.cat([each.to(device, non_blocking=True).view(-1) for each in words]))
+    numbers, start = {}, 0
+    for key, page in pages.items():
+        part = joined[start : (start := start + page.numel())]
+        numbers[key] = (part.view("float64") if page.is_floating_point() else part).tolist()
+    for (row, i, _), (page, index) in zip(places, slots, strict=True):
+        row[i] = numbers[id(page)][index]
 
 
 def fetch(words: Tensor) -> Any:
@@ -173,6 +177,10 @@ def fetch(words: Tensor) -> Any:
 def combine(fingerprints: list[Fingerprint]) -> int:
     """One number for a list of resolved fingerprints."""
     return draw(*map(int, fingerprints))
+
+
+def _is_dense(tensor: Tensor) -> bool:
+    return type(tensor) in _PLAIN and tensor.layout is torch.strided and tensor.is_contiguous()
 
 
 def _of_host(address: int, size_bytes: int) -> int:

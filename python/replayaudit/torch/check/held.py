@@ -7,8 +7,9 @@ gone its fingerprint is simply dropped. Only a pointer that was kept from earlie
 """
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
+from typing import cast
 from weakref import WeakKeyDictionary
 
 import numpy as np
@@ -16,7 +17,13 @@ import torch
 from torch import Tensor, UntypedStorage
 
 from replayaudit.torch import internals
-from replayaudit.torch.check.fingerprint import Fingerprint, bytes_of, fingerprint, packed
+from replayaudit.torch.check.fingerprint import (
+    Fingerprint,
+    bytes_of,
+    fingerprint,
+    fingerprints,
+    packed,
+)
 from replayaudit.torch.record import parcel
 
 
@@ -24,7 +31,7 @@ from replayaudit.torch.record import parcel
 class _Value:
     fingerprint: Fingerprint
     span: tuple[int, int]
-    spare: Tensor | None
+    spare: Tensor | None = None
 
 
 @dataclass(slots=True)
@@ -36,7 +43,7 @@ class _Memory:
     #: kept.
     exposed: bool = False
     #: The first name that was given to the tensor at each offset.
-    names: dict[int, str] = field(default_factory=dict)
+    names: dict[object, str] = field(default_factory=dict)
 
 
 @dataclass(slots=True)
@@ -85,38 +92,50 @@ class Held:
         self._memories = WeakKeyDictionary[UntypedStorage, _Memory]()
 
     def hold(
-        self, tensor: Tensor, known: Fingerprint | None = None, spare: bool | Tensor = False
-    ) -> Fingerprint:
-        """Returns the tensor's fingerprint, which it takes only if none is held or `known`.
+        self,
+        tensors: Sequence[Tensor],
+        known: Sequence[Fingerprint] = (),
+        spares: bool | Sequence[Tensor] = False,
+    ) -> list[Fingerprint]:
+        """Returns their fingerprints, which it takes only if they are not held or `known`.
 
-        `spare` says whether to keep a copy, or is one.
+        `spares` says whether to keep copies, or has them.
         """
-        memory = self._memory_of(tensor)
-        if not memory:
-            return fingerprint(tensor)
-        key = _key(tensor)
-        with internals.unwatched():
-            if key not in memory.values:
-                taken = fingerprint(tensor) if known is None else known
-                memory.values[key] = _Value(taken, parcel.span_of(tensor), None)
-            value = memory.values[key]
-            if spare is not False and value.spare is None:
-                value.spare = tensor.detach().clone() if spare is True else spare
-            _set_flag(tensor, memory)
-        return value.fingerprint
+        memories = list(map(self._memory_of, tensors))
+        found = [m and m.values.get(_key(t)) for t, m in zip(tensors, memories, strict=True)]
+        new = [i for i, value in enumerate(found) if not value]
+        taken = [known[i] for i in new] if known else fingerprints([tensors[i] for i in new])
+        for i, each in zip(new, taken, strict=True):
+            found[i] = value = _Value(each, parcel.span_of(tensors[i]) if memories[i] else (0, 0))
+            if memory := memories[i]:
+                memory.values[_key(tensors[i])] = value
+        values = cast(list[_Value], found)
+        lacking = [i for i, v in enumerate(values) if spares and memories[i] and v.spare is None]
+        if isinstance(spares, bool):
+            copies = internals.clones([tensors[i] for i in lacking])
+        else:
+            copies = [spares[i] for i in lacking]
+        for i, copy in zip(lacking, copies, strict=True):
+            values[i].spare = copy
+        _set_flags(zip(tensors, memories, strict=True))
+        return [each.fingerprint for each in values]
 
-    def recheck(self, tensor: Tensor, name: str = "") -> Recheck | None:
-        """Reads the tensor again, if it is held."""
-        memory = self._memory_of(tensor)
-        if not (memory and (value := memory.values.get(_key(tensor)))):
-            return None
-        now = fingerprint(tensor)
-        _set_flag(tensor, memory)  # PyTorch before 2.12 has no pointer for reading only.
-        offset = int(tensor.storage_offset())
-        if name:  # A second case must be about another tensor, so none may have two names.
-            memory.names.setdefault(offset, name)
-        name = memory.names.get(offset, "")
-        return Recheck(tensor, [value.fingerprint, now], value.spare, memory.exposed, name)
+    def recheck(self, named: Iterable[tuple[str, Tensor]]) -> list[Recheck]:
+        """Reads those tensors again that are held. A name may be empty."""
+        found, opened = [], []
+        for name, tensor in named:
+            memory = self._memory_of(tensor)
+            if memory and (value := memory.values.get(key := _key(tensor))):
+                if name:  # A second case must be about another tensor, so none may have two names.
+                    memory.names.setdefault(key[0], name)
+                known_as = memory.names.get(key[0], "")
+                then = [value.fingerprint]
+                found.append(Recheck(tensor, then, value.spare, memory.exposed, known_as))
+                opened.append((tensor, memory))
+        for each, now in zip(found, fingerprints([each.tensor for each in found]), strict=True):
+            each.fingerprints.append(now)
+        _set_flags(opened)  # PyTorch before 2.12 has no pointer for reading only.
+        return found
 
     def drop(self, tensors: list[Tensor]) -> None:
         """For tensors that the job is about to write in the usual way."""
@@ -134,8 +153,7 @@ class Held:
                 del memory.values[key]
             tensor.untyped_storage().data_ptr()  # Some kernels cannot clear the flag from threads.
         yield
-        for tensor, memory in opened:
-            _set_flag(tensor, memory)
+        _set_flags(opened)
 
     @contextlib.contextmanager
     def reading(self) -> Iterator[None]:
@@ -146,8 +164,7 @@ class Held:
         for view, _ in opened:
             view.untyped_storage().data_ptr()
         yield
-        for view, memory in opened:
-            _set_flag(view, memory)
+        _set_flags(opened)
 
     def trust(self, tensors: list[Tensor]) -> None:
         """For tensors whose pointers were asked for by code that is known not to keep them."""
@@ -179,10 +196,11 @@ def _key(tensor: Tensor) -> tuple[object, ...]:
     return tensor.storage_offset(), tensor.shape, tensor.stride(), tensor.dtype
 
 
-def _set_flag(tensor: Tensor, memory: _Memory) -> None:
-    if memory.values and not internals.is_copy_on_write(tensor):
-        try:
-            with internals.unwatched():
-                internals.set_copy_on_write(tensor.detach())
-        except RuntimeError:  # Its memory is not of PyTorch's own allocator.
-            memory.values = {}
+def _set_flags(held: Iterable[tuple[Tensor, _Memory | None]]) -> None:
+    with internals.unwatched():
+        for tensor, memory in held:
+            if memory and memory.values and not internals.is_copy_on_write(tensor):
+                try:
+                    internals.set_copy_on_write(tensor.detach())
+                except RuntimeError:  # Its memory is not of PyTorch's own allocator.
+                    memory.values = {}

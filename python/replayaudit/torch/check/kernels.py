@@ -26,7 +26,7 @@ CHECKSUMS = 64
 #: The most rows that `fold_buckets` adds up in float32.
 BUCKET_ROWS = 128
 
-_PAGE_SLOTS, _FOLDED_ROWS = 4096, 16
+_PAGE_SLOTS, _FOLDED_ROWS, _PROGRAMS_EACH = 4096, 16, 1024
 _TYPES = {torch.bfloat16: tl.bfloat16, torch.float16: tl.float16, torch.float32: tl.float32}
 #: The unused slots of each stream's page. Another stream could overtake the zeroing of it.
 _free: dict[Any, list[Tensor]] = {}
@@ -36,11 +36,16 @@ _compiled: dict[Any, Any] = {}
 def slot(device: torch.device, dtype: torch.dtype = torch.int64) -> Tensor:
     stream = internals.raw_stream(device) if device.type == "cuda" else None
     if not (free := _free.get((device, stream, dtype))):
-        page = torch.zeros(_PAGE_SLOTS, dtype=dtype, device=device)
-        free = _free[device, stream, dtype] = list(page.unbind())
-        for each in free:
-            each.page = page  # type: ignore[attr-defined]
+        free = _free[device, stream, dtype] = _page(_PAGE_SLOTS, device, dtype)
     return free.pop()
+
+
+def _page(count: int, device: torch.device, dtype: torch.dtype) -> list[Tensor]:
+    page = torch.zeros(count, dtype=dtype, device=device)
+    slots = list(page.unbind())
+    for index, each in enumerate(slots):
+        each.place = page, index  # type: ignore[attr-defined]
+    return slots
 
 
 def launch(
@@ -59,6 +64,16 @@ def scan(start: int, size_bytes: int, device: torch.device) -> Tensor:
     args = start, size_bytes, now.data_ptr(), aligned
     launch(_scan, (-(-size_bytes >> 16), 1, 1), *args, variant=aligned)
     return now
+
+
+def scan_all(tensors: list[Tensor]) -> list[Tensor]:
+    """The fingerprints of contiguous tensors."""
+    device, sizes = tensors[0].device, [each.nbytes for each in tensors]
+    table = torch.tensor([list(map(address, tensors)), sizes], pin_memory=device.type == "cuda")
+    slots, blocks = _page(len(tensors), device, torch.int64), -(-max(sizes) >> 16)
+    grid = len(tensors), min(blocks, _PROGRAMS_EACH), 1
+    launch(_scan_all, grid, table.to(device, non_blocking=True), slots[0].data_ptr())
+    return slots
 
 
 def fold_buckets(pieces: Tensor, folded: Tensor) -> None:
@@ -119,20 +134,30 @@ def _pointer(address, KIND: tl.constexpr):
     return address.to(tl.int64).to(tl.pointer_type(KIND))
 
 
-@triton.jit(do_not_specialize=["start", "size", "entries", "before", "now"])
-def _scan(
-    start: tl.int64,
-    size: tl.int64,
-    now: tl.int64,
-    ALIGNED: tl.constexpr,
-):
+@triton.jit(do_not_specialize=["start", "size", "now"])
+def _scan(start: tl.int64, size: tl.int64, now: tl.int64, ALIGNED: tl.constexpr):
+    _scan_block(start, size, now, tl.program_id(0).to(tl.int64), ALIGNED)
+
+
+@triton.jit(do_not_specialize=["slots"])
+def _scan_all(table, slots: tl.int64):
+    """The table has all addresses, and then all sizes."""
+    each, count = tl.program_id(0), tl.num_programs(0)
+    start, size = tl.load(table + each), tl.load(table + count + each)
+    block = tl.program_id(1).to(tl.int64)
+    while block * 65536 < size:
+        _scan_block(start, size, slots + 8 * each.to(tl.int64), block, start % 16 == 0)
+        block += tl.num_programs(1)
+
+
+@triton.jit
+def _scan_block(start, size, now, block, aligned):
     """A block of 64 KiB is 16 rows of 1,024 words. Each column's words are added with odd weights,
     so a change in any one word changes that sum. The columns are then scrambled and added."""
-    block, lanes = tl.program_id(0).to(tl.int64), tl.arange(0, 1024)
-    first = start + block * 65536
+    first, lanes = start + block * 65536, tl.arange(0, 1024)
     left = tl.minimum(size - block * 65536, 65536).to(tl.int32)
     sums, weight = lanes.to(tl.uint64) * 0x1E3779B97F4A7C15, tl.full([], 0x2545F491, tl.uint32)
-    if (left == 65536) & ALIGNED:
+    if (left == 65536) & aligned:
         words = tl.multiple_of(_pointer(first, tl.uint32) + lanes, 16)
         for row in tl.static_range(16):
             weight *= 0x2C9277B5

@@ -16,7 +16,7 @@ from replayaudit.torch.check.exchange import Exchange
 from replayaudit.torch.check.fingerprint import (
     Fingerprint,
     Rehashing,
-    fingerprint,
+    fingerprints,
     packed,
     resolve,
     tensors_in,
@@ -32,6 +32,7 @@ PART_BYTES = 16 << 20
 #: On a CPU, each thread gets this many elements of a large tensor at a time, which stay in its
 #: cache.
 SLICE_ELEMENTS = 1 << 17
+TWO_RESULTS = "it gave two results"
 
 
 class UpdateCheck:
@@ -56,8 +57,7 @@ class UpdateCheck:
         self._spares = spares
         #: The storages of the gradients, which are checked as they are used.
         self._gradients = {id(each.untyped_storage()): name for name, each in gradients.items()}
-        for each in gradients.values():
-            held.hold(each, spare=spares)
+        held.hold(list(gradients.values()), spares=spares)
 
     def on_call(
         self, func: Any, run: Callable[..., Any], args: Sequence[Any], kwargs: dict[str, Any]
@@ -110,8 +110,7 @@ class UpdateCheck:
         with self._held.writing(written := call.written()):
             for part in slices:
                 self._run_twice(part)
-        for each in written:
-            self._held.hold(each, spare=self._spares)
+        self._held.hold(written, spares=self._spares)
         return None if call.operator.for_each else written[0]
 
     def _run_part(self, call: Call) -> Any:
@@ -119,67 +118,68 @@ class UpdateCheck:
         with self._held.writing(call.written()):
             if not self.twice or call.operator.may_draw or not call.can_be_copied():
                 return call.run()[0]
-            result, outputs = self._run_twice(call)
-        for tensor, known, twin in outputs if self.sampler or call.operator.written else ():
-            self._held.hold(tensor, known, self._spares and twin)
+            result, outputs, known, twins = self._run_twice(call)
+        if self.sampler or call.operator.written:
+            self._held.hold(outputs, known, self._spares and twins)
         return result
 
-    def _run_twice(self, call: Call) -> tuple[Any, list[tuple[Tensor, Fingerprint, Tensor]]]:
-        """Returns its result, and each output with its fingerprint and the second run's."""
-        before = call.copy(only_written=True)
+    def _run_twice(self, call: Call) -> tuple[Any, list[Tensor], list[Fingerprint], list[Tensor]]:
+        """Returns its result, its outputs, their fingerprints, and the second run's outputs."""
+        # A GPU's results are known only at the tally, so there inputs are kept as long as they fit.
+        on_host = all(each.is_cpu for each in call.tensors())
+        kept = not on_host and self._has_room_for(call)
+        before = call.copy(only_written=not kept)
         second = before.copy(only_written=True)
         result = call.run()[0]
         twins = second.outputs(second.run()[0])
         with internals.unwatched():
             outputs = call.outputs(result)
-            first, again = (list(map(fingerprint, each)) for each in (outputs, twins))
+            first, again = fingerprints(outputs), fingerprints(twins)
             on_host = all(each.is_cpu for each in outputs)
             if on_host and first != again and packed(outputs) == packed(twins):
                 # Only a fingerprint was wrong. The chip answers for that, but training is unharmed.
                 Rehashing.enabled = True
-                right = list(map(fingerprint, outputs))
+                right = fingerprints(outputs)
                 first, again = right, again if first == right else first
-            self._compare(before, outputs, first, again)
+            if not on_host:
+                self._pairs.append(
+                    (first, again, Evidence(before, first, TWO_RESULTS) if kept else None)
+                )
+            elif first != again:
+                evidence = None
+                if self._has_room_for(call) or not self._pairs:
+                    evidence = Evidence(
+                        before.copy(), first, TWO_RESULTS, values=internals.clones(outputs)
+                    )
+                self._pairs.append((first, again, evidence))
             if self.sampler and outputs:
                 self.sampler.offer(before, first)
-        return result, list(zip(outputs, first, twins, strict=True))
+        return result, outputs, first, twins
+
+    def _has_room_for(self, call: Call) -> bool:
+        """Takes that room, if so."""
+        size_bytes = sum(each.nbytes for each in call.tensors())
+        if fits := size_bytes <= self._spare_bytes:
+            self._spare_bytes -= size_bytes
+        return fits
 
     def _recheck(self, call: Call) -> None:
         """Rechecks what a call reads, unless replicas will vote on that.
 
         A change that the next tally finds in the state is thus known to have done no harm.
         """
-        with internals.unwatched():
-            for each in (each for each in call.tensors() if each.layout is torch.strided):
-                name = self._gradients.get(id(each.untyped_storage()), "")
-                if name or self.twice:
-                    found = self._held.recheck(
-                        each, name and f"{name}.grad+{each.storage_offset()}"
-                    )
-                    if found and each.is_cpu and found.changed:  # The update may write it next.
-                        found.tensor = each.detach().clone()
-                    if found and (not each.is_cpu or found.changed):
-                        self._rechecks.append(found)
-
-    def _compare(
-        self,
-        before: Call,
-        outputs: list[Tensor],
-        first: list[Fingerprint],
-        again: list[Fingerprint],
-    ) -> None:
-        """A GPU's results are not known yet, so there the inputs are kept as long as they fit."""
-        on_host = all(each.is_cpu for each in outputs)
-        if on_host and first == again:
-            return
-        size_bytes = sum(each.nbytes for each in before.tensors())
-        evidence = None
-        if size_bytes <= self._spare_bytes or (on_host and not self._pairs):
-            self._spare_bytes -= size_bytes
-            reason = "it gave two results"
-            values = [each.detach().clone() for each in outputs if on_host]
-            evidence = Evidence(before.copy(), first, reason, values=values)
-        self._pairs.append((first, again, evidence))
+        named = []
+        for each in (each for each in call.tensors() if each.layout is torch.strided):
+            if name := self._gradients.get(id(each.untyped_storage())):
+                named.append((f"{name}.grad+{each.storage_offset()}", each))
+            elif self.twice:
+                named.append(("", each))
+        for found in self._held.recheck(named):
+            if not found.tensor.is_cpu:
+                self._rechecks.append(found)
+            elif found.changed:
+                [found.tensor] = internals.clones([found.tensor])  # The update may write it next.
+                self._rechecks.append(found)
 
 
 def _parts(call: Call) -> Iterator[Call]:

@@ -6,6 +6,7 @@ import json
 import time
 from collections import Counter
 from dataclasses import asdict, fields
+from itertools import pairwise
 from typing import Any
 
 from replayaudit.torch.check.levels import LEVELS
@@ -27,27 +28,33 @@ _ROWS = {
 
 
 def rehearse(job: Job, device: Device, level: str) -> dict[str, Any]:
-    """Counts one typical step, for its gradient and for the rest of it.
+    """Counts one typical step, in parts that end where the host waits for the device.
 
     A `level` of "" is unaudited.
     """
     marks: list[Any] = []
     peaks: list[int] = []
+    starts: list[int] = []
 
-    def mark(_part: str) -> None:
+    def mark() -> None:
         host_s = time.thread_time() - device.counts["own_s"]
         marks.append(Counter(device.counts, host_s=host_s))
+
+    def begin_step() -> None:
+        starts.append(len(marks))
         peaks.append(device.peak_bytes)
         device.peak_bytes = 0
+        mark()
 
     gc.collect()
+    device.on_wait = mark
     # The first steps fill caches, and show what is recomputed.
-    coverage = job.train(level, 3, mark)
-    before, between, after = marks[-3:]
+    coverage = job.train(level, 3, begin_step)
+    last = marks[starts[-2] : starts[-1] + 1]
     return {
-        "parts": [between - before, after - between],
-        "step": after - before,
-        "peak_bytes": max(peaks[-2:]),
+        "parts": [after - before for before, after in pairwise(last)],
+        "step": last[-1] - last[0],
+        "peak_bytes": peaks[-1],
         "coverage": coverage,
     }
 
@@ -56,7 +63,7 @@ def estimate(shape: Shape, rates: Rates, levels: list[str]) -> dict[str, Any]:
     """Compares a step at each level with an unaudited one."""
     job, device, found = Job(shape, "meta"), Device(rates), {}
     plain = rehearse(job, device, "")
-    # Unaudited, the host runs ahead of the device. Audited, it waits for it before the update.
+    # Unaudited, the host runs ahead of the device. Audited, it waits for it at each tally.
     plain_s = max(plain["step"]["host_s"], plain["step"]["device_s"])
     for level in levels:
         audited = rehearse(job, device, level)
@@ -71,8 +78,7 @@ def estimate(shape: Shape, rates: Rates, levels: list[str]) -> dict[str, Any]:
             "arithmetic": audited["coverage"].arithmetic,
             "device_overhead": added["device_s"] / plain["step"]["device_s"],
             "overhead": step_s / plain_s - 1,
-            "gradient": audited["parts"][0],
-            "rest": audited["parts"][1],
+            "parts": audited["parts"],
         }
     return {
         "level": levels[0],

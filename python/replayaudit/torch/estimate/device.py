@@ -52,6 +52,8 @@ class Device:
         self._sizes: dict[int, int] = {}
         self._known: dict[Any, Any] = {}
         self._busy = False
+        #: Is called as the host waits for the device.
+        self.on_wait: Callable[[], None] = lambda: None
         self._library = torch.library.Library("aten", "IMPL")
         for name in torch._C._dispatch_get_all_op_names():
             if name.startswith("aten::"):
@@ -61,7 +63,9 @@ class Device:
     def _take_over(self, name: str) -> None:
         has_kernel = functools.partial(torch._C._dispatch_has_kernel_for_dispatch_key, name)
         packet, _, overload = name.removeprefix("aten::").partition(".")
-        if not (has_kernel("Meta") or packet in ("copy_", "clone", "_foreach_copy_")):
+        if not (
+            has_kernel("Meta") or packet in ("copy_", "clone", "_foreach_copy_", "_foreach_clone")
+        ):
             return
         if has_kernel("CompositeImplicitAutograd"):
             return
@@ -127,7 +131,7 @@ class Device:
     def _stand_in_for_kernels(self) -> None:
         """Counts the audit's own Triton kernels and transfers too."""
         kernels, resize = fingerprint.device_kernels(), torch.UntypedStorage.resize_
-        unbalanced = sums._unbalanced
+        unbalanced, scan_all, scanned = sums._unbalanced, kernels.scan_all, list[Tensor]()
 
         def launch(kernel: Any, _grid: Any, *args: Any, **_options: Any) -> None:
             with self._pretending():
@@ -135,6 +139,8 @@ class Device:
                 size_bytes, flops = sum(map(_bytes_in, tensors)), 0
                 if kernel is kernels._scan:
                     size_bytes = args[1]
+                elif kernel is kernels._scan_all:
+                    size_bytes = sum(each.nbytes for each in scanned)
                 elif kernel is kernels._fold_buckets:
                     size_bytes = args[2] * args[3] * args[5].primitive_bitwidth // 8
                 elif kernel is kernels._expect:
@@ -142,8 +148,15 @@ class Device:
                 self._count(size_bytes, flops)
                 self.counts["own_s"] -= self._rates.launch_s
 
+        def scan_noted(tensors: list[Tensor]) -> Any:
+            scanned[:] = tensors
+            found = scan_all(tensors)
+            scanned.clear()
+            return found
+
         def fetch(words: Tensor) -> Any:
             self.counts["waits"] += 1
+            self.on_wait()
             return np.zeros(len(words), np.int64)
 
         def summed(balance: Tensor, group: Any) -> Tensor:
@@ -156,6 +169,7 @@ class Device:
 
         for owner, name, replacement in (
             (kernels, "launch", launch),
+            (kernels, "scan_all", scan_noted),
             (fingerprint, "fetch", fetch),
             (sums, "_unbalanced", summed),
             (torch.UntypedStorage, "resize_", resized),

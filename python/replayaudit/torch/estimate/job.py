@@ -68,19 +68,17 @@ class Job:
         for module in *self._model.model.layers, self._model:
             fully_shard(module, mesh=mesh, mp_policy=precision)
 
-    def train(self, level: str, steps: int, mark: Callable[[str], None]) -> Any:
+    def train(self, level: str, steps: int, mark: Callable[[], None]) -> Any:
         """Runs some steps, and returns the coverage of the last.
 
-        `mark` is called with "gradient" as each gradient begins, and with "rest" as it ends. The
-        rest is the tally, the update, and preparing the next gradient.
+        `mark` is called as each gradient begins.
         """
         model, optimizer = self._model, torch.optim.AdamW(self._model.parameters(), fused=True)
 
         def gradient(tokens: torch.Tensor, step: int) -> None:
-            mark("gradient")
+            mark()
             if step < steps:  # One more is begun, since a step's state is checked by the next.
                 model(tokens, labels=tokens).loss.backward()
-                mark("rest")
 
         with _audited(model, optimizer, level) as audit:
             run = audit.gradient(gradient) if audit else gradient

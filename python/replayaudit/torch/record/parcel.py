@@ -5,7 +5,6 @@ So what is copied is the stretch of memory that they lie in. Nothing here is eve
 """
 
 import json
-from collections import Counter
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -58,25 +57,26 @@ def copy_tensors(
     """
     twins, wanted = list(tensors), None if only is None else set(map(id, only))
     margin = 0 if surround is None else _MARGIN_BYTES
+    simple: list[int] = []
     with internals.unwatched():
-        chosen, shared = tensors if only is None else only, Counter(map(_storage_of, tensors))
-        apart = all(shared[_storage_of(each)] == 1 for each in chosen)
-        if apart and not margin and all(t.is_contiguous() and not _skew(t) for t in chosen):
-            # This is only quicker.
-            return [t.detach().clone() if wanted is None or id(t) in wanted else t for t in tensors]
         for start, stop, places in _stretches(tensors):
-            if wanted is None or any(id(tensors[place]) in wanted for place in places):
-                first = tensors[places[0]]
-                offset = margin + _skew(first)
-                room = torch.UntypedStorage(offset + stop - start + margin, device=first.device)
-                if surround is not None:
-                    bytes_of(room, 0, room.nbytes()).fill_(surround)
-                source = bytes_of(first.untyped_storage(), start, stop)
-                bytes_of(room, offset, offset + stop - start).copy_(source)
-                for place in places:
-                    each = tensors[place]
-                    at = offset + span_of(each)[0] - start
-                    twins[place] = _view(room, each.dtype, at, each.shape, each.stride())
+            first = tensors[places[0]]
+            if wanted is not None and wanted.isdisjoint([id(tensors[place]) for place in places]):
+                continue
+            if not (offset := margin + _skew(first)) and len(places) == 1 and first.is_contiguous():
+                simple += places
+                continue
+            room = torch.UntypedStorage(offset + stop - start + margin, device=first.device)
+            if surround is not None:
+                bytes_of(room, 0, room.nbytes()).fill_(surround)
+            source = bytes_of(first.untyped_storage(), start, stop)
+            bytes_of(room, offset, offset + stop - start).copy_(source)
+            for place in places:
+                each = tensors[place]
+                at = offset + span_of(each)[0] - start
+                twins[place] = _view(room, each.dtype, at, each.shape, each.stride())
+        for place, twin in zip(simple, internals.clones([tensors[i] for i in simple]), strict=True):
+            twins[place] = twin
     return twins
 
 
@@ -146,10 +146,6 @@ def _stretches(tensors: Sequence[Tensor]) -> list[_Stretch]:
             stretches.append(_Stretch(start, stop, [place]))
         last_storage = storage
     return stretches
-
-
-def _storage_of(tensor: Tensor) -> int:
-    return id(tensor.untyped_storage())
 
 
 def _skew(tensor: Tensor) -> int:

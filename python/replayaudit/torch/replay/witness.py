@@ -1,7 +1,6 @@
 """Sends a call and its inputs to other hosts over the side channel, and replays theirs."""
 
 import contextlib
-import functools
 import json
 import logging
 from collections.abc import Sequence
@@ -56,7 +55,7 @@ class Witness:
         """Posts a call and its inputs for other ranks to fetch."""
         evidence.work = evidence.work or evidence.call.work()
         work = self.work(evidence.work, self.world.rank)
-        self.world.side_channel.post(f"call/{work.inputs}", functools.cache(evidence.call.pack))
+        self.world.side_channel.post(f"call/{work.inputs}", evidence.call.pack)
         return work
 
     def fetch(self, work: Work) -> Call:
