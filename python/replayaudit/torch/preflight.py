@@ -58,12 +58,11 @@ class SetupError(ValueError):
     """The job cannot be audited as it is set up. The message says what to change."""
 
 
-def refuse(world: World, reason: str) -> None:
+def refuse(world: World, reason: str, when: object = True) -> None:
     """Raises SetupError on every rank if any rank gives a reason. All ranks must call it."""
-    mine = f"{world.chip.name}: {reason}".encode() if reason else b""
-    if first := world.side_channel.all_reduce(
-        mine, lambda reasons: next(filter(None, reasons), b"")
-    ):
+    mine = f"{world.chip.name}: {reason}".encode() if reason and when else b""
+    first = world.side_channel.all_reduce(mine, lambda reasons: next(filter(None, reasons), b""))
+    if first:
         raise SetupError(first.decode())
 
 

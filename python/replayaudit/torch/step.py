@@ -225,7 +225,7 @@ class Stepper:
             state = self._count()[1]
             known = self._world.lineage.state in ("", state)
             differs = "the weights or the optimizer's state differ from the last verified ones"
-            refuse(self._world, "" if known else differs)
+            refuse(self._world, differs, when=not known)
             self._world.lineage.state = state
 
     def close(self) -> None:
@@ -245,7 +245,7 @@ class Stepper:
         changed = [a != b for t, a, b in zip(tensors, now, was, strict=False) if id(t) in trained]
         # A script's own code for resuming may load the newest checkpoint, which may be tainted.
         replaced = world.step > 1 and 2 * sum(changed) > len(changed)
-        refuse(world, preflight.SECOND_RESUME * replaced)
+        refuse(world, preflight.SECOND_RESUME, when=replaced)
         if claims := [each for each in self._left_open if each.work.kind == Work.micro_batch]:
             inquest = CallInquest(self._witness, "reopened")
             inquest.examine_saved_cases(claims)
@@ -261,8 +261,11 @@ class Stepper:
         waiting = gradient.fingerprints, runner.added_to, *(each.fingerprints for each in rechecks)
         recorder.resolve(wrong_sums, *waiting)
         changed = [each for each in rechecks if each.changed]
-        misuse = preflight.HOLDS_BACK * preflight.holds_back_gradients(self._state)
-        misuse = "zero the gradients after each update" if any(runner.added_to) else misuse
+        misuse = ""
+        if any(runner.added_to):
+            misuse = "zero the gradients after each update"
+        elif preflight.holds_back_gradients(self._state):
+            misuse = preflight.HOLDS_BACK
         runner.count(
             run,
             partial(self.manager.tally_step, b""),
@@ -273,10 +276,8 @@ class Stepper:
             misuse=bool(misuse),
             **exchange_fields(recorder.exchange, wrong_sums),
         )
-        gradient.repeatable, self._coverages.short = (
-            not run.sums["unrepeatable"],
-            run.sums["unseen"],
-        )
+        gradient.repeatable = not run.sums["unrepeatable"]
+        self._coverages.short = run.sums["unseen"]
         if run.sums["misuse"] or run.sums["unanswered"]:
             refuse(self._world, UNANSWERED if run.sums["unanswered"] else misuse)
         return changed
@@ -325,7 +326,8 @@ class Stepper:
             replicas=replicas.vote(self.state_fingerprints),
             **exchange_fields(check.exchange, wrong_sums),
         )
-        refuse(world, UNANSWERED) if sums["unanswered"] else None
+        if sums["unanswered"]:
+            refuse(world, UNANSWERED)
         reasons = reasons_in(sums | {"exchange": exchange_failed(sums)})
         inquest = UpdateInquest(self._witness, self._state, replicas, self._response)
         if self._verifier:
@@ -356,14 +358,11 @@ class Stepper:
         self, update: Update, inquest: UpdateInquest, finding: Finding, changed: list[Recheck]
     ) -> Finding:
         """What is left of a finding about an update, after repairing that if possible."""
-        # The error may have reached other ranks by a collective, or a buffer, which is a rank's
-        # own.
+        # The error may have reached other ranks by a collective, or this rank's own buffers.
         buffers = resolved(fingerprints_of(self._state.buffers()))
         spread = bool(update.check.exchange.count) or buffers != update.buffers
-        unsafe, may_copy = (
-            spread or not self.current.repeatable,
-            self._settings.on_error == "repair",
-        )
+        unsafe = spread or not self.current.repeatable
+        may_copy = self._settings.on_error == "repair"
 
         def fingerprints() -> list[Fingerprint]:
             self.held.drop(list(self._lasting.values()))

@@ -335,7 +335,7 @@ class StepAudit:
         preflight.refuse(world, preflight.conflicting_weights(world, state))
         setup = preflight.environment(state.device) | {"the level": repr(self._level)}
         first = json.loads(
-            world.side_channel.all_reduce(json.dumps(setup).encode() * (world.rank == 0))
+            world.side_channel.all_reduce(json.dumps(setup).encode() if world.rank == 0 else b"")
         )
         preflight.refuse(world, preflight.difference(setup, first, world.roster.chips[0].name))
         self._setup = setup | preflight.program(models)

@@ -196,7 +196,7 @@ def _describe(call: Call, result: Any) -> tuple[Callable[[list[Tensor]], Any], i
         return lambda _: torch.empty_strided(*layout, dtype=dtype, device="meta")
 
     # An output that is passed in is not read, and some operators look only at shapes.
-    unread = call.written() * ("out" in call.kwargs or bool(_OVERWRITES.search(operator)))
+    unread = call.written() if "out" in call.kwargs or _OVERWRITES.search(operator) else []
     unread = given if re.search(r"_like|\.new_", operator) else unread
     read = [t for t in given if not any(t is each for each in unread)]
     flops = 0

@@ -75,7 +75,8 @@ class StepClaim:
             )
 
         entries = enumerate(zip(self.kinds, self.forms, self.values, strict=True))
-        return replace(self, values=[v * (i < first or repeats(k, f)) for i, (k, f, v) in entries])
+        kept = [v if i < first or repeats(kind, form) else 0 for i, (kind, form, v) in entries]
+        return replace(self, values=kept)
 
     def first_difference(self, other: "StepClaim") -> int:
         pairs = zip(self.kinds, self.values, other.kinds, other.values, strict=False)

@@ -106,9 +106,9 @@ class CallInquest(Inquest):
         a single flipped bit, or for its second case, which must be about another tensor.
         """
         world, evidence = self._world, []
-        hosts = {chip.host for chip in self.gather("changed" * bool(changed))}
+        on_one_host = self.on_one_host(changed)
         for each in changed[:1]:
-            alone = len(hosts) == len(changed) == 1 and not each.exposed
+            alone = on_one_host and len(changed) == 1 and not each.exposed
             if alone and each.spare is not None:
                 again = self.was_suspected(world.chip, "memory", each.name)
                 if again or each.is_stray_bit():
@@ -117,7 +117,7 @@ class CallInquest(Inquest):
                     evidence = [Evidence(Call(HOLD, [each.spare], {}), [wrong], reason)]
                     evidence[0].values = [each.tensor.detach().clone()]
         self.examine_calls(evidence)
-        doubtful = self.suspect(SCRIPT_MAY_HAVE_WRITTEN * (bool(changed) and not evidence))
+        doubtful = self.suspect(SCRIPT_MAY_HAVE_WRITTEN, when=changed and not evidence)
         self.set_up_in_doubt |= bool(doubtful)
         for each in changed:
             each.restore()
@@ -158,10 +158,14 @@ class CallInquest(Inquest):
         self._vote(mine, list(map(Claim.FromString, panel)))
 
     def suspect(
-        self, reason: str, chips: Sequence[Chip] = (), by_sample: bool = False
+        self, reason: str, chips: Sequence[Chip] = (), when: object = True, by_sample: bool = False
     ) -> list[Chip]:
         """Given a reason, makes `chips` or else this one suspects. Returns those of all ranks."""
-        everyones = self.gather(reason, chips, note=True)
+        chips, mine = chips or [self._world.chip], CaseFile()
+        if reason and when:
+            mine = CaseFile(suspects=chips, note=f"{chips[0].name}: {reason}")
+        merged = self._merged(mine)
+        everyones, self.note = list(merged.suspects), self.note or merged.note
         self._suspects += everyones
         # A tainted job's ranks may differ for good, which says nothing of earlier steps.
         if by_sample and self._world.lineage.grade != Grade.tainted:
@@ -188,7 +192,7 @@ class CallInquest(Inquest):
         wrong = exchange.sums.wrong_in_own_groups() or any(totals[group] for group in mine)
         reason = "a collective gave a wrong result, and hides whose it is"
         if not self.explained:
-            self.suspect(reason * wrong)
+            self.suspect(reason, when=wrong)
             self.note = self.note or reason
 
     def had_right_outputs(self, evidence: Sequence[Evidence]) -> bool:
@@ -244,15 +248,19 @@ class CallInquest(Inquest):
             self._record_untraced(self.note, list(suspects.values()), by_sample)
         return finding
 
-    def gather(self, reason: str, chips: Sequence[Chip] = (), note: bool = False) -> list[Chip]:
-        """The chips for which any rank gives a reason. The first reason may become the `note`."""
-        chips = chips or [self._world.chip]
-        mine = CaseFile(suspects=chips, note=f"{chips[0].name}: {reason}") if reason else CaseFile()
-        everyones = CaseFile.FromString(
+    def gather(self, mine: object, chips: Sequence[Chip] = ()) -> list[Chip]:
+        """The `chips`, or else the own chip, of each rank that passes a true value."""
+        own = CaseFile(suspects=chips or [self._world.chip]) if mine else CaseFile()
+        return list(self._merged(own).suspects)
+
+    def on_one_host(self, mine: object, chips: Sequence[Chip] = ()) -> bool:
+        """Whether `gather` finds chips, and all on the same host."""
+        return len({chip.host for chip in self.gather(mine, chips)}) == 1
+
+    def _merged(self, mine: CaseFile) -> CaseFile:
+        return CaseFile.FromString(
             self._world.side_channel.all_reduce(mine.SerializeToString(), _first)
         )
-        self.note = self.note or everyones.note * note
-        return list(everyones.suspects)
 
     def _tried(self) -> set[str]:
         return {case.work.inputs for case, _ in self._decided}
@@ -291,7 +299,8 @@ class CallInquest(Inquest):
             against = ruling.convicted + ruling.unproven
             excuse = self._excuse_for(case.claims[0]) if case.work.rank == world.rank else ""
             by_sample = any(claim.found_by_sample for claim in case.claims)
-            if against and not self.suspect(excuse, [each.chip for each in against], by_sample):
+            accused = [each.chip for each in against]
+            if against and not self.suspect(excuse, accused, by_sample=by_sample):
                 self._decided.append((case, ruling))
             else:  # It was a false alarm, or the accused have an excuse.
                 self.set_up_in_doubt |= bool(against)
@@ -303,7 +312,9 @@ class CallInquest(Inquest):
         operator = evidence.call.operator
         if not operator.own:
             return NOT_OWN.format(operator.name)
-        return READS_PAST.format(operator.name) * self.witness.reads_past_its_inputs(evidence.call)
+        if self.witness.reads_past_its_inputs(evidence.call):
+            return READS_PAST.format(operator.name)
+        return ""
 
 
 def _first(items: Iterable[bytes]) -> bytes:

@@ -57,10 +57,8 @@ class GradientAudit:
         self._world, self._witness, self._runner = witness.world, witness, runner
         self._response, self._settings = response, settings
         self._period = round(1 / (settings.replay_share or DEFAULT_SHARE))
-        self._key, self.outliers = (
-            self._world.folder.key(),
-            Outliers(self._world, 0.5 / self._period),
-        )
+        self._key = self._world.folder.key()
+        self.outliers = Outliers(self._world, 0.5 / self._period)
         self._world.note_replay_share(1 / self._period)
         self._owed, self._unrepeatable, self._offered_bytes = True, 0, 0
         self._first_step = self._world.step
@@ -170,7 +168,7 @@ class GradientAudit:
         """A sample keeps the gradients waiting in memory for as long as a step takes."""
         calls, before = CallInquest(self._witness, ""), run.outputs
         run.note_outputs(gradient)
-        changed = calls.suspect("its gradients changed during a sample" * (run.outputs != before))
+        changed = calls.suspect("its gradients changed during a sample", when=run.outputs != before)
         return calls.close() if changed else Finding()
 
     def _is_drawn(self, step: int) -> bool:
@@ -187,14 +185,10 @@ class GradientAudit:
             sample.runs += filter(None, [runner.again(gradient, runner.pairing.shifts(seed)[0])])
         # Ranks that hold other compiled graphs cannot compare claims, but can replay calls.
         other_code = any(first.about_me.compare(r.about_me) is Difference.CODE for r in sample.runs)
-        complete = not self._world.tally.take(code=other_code and not first.compiled)["code"]
-        if not (complete := complete and bool(sample.runs)):
-            sampler = Sampler(self._settings.max_sample_bytes, self._offered_bytes, seed)
-            runner.again(gradient, 0, Trace(repairs=repairs, sampler=sampler))
-            self._offered_bytes, sample.calls = sampler.offered_bytes, sampler.kept
-            sample.dispute, complete = self._witness.cross_check(sampler.kept, seed), True
-            if sample.dispute and self._world.chip.serial in self._world.named:
-                sample.dispute, complete = None, False
+        other_code = self._world.tally.take(code=other_code and not first.compiled)["code"] > 0
+        complete = True
+        if other_code or not sample.runs:
+            complete = self._sample_calls(gradient, sample, repairs, seed)
         differs = bool(sample.dispute)
         # Only a second try sees an error in the sum over replicas, or a lone replica's outlier.
         tries_twice = self._period == 1 or (self._prepaid and not sample.runs)
@@ -202,13 +196,16 @@ class GradientAudit:
         if tries_twice and self._unrepeatable < MAX_UNREPEATABLE:
             sample.runs.append(own := runner.retry(gradient, repairs))
             differs |= comparable and own.outputs != first.outputs
-        fed = [Difference.FED] * runner.forward_only  # It may have been fed a gradient.
+        ignored = {Difference.NONE}
+        if runner.forward_only:  # It may have been fed a gradient.
+            ignored.add(Difference.FED)
+        if not first.compiled:
+            ignored.add(Difference.CODE)
         for run in sample.runs:
             difference = first.about_me.compare(run.about_me)
             # A first run may do more, as a pipeline's does to learn shapes. Then gradients decide.
             if comparable and not run.shift and run.about_me.kinds != first.about_me.kinds:
                 difference = Difference.NONE
-            ignored = Difference.NONE, *fed, *[Difference.CODE] * (not first.compiled)
             dissents = run.alarmed or difference not in ignored
             if dissents and runner.is_by_named_witness(run):
                 complete = dissents = False
@@ -216,6 +213,19 @@ class GradientAudit:
         sums = self._world.tally.take(differs=differs, incomplete=not complete)
         sample.failed, sample.complete = bool(sums["differs"]), not sums["incomplete"]
         return sample
+
+    def _sample_calls(
+        self, gradient: Gradient, sample: Sample, repairs: dict[int, bytes], seed: int
+    ) -> bool:
+        """Has another host replay calls of a second run. Returns whether its answer counts."""
+        sampler = Sampler(self._settings.max_sample_bytes, self._offered_bytes, seed)
+        self._runner.again(gradient, 0, Trace(repairs=repairs, sampler=sampler))
+        self._offered_bytes, sample.calls = sampler.offered_bytes, sampler.kept
+        dispute = self._witness.cross_check(sampler.kept, seed)
+        if dispute and self._world.chip.serial in self._world.named:
+            return False
+        sample.dispute = dispute
+        return True
 
     def _give_up_on_backward(self, operator: str) -> None:
         self._runner.forward_only = self._owed = True
@@ -240,5 +250,5 @@ class GradientAudit:
                 "counter or a random generator of its own? Pass such things as arguments.%s",
                 self._world.step,
                 where,
-                " From now on samples replay only single calls." * given_up,
+                " From now on samples replay only single calls." if given_up else "",
             )

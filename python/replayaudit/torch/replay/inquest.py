@@ -75,7 +75,7 @@ class StepInquest:
         if exchange_failed(first.sums):  # No chip answers for what it made of a damaged message.
             calls.blame_exchange(first.recorder.exchange)
         elif not self._gradient.repeatable:
-            calls.suspect(first.recorder.alarm() * unexplained)
+            calls.suspect(first.recorder.alarm(), when=unexplained)
         elif calls.anyone(unexplained or saved) or (samples and not calls.explained):
             self._statements = [replace(self._statement(first), replay=False)]
             self._statements += map(self._statement, samples)
@@ -123,7 +123,7 @@ class StepInquest:
             place = claim.portable().first_difference(right[0].claim.portable())
             if operator := self._traced_run.recorder.foreign.get(place):  # It may have a rare race.
                 excuse = NOT_OWN.format(operator)
-        if self._calls.suspect(excuse * bool(accused), [each.chip for each in accused]):
+        if self._calls.suspect(excuse, [each.chip for each in accused], when=accused):
             return
         others = {(each.chip.serial, each.replay): each for each in right}.values()
         claims = [self.claim_for(each, accused[0].work) for each in others] if accused else []
@@ -150,13 +150,33 @@ class StepInquest:
         self._trace([each for each in wrong if not _wavered(each, right)], not first.sums["alarms"])
         right, wrong = self._dissent()
         harmless = self.is_harmless(first)
-        other_shard = not (harmless or self.unrepeatable) and self._sent_another_shard(first)
-        if not self._on_most_replicas(other_shard) and calls.suspect(OTHER_SHARD * other_shard):
-            wrong = []  # Its whole group was fed that, and none of them answers for it.
         # An alarm that every run raises is the script's doing. So is one that comes again where
         # witnesses cannot follow the script.
         comparable = replays[:1] if self.unrepeatable else replays
         alarmed = mine.alarmed and not all(each.alarmed for each in comparable)
+        wrong = self._without_excuses(first, wrong, alarmed, harmless)
+        self._judge(wrong, right, batch_was_steady=first.inputs == self._second_try.inputs)
+        unexplained = not (calls.explained or calls.note or self.unrepeatable)
+        if calls.anyone(mine in wrong):
+            calls.finding.spoiled = True
+        elif unexplained and not harmless:
+            self._suspect_the_rest(first, alarmed)
+        elif unexplained and not self._runner.forward_only:
+            fed = mine.claim.compare(right[0].claim) is Difference.FED and not calls.convicted
+            reason = "a collective keeps giving it another result than other replicas get"
+            suspects = calls.suspect(reason, when=fed and self._has_passed_a_sample())
+            self._untraceable = bool(suspects)
+        in_doubt = first.sums["alarms"] or calls.set_up_in_doubt or self._untraceable
+        self.merely_odd = not (in_doubt or calls.convicted)
+
+    def _without_excuses(
+        self, first: Run, wrong: list[Statement], alarmed: bool, harmless: bool
+    ) -> list[Statement]:
+        """Leaves out those of the `wrong` statements that the script or another rank explains."""
+        calls, mine = self._calls, self._statements[0]
+        other_shard = not (harmless or self.unrepeatable) and self._sent_another_shard(first)
+        if not self._on_most_replicas(other_shard) and calls.suspect(OTHER_SHARD, when=other_shard):
+            wrong = []  # Its whole group was fed that, and none of them answers for it.
         # Memory that is never written may hold anything, unless PyTorch fills it.
         counts = alarmed and (internals.fills_new_memory() or not harmless)
         # One error can reach all replicas through a sum. So after a passed sample, redo it once.
@@ -164,18 +184,8 @@ class StepInquest:
         if may_be_script and self._on_most_replicas(mine in wrong and not counts):
             self.unrepeatable = self.unrepeatable or FIRST_RUN
         if self.unrepeatable or harmless:
-            wrong = [s for s in wrong if (counts if s is mine else not self.unrepeatable)]
-        self._judge(wrong, right, batch_was_steady=first.inputs == self._second_try.inputs)
-        if calls.anyone(mine in wrong):
-            calls.finding.spoiled = True
-        elif not (harmless or calls.explained or calls.note or self.unrepeatable):
-            self._suspect_the_rest(first, alarmed)
-        elif not (calls.explained or calls.note or self.unrepeatable or self._runner.forward_only):
-            fed = mine.claim.compare(right[0].claim) is Difference.FED and not calls.convicted
-            reason = "a collective keeps giving it another result than other replicas get"
-            self._untraceable = bool(calls.suspect(reason * (fed and self._has_passed_a_sample())))
-        in_doubt = first.sums["alarms"] or calls.set_up_in_doubt or self._untraceable
-        self.merely_odd = not (in_doubt or calls.convicted)
+            return [s for s in wrong if (counts if s is mine else not self.unrepeatable)]
+        return wrong
 
     def _sent_another_shard(self, first: Run) -> bool:
         again = self._second_try
@@ -190,7 +200,8 @@ class StepInquest:
         heard = (s for s in self._statements if not (s.shift and s.chip.serial in named))
         open_ = [each for each in heard if each.chip.serial not in convicted]
         right = agreed(open_[::-1] or self._statements)
-        open_ += self._statements[:1] * (self._statements[0] not in open_ and bool(open_))
+        if open_ and self._statements[0] not in open_:  # Training would go on from that one.
+            open_.append(self._statements[0])
         return right, [each for each in open_ if each.claim.compare(right[0].claim) in ANSWERABLE]
 
     def _judge(
@@ -199,13 +210,13 @@ class StepInquest:
         """Names or suspects the chips whose claims stand alone."""
         world, calls, accused = self._world, self._calls, []
         wrong = [each for each in wrong if each.chip.serial not in calls.convicted]
-        hosts = {chip.host for chip in calls.gather("wrong" * bool(wrong), [s.chip for s in wrong])}
+        on_one_host = calls.on_one_host(wrong, [each.chip for each in wrong])
         same_draws = all(each.claim.draws == right[0].claim.draws for each in wrong)
         # An error changes values. Only the script makes a chip's two runs take other paths.
         own = [each.claim for each in right if wrong and each.chip == wrong[0].chip]
         steady = batch_was_steady and same_draws
         steady &= all(wrong[0].claim.compare(each) is Difference.VALUE for each in own)
-        if wrong and len(hosts) == 1 and steady and _wavered(first := wrong[0], right):
+        if wrong and on_one_host and steady and _wavered(first := wrong[0], right):
             again = calls.was_suspected(first.chip, "a sample", str(world.step))
             if first.alarmed or again:
                 accused.append(self.claim_for(first))
@@ -216,7 +227,7 @@ class StepInquest:
             chips = [each.chip for each in wrong if each.alarmed == alarmed]
             reason = "it got another result for a micro-batch than replays did"
             reason += "" if same_draws else "; another thread may be drawing random numbers"
-            calls.suspect(reason * bool(chips), chips, by_sample=not alarmed)
+            calls.suspect(reason, chips, when=chips, by_sample=not alarmed)
 
     def _suspect_the_rest(self, first: Run, alarmed: bool) -> None:
         """For two runs that left other gradients, although no chip's claim stands alone."""
@@ -225,10 +236,10 @@ class StepInquest:
         other_code = first.compiled or first.about_me.compare(again.about_me) is Difference.CODE
         if calls.anyone(other_code) or not self._runner.sums_repeat:
             stands = first.recorder.failed_a_check() or (alarmed and self._runner.forward_only)
-            calls.suspect(first.recorder.alarm() * stands)
+            calls.suspect(first.recorder.alarm(), when=stands)
         else:
             reason = "its gradients changed after its claim, in the exchange or later"
-            calls.suspect(reason * (first.outputs != again.outputs))
+            calls.suspect(reason, when=first.outputs != again.outputs)
 
     def _trace(self, lasting: list[Statement], by_sample: bool) -> None:
         """Looks for the call at which chips part that keep to their different claims."""
@@ -255,11 +266,9 @@ class StepInquest:
                 return
             # Values that part on one host alone, in a job that has passed a sample, come from work
             # that no trace can compare, such as FSDP2's copies of this rank's shard.
-            hosts = {
-                chip.host for chip in calls.gather("?" * bool(lasting), [s.chip for s in lasting])
-            }
+            on_one_host = calls.on_one_host(lasting, [each.chip for each in lasting])
             same_calls = not calls.anyone(trace.parted_at and not trace.same_manner)
-            if len(hosts) == 1 and same_calls and self._has_passed_a_sample():
+            if on_one_host and same_calls and self._has_passed_a_sample():
                 self._untraceable = True
                 return
             # If only a summand differs, the gradients were right, and the script is not the cause.
@@ -306,7 +315,7 @@ class StepInquest:
         work = self.claim_for(self._statements[0]).work if saved else Work()
         mine = [c for c in saved if (c.work.rank, c.work.inputs) == (work.rank, work.inputs)]
         parts = self._calls.witness.kept(mine[0]) if mine else {}
-        if len(self._calls.gather("saved" * bool(parts))) == 1:
+        if len(self._calls.gather(parts)) == 1:
             learned = runner.recomputation
             if parts:
                 runner.recomputation = Recomputation.unpack(json.loads(parts["learned"]))

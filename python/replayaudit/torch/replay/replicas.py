@@ -26,8 +26,8 @@ class Replicas:
         #: The ranks that hold the same state, including this one, in `Roster.interleaved` order.
         self.ranks: Sequence[int] = [rank for rank in world.roster.interleaved if rank in ranks]
         # Ranks that are no replicas may share some weights, as under tensor parallelism.
-        unsplit = [f"model.{name}" for name in state.whole_parameters()] * (len(ranks) == 1)
-        self._shared = _shared_weights(world, unsplit)
+        unsplit = [f"model.{name}" for name in state.whole_parameters()]
+        self._shared = _shared_weights(world, unsplit if len(ranks) == 1 else [])
         self._replicated_fingerprint, self._covers_all = 0, False
 
     @property

@@ -74,7 +74,7 @@ class UpdateInquest:
         calls.examine_calls(list(filter(None, failed))[:1])
         calls.examine_samples(check.sampler.kept if check.sampler else (), dispute)
         calls.examine_memory(() if world.chip.serial in calls.convicted else changed[:2])
-        calls.suspect("a call of its update gave two results" * bool(failed and not any(failed)))
+        calls.suspect("a call of its update gave two results", when=failed and not any(failed))
         if "replicas" in reasons:
             differs = self._replicas.dissents()
             if not calls.explained and not calls.anyone(not ballot):
@@ -82,10 +82,12 @@ class UpdateInquest:
                 calls.vote(self._claim(ballot), self._replicas.ranks)
             if never_agreed and list(reasons) == ["replicas"] and not calls.explained:
                 advice = "replicas differ; sync their gradients inside the audited function"
-                calls.suspect(advice * differs)
+                calls.suspect(advice, when=differs)
                 raise SetupError(calls.note or advice)
-            reason = "its state differs from its replicas'" * differs
-            chips = calls.gather(reason) if calls.explained else calls.suspect(reason)
+            reason = "its state differs from its replicas'"
+            chips = (
+                calls.gather(differs) if calls.explained else calls.suspect(reason, when=differs)
+            )
             self._dissenters = {world.roster.rank_of[chip.serial] for chip in chips}
         if "exchange" in reasons:
             calls.blame_exchange(check.exchange)
@@ -110,12 +112,8 @@ class UpdateInquest:
 
         `unsafe` says that the error may have spread beyond that state.
         """
-        world, state, replicas, dissenters = (
-            self._world,
-            self._state,
-            self._replicas,
-            self._dissenters,
-        )
+        world, state = self._world, self._state
+        replicas, dissenters = self._replicas, self._dissenters
         proved = {world.roster.rank_of.get(serial) for serial in finding.convicted}
         unsafe |= bool(dissenters) and not (may_copy and dissenters <= proved)
         unsafe |= bool(state.extra_tensors() or state.stateful_modules()) or not replicas.can_vote
