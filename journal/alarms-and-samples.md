@@ -39,5 +39,7 @@ before a tensor was held. So only a single flipped bit names a chip at once. Any
 - **Healthy jobs found two more.** An expert without tokens looked like a product that went round the audit. And DDP with dynamic RoPE broadcasts buffers of unequal sizes, which gloo allows,
   and which looked like a damaged message.
 - **Most Python went to the state, and not to products:** a layer has 15 checksums but 36 tensors of state, each held, rechecked, copied and compared. On a GPU that part
-  cannot hide behind the device, and it is the largest item of the estimate (`docs/70b.md` at 9d861bf). Hashing and copying whole lists of small shards in one launch is the next thing to try.
+  cannot hide behind the device. See [whole lists at once](whole-lists-at-once.md).
+- **A rerun undid what the job's loop had done between micro-batches.** It rewinds to before the first, and runs only the marked functions. Lightning's count of batches went back, and a repaired
+  job crashed. We first suspected the limit on how many objects are put back, and then a loop over a refilled dict. Both were real, and neither was the cause. The loop's changes are now noted, and redone.
 - **The engine is not under 2,500 lines.** The trial that it follows had no votes, checkpoints, tracer, crashes or scripts with state, and those are most of it.
