@@ -35,6 +35,7 @@ An entry's figures are those of its time. [The results](../docs/results.md) have
 | | [Reads through an election](reads-through-an-election.md) |
 | **PyTorch** | [Alarms and samples](alarms-and-samples.md), in place of following every operator |
 | | [Outliers](outliers.md) |
+| | [Whole lists at once](whole-lists-at-once.md), and why the 70B job is still over its limit |
 | | [An independent review of alarms and samples](independent-review-of-alarms-and-samples.md) |
 | | [Checking products before they are rounded](products-before-rounding.md) |
 | | [An injector that does not know why an operator runs](an-injector-that-asks-no-questions.md) |

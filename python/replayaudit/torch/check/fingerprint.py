@@ -9,7 +9,7 @@ import importlib
 import math
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import cffi
 import torch
@@ -20,15 +20,26 @@ from replayaudit.digest import draw
 from replayaudit.torch import internals
 from replayaudit.torch.internals import unwatched
 
+
+class Slot(NamedTuple):
+    """A place in a page of numbers on the device. It costs the host far less than a tensor."""
+
+    page: Tensor
+    at: int
+
+    def __int__(self) -> int:
+        return int(self.page[self.at])
+
+
 #: A number, or one that is still on the device. `resolve` turns the second kind into the first.
-Fingerprint = int | Tensor
+Fingerprint = int | Tensor | Slot
 
 BLOCK_BYTES = 1 << 16
 #: How often a fingerprint is taken again, at most, in search of two results that agree.
 MAX_RETRIES = 5
 #: `list | tuple` would be built again at each use.
 SEQUENCES = list, tuple
-_PLAIN = Tensor, torch.nn.Parameter
+_PLAIN, _WAITING = (Tensor, torch.nn.Parameter), (Slot, Tensor)
 
 _ffi = cffi.FFI()
 _ffi.cdef("""
@@ -149,11 +160,11 @@ def resolve(*lists: list[Fingerprint]) -> None:
 
     It changes the lists in place, and waits for the device only once.
     """
-    places = [(row, i, x) for row in lists for i, x in enumerate(row) if isinstance(x, Tensor)]
+    places = [(row, i, x) for row in lists for i, x in enumerate(row) if isinstance(x, _WAITING)]
     if not places:
         return
     # Most are slots in a few pages (kernels.py). Any other is a page by itself.
-    slots = [getattr(value, "place", (value, 0)) for _, _, value in places]
+    slots = [x if isinstance(x, Slot) else getattr(x, "slot", None) or (x, 0) for _, _, x in places]
     pages = {id(page): page for page, _ in slots}
     device = next((page.device for page in pages.values() if not page.is_cpu), "cpu")
     with unwatched():

@@ -15,7 +15,7 @@ import triton.language as tl
 from torch import Tensor
 
 from replayaudit.torch import internals
-from replayaudit.torch.check.fingerprint import blank
+from replayaudit.torch.check.fingerprint import Slot, blank
 from replayaudit.torch.internals import address
 
 if TYPE_CHECKING:
@@ -36,16 +36,11 @@ _compiled: dict[Any, Any] = {}
 def slot(device: torch.device, dtype: torch.dtype = torch.int64) -> Tensor:
     stream = internals.raw_stream(device) if device.type == "cuda" else None
     if not (free := _free.get((device, stream, dtype))):
-        free = _free[device, stream, dtype] = _page(_PAGE_SLOTS, device, dtype)
+        page = torch.zeros(_PAGE_SLOTS, dtype=dtype, device=device)
+        free = _free[device, stream, dtype] = list(page.unbind())
+        for at, each in enumerate(free):
+            each.slot = Slot(page, at)  # type: ignore[attr-defined]
     return free.pop()
-
-
-def _page(count: int, device: torch.device, dtype: torch.dtype) -> list[Tensor]:
-    page = torch.zeros(count, dtype=dtype, device=device)
-    slots = list(page.unbind())
-    for index, each in enumerate(slots):
-        each.place = page, index  # type: ignore[attr-defined]
-    return slots
 
 
 def launch(
@@ -66,14 +61,14 @@ def scan(start: int, size_bytes: int, device: torch.device) -> Tensor:
     return now
 
 
-def scan_all(tensors: list[Tensor]) -> list[Tensor]:
+def scan_all(tensors: list[Tensor]) -> list[Slot]:
     """The fingerprints of contiguous tensors."""
     device, sizes = tensors[0].device, [each.nbytes for each in tensors]
     table = torch.tensor([list(map(address, tensors)), sizes], pin_memory=device.type == "cuda")
-    slots, blocks = _page(len(tensors), device, torch.int64), -(-max(sizes) >> 16)
-    grid = len(tensors), min(blocks, _PROGRAMS_EACH), 1
-    launch(_scan_all, grid, table.to(device, non_blocking=True), slots[0].data_ptr())
-    return slots
+    page = torch.zeros(len(tensors), dtype=torch.int64, device=device)
+    grid = len(tensors), min(-(-max(sizes) >> 16), _PROGRAMS_EACH), 1
+    launch(_scan_all, grid, table.to(device, non_blocking=True), page.data_ptr())
+    return [Slot(page, at) for at in range(len(tensors))]
 
 
 def fold_buckets(pieces: Tensor, folded: Tensor) -> None:

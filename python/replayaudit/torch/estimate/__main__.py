@@ -43,10 +43,13 @@ def rehearse(job: Job, device: Device, level: str) -> dict[str, Any]:
     def begin_step() -> None:
         starts.append(len(marks))
         peaks.append(device.peak_bytes)
+        with device.pretending():
+            gc.collect()
         device.peak_bytes = 0
         mark()
 
-    gc.collect()
+    # As in TorchTitan. The simulation's own objects would start a full collection in every step.
+    gc.disable()
     device.on_wait = mark
     # The first steps fill caches, and show what is recomputed.
     coverage = job.train(level, 3, begin_step)
@@ -112,6 +115,7 @@ def main() -> None:
     for name, (title, scale) in _ROWS.items():
         print(f"{title:36}", *(f"{each[name] * scale:9.2f}" for each in found["levels"].values()))
     print("\nPython time is this machine's, with an assumed time for each of Triton's launches.")
+    print("It is for a job that turns automatic garbage collection off, as large ones do.")
     print("The other figures that are not marked were counted, with no accelerator.")
 
 

@@ -83,7 +83,7 @@ class Device:
         # An operator may call others, and DTensor any, just to work out a shape.
         if self._busy or torch._C._meta_in_tls_dispatch_include():
             return run(*args, **kwargs)
-        with self._pretending():
+        with self.pretending():
             call = Call(operator, args, kwargs)
             if (
                 known := self._known.get(
@@ -110,7 +110,8 @@ class Device:
         self.counts.update(launches=1, bytes=size_bytes, flops=flops, device_s=seconds)
 
     @contextlib.contextmanager
-    def _pretending(self) -> Iterator[None]:
+    def pretending(self) -> Iterator[None]:
+        """For work of the simulation, whose time is left out."""
         began, self._busy = time.thread_time(), True
         try:
             yield
@@ -134,7 +135,7 @@ class Device:
         unbalanced, scan_all, scanned = sums._unbalanced, kernels.scan_all, list[Tensor]()
 
         def launch(kernel: Any, _grid: Any, *args: Any, **_options: Any) -> None:
-            with self._pretending():
+            with self.pretending():
                 tensors = {id(each): each for each in tensors_in(args)}.values()
                 size_bytes, flops = sum(map(_bytes_in, tensors)), 0
                 if kernel is kernels._scan:

@@ -71,7 +71,7 @@ class Recorder:
         self._gathers: list[tuple[int, int]] = []
         # For the coverage: arithmetic that had no checksum, by its place in the claim or else -1.
         self._arithmetic, self._unchecked = 0, Counter[int]()
-        self._tolerances: list[Fingerprint] = []
+        self._tolerances: list[Any] = []
         #: The elements of matrices that products read forward, and wrote backward, by their size.
         self._matrices = Counter[int](), Counter[int]()
         self._trained: dict[int, torch.Size] = {}
@@ -215,7 +215,7 @@ class Recorder:
         if not made:
             return self._twice(call, result)
         self._failed.append(wrong := made.check()[0])
-        self._tolerances.append(made.tolerance)  # type: ignore[arg-type]
+        self._tolerances.append(made.tolerance)
         if self._is_evidence(call, wrong):
             reason = "it failed its checksum"
             self.evidence.append(Evidence.of(call, [result], reason=reason, failed_checksum=True))
