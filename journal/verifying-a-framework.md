@@ -23,3 +23,29 @@ original stands alone, and its step is withdrawn. Both verifiers run today's cod
 agree. Where none are possible, the rule for witnesses applies, and the rank must also have matched an earlier step of the proof.
 
 Deleting proved logs would have made a framework's restart look like a new run, and a rollback unprovable. So only their claims go.
+
+## One verifier's word
+
+An independent review found that a checkpoint which one verifier had refuted, naming nobody, was still what `resume` offered.
+
+| option | why not, or why |
+|---|---|
+| An unresolved case | A taint is final, so one slip of a verifier would cost a sound run all later work |
+| Doubtful, but still offered | A scheduler does not read warnings |
+| [Withdrawn](doubting-earlier-steps.md) until a proof covers that step | Chosen. It rides on a report, so no case is opened. `supervise` does not stop for it, or a verifier with another library would roll a sound job back for ever |
+
+A job that can never be proved must not lose its checkpoints to a mere try. So a verifier keeps quiet if it had an alarm, if its second try wavers, if a replay sides
+with the log, if several hosts begin with other batches, or if step 1 differs and cannot be run again. But a changed script, or a verifier's slip that no alarm sees, looks just like
+the original's wrong sum or update, and withdraws too. Four old cases demanded otherwise, and now demand that a sound proof gives the checkpoint back.
+We first left out a proof whose steps all match, but not its end. A wrong counter in `extra` then stayed on offer, so that withdraws too, unless every rank differs.
+
+## Two chips with one defect
+
+The same review got a wrong `clean` from a verifier whose rank 1 had the original's very defect. A lasting defect is there by the proof's last step, so that step and its update
+are sampled, for the price of about one step. We send no case: its work would count as the run's own. The proof's steps are withdrawn, and the next verifier names the original.
+A defect that both chips show only on rare inputs can still pass, and so can one in the gradient of a job that cannot run a step again.
+
+## Following
+
+A follower that remembered its copies leaked them at each restart, so it now prunes by the service's list. It names its target in the file `verifying`, which retention
+honours: otherwise a run that saves faster than a verifier starts is never proved. One file leaks at most one checkpoint in a crash. The kernel ends its job if it is killed.

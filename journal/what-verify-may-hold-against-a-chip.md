@@ -34,7 +34,7 @@ It replaces the guard for lone stages, which went by the number of operators and
 `verify` blamed the original's sum unless a second run of its own differed. Where there was no second run (step 1,
 a lone stage, an update), that held vacuously, and one slip of the verifiers tainted a sound run for good. Now it
 takes a second run, and collectives that have matched before. The price is that a really wrong sum in those places
-is not recorded. No later checkpoint can become `clean`, but they are still offered as `screened`.
+is not recorded. No later checkpoint can become `clean`, and [they are now withdrawn](verifying-a-framework.md#one-verifiers-word).
 
 ## A proof that was written wrongly
 

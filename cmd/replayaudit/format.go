@@ -36,7 +36,7 @@ func describeDoubtful(d *api.Doubtful) string {
 		which = describeStep(d.Oldest) + " to " + which
 	}
 	if d.Withdrawn > 0 {
-		fate = fmt.Sprintf("%d withdrawn, since a sample found what the checks had missed", d.Withdrawn)
+		fate = fmt.Sprintf("%d withdrawn", d.Withdrawn)
 	}
 	return fmt.Sprintf("DOUBTFUL: %s (%s), %s. Of the newest: %s.\n    A PyTorch job can prove its steps on other machines: %s",
 		count(int(d.Checkpoints), "unproved checkpoint"), which, fate, d.Newest.Doubt, d.VerifyCommand)

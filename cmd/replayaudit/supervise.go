@@ -2,8 +2,11 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -29,6 +32,9 @@ COMMAND starts the whole job and ends with it. It finds in its environment:
   REPLAYAUDIT_HOSTS   the hosts to use, as A,B,...
   REPLAYAUDIT_RESUME  the checkpoint to resume from; empty for step 0
 
+With --verify, COMMAND also runs on N of the spare hosts, as 'replayaudit verify --follow' would run it.
+The job has then ended well only once its last checkpoint is clean.
+
 Exit codes:
   0  the job ended well, untainted, and with none of its hosts named
   1  a person is needed; the last line says why
@@ -43,6 +49,7 @@ Exit codes:
 	flags.IntVar(&config.RemovalsPerHour, "removals-per-hour", 4, "give up rather than leave out more hosts than this in an hour")
 	flags.DurationVar(&config.Grace, "grace", 30*time.Second, "how long the job gets to stop by itself after a naming, and again after SIGTERM")
 	flags.DurationVar(&config.Settle, "settle", 5*time.Second, "how long evidence gets to reach the ledger after the job ends")
+	verify := flags.Bool("verify", false, "prove a PyTorch job's checkpoints as it runs, on the spare hosts")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if cmd.ArgsLenAtDash() != 1 || len(args) < 2 {
 			return errors.New("give the run's name, then --, then the command that starts the job")
@@ -61,6 +68,21 @@ Exit codes:
 		}
 		if config.Accept, err = accept(); err != nil || identity.CheckRun(config.Run) != nil {
 			return cmp.Or(err, identity.CheckRun(config.Run))
+		}
+		if *verify {
+			if len(config.Hosts) < 2*config.Need {
+				return errors.New("--verify needs twice as many hosts as --need")
+			}
+			config.Verify = func(ctx context.Context, spares []string, ended <-chan struct{}) error {
+				if len(spares) < config.Need {
+					return fmt.Errorf("a verifier needs %d spare hosts, and %d are left", config.Need, len(spares))
+				}
+				return verifier{
+					q:   &query{service: config.Service, folder: config.Folder, timeout: time.Minute, out: os.Stdout, err: os.Stderr},
+					run: config.Run, service: cmd.Flag("service").Value.String(), wait: time.Minute, hosts: spares, need: config.Need,
+					command: config.Command, env: []string{"REPLAYAUDIT_RUN=" + config.Run, "REPLAYAUDIT_RESUME="},
+				}.follow(ctx, keptCopies, ended)
+			}
 		}
 		if err := supervisor.Run(cmd.Context(), config); err != nil {
 			return exitError{exitFinding, err}

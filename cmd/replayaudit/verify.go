@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,8 +21,15 @@ import (
 	"github.com/replayaudit/replayaudit/internal/pb"
 )
 
-// verifiedSuffix is added to a checkpoint's path for the copy that the library writes once it has proved it.
-const verifiedSuffix = "-verified"
+const (
+	// verifiedSuffix is added to a checkpoint's path for the copy that the library writes once it has proved it.
+	verifiedSuffix = "-verified"
+	keptCopies     = 3
+	mostListed     = 4096
+)
+
+// ownGroup starts a verifier's job in a process group of its own.
+var ownGroup = &syscall.SysProcAttr{Setpgid: true}
 
 func init() {
 	cmd := &cobra.Command{
@@ -33,7 +42,8 @@ that no rank is on the host that it was on. Instead of training, the job goes ba
 checkpoint and compares every step with the original, bit for bit. If all match, it writes the state
 beside the original as PATH` + verifiedSuffix + `, which is certified clean, and this command prints that path.
 (A framework's checkpoint is copied into the audit's folder instead.) If one does not, that step is
-replayed to name the chip. If that cannot settle it, verify again on yet other hosts.
+replayed to name the chip. If that cannot settle it, the checkpoints from that step on are withdrawn
+until you verify again, on yet other hosts.
 
 With --follow, COMMAND must start all nodes, as srun does.
 
@@ -48,27 +58,29 @@ Exit codes:
 			return nil
 		},
 	}
-	path := cmd.Flags().String("checkpoint", "", "the checkpoint to prove (default: the newest certified one); on several nodes, give all the same")
+	path := cmd.Flags().String("checkpoint", "", "the checkpoint to prove (default: the newest, even if withdrawn); on several nodes, give all the same")
 	timeout := cmd.Flags().Duration("wait", time.Minute, "how long to wait for the certificate after the job has ended")
 	follow := cmd.Flags().Bool("follow", false, "keep proving the newest checkpoint, beside a live run, until interrupted")
-	keep := cmd.Flags().Uint("keep", 3, "with --follow: how many of the clean copies that it makes stay on disk; 0 keeps all")
+	keep := cmd.Flags().Uint("keep", keptCopies, "with --follow: how many of the run's clean copies stay on disk; 0 keeps all")
+	hosts := cmd.Flags().StringSlice("hosts", nil, "with --follow: given to COMMAND as $REPLAYAUDIT_HOSTS, and rotated after each failure")
 	cmd.MarkFlagsMutuallyExclusive("follow", "checkpoint")
 	addQuery(cmd, func(ctx context.Context, q *query, args []string) error {
 		v := verifier{q: q, run: args[0], command: args[1:], service: cmd.Flag("service").Value.String(), wait: *timeout}
 		if *follow {
-			return v.follow(ctx, int(*keep))
+			v.hosts, v.need = *hosts, len(*hosts)
+			return v.follow(ctx, int(*keep), nil)
 		}
 		target := *path
 		if target == "" {
-			newest, proved, err := v.newest(ctx)
+			newest, err := v.newest(ctx)
 			if err != nil {
 				return err
 			}
-			if proved != nil {
-				fmt.Fprintf(q.err, "The newest checkpoint, at %s, is clean already.\n", describeStep(proved))
-				return v.print(proved)
+			if newest.Grade == pb.Grade_clean {
+				fmt.Fprintf(q.err, "The newest checkpoint, at %s, is clean already.\n", describeStep(newest))
+				return v.print(newest)
 			}
-			target = newest
+			target = newest.Path
 		}
 		proved, err := v.prove(ctx, target)
 		if err != nil {
@@ -83,25 +95,32 @@ Exit codes:
 type verifier struct {
 	q            *query
 	run, service string
-	command      []string
+	command, env []string
 	wait         time.Duration
+	// The command gets the first need of the hosts, if there are any.
+	hosts []string
+	need  int
 }
 
-// follow proves the newest checkpoint again and again. It waits longer after each failure in a row.
-func (v verifier) follow(ctx context.Context, keep int) error {
-	const shortestPause, longestPause = time.Second, 10 * time.Minute
-	var made []string
-	for pause, said := shortestPause, ""; ; {
-		target, proved, err := v.newest(ctx)
-		if err != nil || proved != nil {
-			pause = shortestPause
-		} else if proved, err = v.prove(ctx, target); err != nil {
-			pause = min(4*pause, longestPause)
-		} else {
+// follow proves the newest checkpoint again and again. After a failure it moves every rank to another host, as
+// that can settle a difference, and waits longer each time. Once ended is closed it returns as soon as the
+// newest checkpoint is clean, or after a few more failures.
+func (v verifier) follow(ctx context.Context, keep int, ended <-chan struct{}) error {
+	const shortestPause, longestPause, lastTries = 250 * time.Millisecond, 10 * time.Minute, 3
+	for pause, said, triesLeft := shortestPause, "", 0; ; {
+		newest, err := v.newest(ctx)
+		if err != nil || newest.Grade == pb.Grade_clean {
+			if pause = 4 * shortestPause; err == nil && triesLeft > 0 {
+				return nil
+			}
+		} else if err = v.proveAndPrune(ctx, newest, keep); err == nil {
 			pause, said = shortestPause, ""
-			made, err = append(made, proved.Path), v.print(proved)
-			if keep > 0 && len(made) > keep {
-				made, err = made[1:], errors.Join(err, removeCopy(made[0]))
+		} else if pause = min(4*pause, longestPause); len(v.hosts) > 0 {
+			v.hosts = slices.Concat(v.hosts[1:], v.hosts[:1])
+		}
+		if err != nil && triesLeft > 0 {
+			if triesLeft--; triesLeft == 0 {
+				return err
 			}
 		}
 		if err != nil && err.Error() != said && ctx.Err() == nil {
@@ -111,35 +130,85 @@ func (v verifier) follow(ctx context.Context, keep int) error {
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-ended:
+			ended, pause, triesLeft = nil, shortestPause, lastTries
 		case <-time.After(pause):
 		}
 	}
 }
 
-// removeCopy deletes a clean copy. It first deletes the mark by which later proofs would begin there.
-func removeCopy(path string) error {
-	if !strings.HasSuffix(path, verifiedSuffix) {
-		path = filepath.Dir(path) // a framework's
+func (v verifier) proveAndPrune(ctx context.Context, target *api.CheckpointStatus, keep int) error {
+	proved, err := v.prove(ctx, target.Path)
+	if pruning := v.prune(ctx, keep, target); err == nil {
+		return errors.Join(v.print(proved), pruning)
 	}
-	if err := os.Remove(filepath.Join(path, "proved")); err != nil {
-		return err
-	}
-	return os.RemoveAll(path)
+	return err
 }
 
-// newest returns the path of the newest usable checkpoint, and its clean copy if it has one.
-func (v verifier) newest(ctx context.Context) (path string, proved *api.CheckpointStatus, err error) {
-	newest, err := ask(ctx, v.q, apiconnect.AuditClient.NewestClean, &api.NewestCleanRequest{Run: v.run, Accept: pb.Grade_sampled})
+// prune deletes all but the newest clean copies, and what failed or interrupted proofs have left. That includes a
+// copy of tried that has the mark of a proof but no certificate, as the mark would keep it from getting one.
+func (v verifier) prune(ctx context.Context, keep int, tried *api.CheckpointStatus) error {
+	all, err := listCheckpoints(ctx, v.q, v.run, mostListed)
+	folder := v.folder(ctx)
+	if err != nil || all.Stale || folder == "" {
+		return err
+	}
+	mark := func(name string) string { return filepath.Join(folder, name, "proved") }
+	marked := func(name string) bool { _, err := os.Stat(mark(name)); return err == nil }
+	spared, kept := map[string]bool{}, 0
+	enough := func() bool { return keep > 0 && kept == keep }
+	for _, c := range all.Checkpoints {
+		if name := copyName(c); c.Grade == pb.Grade_clean && !spared[name] && !enough() {
+			if spared[name] = true; marked(name) {
+				kept++
+			}
+		}
+	}
+	copies, err := fs.Glob(os.DirFS(folder), "attempt-*-step-*"+verifiedSuffix)
+	for _, name := range copies {
+		if !spared[name] && (enough() || !marked(name) || name == copyName(tried)) {
+			// The mark goes first, so that no later proof begins at half a copy.
+			err = errors.Join(err, os.RemoveAll(mark(name)), os.RemoveAll(filepath.Join(folder, name)))
+		}
+	}
+	return err
+}
+
+// copyName names the folder, within the run's, that has the proved copy of a checkpoint.
+func copyName(c *api.CheckpointStatus) string {
+	return fmt.Sprintf("attempt-%d-step-%d%s", c.GetAttempt(), c.GetStep(), verifiedSuffix)
+}
+
+// folder returns the run's folder, or "" if the service does not say.
+func (v verifier) folder(ctx context.Context) string {
+	status, _ := ask(ctx, v.q, apiconnect.AuditClient.Status, &api.StatusRequest{Run: v.run})
+	if len(status.GetRuns()) == 0 {
+		return ""
+	}
+	return status.Runs[0].Folder
+}
+
+// newest returns the newest checkpoint that is offered, or that a proof would give back.
+func (v *verifier) newest(ctx context.Context) (_ *api.CheckpointStatus, err error) {
+	if v.q.folder != "" { // Its run may have only just begun.
+		if v.run, err = v.q.runIn(ctx, v.q.folder); err != nil {
+			return nil, err
+		}
+	}
+	offer, err := ask(ctx, v.q, apiconnect.AuditClient.NewestClean, &api.NewestCleanRequest{Run: v.run, Accept: pb.Grade_sampled})
 	if err != nil {
-		return "", nil, err
+		return nil, err
 	}
-	if !newest.Available {
-		return "", nil, exitError{exitFinding, fmt.Errorf("%s; 'replayaudit checkpoints %s' lists them all", newest.Problem, v.run)}
+	c := offer.Doubtful.GetNewest()
+	if c.GetWithdrawn() && (!offer.Available || cmp.Or(cmp.Compare(c.Attempt, offer.Attempt), cmp.Compare(c.Step, offer.Step)) > 0) {
+		return c, nil
 	}
-	proved, err = v.find(ctx, func(c *api.CheckpointStatus) bool {
-		return c.Attempt == newest.Attempt && c.Step == newest.Step && c.Grade == pb.Grade_clean
-	})
-	return newest.Path, proved, err
+	if !offer.Available {
+		return nil, exitError{exitFinding, fmt.Errorf("%s; 'replayaudit checkpoints %s' lists them all", offer.Problem, v.run)}
+	}
+	return &api.CheckpointStatus{
+		Attempt: offer.Attempt, Step: offer.Step, Grade: offer.Grade, Path: offer.Path, State: offer.State, Time: offer.Time, Available: true,
+	}, nil
 }
 
 // prove runs the job, waits until the copy that it leaves has its final grade, and returns it if that is clean.
@@ -148,17 +217,27 @@ func (v verifier) prove(ctx context.Context, target string) (*api.CheckpointStat
 	if err != nil {
 		return nil, err
 	}
+	if folder := v.folder(ctx); folder != "" {
+		// A framework's retention spares the checkpoint that this file names. The job says so if that failed.
+		pin := filepath.Join(folder, "verifying")
+		_ = os.WriteFile(pin, []byte(target), 0o666)
+		defer os.Remove(pin)
+	}
 	job := exec.CommandContext(ctx, v.command[0], v.command[1:]...)
-	job.Cancel = func() error { return job.Process.Signal(syscall.SIGTERM) } // so that torchrun ends its workers
-	job.Env = append(os.Environ(), "REPLAYAUDIT_VERIFY="+target)
+	job.SysProcAttr, job.WaitDelay = ownGroup, time.Minute
+	job.Cancel = func() error { return syscall.Kill(-job.Process.Pid, syscall.SIGTERM) } // so that torchrun ends its workers
+	job.Env = slices.Concat(os.Environ(), v.env, []string{"REPLAYAUDIT_VERIFY=" + target})
 	if v.service != "" {
 		job.Env = append(job.Env, "REPLAYAUDIT_SERVICE="+v.service)
+	}
+	if v.need > 0 {
+		job.Env = append(job.Env, "REPLAYAUDIT_HOSTS="+strings.Join(v.hosts[:v.need], ","))
 	}
 	job.Stdout, job.Stderr = v.q.err, v.q.err
 	// A framework's checkpoint is copied into the audit's folder, under a name that tells its attempt and step.
 	// Look those up now, since the run may write another checkpoint to the same path.
 	original, _ := v.find(ctx, func(c *api.CheckpointStatus) bool { return c.Path == target })
-	inFolder := fmt.Sprintf("/attempt-%d-step-%d%s/%s", original.GetAttempt(), original.GetStep(), verifiedSuffix, filepath.Base(target))
+	inFolder := "/" + copyName(original) + "/" + filepath.Base(target)
 	if err := job.Start(); err != nil {
 		return nil, err
 	}
@@ -185,7 +264,6 @@ func (v verifier) prove(ctx context.Context, target string) (*api.CheckpointStat
 
 // find returns the run's newest checkpoint that fits, or nil.
 func (v verifier) find(ctx context.Context, fits func(*api.CheckpointStatus) bool) (*api.CheckpointStatus, error) {
-	const mostListed = 4096
 	all, err := listCheckpoints(ctx, v.q, v.run, mostListed)
 	if err != nil {
 		return nil, err

@@ -979,7 +979,8 @@ func (x *CheckpointStatus) GetWithdrawn() bool {
 
 // Doubtful sums up the screened and sampled checkpoints that hold unproved steps of a named chip. They
 // are still offered, unless a sample found an error that the checks had missed: that withdraws all
-// since the chip's last passed sample, even if the chip is only a suspect.
+// since the chip's last passed sample, even if the chip is only a suspect. So does one verifier's
+// dissent, for all that descend from that step.
 type Doubtful struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Checkpoints uint32                 `protobuf:"varint,1,opt,name=checkpoints,proto3" json:"checkpoints,omitempty"`
@@ -989,6 +990,8 @@ type Doubtful struct {
 	Newest    *CheckpointStatus `protobuf:"bytes,4,opt,name=newest,proto3" json:"newest,omitempty"`
 	// Proves the steps that make `newest` doubtful. It ends in a placeholder for the job's own command.
 	VerifyCommand string `protobuf:"bytes,5,opt,name=verify_command,json=verifyCommand,proto3" json:"verify_command,omitempty"`
+	// Only a verifier's dissent withdraws `newest`, and that verifier may be the one that is wrong.
+	Dissent       bool `protobuf:"varint,6,opt,name=dissent,proto3" json:"dissent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1056,6 +1059,13 @@ func (x *Doubtful) GetVerifyCommand() string {
 		return x.VerifyCommand
 	}
 	return ""
+}
+
+func (x *Doubtful) GetDissent() bool {
+	if x != nil {
+		return x.Dissent
+	}
+	return false
 }
 
 type VerdictsRequest struct {
@@ -3976,13 +3986,14 @@ const file_replayaudit_api_proto_rawDesc = "" +
 	"\bdisputed\x18\r \x01(\bR\bdisputed\x12\x18\n" +
 	"\aremoved\x18\x0e \x01(\bR\aremoved\x12\x14\n" +
 	"\x05doubt\x18< \x01(\tR\x05doubt\x12\x1c\n" +
-	"\twithdrawn\x18= \x01(\bR\twithdrawnJ\x04\b\x1e\x10\x1f\"\xe7\x01\n" +
+	"\twithdrawn\x18= \x01(\bR\twithdrawnJ\x04\b\x1e\x10\x1f\"\x81\x02\n" +
 	"\bDoubtful\x12 \n" +
 	"\vcheckpoints\x18\x01 \x01(\rR\vcheckpoints\x12\x1c\n" +
 	"\twithdrawn\x18\x02 \x01(\rR\twithdrawn\x129\n" +
 	"\x06oldest\x18\x03 \x01(\v2!.replayaudit.api.CheckpointStatusR\x06oldest\x129\n" +
 	"\x06newest\x18\x04 \x01(\v2!.replayaudit.api.CheckpointStatusR\x06newest\x12%\n" +
-	"\x0everify_command\x18\x05 \x01(\tR\rverifyCommand\"_\n" +
+	"\x0everify_command\x18\x05 \x01(\tR\rverifyCommand\x12\x18\n" +
+	"\adissent\x18\x06 \x01(\bR\adissent\"_\n" +
 	"\x0fVerdictsRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +

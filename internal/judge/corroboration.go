@@ -92,7 +92,8 @@ func (j *Judge) Accepts(ev *pb.Evidence) bool {
 // attemptOf returns the newest attempt that a record says anything about.
 func attemptOf(ev *pb.Evidence) uint32 {
 	l := ev.GetReport().GetLineage()
-	return max(ev.GetClaim().GetWork().GetAttempt(), ev.GetCaseFile().GetWork().GetAttempt(), l.GetAttempt(), l.GetFirstBad().GetAttempt())
+	return max(ev.GetClaim().GetWork().GetAttempt(), ev.GetCaseFile().GetWork().GetAttempt(), l.GetAttempt(), l.GetFirstBad().GetAttempt(),
+		ev.GetReport().GetDissent().GetAttempt())
 }
 
 // confirmsNotDeterministic notes a report that the job is not deterministic, and returns whether another host

@@ -16,6 +16,8 @@ import (
 //   - A naming makes all of those checkpoints doubtful. They are still offered.
 //   - If a sample found what the checks missed, those since the chip's last passed sample are withdrawn too.
 //
+// A verifier that got another result for a step, and cannot say who is wrong, withdraws what that step led to.
+//
 // Unlike a dispute, a doubt ends once a clean checkpoint proves the steps.
 
 const (
@@ -27,19 +29,20 @@ const (
 type Doubt struct {
 	Reason    string
 	Withdrawn bool
+	// Dissent says that only a verifier's word withdraws it.
+	Dissent bool
 	// through is the last step in doubt that led to the checkpoint.
 	through point
 }
 
-// span is all steps that follow `after` in time, up to the end of lastAttempt.
+// span is all steps that follow `after` in time, up to last.
 type span struct {
-	after       point
-	lastAttempt uint32
+	after, last point
 	reason      string
 }
 
 func (s span) covers(other span) bool {
-	return s.after.compare(other.after) <= 0 && s.lastAttempt >= other.lastAttempt
+	return s.after.compare(other.after) <= 0 && s.last.compare(other.last) >= 0
 }
 
 type spans []span
@@ -55,7 +58,7 @@ func (all spans) with(s span) spans {
 	}
 	if all = append(slices.DeleteFunc(all, s.covers), s); len(all) > maxSpans {
 		all[1].after = slices.MinFunc([]point{all[0].after, all[1].after}, point.compare)
-		all[1].lastAttempt = max(all[0].lastAttempt, all[1].lastAttempt)
+		all[1].last = later(all[0].last, all[1].last)
 		all = all[1:]
 	}
 	return all
@@ -66,11 +69,13 @@ type doubts struct {
 	firstAttempt *boundedMap[chipKey, uint32]
 	// missed follows each chip's last passed sample, where the next one failed.
 	missed spans
+	// dissents are the steps that a verifier did not confirm.
+	dissents spans
 	// knowingly are the attempts that trained on a chip that was named already.
 	knowingly spans
 	// proved has each attempt's last step that led to a clean checkpoint.
 	proved *boundedMap[uint32, uint32]
-	// held are doubts from case files that the ledger does not have yet.
+	// held are doubts from records that the ledger does not have yet.
 	held []*pb.Doubt
 }
 
@@ -100,23 +105,38 @@ func validateDoubts(file *pb.CaseFile) error {
 func missedSpan(d *pb.Doubt) span {
 	reason := fmt.Sprintf("%s worked on it after its last passed sample, and at %s a sample found an error that the checks had missed",
 		d.Chip.Name, pointOf(d.At))
-	return span{pointOf(d.LastPassedSample), d.At.GetAttempt(), reason}
+	return span{pointOf(d.LastPassedSample), point{d.At.GetAttempt(), math.MaxUint32}, reason}
 }
 
 func namedSpan(chip string, firstAttempt, lastAttempt uint32) span {
-	return span{point{firstAttempt, 0}, lastAttempt, chip + " worked on it, and is named"}
+	return span{point{firstAttempt, 0}, point{lastAttempt, math.MaxUint32}, chip + " worked on it, and is named"}
+}
+
+func dissentSpan(at point) span {
+	return span{point{at.attempt, at.step - 1}, at, fmt.Sprintf("a verifier did not confirm %s, and one on yet other hosts must settle that", at)}
+}
+
+// doubtsIn returns a case file's doubts, or a report's dissent as a doubt without a chip.
+func doubtsIn(ev *pb.Evidence) []*pb.Doubt {
+	if at := ev.GetReport().GetDissent(); at.GetStep() > 0 {
+		return []*pb.Doubt{{At: at}}
+	}
+	return ev.GetCaseFile().GetDoubts()
 }
 
 // isNew reports whether a doubt would tell the ledger anything.
 func (ds *doubts) isNew(d *pb.Doubt) bool {
+	if d.Chip == nil {
+		return !ds.dissents.cover(dissentSpan(pointOf(d.At)))
+	}
 	first, known := ds.firstAttempt.get(keyOfChip(d.Chip))
 	return !known || d.FirstAttempt < first || d.LastPassedSample != nil && !ds.missed.cover(missedSpan(d))
 }
 
-// hold keeps a case file's new doubts. One host's word is enough, since it errs on the safe side. Those that
+// hold keeps a record's new doubts. One host's word is enough, since it errs on the safe side. Those that
 // do not fit come again, because their record is not settled.
-func (ds *doubts) hold(file *pb.CaseFile) {
-	for _, d := range file.GetDoubts() {
+func (ds *doubts) hold(ev *pb.Evidence) {
+	for _, d := range doubtsIn(ev) {
 		if ds.isNew(d) && len(ds.held) < maxDoubtedChips {
 			ds.held = append(ds.held, d)
 		}
@@ -139,6 +159,8 @@ func (j *Judge) proposeDoubts(p *proposal) {
 func (j *Judge) applyToDoubts(e *pb.Entry) {
 	ds, from := &j.doubts, point{}
 	switch d, c := e.GetDoubt(), e.GetCertificate(); {
+	case d != nil && d.Chip == nil:
+		ds.dissents = ds.dissents.with(dissentSpan(pointOf(d.At)))
 	case d != nil:
 		first, _ := ds.firstAttempt.get(keyOfChip(d.Chip))
 		ds.firstAttempt.put(keyOfChip(d.Chip), min(d.FirstAttempt, cmp.Or(first, math.MaxUint32)))
@@ -163,7 +185,7 @@ func (j *Judge) applyToDoubts(e *pb.Entry) {
 // updateDoubts works out the Doubt of every checkpoint at or after a point.
 func (j *Judge) updateDoubts(from point) {
 	ds, ix := &j.doubts, &j.checkpoints
-	if ix.ofGrade[pb.Grade_sampled]+ix.ofGrade[pb.Grade_screened] == 0 || len(j.verdicts)+len(ds.missed)+len(ds.knowingly) == 0 {
+	if ix.ofGrade[pb.Grade_sampled]+ix.ofGrade[pb.Grade_screened] == 0 || len(j.verdicts)+len(ds.missed)+len(ds.dissents)+len(ds.knowingly) == 0 {
 		return
 	}
 	named := slices.Clone(ds.knowingly)
@@ -203,19 +225,22 @@ func (ds *doubts) about(ancestry []point, named spans) (doubt Doubt) {
 
 // between returns the doubt about the steps that follow `after` in time, up to last.
 func (ds *doubts) between(after, last point, named spans) Doubt {
-	overlaps := func(s span) bool { return s.after.compare(last) < 0 && after.attempt <= s.lastAttempt }
+	overlaps := func(s span) bool { return s.after.compare(last) < 0 && after.compare(s.last) < 0 }
 	if i := slices.IndexFunc(ds.missed, overlaps); i >= 0 {
-		return Doubt{ds.missed[i].reason, true, last}
+		return Doubt{Reason: ds.missed[i].reason, Withdrawn: true, through: last}
+	}
+	if i := slices.IndexFunc(ds.dissents, overlaps); i >= 0 {
+		return Doubt{Reason: ds.dissents[i].reason, Withdrawn: true, Dissent: true, through: last}
 	}
 	if i := slices.IndexFunc(named, overlaps); i >= 0 {
-		return Doubt{named[i].reason, false, last}
+		return Doubt{Reason: named[i].reason, through: last}
 	}
 	return Doubt{}
 }
 
 // worse combines the doubts about earlier and later steps of one state.
 func worse(earlier, later Doubt) Doubt {
-	if earlier.Withdrawn && !later.Withdrawn {
+	if earlier.Withdrawn && (!later.Withdrawn || later.Dissent) {
 		earlier.through = cmp.Or(later.through, earlier.through)
 		return earlier
 	}

@@ -86,7 +86,7 @@ func (j *Judge) Submit(ev *pb.Evidence) error {
 
 func (j *Judge) take(ev *pb.Evidence) {
 	j.updateProgress(ev)
-	j.doubts.hold(ev.GetCaseFile())
+	j.doubts.hold(ev)
 	switch {
 	case j.recorded(ev):
 	case ev.GetReport() != nil:
@@ -99,7 +99,7 @@ func (j *Judge) take(ev *pb.Evidence) {
 // Settled reports whether everything that follows from a valid record is in the ledger, so that its agent may
 // delete it. Otherwise the agent must send it again later.
 func (j *Judge) Settled(ev *pb.Evidence) bool {
-	return len(j.checkpoints.disputesDue) == 0 && j.recorded(ev) && !slices.ContainsFunc(ev.GetCaseFile().GetDoubts(), j.doubts.isNew)
+	return len(j.checkpoints.disputesDue) == 0 && j.recorded(ev) && (j.isSingleHostReport(ev) || !slices.ContainsFunc(doubtsIn(ev), j.doubts.isNew))
 }
 
 // recorded reports whether a record would tell the ledger nothing new.

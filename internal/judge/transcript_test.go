@@ -25,7 +25,7 @@ import (
 //	                                 SENDER RECEIVER ATTEMPT/STEP [sender|receiver ATTEMPT/STEP at which it was chosen as relay]
 //	suspects        the cases that status lists as unresolved
 //	report at= from= [grade=] [after=(ATTEMPT/STEP,…)] [path=] [hosts=] [counted=] [reader=] [torn] [not-deterministic]
-//	       [bad=ATTEMPT/STEP] the first bad step   [unsaved] without a checkpoint
+//	       [bad=ATTEMPT/STEP] the first bad step   [unsaved] without a checkpoint   [dissent=ATTEMPT/STEP]
 //	failover        a new node takes over from the ledger
 //	resend          the agents send what they still have
 //	named-elsewhere chip=
@@ -150,6 +150,9 @@ func (s *session) play(t *testing.T, d *datadriven.TestData) string {
 		}
 		if d.HasArg("unsaved") {
 			r.Checkpoint = nil
+		}
+		if d.HasArg("dissent") {
+			r.Dissent = parsePoint(arg("dissent", ""))
 		}
 		records := reported(r, args["from"]...)
 		for _, record := range records {

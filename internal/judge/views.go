@@ -19,7 +19,7 @@ type Checkpoint struct {
 	// Dispute describes the evidence against it that arrived after it was certified, if any. The certificate
 	// stands, but nobody should resume from it.
 	Dispute string
-	// Doubt is set if it holds unproved steps of a faulty chip.
+	// Doubt is set if it holds unproved steps of a faulty chip, or one that a verifier did not confirm.
 	Doubt Doubt
 	// Folder is its path and files. It is nil for all but the newest checkpoints of each grade; for the
 	// others, read entry number Seq of the run's stream. The certificate's own Files are kept only while it

@@ -772,6 +772,7 @@ func (x *CaseFile) GetDoubts() []*Doubt {
 }
 
 // Doubt says which earlier steps a chip may have got wrong without any check noticing.
+// In the ledger, one without a chip is a verifier's dissent about the step `at`.
 type Doubt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Chip  *Chip                  `protobuf:"bytes,1,opt,name=chip,proto3" json:"chip,omitempty"`
@@ -955,7 +956,9 @@ type Report struct {
 	// The job has finished or stopped on purpose, so this attempt will send nothing more.
 	Ended bool `protobuf:"varint,20,opt,name=ended,proto3" json:"ended,omitempty"`
 	// The named chips that the job trains on; at most 64.
-	Named         []*Chip `protobuf:"bytes,60,rep,name=named,proto3" json:"named,omitempty"`
+	Named []*Chip `protobuf:"bytes,60,rep,name=named,proto3" json:"named,omitempty"`
+	// From `verify`: a step that led to lineage's state, and for which it could not confirm the result.
+	Dissent       *Point `protobuf:"bytes,61,opt,name=dissent,proto3" json:"dissent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1035,6 +1038,13 @@ func (x *Report) GetEnded() bool {
 func (x *Report) GetNamed() []*Chip {
 	if x != nil {
 		return x.Named
+	}
+	return nil
+}
+
+func (x *Report) GetDissent() *Point {
+	if x != nil {
+		return x.Dissent
 	}
 	return nil
 }
@@ -1618,7 +1628,7 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"\x04sent\x18\x04 \x01(\tR\x04sent\x12\x18\n" +
 	"\aarrived\x18\x05 \x01(\tR\aarrived\x12;\n" +
 	"\x0freceiver_chosen\x18\x06 \x01(\v2\x12.replayaudit.PointR\x0ereceiverChosen\x127\n" +
-	"\rsender_chosen\x18\a \x01(\v2\x12.replayaudit.PointR\fsenderChosen\"\x81\x02\n" +
+	"\rsender_chosen\x18\a \x01(\v2\x12.replayaudit.PointR\fsenderChosen\"\xaf\x02\n" +
 	"\x06Report\x12.\n" +
 	"\alineage\x18\x01 \x01(\v2\x14.replayaudit.LineageR\alineage\x12\x14\n" +
 	"\x05hosts\x18\x02 \x01(\rR\x05hosts\x12\x14\n" +
@@ -1628,7 +1638,8 @@ const file_replayaudit_evidence_proto_rawDesc = "" +
 	"checkpoint\x18\x05 \x01(\v2\x17.replayaudit.CheckpointR\n" +
 	"checkpoint\x12\x14\n" +
 	"\x05ended\x18\x14 \x01(\bR\x05ended\x12'\n" +
-	"\x05named\x18< \x03(\v2\x11.replayaudit.ChipR\x05named\"\xde\x03\n" +
+	"\x05named\x18< \x03(\v2\x11.replayaudit.ChipR\x05named\x12,\n" +
+	"\adissent\x18= \x01(\v2\x12.replayaudit.PointR\adissent\"\xde\x03\n" +
 	"\aLineage\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\rR\x04step\x12\x14\n" +
@@ -1740,18 +1751,19 @@ var file_replayaudit_evidence_proto_depIdxs = []int32{
 	12, // 22: replayaudit.Report.lineage:type_name -> replayaudit.Lineage
 	15, // 23: replayaudit.Report.checkpoint:type_name -> replayaudit.Checkpoint
 	5,  // 24: replayaudit.Report.named:type_name -> replayaudit.Chip
-	0,  // 25: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
-	14, // 26: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
-	14, // 27: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
-	13, // 28: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
-	14, // 29: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
-	16, // 30: replayaudit.Checkpoint.files:type_name -> replayaudit.File
-	14, // 31: replayaudit.Feedback.certified:type_name -> replayaudit.Point
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	14, // 25: replayaudit.Report.dissent:type_name -> replayaudit.Point
+	0,  // 26: replayaudit.Lineage.grade:type_name -> replayaudit.Grade
+	14, // 27: replayaudit.Lineage.ancestors:type_name -> replayaudit.Point
+	14, // 28: replayaudit.Lineage.first_bad:type_name -> replayaudit.Point
+	13, // 29: replayaudit.Lineage.screening:type_name -> replayaudit.Screening
+	14, // 30: replayaudit.Lineage.last_passed_sample:type_name -> replayaudit.Point
+	16, // 31: replayaudit.Checkpoint.files:type_name -> replayaudit.File
+	14, // 32: replayaudit.Feedback.certified:type_name -> replayaudit.Point
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_replayaudit_evidence_proto_init() }

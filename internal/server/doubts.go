@@ -25,7 +25,7 @@ func (r *run) doubtful() *api.Doubtful {
 	// The folder also leads to a run that has its own service.
 	run := cmp.Or(r.describe().Folder, identity.Exact(r.name))
 	return &api.Doubtful{
-		Checkpoints: sum.Checkpoints, Withdrawn: sum.Withdrawn,
+		Checkpoints: sum.Checkpoints, Withdrawn: sum.Withdrawn, Dissent: sum.Newest.Doubt.Dissent,
 		Oldest: showWithDoubt(sum.Oldest, withdrawal(sum.Oldest)), Newest: showWithDoubt(sum.Newest, withdrawal(sum.Newest)),
 		VerifyCommand: fmt.Sprintf("replayaudit verify %s --checkpoint %s -- YOUR TORCHRUN COMMAND", shellWord(run), shellWord(sum.ToProve.Path)),
 	}

@@ -115,7 +115,8 @@ func (c Config) reasonToStop(ctx context.Context, hosts []string, before *api.Ru
 	if bad := now.GetFirstBad(); bad != nil && ofThisJob(now.Attempt) {
 		return fmt.Sprintf("it descends from step %d of attempt %d, which is tainted", bad.Step, bad.Attempt)
 	}
-	if c := now.GetDoubtful().GetNewest(); c.GetWithdrawn() && ofThisJob(c.Attempt) {
+	// One verifier's word does not stop a job, or a faulty verifier could keep a sound run from ever ending.
+	if c := now.GetDoubtful().GetNewest(); c.GetWithdrawn() && !now.Doubtful.Dissent && ofThisJob(c.Attempt) {
 		return "its newest checkpoint is " + c.Problem
 	}
 	return ""
@@ -136,7 +137,9 @@ func (c Config) status(ctx context.Context) (*api.RunStatus, error) {
 
 // plan chooses the hosts and the checkpoint for the next start.
 func (c Config) plan(ctx context.Context) (s start, err error) {
-	if s.hosts, err = c.goodHosts(ctx); err == nil {
+	good, err := c.goodHosts(ctx)
+	if err == nil {
+		s.hosts, s.spares = good[:c.Need], good[c.Need:]
 		s.resume, err = c.resumePoint(ctx)
 	}
 	return s, err
@@ -153,7 +156,7 @@ func (c Config) loneSuspects(ctx context.Context) (map[string]*api.Case, error) 
 	return suspects, err
 }
 
-// goodHosts picks the hosts for the job, skipping those that are named in any run. One that was named in this
+// goodHosts lists the job's hosts and then the spares, skipping those that are named in any run. One named in this
 // run stays out even after a repair, because its chip can no longer be a witness in this run.
 //
 // A lone suspect is not named and may be healthy, so it is skipped only while a spare is left.
@@ -179,8 +182,8 @@ func (c Config) goodHosts(ctx context.Context) (good []string, err error) {
 		}
 		if suspects[host] != nil {
 			suspected = append(suspected, host)
-		} else if good = append(good, host); len(good) == c.Need {
-			break
+		} else {
+			good = append(good, host)
 		}
 	}
 	if unnamed := len(good) + len(suspected); unnamed < c.Need {

@@ -6,6 +6,7 @@
 package supervisor
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -43,14 +44,17 @@ type Config struct {
 	Grace time.Duration
 	// Settle is how long evidence gets to reach the ledger after the job ends.
 	Settle time.Duration
+	// Verify, if set, proves checkpoints on the spare hosts beside each start of the job. Once ended is closed, it
+	// must prove the last one and return.
+	Verify func(ctx context.Context, spares []string, ended <-chan struct{}) error
 
 	Log *slog.Logger
 }
 
 // start is the hosts and the checkpoint for one start of the job.
 type start struct {
-	hosts  []string
-	resume string // Empty for step 0.
+	hosts, spares []string
+	resume        string // Empty for step 0.
 }
 
 // Run supervises the job until it succeeds, untainted and with none of its hosts named, and then returns nil.
@@ -102,8 +106,17 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 		return false, err
 	}
 	watching, stopWatching := context.WithCancel(ctx)
-	defer stopWatching()
-	mustStop := make(chan string, 1)
+	mustStop, ended, verified := make(chan string, 1), make(chan struct{}), make(chan struct{})
+	defer func() { stopWatching(); <-verified }()
+	var unproved error
+	go func() {
+		defer close(verified)
+		if c.Verify != nil {
+			if unproved = c.Verify(watching, s.spares, ended); unproved != nil {
+				c.Log.Warn("no more checkpoints are being proved", "error", unproved)
+			}
+		}
+	}()
 	go func() {
 		for sleep(watching, pollPeriod) {
 			if reason := c.reasonToStop(watching, s.hosts, before); reason != "" {
@@ -112,16 +125,28 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 			}
 		}
 	}()
+	var reason string
 	select {
 	case <-j.ended:
 	case <-ctx.Done():
-	case reason := <-mustStop:
+	case reason = <-mustStop:
 		c.Log.Warn("stopping the job", "reason", reason)
 		j.await(c.Grace) // It may be writing a rescue checkpoint.
 	}
 	failure := j.stop(c.Grace)
 	c.Log.Info("the job has ended", "error", failure)
 	sleep(ctx, c.Settle)
+	if c.Verify != nil && failure == nil {
+		if close(ended); reason != "" {
+			return false, nil
+		}
+		select {
+		case <-verified:
+			sleep(ctx, c.Settle)
+		case <-mustStop:
+			return false, nil
+		}
+	}
 
 	// A job that went on after a taint also exits with 0, so check the ledger before calling it a success.
 	host, err := c.namedAmong(ctx, s.hosts)
@@ -132,8 +157,11 @@ func (c Config) attempt(ctx context.Context, s start) (finished bool, err error)
 	bad := status.GetFirstBad()
 	if bad != nil {
 		c.Log.Warn("the job ended tainted", "attempt", bad.Attempt, "step", bad.Step)
+		return false, nil
 	}
-	return err == nil && bad == nil, err
+	<-verified
+	err = cmp.Or(err, unproved)
+	return err == nil, err
 }
 
 func sleep(ctx context.Context, d time.Duration) bool {

@@ -171,7 +171,7 @@ class Link(_message.Message):
     def __init__(self, at: _Optional[_Union[Point, _Mapping]] = ..., sender: _Optional[_Union[Chip, _Mapping]] = ..., receiver: _Optional[_Union[Chip, _Mapping]] = ..., sent: _Optional[str] = ..., arrived: _Optional[str] = ..., receiver_chosen: _Optional[_Union[Point, _Mapping]] = ..., sender_chosen: _Optional[_Union[Point, _Mapping]] = ...) -> None: ...
 
 class Report(_message.Message):
-    __slots__ = ("lineage", "hosts", "chips", "chips_counted", "checkpoint", "ended", "named")
+    __slots__ = ("lineage", "hosts", "chips", "chips_counted", "checkpoint", "ended", "named", "dissent")
     LINEAGE_FIELD_NUMBER: _ClassVar[int]
     HOSTS_FIELD_NUMBER: _ClassVar[int]
     CHIPS_FIELD_NUMBER: _ClassVar[int]
@@ -179,6 +179,7 @@ class Report(_message.Message):
     CHECKPOINT_FIELD_NUMBER: _ClassVar[int]
     ENDED_FIELD_NUMBER: _ClassVar[int]
     NAMED_FIELD_NUMBER: _ClassVar[int]
+    DISSENT_FIELD_NUMBER: _ClassVar[int]
     lineage: Lineage
     hosts: int
     chips: int
@@ -186,7 +187,8 @@ class Report(_message.Message):
     checkpoint: Checkpoint
     ended: bool
     named: _containers.RepeatedCompositeFieldContainer[Chip]
-    def __init__(self, lineage: _Optional[_Union[Lineage, _Mapping]] = ..., hosts: _Optional[int] = ..., chips: _Optional[int] = ..., chips_counted: _Optional[int] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., ended: _Optional[bool] = ..., named: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ...) -> None: ...
+    dissent: Point
+    def __init__(self, lineage: _Optional[_Union[Lineage, _Mapping]] = ..., hosts: _Optional[int] = ..., chips: _Optional[int] = ..., chips_counted: _Optional[int] = ..., checkpoint: _Optional[_Union[Checkpoint, _Mapping]] = ..., ended: _Optional[bool] = ..., named: _Optional[_Iterable[_Union[Chip, _Mapping]]] = ..., dissent: _Optional[_Union[Point, _Mapping]] = ...) -> None: ...
 
 class Lineage(_message.Message):
     __slots__ = ("attempt", "step", "state", "digest", "grade", "ancestors", "first_bad", "replay_share", "convicted", "not_deterministic", "screening", "last_passed_sample")

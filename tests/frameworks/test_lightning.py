@@ -6,6 +6,7 @@ import pytest
 import torch
 
 from tests.support.framework_jobs import EXAMPLES, Job, fault
+from tests.support.proofs import files_in
 
 SCRIPT = EXAMPLES / "lightning_fit.py"
 
@@ -46,11 +47,16 @@ def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(
     assert float(last["audit_certified_step"]) >= 3 and 0.5 < float(last["audit_coverage"]) <= 1
 
 
-def test_a_repair_leaves_no_trace(tmp_path, service, unaudited):
+def test_a_repair_leaves_no_trace_and_is_proved(tmp_path, service, unaudited):
     job, output = Job(tmp_path, service, SCRIPT), tmp_path / "out"
     endings = job.train(output, faults=[fault(5)], REPLAYAUDIT_ON_ERROR="repair")
     assert job.named == [("h1/cpu1", 5)]
     assert outcome(output, endings) == unaudited
+
+    before, [target] = files_in(output), output.glob("**/epoch=3-step=12.ckpt")
+    endings = job.train(output, REPLAYAUDIT_VERIFY=str(target), REPLAYAUDIT_HOST="v{rank}")
+    assert ({each.error for each in endings}, files_in(output)) == ({""}, before)
+    assert job.grades[target.name] == "clean"
 
 
 def test_retention_spares_the_last_good_checkpoint(tmp_path, service):

@@ -1,10 +1,15 @@
 """The story of a fault that no alarm sees, for any framework's job."""
 
 import contextlib
+import os
+import uuid
 from pathlib import Path
+from subprocess import PIPE, Popen
 
 import torch
 from torch.utils._python_dispatch import TorchDispatchMode
+
+from tests.support.service import BINARY
 
 NAMED = {"StoppedError: replays went against h1/cpu1"}
 
@@ -51,19 +56,43 @@ def prove_refuse_and_resume(job, errors, good, bad, flip_step, verifiers=("w",))
     assert (job.named, job.grades[good.name], job.grades[bad.name]) == ([], "screened", "screened")
     before = files_in(job.output)
 
-    def verify(path, hosts):
-        return errors(REPLAYAUDIT_VERIFY=str(path), REPLAYAUDIT_HOST=hosts + "{rank}")
+    def offer():
+        return job.service.command("resume", job.run, "--accept", "screened").stdout.strip()
 
-    assert verify(good, "v") == {""}
-    for hosts in verifiers[:-1]:
-        [error] = verify(bad, hosts)
-        assert "Nothing is recorded" in error
-    assert verify(bad, verifiers[-1]) == NAMED
+    with following(job, errors) as verify:
+        for hosts in verifiers[:-1]:
+            [error] = verify(bad, hosts)
+            assert "are withdrawn" in error and (offer(), job.named) == (str(good), [])
+        assert verify(bad, verifiers[-1]) == NAMED
+        assert job.named == [("h1/cpu1", flip_step)]
+        assert verify(good, "v") == {""}
     assert files_in(job.output) == before
-    assert job.named == [("h1/cpu1", flip_step)]
-    offer = job.service.command("resume", job.run, "--accept", "screened").stdout
-    assert offer.endswith(f"-verified/{good.name}\n") and job.grades[good.name] == "clean"
+    assert offer().endswith(f"-verified/{good.name}") and job.grades[good.name] == "clean"
 
     assert errors(REPLAYAUDIT_HOST="new{rank}") == {""}
-    assert verify(bad, "v") == {""}
+    with following(job, errors) as verify:
+        assert verify(bad, "v") == {""}
     assert job.grades[bad.name] == "clean"
+
+
+@contextlib.contextmanager
+def following(job, errors):
+    """Runs `verify --follow`. Yields a function that runs the job that it asks for.
+
+    Its command only passes the request on to this process, which starts ranks much faster.
+    """
+    relay = 'echo "$REPLAYAUDIT_VERIFY" >&2; read code <"$0"; exit "$code"'
+    os.mkfifo(codes := job.root / uuid.uuid4().hex)
+    command = [BINARY, "verify", job.run, "--follow", "--service", job.service.address]
+    with Popen([*command, "--", "sh", "-c", relay, codes], stderr=PIPE, text=True) as follower:
+
+        def verify(path, hosts):
+            assert next(line for line in follower.stderr if " " not in line) == f"{path}\n"
+            ends = errors(REPLAYAUDIT_VERIFY=str(path), REPLAYAUDIT_HOST=hosts + "{rank}")
+            codes.write_text(f"{int(ends != {''})}\n")
+            return ends
+
+        try:
+            yield verify
+        finally:
+            follower.kill()

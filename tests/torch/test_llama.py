@@ -473,9 +473,7 @@ def test_verify_finds_what_the_screen_misses(tmp_path, service, parallel, how, n
     assert job.named == named
     clean = [name for name, grade in job.grades.items() if grade == "clean"]
     assert clean == ["attempt-1-step-2-verified"]
-    if named:  # Otherwise the verifier may be what is wrong, and nothing is recorded.
-        offered = service.command("resume", job.run, "--accept", "screened").stdout
-        assert "attempt-1-step-2" in offered
+    assert "attempt-1-step-2" in service.command("resume", job.run, "--accept", "screened").stdout
 
 
 @pytest.mark.parametrize("parallel", PARALLEL)

@@ -114,7 +114,7 @@ def accusations(root):
 
 def test_nothing_on_the_verifiers_side_is_held_against_a_sound_run(tmp_path):
     assert run(tmp_path) == ""
-    assert "Nothing is recorded" in run(tmp_path, (1, "train"), verify=2)
+    assert "verify again" in run(tmp_path, (1, "train"), verify=2)
     assert "written wrongly" in run(tmp_path, "file", verify=2)
     assert run(tmp_path, verify=2) == ""
     for flaw, reason in {
@@ -122,12 +122,13 @@ def test_nothing_on_the_verifiers_side_is_held_against_a_sound_run(tmp_path):
         "view": "code is not what it was",
         "operand": "code is not what it was",
         "table": "code is not what it was",
-        "kernel": "Nothing is recorded",
+        "kernel": "verify again",
         "sine": "Nothing is recorded",
-        (4, "train"): "Nothing is recorded",
+        (4, "train"): "verify again",
         (4, "update"): "all steps match, but not",
     }.items():
         assert reason in run(tmp_path, flaw, verify=4), flaw
+    assert run(tmp_path, verify=4) == ""
     assert not accusations(tmp_path)
 
 

@@ -5,6 +5,7 @@ import queue
 import subprocess
 import sys
 import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -29,19 +30,36 @@ if "REPLAYAUDIT_VERIFY" in os.environ:
 sys.path.insert(0, {str(EXAMPLES)!r})
 runpy.run_path({str(EXAMPLES / "trainer.py")!r}, run_name="__main__")
 """
-#: Before every third step after the first checkpoint, waits for a file that lets it go on.
+#: The run waits for a file before steps 4 and 10. No verifier gets going before the run's step 10.
 PACED = f"""
 import os, pathlib, runpy, sys, time, transformers
-step = transformers.Trainer.training_step
-def paced(trainer, *args, **kwargs):
-    done = trainer.state.global_step
-    gate = pathlib.Path(f"go-{{done}}")
-    while done in (3, 6, 9) and "REPLAYAUDIT_VERIFY" not in os.environ and not gate.exists():
+step, verifying = transformers.Trainer.training_step, "REPLAYAUDIT_VERIFY" in os.environ
+def wait(gate):
+    while not os.path.exists(gate):
         time.sleep(0.1)
+def paced(trainer, *args, **kwargs):
+    if not verifying and (done := trainer.state.global_step) in (3, 9):
+        pathlib.Path(f"at-{{done}}").touch()
+        wait(f"go-{{done}}")
     return step(trainer, *args, **kwargs)
+if verifying:
+    from replayaudit.torch.replay.private_files import real_files
+    with real_files():
+        wait("at-9")
 transformers.Trainer.training_step = paced
 sys.path.insert(0, {str(EXAMPLES)!r})
 runpy.run_path({str(EXAMPLES / "trainer.py")!r}, run_name="__main__")
+"""
+#: `train_alone`, on the hosts that `supervise` gives. h1 gets an update wrong.
+SUPERVISED = """
+import os, pathlib, torch
+from tests.torch.test_verify_beside_a_run import train_alone
+host = os.environ["REPLAYAUDIT_HOSTS"].split(",")[rank := int(os.environ["RANK"])]
+os.environ["REPLAYAUDIT_HOST"] = host
+torch.use_deterministic_algorithms(True)
+torch.manual_seed(0)
+torch.distributed.init_process_group("gloo")
+train_alone(rank, host == "h1", run="r", folder="run")
 """
 
 
@@ -62,20 +80,26 @@ def test_a_script_that_wipes_its_output_cannot_harm_the_run(tmp_path, service):
     assert [each.claim for each in log.entries] == [""] * 3
 
 
-def lone_replica(rank, coordinator, root, hosts, wrong_rank, verify):
+def train_alone(rank, errs, **options):
     """Each rank has a model of its own. A wrong learning rate stands for a wrong update."""
-    join(rank, coordinator, root, hosts)
     model = nn.ModuleDict({f"rank{rank}": (layer := nn.Linear(8, 8))})
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
-    options = {"run": root.name, "folder": root / "run", "checkpoint_every": 2}
-    audit = Audit(model, optimizer, verify=verify and str(root / "run" / verify), **options)
+    audit = Audit(model, optimizer, checkpoint_every=2, **options)
     gradient = audit.gradient(lambda rows: layer(rows).square().sum().backward())
+    for done in audit.steps(4):
+        gradient(torch.randn(8, 8))
+        optimizer.param_groups[0]["lr"] = 0.011 if errs and done == 2 else 0.01
+        optimizer.step()
+        optimizer.zero_grad()
+
+
+def lone_replica(rank, coordinator, root, hosts, wrong_rank, verify):
+    join(rank, coordinator, root, hosts)
+    options = {"run": root.name, "folder": root / "run"}
     try:
-        for done in audit.steps(4):
-            gradient(torch.randn(8, 8))
-            optimizer.param_groups[0]["lr"] = 0.011 if (rank, done) == (wrong_rank, 2) else 0.01
-            optimizer.step()
-            optimizer.zero_grad()
+        train_alone(
+            rank, rank == wrong_rank, verify=verify and str(root / "run" / verify), **options
+        )
     except StoppedError as stop:
         return str(stop)
     except SystemExit:
@@ -84,7 +108,9 @@ def lone_replica(rank, coordinator, root, hosts, wrong_rank, verify):
 
 
 @pytest.mark.parametrize("original_errs", [True, False])
-def test_only_two_verifiers_that_agree_withdraw_a_checkpoint(tmp_path, service, original_errs):
+def test_one_verifier_withdraws_a_checkpoint_and_a_second_settles_it(
+    tmp_path, service, original_errs
+):
     def run(hosts, wrong_rank=None, verify="attempt-1-step-4"):
         said = on_ranks(3, lone_replica, tmp_path, hosts, wrong_rank, verify)[0]
         service.catch_up(tmp_path / "spools")
@@ -94,7 +120,8 @@ def test_only_two_verifiers_that_agree_withdraw_a_checkpoint(tmp_path, service, 
     assert run("h", 1 if original_errs else None, "") == ("", "attempt-1-step-4")
     for hosts, wrong_rank in ("u", 0), ("u", 0), ("v", None if original_errs else 2):
         said, offer = run(hosts, wrong_rank)
-        assert "Nothing is recorded" in said and offer == "attempt-1-step-4"
+        assert "are withdrawn" in said and offer == "attempt-1-step-2"
+        assert "DOUBTFUL: 1 unproved" in service.command("status", tmp_path.name).stdout
     said, offer = run("w")
     if original_errs:
         assert "/cpu1: two verifiers agree" in said and offer == "attempt-1-step-2"
@@ -120,16 +147,28 @@ def test_follow_trails_a_live_run_that_prunes_and_survives_its_own_restart(tmp_p
         threading.Thread(target=lambda: list(map(copies.put, follower.stdout))).start()
         return follower
 
+    def wait_for(name):
+        deadline = time.monotonic() + 240
+        while not (tmp_path / "out/replayaudit" / name).exists():
+            assert time.monotonic() < deadline
+            time.sleep(0.02)
+
+    def proved(step):
+        copy = copies.get(timeout=240)
+        assert copy.endswith(f"attempt-1-step-{step}-verified/checkpoint-{step}\n")
+        return copy
+
     try:
         run, follower = start(*command), follow()
-        for step in 3, 6, 9, 12:
-            copy = copies.get(timeout=240)
-            assert copy.endswith(f"attempt-1-step-{step}-verified/checkpoint-{step}\n")
-            if step == 3:
-                follower.terminate()
-                follower.wait()
-                follower = follow()
-            (tmp_path / f"go-{step}").touch()
+        wait_for("verifying")
+        (tmp_path / "go-3").touch()
+        proved(3)
+        wait_for("attempt-1-step-9-verified")
+        follower.kill()
+        follow()
+        proved(9)
+        (tmp_path / "go-9").touch()
+        copy = proved(12)
         assert run.wait() == 0
     finally:
         for process in started:
@@ -137,7 +176,19 @@ def test_follow_trails_a_live_run_that_prunes_and_survives_its_own_restart(tmp_p
             process.wait()
     assert service.command("resume", job.run, "--accept", "clean").stdout == copy
     kept = {each.name for each in tmp_path.glob("out/replayaudit/*-verified/checkpoint-*")}
-    assert kept == {"checkpoint-3", "checkpoint-9", "checkpoint-12"}
+    assert kept == {"checkpoint-9", "checkpoint-12"}
+
+
+def test_supervise_proves_a_run_and_takes_it_back_from_an_unseen_fault(tmp_path, service):
+    (script := tmp_path / "train.py").write_text(SUPERVISED)
+    env = os.environ | Job(tmp_path, service, None).env | {"PYTHONPATH": str(EXAMPLES.parent)}
+    flags = "--hosts=h0,h1,h2,h3,h4,h5,h6", "--need=3", "--verify", "--settle=1s", "--folder=run"
+    done = service.command("supervise", "r", *flags, "--", *TORCHRUN, script, env=env, cwd=tmp_path)
+    assert done.returncode == 0, done.stderr
+    assert "are withdrawn" in done.stderr and "h1/cpu1: two verifiers agree" in done.stderr
+    assert done.stderr.count("starting the job") == 2
+    offer = service.command("resume", tmp_path / "run", "--accept", "clean").stdout
+    assert offer.endswith("attempt-2-step-4-verified\n")
 
 
 def spoil_the_last_learning_rate():

@@ -103,6 +103,9 @@ def test_one_wrong_operator_anywhere_keeps_a_checkpoint_from_being_proved(tmp_pa
     [end], clean = train_and_verify(tmp_path, service, fault, 4)
     assert end != "proved"
     assert not clean
+    if FAULTS[fault]:  # Otherwise the script may just not be seeded.
+        offer = service.command("resume", tmp_path.name).stdout
+        assert offer.endswith(f"-step-{FAULTS[fault] - 1}\n")
 
 
 def test_the_same_script_is_proved_if_no_chip_errs(tmp_path, service):

@@ -31,7 +31,7 @@ const warnings = (run) => [
   silent(run) && `Silent for ${age(run.activity.since)}: too few hosts are heard from to certify anything. Check the job and its agents.`,
   run.disputes > 0 && `${count(run.disputes, "certificate")} disputed, and no longer offered.`,
   run.training_on_named.length > 0 && `Training on named chips: attempt ${run.attempt} has trained on ${some(run.training_on_named.map((chip) => chip.name), 6)}.`,
-  run.doubtful?.newest.withdrawn && `${count(run.doubtful.withdrawn, "checkpoint")} withdrawn: a sample found an error that the checks had missed.`,
+  run.doubtful?.newest.withdrawn && `${count(run.doubtful.withdrawn, "checkpoint")} withdrawn: ${run.doubtful.newest.doubt}.`,
   run.rival && `Two jobs may be training in this folder: ${at(run.rival)} is further on than the resume point, and was certified after it.`,
   run.halted && `Certified no more: ${run.halted}`,
   run.not_deterministic && "The job is not deterministic: replays disagree with each other, so nobody can be named.",

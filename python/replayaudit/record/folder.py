@@ -7,6 +7,7 @@ convicted           the chips that the run's inquests have convicted
 open-claims/        disputed claims whose cases are not yet decided
 evidence/           the calls that chips were convicted for
 spools/             evidence that did not fit in a host's own spool
+verifying           the path of the checkpoint that `replayaudit verify` is proving
 key, secret         random bytes, which are made once for the run
 """
 
@@ -171,6 +172,11 @@ class RunFolder:
         """Lets the service see that a run goes on, even if none of its evidence gets through."""
         with contextlib.suppress(OSError):
             write_file(self.path / "training", str(attempt).encode(), sync=False)
+
+    def being_verified(self) -> Path | None:
+        with contextlib.suppress(OSError, ValueError):
+            return Path((self.path / "verifying").read_text())
+        return None
 
     def data_order(self, attempt: int) -> str:
         return (self._attempts / str(attempt)).read_text()

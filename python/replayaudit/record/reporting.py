@@ -8,7 +8,7 @@ import threading
 import time
 
 from replayaudit.digest import digest, draw
-from replayaudit.evidence_pb2 import Checkpoint, Report
+from replayaudit.evidence_pb2 import Checkpoint, Point, Report
 from replayaudit.group import admission
 from replayaudit.group.world import World
 from replayaudit.job import PeerLostError
@@ -84,6 +84,13 @@ def report_own_end(world: World, chips_counted: int) -> None:
 def report(world: World, chips_counted: int) -> None:
     """Reports the committed step, without a checkpoint."""
     if mine := _report_of(world, chips_counted, None):
+        world.spool.report(mine)
+
+
+def report_dissent(world: World, at: Point) -> None:
+    """Has a step's descendants withdrawn until a proof covers it."""
+    if mine := _report_of(world, 0, None):
+        mine.dissent.CopyFrom(at)
         world.spool.report(mine)
 
 

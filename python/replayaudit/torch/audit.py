@@ -219,14 +219,8 @@ class Audit(StepAudit):
         """
         world, small_state = self._world, self._state.small_state()
         alike = saving.small_state_fingerprint(small_state) == proof.step_logs[-1].small_state
-        if (
-            world.tally.take(differs=not alike)["differs"]
-            or world.lineage.state != proof.lineage.state
-        ):
-            reason = (
-                "all steps match, but not the random state, learning rates or `extra` after them"
-            )
-            raise StoppedError(Finding(unresolved=reason))
+        alike &= world.lineage.state == proof.lineage.state
+        proof.compare_ends(world, "its random state, learning rates or `extra`" * (not alike))
         world.lineage.CopyFrom(proof.lineage)
         world.lineage.grade = Grade.clean
         world.lineage.ClearField("screening")

@@ -123,7 +123,7 @@ class FrameworkAudit(StepAudit):
             super().__init__(device, folder=folder, **options)
         if self.verifying:
             unable = "" if private_files.is_on() else "start a verifier with -m replayaudit.launch"
-            self.refuse(unable if framework.verifiable else "this framework cannot be verified yet")
+            self.refuse(unable if framework.verifiable else "this framework cannot be verified")
             for each in self._settings.folder, self._settings.spool:
                 private_files.share(Path(each))
 
@@ -298,13 +298,16 @@ class FrameworkAudit(StepAudit):
 
         Returns:
             True for the newest certified checkpoint of each grade, for the one that would replace
-            it if a sample failed, and for any newer one whose certificate may be on its way.
+            it if a sample failed, for any newer one whose certificate may be on its way, and for
+            the one that `replayaudit verify` is proving.
         """
         path = Path(path).absolute()
         if not self._joined or not self._settings.honour_pin:
             return False
         feedback = self._world.spool.feedback()
         if path in (self._good, *(p.path for p in self._pending), *map(Path, feedback.pinned)):
+            return True
+        if path == self._world.folder.being_verified():
             return True
         if self._watching and self._stage in ("gradient", "update") and not self._rescuing:
             return True  # The checkpoint that replaces it will get no certificate.

@@ -91,7 +91,7 @@ class Stepper:
         self._response = Response(world, self.manager, self.advice)
         self._gradients = GradientAudit(self._witness, self._runner, self._response, settings)
         self._gradients.saved = [c for c in self._left_open if c.work.kind == Work.gradient]
-        self._verifier = proof and Verifier(proof, self._witness, self._runner)
+        self._verifier = proof and Verifier(proof, self._witness, self._runner, self._gradients)
         self._coverages = Coverages(world, level, settings.replay_share == 1)
         self.held, self.shared = Held(), SharedValues(world, state)
         #: The fingerprints of `state.tensors()`, as of the last tally.
@@ -331,7 +331,7 @@ class Stepper:
         reasons = reasons_in(sums | {"exchange": exchange_failed(sums)})
         inquest = UpdateInquest(self._witness, self._state, replicas, self._response)
         if self._verifier:
-            self._verifier.commit(self._reached(update))
+            self._verifier.commit(self._reached(update), reasons)
         elif open_votes := self.manager.take_open_claims():
             self._response.to(inquest.reopen(open_votes, update.ballot), repairable=True)
         if reasons and not self._verifier:

@@ -72,6 +72,7 @@ class AuditedEngine(Framework):
     """
 
     audit: FrameworkAudit
+    verifiable = True
 
     def __init__(self, engine: Any, options: dict[str, Any]) -> None:
         self._engine, self._options = engine, options
@@ -161,7 +162,7 @@ class AuditedEngine(Framework):
         self._start()
         name = f"global_step{self._engine.global_steps}" if tag is None else str(tag)
         with self.audit.saving(Path(save_dir) / name):
-            return save(save_dir, tag, *args, **kwargs)
+            return self.audit.verifying or save(save_dir, tag, *args, **kwargs)
 
     def _make_audit(self, checkpoints: Any) -> None:
         options = adapters.with_defaults(self._options, checkpoints)

@@ -52,6 +52,8 @@ class AuditedFit(Framework):
     Each wrapper gets the original method as its first argument.
     """
 
+    verifiable = True
+
     def __init__(self, trainer: Any, options: dict[str, Any]) -> None:
         self._trainer = trainer
         self._options = adapters.with_defaults(options, trainer.default_root_dir)
@@ -223,7 +225,8 @@ class AuditedFit(Framework):
         # No job can resume from weights alone, so those get no grade.
         audited = hasattr(self, "audit") and not weights_only
         with self.audit.saving(path) if audited else contextlib.nullcontext():
-            save(path, weights_only, **kw)
+            if not (hasattr(self, "audit") and self.audit.verifying):
+                save(path, weights_only, **kw)
 
     def _dump(self, dump: Callable[..., dict[str, Any]], weights_only: Any = None) -> Any:
         strategy, mine = self._trainer.strategy, torch.get_rng_state()

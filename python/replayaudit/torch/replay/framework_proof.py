@@ -20,17 +20,18 @@ from replayaudit.replay.inquest import Finding
 from replayaudit.torch.checkpoint import foreign
 from replayaudit.torch.preflight import SetupError, refuse
 from replayaudit.torch.replay import private_files
-from replayaudit.torch.replay.step_log import VERIFIED, has_proof, unproved
+from replayaudit.torch.replay.step_log import PROVED, VERIFIED, has_proof, unproved
 from replayaudit.torch.replay.verify import Proof
 
 
 def isolate(target: Path) -> None:
     """Keeps the script, which has not begun yet, from changing any of the run's files."""
+    notes = foreign.sidecar_folder(target)
     try:
-        if "folder" not in (manifest := checkpoint.read_manifest(target)):
+        if "folder" not in (manifest := checkpoint.read_manifest(notes)):
             raise ValueError("an older version wrote it, or a job that needs no launcher")
         folder = RunFolder(manifest["folder"])
-        name = _named(folder, checkpoint.read_lineage(target)).name
+        name = _named(folder, checkpoint.read_lineage(notes)).name
         logs = [step_log for _, step_log in unproved(folder.path, name, 0)]
         output, hidden = target.resolve().parent, []
         if logs and not (logs[-1].previous and has_proof(folder.path / logs[-1].previous)):
@@ -54,7 +55,7 @@ class CopyToProve:
         self._world, lineage, problem = world, Lineage(), ""
         try:
             with private_files.real_files():
-                lineage = checkpoint.read_lineage(target)
+                lineage = checkpoint.read_lineage(foreign.sidecar_folder(target))
         except ValueError as error:
             problem = str(error)
         refuse(world, problem)
@@ -64,14 +65,18 @@ class CopyToProve:
             if world.rank == 0 and path.resolve() != target.resolve():
                 with private_files.real_files():
                     shutil.rmtree(path.parent, ignore_errors=True)
-                    shutil.copytree(target, path)
+                    notes = foreign.sidecar_folder(target)
+                    shutil.copytree(notes, path.with_name(notes.name))
+                    if notes != target:  # It is a single file.
+                        shutil.copyfile(target, path)
         except OSError as error:
             problem = f"cannot copy {target}: {error}"
         refuse(world, problem)
         refuse(world, foreign.find_damage(world, path))
         proved = proof.start.iterdir() if proof.start.name.endswith(VERIFIED) else ()
-        #: The checkpoint that the framework must load, or None to start at step 0.
-        self.start = next((each for each in proved if each.is_dir()), None)
+        #: The checkpoint that the framework must load, or None to start at step 0. A single file
+        #: sorts before the folder of its notes.
+        self.start = min((each for each in proved if each.name != PROVED), default=None)
 
     def begin(self, loaded: Path | None, step: int, setup: dict[str, str]) -> Proof:
         """Returns the proof, once the job is known to begin at a proved checkpoint or at step 0."""
@@ -89,10 +94,9 @@ class CopyToProve:
         pending = replace(now, path=self._path, lineage=lineage, rescue=False)
         problem = now.problem or "its state differs" * (world.lineage.state != lineage.state)
         problem = problem or foreign.mismatch(self._path, world.rank, now.expected, read, device)
-        problem = world.side_channel.all_reduce(problem.encode(), max).decode()
-        if problem or not foreign.certify(world, pending, read, device):
-            reason = f"all steps match, but not the checkpoint: {problem or 'hosts differ on it'}"
-            raise StoppedError(Finding(unresolved=reason))
+        self._proof.compare_ends(world, problem)
+        if not foreign.certify(world, pending, read, device):
+            raise StoppedError(Finding(unresolved="all steps match, but hosts differ on the files"))
         self._proof.note_proved(world)
 
 

@@ -114,6 +114,23 @@ class GradientAudit:
         self._response.manager.rescue(last_chance=True)
         raise StoppedError(finding)
 
+    def passes_sample(self, gradient: Gradient, run: Run) -> bool:
+        """For a verifier: samples the step, and its update too, but sends the service no case."""
+        self.sampled, calls = True, CallInquest(self._witness, "")
+        inquest = StepInquest(calls, self._runner, gradient, {})
+        if gradient.repeatable:
+            run.note_outputs(gradient)
+            with gradient.aside():
+                if (sample := self._sample(gradient, run, {})).failed:
+                    calls.examine_samples(sample.calls, sample.dispute)
+                    inquest.examine(run, sample.runs)
+        if calls.explained or calls.note:
+            return False
+        if inquest.unrepeatable and self.replicas_replay:  # Other hosts can still replay its calls.
+            self._runner.pairing.count = 1
+            return self.passes_sample(gradient, run)
+        return True
+
     def _examine(
         self,
         gradient: Gradient,

@@ -114,7 +114,8 @@ class StepLog:
         entries = [Entry(**each) for each in kept["entries"]]
         lineage = json_format.ParseDict(kept["lineage"], Lineage())
         chip = Chip(**kept["chip"])
-        start = kept["previous"], kept["began"]
+        # If the job resumed from a proved copy that is gone by now, a proof can begin earlier.
+        start = kept["previous"].removesuffix(VERIFIED), kept["began"]
         return cls(*start, chip, kept["setup"], entries, lineage, kept["rest"], kept["serials"])
 
 

@@ -9,9 +9,10 @@ from dataclasses import replace
 from pathlib import Path
 
 from replayaudit.digest import digest
-from replayaudit.evidence_pb2 import Chip, Grade
+from replayaudit.evidence_pb2 import Chip, Grade, Point
 from replayaudit.group.world import World
 from replayaudit.manager import StoppedError
+from replayaudit.record import reporting
 from replayaudit.record.files import write_file
 from replayaudit.replay.inquest import Finding
 from replayaudit.torch import preflight
@@ -19,9 +20,10 @@ from replayaudit.torch.check.recomputation import Recomputation
 from replayaudit.torch.record.claim import Difference, StepClaim
 from replayaudit.torch.record.claim import Entry as Kind
 from replayaudit.torch.replay.disputes import CallInquest
+from replayaudit.torch.replay.gradients import GradientAudit
 from replayaudit.torch.replay.inquest import Statement, StepInquest, agreed
 from replayaudit.torch.replay.rerun import Gradient
-from replayaudit.torch.replay.runner import Run, Runner
+from replayaudit.torch.replay.runner import Run, Runner, exchange_failed
 from replayaudit.torch.replay.step_log import (
     PROVED,
     VERIFIED,
@@ -63,6 +65,23 @@ class Proof:
             write_file(self.target.with_name(self.target.name + VERIFIED) / PROVED, b"")
         for name in self._by_name:
             drop_claims(self.target.parent, name, world.rank)
+
+    def dissent(self, world: World, reason: str, step: int = 0) -> None:
+        """Has checkpoints withdrawn from `step` on, or all the proof's. Raises StoppedError."""
+        step = step or self.first_step + 1
+        at = Point(attempt=self.at(step)[1].attempt, step=step)
+        reporting.report_dissent(replace(world, lineage=self.lineage), at)
+        advice = "are withdrawn. To settle it, verify again on yet other hosts"
+        raise StoppedError(Finding(unresolved=f"{reason}. Checkpoints from step {step} {advice}"))
+
+    def compare_ends(self, world: World, differs: str) -> None:
+        """Raises StoppedError if any rank says what the target holds that it has not got."""
+        if ranks := world.tally.take(differs=bool(differs))["differs"]:
+            differs = world.side_channel.all_reduce(differs.encode(), max).decode()
+            reason = f"all steps match, but not the checkpoint: {differs}"
+            if ranks < world.group.size:  # or it is likelier the script's doing, such as a clock
+                self.dissent(world, reason)
+            raise StoppedError(Finding(unresolved=reason))
 
     def at(self, step: int) -> tuple[StepLog, Entry]:
         """The original run's record of a step."""
@@ -106,15 +125,22 @@ class Verifier:
     other host's claim matched. So neither a verifier's fault nor a changed script can count against
     it.
 
-    Where witnesses cannot settle a difference, a second verifier on yet other hosts does. If every
-    rank gets what the first verifier got, the step and all that follows it are withdrawn.
+    Where witnesses cannot settle a difference, the verifier dissents: what follows that step is
+    withdrawn, until a second verifier on yet other hosts settles it. If that one gets the logged
+    result, all is offered again. If every rank gets what the first got, the step is tainted.
+
+    The last step is also sampled, since two chips with the same defect would agree.
     """
 
-    def __init__(self, proof: Proof, witness: Witness, runner: Runner) -> None:
-        self._proof, self._witness, self._runner = proof, witness, runner
+    def __init__(
+        self, proof: Proof, witness: Witness, runner: Runner, samples: GradientAudit
+    ) -> None:
+        self._proof, self._witness, self._runner, self._samples = proof, witness, runner, samples
         self._world, self._recomputation = witness.world, Recomputation().pack()
         #: The replays of this rank's batch, if some claim differed and all replays agree.
         self._witnesses: list[Statement] = []
+        #: Whether this step gave a sign that a difference would be this verifier's own doing.
+        self._may_be_wrong = self._sample_failed = False
 
     def recomputation(self) -> Recomputation:
         """What the original run had learned by this step, so that the same kernels run."""
@@ -129,6 +155,8 @@ class Verifier:
         self._gradient, self._claim, self._batch = gradient, own, gradient.digest()
         sums = self._world.tally.take(differs=differs, batch=self._batch != entry.batch)
         self._witnesses = []
+        # If not even step 1 repeats, the job may just not be deterministic.
+        unsure = bool(sums["differs"]) and gradient.step == 1
         if sums["differs"] and not sums["batch"] and gradient.repeatable:
             calls = CallInquest(self._witness, "")
             with gradient.aside():
@@ -139,11 +167,22 @@ class Verifier:
             )
             if not calls.anyone(not unanimous):
                 self._witnesses = right
+            unsure = calls.anyone(any(_refutes(each, own, entry) for each in replays))
+        alarmed = run.sums["alarms"] or run.sums["changed"] or exchange_failed(run.sums)
+        self._may_be_wrong = bool(alarmed or unsure)
+        if gradient.step == self._proof.lineage.step:
+            self._sample_failed = not self._samples.passes_sample(gradient, run)
 
-    def commit(self, reached: int) -> None:
-        """Raises StoppedError unless every rank has reached the logged state."""
+    def commit(self, reached: int, alarms: list[str]) -> None:
+        """Raises StoppedError unless every rank has reached the logged state.
+
+        `alarms` are the keys of REASONS that this verifier's update has raised.
+        """
         world, (step_log, entry) = self._world, self._proof.at(self._world.step)
         if not world.tally.take(differs=reached != entry.reached)["differs"]:
+            if self._sample_failed or "disputes" in alarms:
+                what = "all steps match, but these chips fail a sample, and may share a defect with"
+                self._proof.dissent(world, f"{what} the original's")
             return
         world.lineage.attempt, calls = entry.attempt, CallInquest(self._witness, "")
         what = f"step {world.step} differs from the original run"
@@ -152,8 +191,8 @@ class Verifier:
         other_data = {c.host for c in calls.gather("batch" * (self._batch != entry.batch))}
         right = self._witnesses
         # Without witnesses, only an earlier step shows that this rank runs the code that it did.
-        tried = world.step > self._proof.first_step + 1 and not self._gradient.repeatable
-        if earlier and settled and tried and not other_data:
+        tried = world.step > self._proof.first_step + 1
+        if earlier and settled and tried and not (other_data or self._gradient.repeatable):
             right = [Statement(chip, self._claim, False) for chip in (earlier, world.chip)]
         if right:
             self._accuse(calls, right)
@@ -164,7 +203,11 @@ class Verifier:
             finding = calls.close()
             finding.unresolved = f"{what}: {calls.note}"
             raise StoppedError(finding)
-        why = "the job's data, random state or code is not what it was, or a verifier erred"
+        why = "a chip erred, or the job's data, random state or code is not what it was"
+        # If several hosts begin with another batch, the script has not found its place in the data.
+        misplaced = not tried and len(other_data) >= min(2, world.roster.host_count)
+        if not (self._may_be_wrong or alarms or misplaced):
+            self._proof.dissent(world, f"{what}: {why}", world.step)
         advice = "" if settled else ". To settle it, verify again on yet other hosts"
         raise StoppedError(Finding(unresolved=f"{what}: {why}. Nothing is recorded{advice}"))
 
@@ -204,6 +247,13 @@ class Verifier:
                 if chip.host != mine.host and chip.serial not in {mine.serial, *world.named}:
                     return chip
         return None
+
+
+def _refutes(replay: Statement, own: StepClaim, entry: Entry) -> bool:
+    """Whether a replay sides with the log against the verifier, or shows that it wavers."""
+    logged, claim = replace(own, values=entry.values()), replay.claim.portable()
+    wavers = not replay.shift and claim.compare(own) is Difference.VALUE
+    return wavers or claim.first_difference(logged) > own.first_difference(logged)
 
 
 def _data_enters_at(claim: StepClaim, place: int) -> bool:

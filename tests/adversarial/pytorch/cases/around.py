@@ -74,7 +74,10 @@ class ClampDroppedBeforeProof(Job):
             return
         run.verify("attempt-1-step-6")
         yield from innocents(run)
-        if "attempt-1-step-6" not in run.offered():
+        if set(run.grades().values()) != {"screened"}:
+            yield "a grade changed"
+        run.verify("attempt-1-step-6", "hw")  # These hosts run the original's code.
+        if "attempt-1-step-6-verified" not in run.offered():
             yield "a sound checkpoint is no longer offered"
 
 

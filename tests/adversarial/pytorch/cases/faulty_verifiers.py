@@ -1,11 +1,14 @@
 """The original is sound, and the machines of the proof are not."""
 
+from typing import ClassVar
+
 import torch
 import torch.distributed as dist
 from torch import nn
+from torch.distributed.fsdp import fully_shard
 
 from .changed_jobs import DataChangedInTensor
-from .job import Flip, Job, third, use_other_build
+from .job import Flip, Job, innocents, third, use_other_build
 
 
 class ProofIsWrittenWrongly(Job):
@@ -88,3 +91,36 @@ class VerifierIsFaulty(DataChangedInTensor):
 class VerifierErrsOnlyInTheFirstRunOfACall(VerifierIsFaulty):
     def fault(self, step, during):
         return super().fault(step, during) and Flip("mm", 8)
+
+
+class VerifierHasTheOriginalsDefect(Job):
+    """From step 3 on, rank 1 of the run and of the first proof gets the same call wrong."""
+
+    options: ClassVar = {"replay_share": 1e-5}
+
+    def wrap(self, layers):
+        return fully_shard(layers)
+
+    def fault(self, step, during):
+        if self.host in ("h1", "v1") and self.step >= 3:
+            return Flip("tanh_backward", 16, repeats=True)
+
+    def check(self, run):
+        if not run.train()[0].startswith("finished"):
+            yield "the fault was seen, so this case is wrong"
+        run.verify("attempt-1-step-6")
+        if "clean" in run.grades().values() or "step-0" not in run.offered():
+            yield "a corrupt checkpoint is clean, or is offered"
+        run.verify("attempt-1-step-6", "w")
+        if run.named() != ["h1"]:
+            yield "sound verifiers did not name the chip"
+
+
+class VerifierHasTheOriginalsDefectInTheUpdate(VerifierHasTheOriginalsDefect):
+    def fault(self, step, during):
+        if self.host in ("h1", "v1") and self.step >= 3:
+            return Flip("sqrt", 16, repeats=True)
+
+    def check(self, run):
+        yield from (each for each in super().check(run) if "did not name" not in each)
+        yield from innocents(run, "h1")

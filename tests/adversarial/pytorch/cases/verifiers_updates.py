@@ -9,7 +9,8 @@ from .job import Flip, Job, innocents
 class VerifiersGradientRots(Job):
     """A bit changes in a verifier's memory, between the gradient and the update."""
 
-    at = 5
+    #: No alarm sees a write through PyTorch, so only a second verifier can tell whose error it is.
+    at, raises_an_alarm = 5, False
 
     def wrap(self, layers):
         return fully_shard(layers)
@@ -28,6 +29,10 @@ class VerifiersGradientRots(Job):
         if run.verify("attempt-1-step-6")[0] == "proved":
             yield "the flip changed nothing, so this case is wrong"
         yield from innocents(run, "v2")
+        if set(run.grades().values()) != {"screened"}:
+            yield "a grade changed"
+        if not self.raises_an_alarm:
+            run.verify("attempt-1-step-6", "w")
         if "attempt-1-step-6" not in run.offered():
             yield "a sound checkpoint is no longer offered"
 
@@ -38,5 +43,7 @@ class VerifiersMomentRots(VerifiersGradientRots):
 
 
 class VerifierErrsInUpdate(VerifiersGradientRots):
+    raises_an_alarm = True
+
     def fault(self, step, during):
         return Flip("sqrt", 12) if (self.host, step, during) == ("v2", 5, "update") else None
