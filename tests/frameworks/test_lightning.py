@@ -59,6 +59,13 @@ def test_a_repair_leaves_no_trace_and_is_proved(tmp_path, service, unaudited):
     assert job.grades[target.name] == "clean"
 
 
+def test_a_step_may_have_only_one_micro_batch(tmp_path, service):
+    """The optimizer's step then begins before the gradient does."""
+    job, plain, audited = Job(tmp_path, service, SCRIPT), tmp_path / "plain", tmp_path / "out"
+    expected = outcome(plain, job.train(plain, audited=False, ACCUMULATE="5"))
+    assert outcome(audited, job.train(audited, ACCUMULATE="5")) == expected
+
+
 def test_retention_spares_the_last_good_checkpoint(tmp_path, service):
     job, output = Job(tmp_path, service, SCRIPT), tmp_path / "out"
     faults = [fault(5, output="weight_grad")]

@@ -169,6 +169,12 @@ def hooks_of(module: nn.Module) -> list[Any]:
     return [*module._forward_pre_hooks.values(), *module._forward_hooks.values()]
 
 
+def hook_tables(module: nn.Module) -> list[dict[int, Any]]:
+    before = module._forward_pre_hooks, module._forward_pre_hooks_with_kwargs
+    after = module._forward_hooks, module._forward_hooks_with_kwargs
+    return [*before, *after, module._forward_hooks_always_called, module._backward_hooks]
+
+
 def buffers_of(module: nn.Module) -> dict[str, Any]:
     return module._buffers
 

@@ -462,7 +462,8 @@ class StepAudit:
 
     def _stepping(self, optimizer: Optimizer, *_: Any) -> None:
         self._depth += 1
-        if self._watching and self._depth == 1:
+        # In a step that has only begun, the optimizer may be about to run the gradient's closure.
+        if self._watching and self._depth == 1 and self._stage != "begun":
             with self._auditing():
                 self._stepper.stepping(optimizer)
 
@@ -470,6 +471,8 @@ class StepAudit:
         self._depth -= 1
         if self._watching and not self._depth:
             with self._auditing():
+                if self._stage == "begun":  # It did not.
+                    self._stepper.stepping(optimizer)
                 self._stepper.stepped(optimizer)
                 self._stepper.shared.note_update()
 

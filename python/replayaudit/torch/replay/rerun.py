@@ -3,7 +3,8 @@
 import contextlib
 import json
 from collections.abc import Callable, Iterator
-from typing import Any
+from functools import partial
+from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor
@@ -14,10 +15,19 @@ from replayaudit.torch.check.fingerprint import Fingerprint, combine, local, pac
 from replayaudit.torch.checkpoint.state import State, ddp_wrappers
 from replayaudit.torch.record import parcel
 from replayaudit.torch.replay.batch import Batch
-from replayaudit.torch.replay.script import Attributes, Snapshot
+from replayaudit.torch.replay.script import Attributes, Change, Snapshot
 
-#: For each micro-batch: its function, a function that gives its arguments, and its random state.
-Script = list[tuple[Any, Callable[[], Any], dict[str, Any]]]
+
+class MicroBatch(NamedTuple):
+    function: Any
+    #: Gives the function's arguments.
+    arguments: Callable[[], Any]
+    rng_state: dict[str, Any]
+    #: What the job's own loop changed since the one before, which a rerun must do for it.
+    changes: list[Change]
+
+
+Script = list[MicroBatch]
 
 
 class Gradient:
@@ -28,11 +38,10 @@ class Gradient:
         self._state, self.step, self.sampled = state, step, sampled
         self._batches: list[Batch] = []
         self._script: Script = []
-        self._rest = enumerate(self._script)  # what a rerun has yet to get to
+        self._rest = iter(self._script)  # what a rerun has yet to get to
         self._before: Snapshot | None = None
-        #: What the job's own loop changed before each micro-batch, which a rerun must do for it.
-        self._between: list[list[Callable[[], object]]] = []
-        self._since_last: Callable[[], list[Callable[[], object]]] = list
+        self._changes_since: Callable[[], list[Change]] = list
+        self._last_changes: list[Change] = []
         #: The fingerprints of the micro-batches' arguments.
         self.fingerprints: list[Fingerprint] = []
         #: What their functions returned, in the run that counts.
@@ -61,7 +70,7 @@ class Gradient:
     def digest(self) -> int:
         """A hash of all that the micro-batches were given, random state included."""
         resolve(self.fingerprints)
-        chances = (rng_state["torch"].values() for _, _, rng_state in self._script)
+        chances = (each.rng_state["torch"].values() for each in self._script)
         return draw(combine(self.fingerprints), *(packed(list(each)) for each in chances))
 
     def inputs(self) -> list[Fingerprint]:
@@ -74,9 +83,9 @@ class Gradient:
 
     def add(self, function: Callable[..., Any] | None, call: Any) -> None:
         """Call it just before a micro-batch's first run."""
-        self._between.append(self._since_last())
         self._batches.append(batch := Batch(call, self._state.holders))
-        self._script.append((function, batch.again, self._state.rng_state()))
+        changes, self._changes_since = self._changes_since(), list
+        self._script.append(MicroBatch(function, batch.again, self._state.rng_state(), changes))
         self.fingerprints += batch.fingerprints()
         self.repeatable &= function is not None
         if self.repeatable and not self._before:
@@ -88,17 +97,17 @@ class Gradient:
 
     def drawn(self) -> Any:
         """In a rerun, what the first run drew at this point."""
-        _, (_, arguments, rng_state) = next(self._rest)
+        _, arguments, rng_state, _ = next(self._rest)
         self._state.set_rng_state(rng_state)  # The loader may have taken random numbers.
         return arguments()[0][0]
 
     def end_micro_batch(self) -> None:
         if self._before:
-            self._since_last = self._before.mark()
+            self._changes_since = self._before.mark()
 
     def close(self) -> None:
         """Call it as the first run ends."""
-        self._between.append(self._since_last())
+        self._last_changes = self._changes_since()
 
     def rewind(self) -> None:
         """Undoes the last run."""
@@ -114,16 +123,16 @@ class Gradient:
 
     def run(self, script: Script | None, after_each: Callable[[], None]) -> None:
         """Runs all micro-batches again, or another rank's. Call `rewind` first."""
-        self.results, self.replaying, self._rest = [], True, enumerate(script or self._script)
-        for index, (function, arguments, rng_state) in self._rest:
-            for change in self._between[index]:
-                change()
+        self.results, self.replaying, self._rest = [], True, iter(script or self._script)
+        for function, arguments, rng_state, changes in self._rest:
+            for change in changes:
+                change.redo()
             args, kwargs = arguments()  # only now, since a job may load all into one buffer
             self._state.set_rng_state(rng_state)
             self.results.append(function(*args, **kwargs))
             after_each()
-        for change in self._between[-1]:
-            change()
+        for change in self._last_changes:
+            change.redo()
         self.replaying = False
 
     def pack(self, attributes: Attributes, note: Any) -> bytes:
@@ -135,9 +144,11 @@ class Gradient:
             return {"tensor": len(tensors) - 1}
 
         calls = []
-        for batch, (_, _, rng_state) in zip(self._batches, self._script, strict=True):
+        for batch, each in zip(self._batches, self._script, strict=True):
             own: list[Tensor] = []
-            calls.append([batch.pack(own), len(tensors), rng_state])
+            calls.append(
+                [batch.pack(own), len(tensors), each.rng_state, attributes.among(each.changes)]
+            )
             tensors += parcel.copy_tensors(own)
         return parcel.pack(json.dumps([calls, attributes.take(), note], default=encode), tensors)
 
@@ -151,11 +162,13 @@ class Gradient:
             ),
         )
         script: Script = []
-        for batch, own, (call, first, rng) in zip(self._batches, self._script, calls, strict=True):
+        for batch, own, theirs in zip(self._batches, self._script, calls, strict=True):
+            call, first, rng, changed = theirs
             arguments = batch.unpack(call, tensors[first:])
             rng["python"] = rng["python"][0], tuple(rng["python"][1]), rng["python"][2]
             rng["numpy"] = tuple(rng["numpy"])
-            script.append((own[0], lambda given=arguments: given, rng))  # type: ignore[misc]
+            changes = attributes.in_place_of(own.changes, changed)
+            script.append(MicroBatch(own.function, partial(tuple, arguments), rng, changes))
         attributes.put(taken)
         return script, note
 
@@ -188,7 +201,7 @@ class Gradient:
         ]
         weights = state.parameters.values()  # Megatron's gradients stay in one buffer.
         sums = [(w.main_grad, _clone(w.main_grad)) for w in weights if hasattr(w, "main_grad")]
-        after = Snapshot(state.modules, [self._script[0][0]], self._before)
+        after = Snapshot(state.modules, [self._script[0].function], self._before)
         batches, rng_state = [batch.now() for batch in self._batches], state.rng_state()
         yield
         self.results = results

@@ -19,7 +19,7 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from pathlib import Path
 from types import CodeType, FunctionType, MethodType, NoneType, SimpleNamespace
-from typing import Any, Self
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 import torch
@@ -38,6 +38,20 @@ _DATA = (*NUMBERS, Tensor, np.generic, tuple, list, dict)
 _CONTAINERS = list, dict, set, deque, defaultdict, OrderedDict, Counter
 _LIBRARIES = (*map(sysconfig.get_path, ("stdlib", "purelib")), str(Path(__file__).parents[2]))
 _OF_EVERY_MODULE = frozenset(vars(nn.Module())) - {"training"}
+
+
+class Change(NamedTuple):
+    """A variable's new value, or without a `key` a container's new items."""
+
+    space: Any
+    key: str | None
+    value: Any
+
+    def redo(self) -> None:
+        if self.key is None:
+            _refill(self.space, self.value)
+        else:
+            self.space[self.key] = self.value
 
 
 class Snapshot:
@@ -64,6 +78,9 @@ class Snapshot:
             self._keep_object(module)
             if buffers := internals.buffers_of(module):
                 self._keep(buffers, None, any_size=True)
+            # A flag that is put back may stand for hooks that were added with it.
+            tables = internals.hook_tables(module)
+            self._undo.append(partial(_refill_all, tables, [dict(t) for t in tables]))
             for hook in internals.hooks_of(module):
                 self._keep_contents(hook, any_size=False)
 
@@ -72,18 +89,20 @@ class Snapshot:
             for undo in self._undo:
                 undo()
 
-    def mark(self) -> Callable[[], list[Callable[[], object]]]:
-        """Returns a function that lists the job's changes from now on, as calls that redo them."""
+    def mark(self) -> Callable[[], list[Change]]:
+        """Returns a function that lists what the job has changed from now on."""
         spaces = [(s, {key: s.get(key) for key in values}) for s, values in self._spaces[1:]]
         containers = [(each, each.copy()) for each in self._containers]
 
-        def since() -> list[Callable[[], object]]:
-            redo: list[Callable[[], object]] = []
-            for space, was in spaces:
-                if now := {k: space[k] for k in was if space.get(k, was[k]) is not was[k]}:
-                    redo.append(partial(_rebind, space, now, False))
-            changed = (each for each, was in containers if not _same_items(each, was))
-            return redo + [partial(_refill, each, each.copy()) for each in changed]
+        def since() -> list[Change]:
+            rebound = [
+                Change(space, key, space[key])
+                for space, was in spaces
+                for key in was
+                if space.get(key, was[key]) is not was[key] and isinstance(space[key], _DATA)
+            ]
+            refilled = (each for each, was in containers if not _same_items(each, was))
+            return rebound + [Change(each, None, each.copy()) for each in refilled]
 
         return since
 
@@ -173,6 +192,7 @@ class Attributes:
     def __init__(self, modules: Iterable[nn.Module], buffers_travel: bool) -> None:
         spaces = [vars(m) for m in modules if not isinstance(m, DistributedDataParallel)]
         self._spaces = spaces + [space["_buffers"] for space in spaces if buffers_travel]
+        self._places = {id(space): place for place, space in enumerate(self._spaces)}
         self._first = [
             {key: value for key, value in space.items() if isinstance(value, NUMBERS)}
             for space in self._spaces
@@ -185,6 +205,19 @@ class Attributes:
             for key, value in space.items()
             if is_variable(value) or (type(value) in NUMBERS and first.get(key, ()) != value)
         ]
+
+    def among(self, changes: list[Change]) -> list[tuple[int, str, Any]]:
+        """Those of the changes that travel."""
+        return [
+            (self._places[id(space)], key, value)
+            for space, key, value in changes
+            if key and id(space) in self._places and (is_variable(value) or type(value) in NUMBERS)
+        ]
+
+    def in_place_of(self, own: list[Change], theirs: list[tuple[int, str, Any]]) -> list[Change]:
+        """Replaces those that travel with another rank's."""
+        staying = [each for each in own if not self.among([each])]
+        return staying + [Change(self._spaces[place], *rest) for place, *rest in theirs]
 
     def put(self, taken: list[tuple[int, str, Any]]) -> None:
         """Makes them another rank's, until a `Snapshot` is restored."""
@@ -232,6 +265,11 @@ def _refill(container: Any, items: Any) -> None:
     if not _same_items(container, items):
         container.clear()
         (container.extend if isinstance(container, list | deque) else container.update)(items)
+
+
+def _refill_all(containers: list[Any], items: list[Any]) -> None:
+    for pair in zip(containers, items, strict=True):
+        _refill(*pair)
 
 
 def _same_items(*both: Any) -> bool:

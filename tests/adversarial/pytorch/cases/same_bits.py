@@ -25,6 +25,17 @@ class Same(Job):
         yield from innocents(run)
 
 
+class HookInstalledOnce(Same):
+    """As transformers does to return hidden states. A replay must not install it again."""
+
+    def gradient(self, batch):
+        layer = self.model.module[0]
+        if not hasattr(layer, "has_hook"):
+            layer.has_hook = True
+            layer.register_forward_hook(lambda _layer, _inputs, output: 2 * output)
+        super().gradient(batch)
+
+
 class BatchNormWithValidation(Same):
     """After a forward pass without gradients, DDP leaves out its next broadcast of buffers."""
 
