@@ -136,6 +136,8 @@ class AuditedTitan(Framework):
     def load_checkpoint(self, load: Callable[[], bool]) -> bool:
         engine, checkpointer = self._engine, self._checkpointer
         loaded = self._resume() if checkpointer else load()
+        if checkpointer:  # Or saving would add state, unchecked, for weights without a gradient.
+            engine.optim.optimizers.state_dict()
         self.audit.start(engine.model_parts, engine.optim.optimizers, engine.num_completed_steps)
         self._note_position()
         return loaded
