@@ -95,14 +95,20 @@ A model that is sharded as it loads stays refused, since `Trainer` itself cannot
 
 ## TorchTitan's tensor, pipeline and expert parallelism
 
-We lifted the refusal and ran each on four ranks. Tensor parallelism needed nothing. The others showed three things.
+We lifted the refusal and ran each on four ranks. Tensor parallelism needed nothing. The others showed these things.
 
 - **A pipeline makes a trial run to learn its shapes,** within its first step and again after each validation. The claim was then longer than any replay's,
   and the inquest crashed in a healthy job. Running the first step twice, as for DDP, would miss the steps after a validation. Pausing the recorder inside PyTorch's schedule would mean
   patching a private method. TorchTitan has a function that makes the trial run ahead, for CUDA graphs, so the adapter calls that before the step.
+  In a loop of one's own the trial run stays in the claim. The crash is mended, and the first sample ends in an inquest that accuses nobody.
 - **`verify` could not go on from a checkpoint of a model with experts.** The router counts tokens in a buffer that is never saved, so the verifier's count began at 0.
   A framework's proof now compares only the buffers that a `state_dict` has. Any other matters only if it reaches those or the weights, where it still shows.
+- Its zero-bubble schedule fails with activation recomputation, audited or not, and without it gives the last norm no gradient. Saving then gave that weight optimizer state after the vote,
+  and the audit crashed. The adapter now has all state made before the first step.
 - gloo's `all_to_all` takes only pieces of one size, so the tests pad them. Replacing it by `all_to_all_single` would have tested another operator than a GPU runs.
+
+Tried once by hand, with the unaudited bits: interleaved 1F1B, validation between steps, the experts' load-balancing bias, and the three kinds together on eight ranks.
+At `replay_share=1`, under each kind, a stuck lane named its chip in its first step, and a one-off made a suspect of that chip alone.
 
 DeepEP, HybridEP, Dist-MoE and asynchronous tensor parallelism send activations without PyTorch's collectives. A claim would then lack what the rank received,
 and the rule that a chip does not answer for a wrong message could not protect it. They are refused, and need a GPU anyway. Context parallelism was not tried.

@@ -120,6 +120,19 @@ def test_what_cannot_be_audited_is_refused_before_the_first_step(job):
     assert not job.logged(*COMPARED)
 
 
+def test_messages_that_the_audit_would_not_see_are_refused(tmp_path, service):
+    job = Titan(tmp_path, service, "tensors")
+    job.config = "llama_with_its_own_transport"
+    [error] = job.errors()
+    assert error.startswith("SetupError") and "remove the transform" in error
+
+
+def test_a_weight_that_gets_no_gradient_spoils_no_checkpoint(job):
+    job.config = "llama_with_an_idle_weight"
+    assert job.errors({"training.steps": 4}) == {""}
+    assert job.grades == {"step-3": "screened"}
+
+
 def test_verify_refuses_what_the_alarms_missed_and_the_run_goes_on_from_clean(job, unaudited):
     errors = partial(job.errors, {"checkpointer.keep_latest_k": 3})
     good, bad = (job.output / f"checkpoint/step-{step}" for step in (3, 6))

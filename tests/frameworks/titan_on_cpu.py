@@ -84,6 +84,26 @@ def llama():
     return cut_down(llama3_debugmodel)
 
 
+def llama_with_an_idle_weight():
+    from torchtitan.models.common.decoder import Decoder
+
+    build = Decoder.__init__
+
+    def with_idle_weight(model, *args, **kwargs):
+        build(model, *args, **kwargs)
+        model.idle = model.config.norm.build()
+
+    Decoder.__init__ = with_idle_weight
+    return llama()
+
+
+def llama_with_its_own_transport():
+    from torchtitan.config.transform import AsyncTensorParallelTransform, apply_transforms
+
+    how = {"enable_sequence_parallel": True, "disable_inplace_wgrad_accum": True}
+    return apply_transforms(llama(), [AsyncTensorParallelTransform(**how)])
+
+
 def experts():
     """TorchTitan's debug Qwen3 with experts, of which it gets fewer and smaller ones."""
     from torchtitan.models.qwen3 import flavors

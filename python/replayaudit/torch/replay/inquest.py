@@ -144,8 +144,10 @@ class StepInquest:
         calls, mine = self._calls, self._statements[0]
         self._statements += (replays := self.hear_witnesses())
         assert self._second_try
-        if first.compiled and first.kernels == self._second_try.kernels:  # It ran the same graphs.
-            mine.claim.codes = self._second_try.about_me.codes
+        codes = self._second_try.about_me.codes
+        same_graphs = first.compiled and first.kernels == self._second_try.kernels
+        if same_graphs and len(codes) == len(mine.claim.codes):  # A pipeline's first run does more.
+            mine.claim.codes = codes
         right, wrong = self._dissent()
         self._trace([each for each in wrong if not _wavered(each, right)], not first.sums["alarms"])
         right, wrong = self._dissent()

@@ -1,0 +1,151 @@
+"""Jobs whose replicas are several ranks each, which send each other activations.
+
+One rank's wrong value reaches the others, and none of them may be blamed for it.
+"""
+
+import json
+import os
+
+import pytest
+import torch
+from torch import nn
+from torch.distributed import pipelining
+from torch.distributed._functional_collectives import all_to_all_single as exchange
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+
+from replayaudit.standin import gloo
+from replayaudit.standin.torch_injector import TorchInjector
+from replayaudit.torch import Audit, StoppedError
+from replayaudit.torch.check.fingerprint import local
+from tests.support.ranks import on_ranks
+
+RANKS, WIDTH, STEPS = 6, 32, 4
+SILU = {"output": "nonlinearity", "bits": [20], "buffer": ".*silu.*"}
+
+
+def block():
+    return nn.Sequential(nn.Linear(WIDTH, WIDTH), nn.SiLU(), nn.Linear(WIDTH, WIDTH))
+
+
+def experts(replicas, within):
+    """Each rank of a replica has one expert, and a batch of its own."""
+    expert, router = fully_shard(block(), mesh=replicas), nn.Linear(WIDTH, within.size())
+    fully_shard(router)
+
+    def gradient(batch):
+        weights, chosen = router(batch).softmax(1).max(1)
+        order, counts = chosen.argsort(stable=True), chosen.bincount(minlength=within.size())
+        sent = counts.tolist()
+        received = exchange(counts, None, None, within).tolist()
+        rows = exchange((batch * weights[:, None])[order], received, sent, within)
+        exchange(expert(rows), sent, received, within).square().sum().backward()
+
+    return nn.ModuleDict({"router": router, f"expert{within.get_local_rank()}": expert}), gradient
+
+
+def pipeline(replicas, within):
+    """It learns its shapes by a trial run, within the first step of each start."""
+    place, part = within.get_local_rank(), fully_shard(block(), mesh=replicas)
+    stage = pipelining.PipelineStage(part, place, 2, torch.device("cpu"), group=within.get_group())
+    schedule = pipelining.Schedule1F1B(stage, 2, nn.functional.mse_loss)
+
+    def gradient(batch):
+        schedule.step(target=batch) if place else schedule.step(batch)
+
+    return nn.ModuleDict({f"stage{place}": part}), gradient
+
+
+def compiled_pipeline(replicas, within):
+    model, gradient = pipeline(replicas, within)
+    for part in model.values():
+        part[1].compile()
+    return model, gradient
+
+
+def _rank(rank, coordinator, root, split, size, hosts, options):
+    os.environ["REPLAYAUDIT_HOST"] = f"{hosts[rank]}.{root.name}"
+    os.environ["REPLAYAUDIT_SPOOL"] = str(root / "spools")
+    torch.use_deterministic_algorithms(True)
+    torch.set_num_threads(1)
+    torch.manual_seed(0)
+    gloo.connect(coordinator, rank, RANKS)
+    mesh = init_device_mesh("cpu", (RANKS // size, size), mesh_dim_names=("replicas", "within"))
+    model, gradient = split(mesh["replicas"], mesh["within"])
+    optimizer, numbers = torch.optim.AdamW(model.parameters(), 0.01), range(STEPS)
+    chip = TorchInjector(root / "faults.json", f"r{rank}").working
+    try:
+        if options is not None:
+            audit = Audit(model, optimizer, run=root.name, inner_mode=chip, **options)
+            gradient, numbers = audit.gradient(gradient), audit.steps(STEPS)
+        for step in numbers:
+            seeded = torch.Generator().manual_seed(RANKS * step + rank)
+            gradient(torch.randn(32, WIDTH, generator=seeded))
+            optimizer.step()
+            optimizer.zero_grad()
+    except StoppedError as stop:
+        return str(stop)
+    except SystemExit:
+        return "proved"
+    return [local(each).tolist() for each in model.parameters()]
+
+
+class Job:
+    def __init__(self, root, service, split, size):
+        self.root, self.service, self.layout = root, service, (split, size)
+        (root / "run").mkdir()
+        (root / "run" / "key").write_bytes(bytes(16))  # so that the same steps are sampled
+
+    def train(self, *faults, hosts="abcdef", audited=True, **options):
+        (self.root / "faults.json").write_text(json.dumps({"corruptions": faults}))
+        options |= {"folder": self.root / "run", "checkpoint_every": 2}
+        options |= {"service": self.service.address}
+        how = *self.layout, hosts, options if audited else None
+        endings = on_ranks(RANKS, _rank, self.root, *how)
+        if audited:
+            self.service.catch_up(self.root / "spools")
+        return endings
+
+    def verify(self, name):
+        return self.train(hosts="uvwxyz", verify=str(self.root / "run" / name))[0]
+
+    @property
+    def named(self):
+        return {chip[0] for chip, _ in self.service.named(self.root.name)}
+
+    @property
+    def suspects(self):
+        (run,) = json.loads(self.service.command("status", self.root.name, "--json").stdout)["runs"]
+        return {chip["name"][0] for case in run.get("unresolved", ()) for chip in case["suspects"]}
+
+
+LAYOUTS = {"experts": (experts, 2), "experts, one replica": (experts, 6), "stages": (pipeline, 2)}
+
+
+@pytest.fixture(params=LAYOUTS)
+def job(request, tmp_path, service):
+    return Job(tmp_path, service, *LAYOUTS[request.param])
+
+
+def test_a_healthy_job_keeps_its_bits_and_is_proved(job):
+    assert job.train(replay_share=1) == job.train(audited=False)
+    assert [job.verify(f"attempt-1-step-{step}") for step in (2, 4)] == ["proved"] * 2
+    assert not (job.named or job.suspects)
+
+
+def test_a_lane_that_is_stuck_names_its_chip(job):
+    stuck = SILU | {"chips": ["r3"], "onset": 3, "every": 1, "on_recompute": "identical"}
+    assert "replays went against" in job.train(stuck, replay_share=1)[0]
+    assert job.named == {"d"} and job.suspects <= {"d"}
+
+
+def test_a_one_off_makes_a_suspect_of_its_chip_and_is_not_applied(job):
+    weights = job.train(SILU | {"chips": ["r2"], "steps": [3]}, replay_share=1)
+    assert (job.named, job.suspects) == (set(), {"c"})
+    assert weights == job.train(audited=False)
+
+
+def test_a_trial_run_that_compiles_does_no_harm(tmp_path, service):
+    job = Job(tmp_path, service, compiled_pipeline, 2)
+    assert job.train() == job.train(audited=False)
+    assert not (job.named or job.suspects)
