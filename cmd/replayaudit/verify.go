@@ -242,7 +242,7 @@ func (v verifier) prove(ctx context.Context, target string) (*api.CheckpointStat
 		return nil, err
 	}
 	if err := job.Wait(); err != nil {
-		return nil, exitError{exitFinding, fmt.Errorf("%s was not proved (%w); 'replayaudit verdicts %s' shows whether a chip was named", target, err, v.run)}
+		return nil, exitError{exitFinding, fmt.Errorf("%s was not proved (%w); 'replayaudit verdicts %s' shows whether a chip was named", target, err, cmp.Or(v.q.folder, v.run))}
 	}
 	for deadline := time.Now().Add(v.wait); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
 		c, err := v.find(ctx, func(c *api.CheckpointStatus) bool {

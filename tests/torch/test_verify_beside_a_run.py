@@ -186,6 +186,7 @@ def test_supervise_proves_a_run_and_takes_it_back_from_an_unseen_fault(tmp_path,
     done = service.command("supervise", "r", *flags, "--", *TORCHRUN, script, env=env, cwd=tmp_path)
     assert done.returncode == 0, done.stderr
     assert "are withdrawn" in done.stderr and "h1/cpu1: two verifiers agree" in done.stderr
+    assert "stopped the proof at step 3" in done.stderr
     assert done.stderr.count("starting the job") == 2
     offer = service.command("resume", tmp_path / "run", "--accept", "clean").stdout
     assert offer.endswith("attempt-2-step-4-verified\n")

@@ -13,6 +13,7 @@ from types import TracebackType
 from replayaudit.group.world import World
 from replayaudit.manager import StoppedError
 from replayaudit.record.files import write_file
+from replayaudit.torch.replay import private_files
 from replayaudit.torch.settings import TorchSettings
 
 #: The most chips or hosts that a line lists.
@@ -29,7 +30,8 @@ def explain(stop: StoppedError, world: World, settings: TorchSettings) -> str:
     if settings.service:
         run += f" --service {settings.service}"
 
-    lines, first = [f"replayaudit stopped the job at step {world.step}."], "deal with that"
+    what = "proof" if settings.verify else "job"
+    lines, first = [f"replayaudit stopped the {what} at step {world.step}."], "deal with that"
     if stop.convicted:
         lines.append(f"  Faulty chip: {_listed(stop.convicted)}")
         hosts = {chip.host for chip in world.roster.chips if chip.name in stop.convicted}
@@ -43,7 +45,8 @@ def explain(stop: StoppedError, world: World, settings: TorchSettings) -> str:
         f"  The evidence: replayaudit {'dashboard' if settings.embedded else 'status'} {run}"
     )
     lines.append(f"  The checkpoint to resume from: replayaudit resume {run}")
-    lines.append(f"  To go on, {first}, and launch the job again with the same command.")
+    if not settings.verify:
+        lines.append(f"  To go on, {first}, and launch the job again with the same command.")
     return "\n".join(lines)
 
 
@@ -63,7 +66,7 @@ def hide_traceback(stop: StoppedError) -> None:
                 text = "".join(traceback.format_exception_only(stop)).rstrip()
                 details = {"py_callstack": text, "timestamp": stopped_at}
                 report = json.dumps({"message": {"message": str(stop), "extraInfo": details}})
-                with contextlib.suppress(OSError):
+                with contextlib.suppress(OSError), private_files.real_files():
                     write_file(Path(error_file), report.encode())
         previous_hook(kind, error, trace)
 
