@@ -72,9 +72,7 @@ def kernels(*_: Any) -> dict[str, Any]:
         for how, sums in ("on its float32 sums", True), ("as rounded", False):
 
             def checked(a: Any = a, b: Any = b, sums: bool = sums) -> Any:
-                made = products.multiply(
-                    torch.ops.aten.mm.default, (a, b), {}, wide=False, sums=sums
-                )
+                made = products.multiply(torch.ops.aten.mm.default, (a, b), {}, sums=sums)
                 assert made
                 return made, made.check()[0]
 

@@ -49,7 +49,7 @@ class Checked(TorchDispatchMode):
 
     def __torch_dispatch__(self, func, types, args=(), kwargs=None):
         kwargs, counts = kwargs or {}, self.counts
-        product = multiply(func, args, kwargs, wide=False)
+        product = multiply(func, args, kwargs)
         counts["arithmetic"] += arithmetic(func, args)
         if product is None:
             return func(*args, **kwargs)
@@ -60,7 +60,7 @@ class Checked(TorchDispatchMode):
             counts["other bits"] += not torch.equal(bits(func(*args)), bits(product.result))
         for _ in range(self.flips):
             with InnerMode(self.draw):
-                faulty = multiply(func, args, kwargs, wide=False)
+                faulty = multiply(func, args, kwargs)
             if faulty and not torch.equal(bits(faulty.result), bits(product.result)):
                 counts.update(changed=1, caught=faulty.check()[0])
         return product.result
@@ -134,7 +134,7 @@ def timed(a, b, out):
     for name, sums in ("sums", True), ("rounded", False):
         with InnerMode() as kernel:
             start = time.perf_counter()
-            wrong = multiply(aten.mm.out, (a, b), {"out": out}, wide=False, sums=sums).check()[0]
+            wrong = multiply(aten.mm.out, (a, b), {"out": out}, sums=sums).check()[0]
             seconds[name] = time.perf_counter() - start - kernel.seconds
         seconds["float32 kernel" if sums else "own"] = kernel.seconds
         assert not wrong

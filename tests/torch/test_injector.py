@@ -13,8 +13,8 @@ from replayaudit.standin import gloo, llama
 from replayaudit.standin.damage import OPS
 from replayaudit.standin.torch_buffers import FaultyMessages
 from replayaudit.standin.torch_injector import TorchInjector
-from replayaudit.torch.check.products import multiply
 from tests.support.ranks import on_ranks
+from tests.torch.test_products import on_sums
 
 
 @pytest.fixture
@@ -168,7 +168,7 @@ def test_a_product_that_is_rounded_out_of_sight_is_struck_where_it_rests(tmp_pat
     for step in (1, 2):
         a, b = torch.randn(2, 128, 128, dtype=torch.bfloat16)
         with injector.working(step):
-            result = multiply(torch.ops.aten.mm.default, (a, b), {}, wide=True).result
+            result = on_sums(torch.ops.aten.mm.default, (a, b), {}).result
             with torch._C._DisableTorchDispatch():
                 right = result * 2
             read = result.t() * 2

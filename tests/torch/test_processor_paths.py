@@ -54,7 +54,7 @@ def findings():
         for kind, a, b in operands(*shape, dtype):
             a, b = left(a.to(dtype)), right(b.to(dtype))
             for func, args in (aten.mm.default, (a, b)), (aten.addmm.default, (b[0], a, b)):
-                product = multiply(func, args, {}, wide=False)
+                product = multiply(func, args, {})
                 own, name = func(*args), f"{func} {shape} {a.stride()} {b.stride()} {dtype} {kind}"
                 if product and product.check()[0]:
                     yield f"false alarm: {name}"

@@ -4,6 +4,7 @@ import itertools
 import math
 import random
 from functools import partial
+from unittest.mock import patch
 
 import pytest
 import torch
@@ -32,6 +33,12 @@ def path(request, monkeypatch):
     if request.param == "plain":
         monkeypatch.setattr(products, "_on_cpu", products._on_device)
     return request.param
+
+
+def on_sums(*call):
+    """Checks the unrounded sums, also on a processor where that changes the result's bits."""
+    with patch.object(sums, "keeps_bits", lambda *_: True), patch.object(products, "_methods", {}):
+        return multiply(*call)
 
 
 def bits(tensor):
@@ -108,16 +115,16 @@ def test_a_product_keeps_its_bits_and_a_fault_is_caught(name, dtype, path):
     func, args, kwargs = call(name, dtype, right="columns")
     own = func(*args, **kwargs).clone()
     with Faulty() as inner_mode:
-        product = multiply(func, args, kwargs, wide=False)
+        product = multiply(func, args, kwargs)
         wrong, _ = product.check()
     assert not wrong
     assert set(inner_mode.seen) == {aten.mm if "grouped" in name else func.overloadpacket}
     assert torch.equal(bits(product.result), bits(own))
     assert product.result is kwargs.get("out", product.result)
-    for wide in False, True:
-        assert not multiply(func, args, kwargs, wide=wide).check()[0]
+    for checked in multiply, on_sums:
+        assert not checked(func, args, kwargs).check()[0]
         with Faulty(lambda result: result[..., 5, 7].add_(40)):
-            assert multiply(func, args, kwargs, wide=wide).check()[0]
+            assert checked(func, args, kwargs).check()[0]
 
 
 @pytest.mark.parametrize("left", ["rows", "columns", "gaps"])
@@ -126,20 +133,20 @@ def test_a_product_keeps_its_bits_and_a_fault_is_caught(name, dtype, path):
 def test_every_layout_on_every_instruction_set(left, right, isa, monkeypatch):
     monkeypatch.setattr(native, "sound_isa", lambda: isa)
     func, args, kwargs = call("mm", BF16, left, right)
-    assert torch.equal(multiply(func, args, kwargs, wide=False).result, func(*args))
-    assert not multiply(func, args, kwargs, wide=True).check()[0]
+    assert torch.equal(multiply(func, args, kwargs).result, func(*args))
+    assert not on_sums(func, args, kwargs).check()[0]
     with Faulty(lambda result: result[-1, -1].add_(0.002)):
-        assert multiply(func, args, kwargs, wide=True).check()[0]
+        assert on_sums(func, args, kwargs).check()[0]
 
 
 @pytest.mark.parametrize("name", ["mm", "addmm", "float8"])
 def test_99_in_100_flips_that_change_the_result_are_caught(name):
     func, args, kwargs = call(name)
-    right, draw = multiply(func, args, kwargs, wide=True), random.Random(0).randrange
+    right, draw = on_sums(func, args, kwargs), random.Random(0).randrange
     changed = caught = 0
     for _ in range(400):
         with Faulty(lambda result: flip(result, (draw(M), draw(N)), draw(32))):
-            product = multiply(func, args, kwargs, wide=True)
+            product = on_sums(func, args, kwargs)
         wrong, _ = product.check()
         if not torch.equal(bits(product.result), bits(right.result)):
             changed, caught = changed + 1, caught + wrong
@@ -147,8 +154,9 @@ def test_99_in_100_flips_that_change_the_result_are_caught(name):
 
 
 @pytest.mark.parametrize("dtype", [BF16, F16])
+@pytest.mark.parametrize("path", ["plain"], indirect=True)  # The C rounds and checks in one pass.
 def test_any_flip_of_the_rounded_result_is_caught(dtype, path):
-    product = multiply(*call("mm", dtype), wide=True, guard=lambda result: None)
+    product = on_sums(*call("mm", dtype))
     for bit in range(16):
         flip(product.result, (M - 1, N - 1 - bit), bit)
         assert product.check()[0]
@@ -164,7 +172,7 @@ def test_wild_values_do_not_hide_themselves_or_each_other(value, dtype, path):
         with Faulty(
             lambda result, other=other: result[5].index_fill_(0, torch.tensor([7, other]), value)
         ):
-            assert multiply(func, args, kwargs, wide=True).check()[0]
+            assert on_sums(func, args, kwargs).check()[0]
 
 
 ODD = {
@@ -187,8 +195,8 @@ ODD = {
 def test_odd_but_right_values_raise_no_alarm(odd, dtype, path):
     func, args, kwargs = call("mm", dtype)
     ODD[odd](*args)
-    for wide in True, False:
-        product = multiply(func, args, kwargs, wide=wide)
+    for checked in on_sums, multiply:
+        product = checked(func, args, kwargs)
         assert product is None or not product.check()[0]
     if product and path == "c":
         assert torch.equal(bits(product.result), bits(func(*args)))
@@ -197,11 +205,11 @@ def test_odd_but_right_values_raise_no_alarm(odd, dtype, path):
 
 def test_panels_and_threads_do_not_change_the_result(monkeypatch):
     args = matrix(4200, dtype=BF16), matrix(600, 64), matrix(64, 4200)
-    whole = multiply(aten.addmm.default, args, {}, wide=True)
+    whole = on_sums(aten.addmm.default, args, {})
     monkeypatch.setattr(sums, "_PANEL_VALUES", 1 << 20)
     torch.set_num_threads(3)
     with Faulty() as inner_mode:
-        cut = multiply(aten.addmm.default, args, {}, wide=True)
+        cut = on_sums(aten.addmm.default, args, {})
     assert inner_mode.seen == [aten.addmm] * 3
     assert torch.equal(cut.result, whole.result) and not cut.check()[0]
 
@@ -212,8 +220,8 @@ def test_a_kernel_that_adds_in_another_order_is_not_used_unasked(monkeypatch):
 
     monkeypatch.setattr(sums.onednn, "matmul", backwards)
     monkeypatch.setattr(products, "_methods", {})
-    assert multiply(*call("mm"), wide=False).tolerance > 1e-2
-    assert multiply(*call("mm"), wide=True).tolerance < 1e-4
+    assert multiply(*call("mm")).tolerance > 1e-2
+    assert on_sums(*call("mm")).tolerance < 1e-4
 
 
 def test_kernels_that_fail_their_self_test_are_not_used(monkeypatch):
@@ -227,22 +235,22 @@ def test_kernels_that_fail_their_self_test_are_not_used(monkeypatch):
 def test_rows_in_no_group_are_zero():
     func, (a, b, ends), kwargs = call("grouped rows")
     torch.full((200, N), 7, dtype=BF16)  # leaves its values for the next allocation
-    assert not multiply(func, (a, b, ends // 2), kwargs, wide=False).result[100:].any()
+    assert not multiply(func, (a, b, ends // 2), kwargs).result[100:].any()
 
 
 def test_operands_are_only_read():
     func, args, kwargs = call("addmm")
     copies = tuple(each._lazy_clone() for each in args)
-    multiply(func, copies, kwargs, wide=True).check()
+    on_sums(func, copies, kwargs).check()
     assert all(map(torch._C._is_cow_tensor, copies)) or not hasattr(args[0], "const_data_ptr")
 
 
 def test_calls_without_a_checksum_are_left_to_the_caller():
     a, b, c = matrix(M, K), matrix(K, N), matrix(M, N)
-    assert not multiply(aten.add.Tensor, (a, a), {}, wide=True)
-    assert not multiply(aten.mm.default, (a, a), {}, wide=True)
-    assert not multiply(aten.mm.default, (a.double(), b.double()), {}, wide=True)
-    assert not multiply(aten.addmm.out, (c, a, b), {"out": c}, wide=True)
+    assert not on_sums(aten.add.Tensor, (a, a), {})
+    assert not on_sums(aten.mm.default, (a, a), {})
+    assert not on_sums(aten.mm.default, (a.double(), b.double()), {})
+    assert not on_sums(aten.addmm.out, (c, a, b), {"out": c})
     assert products.arithmetic(aten.addmm.default, (c, a, b)) == 2 * M * K * N
     assert products.arithmetic(aten.add.Tensor, (a, a)) == 0
 
@@ -252,7 +260,7 @@ def test_integer_products_are_checked_exactly(layout):
     a, b = (matrix(*shape, dtype=torch.int8, layout=layout) for shape in ((M, K), (K, N)))
     result = (a.random_(-128, 128).long() @ b.random_(-128, 128).long()).int()
     for bit in range(32):
-        product = multiply(aten._int_mm.default, (a.contiguous(), b.contiguous()), {}, wide=False)
+        product = multiply(aten._int_mm.default, (a.contiguous(), b.contiguous()), {})
         assert torch.equal(product.result, result) and not product.check()[0]
         flip(product.result, (bit, slice(3, 3 + 1 + bit % 2)), bit)
         assert product.check()[0]
@@ -265,8 +273,8 @@ def test_a_fault_is_caught_at_every_edge_of_the_blocks(shape, layout, isa, monke
     monkeypatch.setattr(native, "sound_isa", lambda: isa)
     rows, inner, columns = shape
     args = matrix(rows, inner, layout=layout), matrix(inner, columns, layout=layout)
-    for on_sums, error in (True, 0.05), (False, 50):
-        check = partial(multiply, aten.mm.default, args, {}, wide=on_sums, sums=False)
+    for checked, error in (on_sums, 0.05), (partial(multiply, sums=False), 50):
+        check = partial(checked, aten.mm.default, args, {})
         wrong, suspects = check().check()
         assert not wrong and suspects < 4
         for place in itertools.product([0, rows // 2, -1], [0, 16, 31, columns // 2, -1]):

@@ -77,7 +77,7 @@ class Call:
         func, made = self.operator.func, None
         if self.checksum:
             on_sums = self.checksum == "sums"
-            made = products.multiply(func, self.args, self.kwargs, wide=False, sums=on_sums)
+            made = products.multiply(func, self.args, self.kwargs, sums=on_sums)
         return (made.result if made else self.operator.run(*self.args, **self.kwargs)), made
 
     def stand_in(self, right: list[Tensor]) -> Any:

@@ -56,19 +56,12 @@ class Product(NamedTuple):
 
 
 def multiply(
-    func: Any,
-    args: Sequence[Any],
-    kwargs: dict[str, Any],
-    *,
-    wide: bool,
-    sums: bool = True,
-    guard: Callable[[Tensor], None] | None = None,
+    func: Any, args: Sequence[Any], kwargs: dict[str, Any], *, sums: bool = True
 ) -> Product | None:
     """Does `func` and prepares its check, or returns None if the caller must run it twice.
 
-    A 16-bit result is checked on its float32 sums if those round to the job's own bits, or if
-    `wide` allows the bits to change. Otherwise, or without `sums`, it is checked as it is, far
-    less tightly.
+    A 16-bit result is checked on its float32 sums if those round to the job's own bits. Otherwise,
+    or without `sums`, it is checked as it is, far less tightly.
 
     Values that a checksum cannot judge, such as NaN, show only once the product is done. It then
     returns None too, unless the result is plainly impossible. It may have written `out`, but never
@@ -76,13 +69,10 @@ def multiply(
 
     The kernel that runs depends only on the arguments. Two kernels may round differently, so a run
     that is to be compared with this one must come through here too, with the same options.
-
-    With a `guard`, `check` on a CPU also covers the result as it is in memory at that call. If the
-    guard is called with the result, before its checksum is taken, that is left to the caller.
     """
     if func not in OPERATORS:
         return None
-    packet, key = OPERATORS[func][0], [func, wide, sums, *kwargs, *_settings()]
+    packet, key = OPERATORS[func][0], [func, sums, *kwargs, *_settings()]
     for each in (*args, *kwargs.values()):
         if not isinstance(each, Tensor):
             key.append(each)
@@ -93,20 +83,20 @@ def multiply(
     if packet is aten._int_mm:
         return _exact(func, args, kwargs)
     if packet is aten._grouped_mm:
-        return _grouped(*args, how={"wide": wide, "sums": sums}, **kwargs)
+        return _grouped(*args, sums=sums, **kwargs)
     if not (terms := terms_of(func, args, kwargs)):
         return None
     if (method := _methods.get(case := tuple(key))) is None:
         if len(_methods) >= _MOST_CASES:
             _methods.clear()
-        method = _methods[case] = _choose(func, args, kwargs, terms, wide, sums)
+        method = _methods[case] = _choose(func, args, kwargs, terms, sums)
     inputs = (each for each in args if isinstance(each, Tensor))
     if method == "again" or (
         "out" in kwargs and any(internals.overlap(kwargs["out"], x) for x in inputs)
     ):
         return None
     on_device = _on_cpu if terms.a.is_cpu else _on_device
-    return on_device(func, args, kwargs, terms, method == "sums", guard)
+    return on_device(func, args, kwargs, terms, method == "sums")
 
 
 def _settings() -> tuple[object, ...]:
@@ -115,7 +105,7 @@ def _settings() -> tuple[object, ...]:
 
 
 def _choose(
-    func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Terms, wide: bool, on_sums: bool
+    func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Terms, on_sums: bool
 ) -> Method:
     # A single column has no layout that the kernels can tell, and is cheaper to do again.
     if not arithmetic(func, args) or terms.shape[-1] == 1:
@@ -125,7 +115,7 @@ def _choose(
         return "again"
     # A float8 product takes its bias in the type of its result, so then it has no float32 form.
     has_sums = terms.dtype in NARROW and (terms.row_scales is None or terms.bias is None)
-    if has_sums and (wide or (on_sums and sums.keeps_bits(func, args, kwargs, terms))):
+    if has_sums and on_sums and sums.keeps_bits(func, args, kwargs, terms):
         return "sums"
     return "again" if _drops_bits(terms) else "result"
 
@@ -140,14 +130,9 @@ def _drops_bits(terms: Terms) -> bool:
 
 
 def _on_cpu(
-    func: Any,
-    args: Sequence[Any],
-    kwargs: dict[str, Any],
-    terms: Terms,
-    wide: bool,
-    guard: Callable[[Tensor], None] | None,
+    func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Terms, on_sums: bool
 ) -> Product | None:
-    if wide:
+    if on_sums:
         if (result := kwargs.get("out")) is None:
             result = native.empty(terms.shape, terms.dtype)
         else:
@@ -156,28 +141,18 @@ def _on_cpu(
         for top, panel, part in sums.panels(terms, result):
             unrounded = native.buffer("sums", part.shape)
             sums.unrounded(func, args, panel, unrounded)
-            checked.append(_checksums(panel, unrounded, part, top, bool(guard)))
+            checked.append(_checksums(panel, unrounded, part, top))
     else:
         result = func(*args, **kwargs)
-        if guard:
-            guard(result)
         checked = [_checksums(terms, result, result)]
-    wrong = undecided = suspects = 0
-    for each in checked:
-        wrong, undecided = wrong + each.wrong, undecided + each.undecided
-        suspects += each.suspects
-    if undecided and not wrong:
+    wrong, suspects = any(each.wrong for each in checked), sum(each.suspects for each in checked)
+    if not wrong and any(each.undecided for each in checked):
         return None
-
-    def check() -> tuple[int, int]:
-        changed = wide and guard and any(map(native.Checksums.changed, checked))
-        return int(bool(wrong or changed)), suspects
-
-    return Product(result, check, checked[0].tolerance)
+    return Product(result, lambda: (int(wrong), suspects), checked[0].tolerance)
 
 
-def _checksums(terms: Terms, sums: Tensor, *rest: Any) -> native.Checksums:
-    found = native.Checksums(terms, sums, *rest)
+def _checksums(terms: Terms, sums: Tensor, result: Tensor, top: int = 0) -> native.Checksums:
+    found = native.Checksums(terms, sums, result, top)
     if found.undecided and not found.wrong:
         with internals.unwatched():
             found.wrong = plain.is_impossible(terms, sums)
@@ -185,9 +160,9 @@ def _checksums(terms: Terms, sums: Tensor, *rest: Any) -> native.Checksums:
 
 
 def _on_device(
-    func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Terms, wide: bool, _guard: Any
+    func: Any, args: Sequence[Any], kwargs: dict[str, Any], terms: Terms, on_sums: bool
 ) -> Product:
-    if wide:
+    if on_sums:
         with internals.unwatched():
             unrounded = blank(terms.shape, torch.float32, terms.a.device)
             if (result := kwargs.get("out")) is None:
@@ -202,26 +177,26 @@ def _on_device(
             limit = plain.relative_limit(terms, unrounded)
             wrong, tolerance = device_kernels().check_product(terms, unrounded, result, limit)
             return Product(result, lambda: (wrong, 0), tolerance)
-        if wide:
+        if on_sums:
             result.copy_(unrounded)
         wrong, tolerance = plain.check(terms, unrounded)
 
     def check() -> tuple[Number, int]:
         with internals.unwatched():
-            return (wrong | plain.misrounded(unrounded, result) if wide else wrong), 0
+            return (wrong | plain.misrounded(unrounded, result) if on_sums else wrong), 0
 
     return Product(result, check, tolerance)
 
 
 def _grouped(
-    a: Tensor, b: Tensor, offs: Tensor | None = None, *others: Any, how: Any, **named: Any
+    a: Tensor, b: Tensor, offs: Tensor | None = None, *others: Any, sums: bool, **named: Any
 ) -> Product | None:
     """On a CPU a grouped product is an `mm` for each group, in PyTorch as here."""
     usual = not named and others in ((), (None, a.dtype)) and a.dtype == b.dtype in FLOATS
     if not (usual and a.is_cpu and b.shape[-1] * b.dtype.itemsize % 16 == 0):
         return None  # PyTorch pads other widths, and on a device the offsets are not at hand.
     if offs is None or a.dim() + b.dim() > 5:
-        return multiply(aten.bmm.default, (a, b), {}, **how) if offs is None else None
+        return multiply(aten.bmm.default, (a, b), {}, sums=sums) if offs is None else None
     with internals.unwatched():
         ends, shape = offs.tolist(), (a.shape[-2], b.shape[-1])
         if any(each.dim() == 3 and len(each) != len(ends) for each in (a, b)):
@@ -237,7 +212,7 @@ def _grouped(
         else:
             groups = [(a[:, inner], b[inner], result[i]) for i, inner in parts]
     products = [
-        multiply(aten.mm.out, (x, y), {"out": out}, **how)
+        multiply(aten.mm.out, (x, y), {"out": out}, sums=sums)
         or Product(aten.mm.out(x, y, out=out), functools.partial(_again, x, y, out))
         for x, y, out in groups
     ]

@@ -32,11 +32,10 @@ typedef struct { char *values; const float *table; int64_t kind, batch, down, ac
 // If `result` is not `c`, it is written: it gets c, rounded.
 typedef struct {
     int64_t wrong, undecided, suspects;
-    uint64_t stored;  // a hash of the result, if `hashed`
     double tolerance;
     int64_t next, band;  // the next piece of work; rows in a piece
     Matrix result, c, a, b, bias, row_scales, column_scales;
-    int64_t batches, m, n, k, width, first_row, hashed;
+    int64_t batches, m, n, k, width;
     float *scratch;
     double alpha, beta, rounding, limit;  // the unit roundoff of c, if narrow; stage one's limit
 } Job;
@@ -95,16 +94,6 @@ INLINE float sum_of_squares(const float *x, int64_t n) {
     UNROLL FOR(lane, 4) total += (half[lane] + half[lane + 4]) + (half[lane + 8] + half[lane + 12]);
     FOR(i, n % 32) total += x[n - 1 - i] * x[n - 1 - i];
     return total;
-}
-
-// Changes whenever one word does. The hashes of rows are added up, in any order.
-INLINE uint64_t hash(const char *values, int64_t bytes, int64_t z, int64_t row) {
-    uint32_t total = bytes % 4 ? *(uint16_t *)(values + bytes - 2) : 0, key = 1;
-    FOR(i, bytes / 4) {
-        uint32_t word = ((uint32_t *)values)[i];
-        total += (word ^ word >> 15) * (key += 0x3c6ef372);
-    }
-    return mix(mix(z << 32 ^ row) + total);
 }
 
 // The scratch holds each column's weight, and each weight times its column's scale. Then for each
@@ -228,10 +217,6 @@ INLINE void narrow(Job *job, const float *x, int64_t n, int64_t kind, uint16_t *
     else if (differ) ADD(job->wrong, 1);
 }
 
-INLINE uint64_t hash_row(Job *job, int64_t z, int64_t i) {
-    return hash(at(job->result, z, i, 0), job->n * size_of(job->result), z, job->first_row + i);
-}
-
 // Stage one for a row, whose checksums should be `expected`.
 INLINE void check_row(Job *job, int64_t z, int64_t i, const float *expected, float a_squares, const float *b_squares) {
     Matrix c = job->c, result = job->result, bias = job->bias;
@@ -246,7 +231,6 @@ INLINE void check_row(Job *job, int64_t z, int64_t i, const float *expected, flo
         else if (from != to) narrow(job, (float *)from, n, FLOAT16, (uint16_t *)to);
         if (bias.values) fold(bias, at(bias, z, i, j), job->scratch + j, n, width, sums[1], squares[1]);
     }
-    if (job->hashed) ADD(job->stored, hash_row(job, z, i));
     double scale = job->alpha * element(job->row_scales, z, i, 0, 1), beta = job->beta, terms = scale * scale * a_squares / job->k;
     double limit = job->limit * job->limit, floor = c.kind == FLOAT16 ? 0x1p-48 * job->n / width : 0, allowed[width];
     int suspect[width], any = 0;
@@ -311,8 +295,7 @@ INLINE void check_band(Job *job, Kernel *kernel, int64_t z, int64_t top, int by_
     target void check_##name(Job *job) {                                                                         \
         if (job->a.across <= job->a.down) EACH(job->m, job->band) check_band(job, kernel_##name, z, top, 1);     \
         else EACH(job->m, job->band) check_band(job, kernel_##name, z, top, 0);                                  \
-    }                                                                                                            \
-    target void hash_##name(Job *job) { EACH(job->m, 1) ADD(job->stored, hash_row(job, z, top)); }
+    }
 
 DEFINE(portable, , 4)
 #ifdef __x86_64__
@@ -320,7 +303,7 @@ DEFINE(avx2, __attribute__((target("avx2,fma"))), 8)
 DEFINE(avx512, __attribute__((target("avx512f,avx512dq,avx512bw,avx512vl"))), 16)
 #endif
 
-// Runs `first` and then `second`, either of which may be null, on PyTorch's own OpenMP threads.
+// Runs `first`, unless it is null, and then `second`, on PyTorch's own OpenMP threads.
 typedef void Work(Job *);
 void run(Job *job, Work *first, Work *second, void (*parallel)(Work *, Job *, unsigned, unsigned), int threads) {
     // Weights differ in size as well as sign, so that two equal errors do not cancel.

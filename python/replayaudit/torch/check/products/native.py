@@ -26,18 +26,18 @@ MOST_KEPT = 1 << 25
 library = ctypes.CDLL(str(Path(__file__).with_name("libchecksums.so")))
 library.run.argtypes = library.matmul.argtypes = [ctypes.c_void_p] * 4
 _WORK = {
-    name: {work: library[f"{work}_{name}"] for work in ("fold", "check", "hash")}
+    name: {work: library[f"{work}_{name}"] for work in ("fold", "check")}
     for name in INSTRUCTION_SETS
 }
 #: GOMP_parallel of the OpenMP that PyTorch has loaded. Without one, checks take a single thread.
 _PARALLEL = getattr(ctypes.CDLL(internals.LIBRARY), "GOMP_parallel", None)
 
 # These mirror `Job` and the kinds of `Matrix` in checksums.c.
-_JOB, _Job, _STORED, _RESULT = struct.Struct("57q4d"), ctypes.c_uint64 * 61, 3, 7
+_JOB, _Job, _RESULT = struct.Struct("54q4d"), ctypes.c_uint64 * 58, 6
 _KINDS = {torch.float32: 0, torch.bfloat16: 1, torch.float16: 2}
 _FLOAT8, _CHUNK = 3, 64
 
-# Asking for a writable pointer would mark the memory as exposed; see memory.py.
+# Asking for a writable pointer would mark the memory as exposed; see ../held.py.
 _address = getattr(Tensor, "const_data_ptr", Tensor.data_ptr)
 _buffers = threading.local()
 
@@ -45,37 +45,24 @@ _buffers = threading.local()
 class Checksums:
     """Checks `sums` against the terms. If `result` is another tensor, it rounds them into that.
 
-    A large product may come in panels of rows, in order. They share the checksums of `b`. Only a
-    result that was `hashed` can be asked whether it has `changed`.
+    A large product may come in panels of rows, in order. They share the checksums of `b`.
     """
 
     def __init__(
-        self,
-        terms: Terms,
-        sums: Tensor,
-        result: Tensor,
-        first_row: int = 0,
-        hashed: bool = False,
-        isa: str = "",
+        self, terms: Terms, sums: Tensor, result: Tensor, first_row: int = 0, isa: str = ""
     ) -> None:
-        self._isa = isa or sound_isa()
         a, b, _, bias, alpha, beta, row_scales, column_scales = terms
         shape, inner = sums.shape, a.shape[-1]
         width, size, limit = _sizes(shape, inner, a.dtype, sums.dtype)
         scratch = buffer("checksums", (size,))
-        rest = width, first_row, hashed, _address(scratch), alpha, beta, ROUNDING[sums.dtype], limit
+        rest = width, _address(scratch), alpha, beta, ROUNDING[sums.dtype], limit
         work = job((result, sums, a, b, bias, row_scales, column_scales), shape, inner, *rest)
-        _run(work, self._isa, "" if first_row and size <= MOST_KEPT else "fold", "check")
-        self._work, self._result = work, result
+        kernels = _WORK[isa or sound_isa()]
+        fold = None if first_row and size <= MOST_KEPT else kernels["fold"]
+        library.run(work, fold, kernels["check"], _PARALLEL, torch.get_num_threads())
         #: `undecided` means that the values are too odd for a checksum to judge.
-        self.wrong, self.undecided, self.suspects, self._stored = work[:4]
-        self.tolerance: float = struct.unpack_from("d", work, 32)[0]
-
-    def changed(self) -> bool:
-        """Whether the result is no longer what was checked."""
-        self._work[_STORED], self._work[_RESULT] = 0, _address(self._result)
-        _run(self._work, self._isa, "", "hash")
-        return bool(self._work[_STORED] != self._stored)
+        self.wrong, self.undecided, self.suspects = work[:3]
+        self.tolerance: float = struct.unpack_from("d", work, 24)[0]
 
 
 @functools.cache
@@ -167,12 +154,12 @@ def _blank_job(shape: tuple[int, ...], rest: tuple[float, ...], *layouts: Any) -
         if each is not None:
             at = _RESULT + 6 * i
             words[at + 1 : at + 6] = _layout(*each)
-    return _JOB.pack(*words, *(1, *shape)[-3:], *rest, *(0,) * (9 - len(rest)))
+    return _JOB.pack(*words, *(1, *shape)[-3:], *rest, *(0,) * (7 - len(rest)))
 
 
 def _layout(dtype: torch.dtype, shape: tuple[int, ...], strides: tuple[int, ...]) -> list[int]:
     """A side of length 1 gets a stride of 0, so that a bias or a scale is broadcast along it."""
-    steps = [step * dtype.itemsize * (n > 1) for n, step in zip(shape, strides, strict=True)]
+    steps = [step * dtype.itemsize if n > 1 else 0 for n, step in zip(shape, strides, strict=True)]
     kind = _KINDS.get(dtype, _FLOAT8)
     return [_address(_table(dtype)) if kind in (2, _FLOAT8) else 0, kind, *[0, 0, 0, *steps][-3:]]
 
@@ -183,7 +170,3 @@ def _table(dtype: torch.dtype) -> Tensor:
     with internals.unwatched():
         patterns = torch.arange(1 << 8 * dtype.itemsize, device="cpu")
         return patterns.to(torch.int16 if dtype.itemsize == 2 else torch.int8).view(dtype).float()
-
-
-def _run(work: Any, isa: str, first: str, second: str) -> None:
-    library.run(work, _WORK[isa].get(first), _WORK[isa][second], _PARALLEL, torch.get_num_threads())

@@ -41,7 +41,8 @@ def check(terms: Terms, sums: Tensor) -> tuple[Tensor, Tensor]:
     size = (squares.minimum(reach_squared) + added + reach / inner).sqrt()
     # Kernels may take denormal operands and sums for zero.
     flushed = _TINY * inner * columns * (2 + a_squares.sqrt() + b_squares.sqrt())
-    flushed += 2.0**-24 * columns / width * (sums.dtype == torch.float16)
+    if sums.dtype == torch.float16:
+        flushed += 2.0**-24 * columns / width
     limit = size * relative_limit(terms, sums) + flushed
     may_overflow = ~(reach_squared.sqrt() < min(torch.finfo(sums.dtype).max, 1e19))
     fails = ~((found - expected).abs() <= limit) & ~(may_overflow & ~(found + limit).isfinite())
@@ -68,7 +69,8 @@ def is_impossible(terms: Terms, sums: Tensor) -> bool:
     if terms.bias is not None:
         bias = _weighted_tiles(terms.bias.expand(sums.shape).double() * terms.beta)
         expected, reach = expected + bias.sum(-2), reach + bias.abs().sum(-2)
-    flushed += 2.0**-24 * (sums.dtype == torch.float16)
+    if sums.dtype == torch.float16:
+        flushed += 2.0**-24
     limit = 2 * (((inner + 4) * UNIT + ROUNDING[sums.dtype]) * reach + flushed * b.shape[-2])
     found = _weighted_tiles(sums.double()).sum(-2)
     may_overflow = ~(reach + limit < torch.finfo(sums.dtype).max)
@@ -93,9 +95,9 @@ def relative_limit(terms: Terms, sums: Tensor) -> float:
     inner, on_cpu = terms.a.shape[-1], terms.a.is_cpu
     limit = 8 * UNIT * math.sqrt(inner + 64) + 4 * ROUNDING[sums.dtype]
     if not on_cpu:
-        # Tensor cores cut off where a CPU rounds, so their errors add up. For float8 they keep only
-        # about 14 bits.
-        limit += inner * UNIT / 4 + math.sqrt(inner) * 2.0**-13 * (terms.row_scales is not None)
+        limit += inner * UNIT / 4  # Tensor cores cut off where a CPU rounds, so errors add up.
+        if terms.row_scales is not None:  # For float8 they keep only about 14 bits.
+            limit += math.sqrt(inner) * 2.0**-13
     if terms.a.dtype == torch.float32:
         backend = torch.backends.mkldnn if on_cpu else torch.backends.cuda
         limit += 8 * {"tf32": 2.0**-10, "bf16": 2.0**-8}.get(backend.matmul.fp32_precision, 0)
