@@ -57,6 +57,8 @@ ALL = slice(0, 1 << 62)
 #: Three or four tiles of this size fit in a core's second-level cache.
 TILE_ELEMENTS = 1 << 16
 
+_Picker = Callable[[list[int]], Sequence[int]]
+
 
 def draw_key(run_key: bytes, name: str, length: int) -> Key:
     """Derives a key for one side of a matrix. Every rank gets the same one.
@@ -325,9 +327,6 @@ class _PassReader(NamedTuple):
 
     def read(self, tile: slice) -> None:
         self.check.kernels.read(self.what, tile, self.check.results)
-
-
-_Picker = Callable[[list[int]], Sequence[int]]
 
 
 def _picker(places: list[int]) -> _Picker:

@@ -101,7 +101,7 @@ class Inquest:
         if fresh:
             # Chips whose cases come in a later batch count as accused too. A rank needs to know
             # that only of itself.
-            later = [world.chip] * (world.rank in self._witness_pool.accused_ranks)
+            later = [world.chip] if world.rank in self._witness_pool.accused_ranks else []
             self._on_accused([claim.chip for case in fresh for claim in case.claims] + later)
         return fresh
 
@@ -136,9 +136,8 @@ class Inquest:
         """Finishes votes that a crash cut short, if the replicas have just redone the same work."""
         for case in cases_of(claim for claim in reopened if claim.work.kind == mine.work.kind):
             on_panel = self._world.rank in self._panel_of(replicas)
-            panel = self._witness_pool.collect(
-                [mine] * (on_panel and mine.work.inputs == case.work.inputs)
-            )
+            same_work = mine.work.inputs == case.work.inputs
+            panel = self._witness_pool.collect([mine] if on_panel and same_work else [])
             if not panel:
                 continue
             for claim in panel:
@@ -182,7 +181,8 @@ class Inquest:
             case.note = "no two replays agree" if disagree else "too few hosts to be witnesses"
             case.suspects.extend(claim.chip for claim in ruling.unproven[:MAX_SUSPECTS])
         by_sample = any(claim.found_by_sample for claim in case.claims)
-        doubted = [claim.chip for claim in ruling.convicted + ruling.unproven * by_sample]
+        accused = ruling.convicted + ruling.unproven if by_sample else ruling.convicted
+        doubted = [claim.chip for claim in accused]
         case.doubts.extend(doubts_about(world, work, doubted[:MAX_DISSENTERS], by_sample))
         self._witness_pool.close(case)
         if work.attempt != world.lineage.attempt:

@@ -94,11 +94,10 @@ class WitnessPool(ABC):
     def close(self, case: CaseFile) -> None:
         """Has a few hosts send a case to the service, and then deletes its saved claims."""
         world = self._world
-        stored = world.roster.reporters.get(world.rank, RELAYS) < RELAYS and world.spool.case_file(
-            case
-        )
+        relays = world.roster.reporters.get(world.rank, RELAYS) < RELAYS
+        stored = relays and world.spool.case_file(case)
         # The case stays open in the run's folder until enough copies are on disk for the judge.
-        copies = len(world.side_channel.all_reduce(b"." * stored))
+        copies = len(world.side_channel.all_reduce(b"." if stored else b""))
         if world.rank == 0 and copies >= min(2, world.roster.host_count):
             for claim in case.claims:
                 world.folder.close_claim(claim)
@@ -122,22 +121,15 @@ class WitnessPool(ABC):
         It keeps a chip whose own case is in a later batch from being a witness in an earlier one.
         """
         world, serials = self._world, {claim.chip.serial for claim in mine}
-        bits = np.zeros(world.group.size, bool)
-        bits[[world.roster.rank_of[each] for each in serials if each in world.roster.rank_of]] = (
-            True
-        )
-        everyones = np.frombuffer(
-            world.side_channel.all_reduce(np.packbits(bits).tobytes(), _either), np.uint8
-        )
-        return set(np.flatnonzero(np.unpackbits(everyones)).tolist())
+        bits, rank_of = np.zeros(world.group.size, bool), world.roster.rank_of
+        bits[[rank_of[each] for each in serials if each in rank_of]] = True
+        everyones = world.side_channel.all_reduce(np.packbits(bits).tobytes(), _either)
+        return set(np.flatnonzero(np.unpackbits(np.frombuffer(everyones, np.uint8))).tolist())
 
     def _witnesses(self, case: CaseFile, round_: int) -> list[int]:
         """Chooses the ranks that replay a case in this round. Every rank computes the same list."""
-        world, chips, interleaved = (
-            self._world,
-            self._world.roster.chips,
-            self._world.roster.interleaved,
-        )
+        world = self._world
+        chips, interleaved = world.roster.chips, world.roster.interleaved
         start = draw(case.work.inputs, case.work.part, round_)
         # Draw from all over the job, since neighbours share a rack and may be accused together.
         stride = max(1, world.roster.host_count // CANDIDATES)

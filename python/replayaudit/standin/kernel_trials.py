@@ -59,7 +59,7 @@ ALL = fingerprints, sums, products
 
 
 def _product(kind: str) -> tuple[Terms, Tensor]:
-    batch = (2,) * (kind == "batch")
+    batch = (2,) if kind == "batch" else ()
     a, b = torch.randn(*batch, 70, 100).bfloat16(), torch.randn(*batch, 100, 130).bfloat16()
     if kind == "float8":
         a, b = a.to(torch.float8_e4m3fn), b.T.contiguous().T.to(torch.float8_e4m3fn)

@@ -101,8 +101,8 @@ class Links:
         for peer in {*sending, *receiving}:
             descriptor = self._sockets[peer].fileno()
             peers[descriptor] = peer
-            wanted = select.POLLOUT * (peer in sending) | select.POLLIN * (peer in receiving)
-            poll.register(descriptor, wanted)
+            writable = select.POLLOUT if peer in sending else 0
+            poll.register(descriptor, writable | (select.POLLIN if peer in receiving else 0))
         while meanwhile() and not poll.poll(0):
             pass
         ready = [(peers[each], events) for each, events in poll.poll(DEADLINE_S * 1000)]

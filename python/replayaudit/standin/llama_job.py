@@ -27,14 +27,15 @@ class LlamaJob:
         self._config, self._rank, chips = config, dist.get_rank(), config.chips
         parallel, dtype = config.parallel, getattr(torch, config.dtype)
         layers = max(config.layers, chips) if parallel == "pp" else config.layers
-        experts = llama.EXPERTS * (config.model == "moe")
-        experts += -experts % chips * (parallel == "ep")
+        experts = llama.EXPERTS if config.model == "moe" else 0
+        if parallel == "ep":  # Every chip gets as many.
+            experts += -experts % chips
         whole: Any = llama.model(config.width, layers, dtype, config.model_seed % 2**63, experts)
         if config.arithmetic == "float8":
             llama_float8.convert(whole.model.layers)
         llama.wrap_layers(whole.model.layers, config.compile, config.recompute)
         for layer in whole.model.layers:
-            layer.self_attn.attention_dropout = 0.1 * ("dropout" in config.features)
+            layer.self_attn.attention_dropout = 0.1 if "dropout" in config.features else 0.0
         self._scale = 1.0
         #: Ranks that split one copy of the model between them have the same share of the data.
         self._share = 0 if parallel in ("tp", "pp") else self._rank
@@ -77,7 +78,7 @@ class LlamaJob:
         uneven = "uneven_batches" in config.features and config.parallel != "pp"
         batches = []
         for index in range(self._share * count, (self._share + 1) * count):
-            rows = config.rows // length + uneven * ((step + index) % 2)
+            rows = config.rows // length + ((step + index) % 2 if uneven else 0)
             batches.append(llama.batch(step, index, rows, length + 1, config.data_seed))
         return batches, _SCALES.get(config.anomalies.get(step, ""), 1.0)
 

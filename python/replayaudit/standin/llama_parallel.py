@@ -83,7 +83,8 @@ class Stage(nn.Module):
         self.embed = inner.embed_tokens if stage == 0 else nn.Identity()
         self.rotary = inner.rotary_emb
         self.layers = nn.ModuleDict({str(i): inner.layers[i] for i in range(first, end)})
-        self.head = nn.Sequential(*[inner.norm, whole.lm_head] * (stage == stages - 1))
+        is_last = stage == stages - 1
+        self.head = nn.Sequential(inner.norm, whole.lm_head) if is_last else nn.Identity()
 
     def forward(self, hidden: Tensor) -> Any:
         hidden = self.embed(hidden)

@@ -82,7 +82,7 @@ class LlamaWorker(BaseWorker):
                 if gradients := tensors_in(state.gradients()):
                     self._injector.strike("reduced_grad", gradients[done % len(gradients)])
                 job.update()
-                if self.rank == (config.chips - 1) * (config.parallel == "pp"):
+                if self.rank == (config.chips - 1 if config.parallel == "pp" else 0):
                     self.tell("step", {"step": done + 1, "loss": loss})
         except StoppedError as stop:
             self.stopped(trainer.lineage.step + 1, stop)  # type: ignore[union-attr]

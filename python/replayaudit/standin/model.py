@@ -326,7 +326,7 @@ class Model:
         parts, keys, last = [], self._keys, self.micro_batches - 1
         summed = RunningSketch(self._kernels, Keyed(into, keys.parameters, keys.outputs))
         for part in range(self.micro_batches):
-            parts.append(self._part(step, rank, part, into, [summed] * (part == last)))
+            parts.append(self._part(step, rank, part, into, [summed] if part == last else []))
         if not self._audited:
             return Gradient(into.reshape(-1), parts, _NO_OUTCOME)
         claimed, expected = summed.value, sum(part.checksum for part in parts) % PRIME

@@ -87,7 +87,8 @@ def main() -> None:
         outcome = "the script ran to its end"
         try:
             with mock.patch.object(StepAudit, "__init__", start_audit_on_a_faulty_chip):
-                launch.main(["-m"] * args.is_module + [args.script, *args.args])
+                command = [args.script, *args.args]
+                launch.main(["-m", *command] if args.is_module else command)
         except StoppedError as stop:
             outcome = f"the audit stopped the job: {stop}"
 

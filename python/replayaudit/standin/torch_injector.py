@@ -371,7 +371,7 @@ class TorchInjector:
     def _damage(self, strike: _Strike, tensors: Sequence[Tensor], first: bool = False) -> bool:
         """Damages the first tensor, or one for each of `peers`. Tells whether a bit changed."""
         corruption, record = self._corruptions[strike.id], json.dumps(strike)
-        again = self._fired[record] * (corruption.on_recompute == "different")
+        again = self._fired[record] if corruption.on_recompute == "different" else 0
         drawn_bits = None
         for tensor in tensors[: corruption.peers if corruption.output == "sent" else 1]:
             damage, values = corruption.damage, memory.read(tensor)

@@ -18,7 +18,7 @@ from replayaudit.replay.inquest import Finding
 from replayaudit.torch import preflight
 from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.checkpoint import restart, saving
-from replayaudit.torch.checkpoint.state import first_difference
+from replayaudit.torch.checkpoint.state import fingerprint_of, first_difference
 from replayaudit.torch.replay import step_log
 from replayaudit.torch.replay.verify import Proof
 from replayaudit.torch.step_audit import Models, StepAudit, as_list
@@ -218,9 +218,9 @@ class Audit(StepAudit):
         It goes beside the original checkpoint, and has the original's lineage.
         """
         world, small_state = self._world, self._state.small_state()
-        alike = saving.small_state_fingerprint(small_state) == proof.step_logs[-1].small_state
+        alike = fingerprint_of(small_state) == proof.step_logs[-1].small_state
         alike &= world.lineage.state == proof.lineage.state
-        proof.compare_ends(world, "its random state, learning rates or `extra`" * (not alike))
+        proof.compare_ends(world, "" if alike else "its random state, learning rates or `extra`")
         world.lineage.CopyFrom(proof.lineage)
         world.lineage.grade = Grade.clean
         world.lineage.ClearField("screening")

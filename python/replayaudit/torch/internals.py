@@ -13,12 +13,17 @@ from torch import Tensor, nn
 from torch._guards import TracingContext
 from torch._ops import OpOverload
 from torch.distributed._functional_collectives import AsyncCollectiveTensor
+from torch.distributed.checkpoint.filesystem import _StorageInfo
 from torch.distributed.distributed_c10d import _resolve_process_group
 from torch.distributed.fsdp import FSDPModule
+from torch.distributed.tensor import DTensor
+from torch.distributed.tensor._dtensor_spec import DTensorSpec, TensorMeta
+from torch.nn.parallel import DistributedDataParallel
 from torch.optim.optimizer import _global_optimizer_post_hooks, _global_optimizer_pre_hooks
 from torch.utils._python_dispatch import TorchDispatchMode, _pop_mode, _push_mode
+from torch.utils._pytree import tree_leaves
 
-__all__ = ["OpOverload", "TorchDispatchMode"]
+__all__ = ["AsyncCollectiveTensor", "OpOverload", "TorchDispatchMode", "tree_leaves"]
 
 #: A context that keeps the audit's own operators out of every dispatch mode.
 unwatched = torch._C._DisableTorchDispatch
@@ -35,6 +40,12 @@ node_count = torch._C._autograd._get_sequence_nr
 group_named: Any = _resolve_process_group
 #: Sets a storage's copy-on-write flag. Nothing is ever copied, as the clone is dropped at once.
 set_copy_on_write, is_copy_on_write = torch._lazy_clone, torch._C._is_cow_tensor
+#: A context in which a subclass's `__torch_function__` is not called.
+without_subclasses = torch._C.DisableTorchFunctionSubclass
+#: Where a distributed checkpoint keeps a chunk.
+StorageInfo = _StorageInfo
+#: The names under which `torch.compile` and activation checkpointing hold the module they wrap.
+WRAPPED = "_orig_mod", "_checkpoint_wrapped_module"
 
 _KERNEL = re.compile(r"^(?:CPU|CUDA|Composite\S*)[^:]*: registered at (\S+)", re.MULTILINE)
 _OWN_SOURCE = re.compile(r"aten/src/ATen/|torch/(csrc|_native|distributed)/|replayaudit/torch/")
@@ -129,6 +140,18 @@ def arrived(tensor: Tensor) -> Tensor:
     return tensor.wait() if isinstance(tensor, AsyncCollectiveTensor) else tensor
 
 
+def local(tensor: Tensor) -> Tensor:
+    """The part of a tensor that this chip holds."""
+    return tensor._local_tensor if isinstance(tensor, DTensor) else tensor
+
+
+def sharded(part: Tensor, on: DTensor, placements: Any, shape: Any, strides: Any) -> DTensor:
+    """Wraps this rank's part of a tensor on the mesh of `on`, with no copy and no collective."""
+    meta = TensorMeta(torch.Size(shape), tuple(strides), part.dtype)
+    spec = DTensorSpec(on.device_mesh, tuple(placements), meta)
+    return DTensor(part, spec, requires_grad=part.requires_grad)
+
+
 def version_of(tensor: Tensor) -> int:
     """How many in-place operators have written it."""
     return 0 if tensor.is_inference() else tensor._version
@@ -165,6 +188,15 @@ def holds_gradients(fsdp_group: Any) -> bool:
     return any(each is not None for each in held)
 
 
+def rebuilt_buckets(ddp: DistributedDataParallel) -> list[Any]:
+    """DDP's buckets, or none while it still has those of its first step."""
+    return ddp.reducer._get_zeros_like_grad_buckets() if ddp._has_rebuilt_buckets else []
+
+
+def has_communication_hooks(module: nn.Module) -> bool:
+    return isinstance(module, DistributedDataParallel) and bool(module._comm_hooks)
+
+
 def hooks_of(module: nn.Module) -> list[Any]:
     return [*module._forward_pre_hooks.values(), *module._forward_hooks.values()]
 
@@ -179,10 +211,23 @@ def buffers_of(module: nn.Module) -> dict[str, Any]:
     return module._buffers
 
 
+def parameters_of(module: nn.Module) -> dict[str, Any]:
+    return module._parameters
+
+
+def takes_step_hooks(optimizer: Any) -> bool:
+    """False for a wrapper that never called `Optimizer.__init__`."""
+    return "_optimizer_step_post_hooks" in getattr(optimizer, "__dict__", {})
+
+
 def has_other_step_hooks(optimizer: torch.optim.Optimizer) -> bool:
     """Whether anything but the audit's two hooks runs around the optimizer's `step`."""
     own = len(optimizer._optimizer_step_pre_hooks) + len(optimizer._optimizer_step_post_hooks)
     return own > 2 or bool(_global_optimizer_pre_hooks or _global_optimizer_post_hooks)
+
+
+def onednn_has_bfloat16() -> bool:
+    return bool(torch.ops.mkldnn._is_mkldnn_bf16_supported())
 
 
 def fills_new_memory() -> bool:

@@ -90,7 +90,7 @@ def unsupported(state: State) -> str:
         )
     if any(isinstance(each, FullyShardedDataParallel) for each in modules):
         return "the first FSDP is not supported; use torch.distributed.fsdp.fully_shard"
-    if any(isinstance(each, DistributedDataParallel) and each._comm_hooks for each in modules):
+    if any(map(internals.has_communication_hooks, modules)):
         return "DDP's communication hooks compute on other threads, in no fixed order; remove them"
     if any(isinstance(each, DistributedDataParallel) and each.static_graph for each in modules):
         return "with static_graph, a step that is run again would change DDP's sums; turn it off"

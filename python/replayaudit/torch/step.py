@@ -30,7 +30,13 @@ from replayaudit.torch.check.levels import Level
 from replayaudit.torch.check.update import UpdateCheck
 from replayaudit.torch.checkpoint import saving
 from replayaudit.torch.checkpoint.shared import SharedValues
-from replayaudit.torch.checkpoint.state import SmallState, State, fingerprints_of, resolved
+from replayaudit.torch.checkpoint.state import (
+    SmallState,
+    State,
+    fingerprint_of,
+    fingerprints_of,
+    resolved,
+)
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.record.claim import Entry as Kind
 from replayaudit.torch.record.evidence import Sampler
@@ -415,7 +421,7 @@ class Stepper:
         self._coverages.enter_in_lineage()
         with self.held.reading():
             if path.name != step_log.previous:  # A framework may save one step under two names.
-                step_log.write(world, path.name, saving.small_state_fingerprint(self.small_state))
+                step_log.write(world, path.name, fingerprint_of(self.small_state))
             self.save(self.state_fingerprints, self.small_state, path, rescue)
         self.step_log = replace(step_log, previous=path.name, began=world.lineage.state, entries=[])
         return True

@@ -14,10 +14,10 @@ from typing import Any, NamedTuple
 import cffi
 import torch
 from torch import Tensor
-from torch.distributed.tensor import DTensor
 
 from replayaudit.digest import draw
 from replayaudit.torch import internals
+from replayaudit.torch.internals import local as local
 from replayaudit.torch.internals import unwatched
 
 
@@ -69,11 +69,6 @@ class Rehashing:
 def device_kernels() -> Any:
     """The module kernels.py. It imports Triton, which a job on CPUs need not have."""
     return importlib.import_module("replayaudit.torch.check.kernels")
-
-
-def local(tensor: Tensor) -> Tensor:
-    """The part of a tensor that this chip holds."""
-    return tensor._local_tensor if isinstance(tensor, DTensor) else tensor
 
 
 def is_wrapper(kind: type[Tensor]) -> bool:

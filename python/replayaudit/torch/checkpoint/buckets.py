@@ -14,6 +14,7 @@ import torch
 from replayaudit.group.world import World
 from replayaudit.record.files import write_file
 from replayaudit.torch.checkpoint.state import State, ddp_wrappers
+from replayaudit.torch.internals import rebuilt_buckets
 
 _NAME = "ddp-buckets.json"
 
@@ -23,7 +24,7 @@ def record(world: World, state: State) -> None:
     orders = []
     for ddp in ddp_wrappers(state.models):
         places = {id(weight): place for place, weight in enumerate(ddp.parameters())}
-        buckets = ddp.reducer._get_zeros_like_grad_buckets() if ddp._has_rebuilt_buckets else []
+        buckets = rebuilt_buckets(ddp)
         orders.append([places[id(weight)] for each in buckets for weight in each.parameters()])
     if world.rank == 0 and any(orders):
         with contextlib.suppress(OSError):
@@ -39,7 +40,7 @@ def restore(world: World, state: State) -> None:
     for ddp, order in zip(ddp_wrappers(state.models), orders, strict=False):
         weights = list(ddp.parameters())
         trained = {place for place, weight in enumerate(weights) if weight.requires_grad}
-        if ddp._has_rebuilt_buckets or ddp.find_unused_parameters or set(order) != trained:
+        if rebuilt_buckets(ddp) or ddp.find_unused_parameters or set(order) != trained:
             continue
         if any(weight.grad is not None for weight in weights):
             continue

@@ -16,28 +16,23 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, NamedTuple, cast
 
-import numpy as np
 import torch
 import xxhash
 from torch import Tensor
 
-from replayaudit.digest import draw
 from replayaudit.evidence_pb2 import Checkpoint, File, Grade, Lineage
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint, reporting
 from replayaudit.record.files import sync_folder, write_file
 from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local
 from replayaudit.torch.checkpoint import copies
-from replayaudit.torch.checkpoint.state import State, leaves_of, resolved
+from replayaudit.torch.checkpoint.state import TRIES, State, fingerprint_of, leaves_of, resolved
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import refuse
 
 #: Gives what a checkpoint's files hold for a rank. See `Framework.read`.
 Reader = Callable[[Path, int], Mapping[str, Any]]
 
-#: How often to take a fingerprint that differs. A faulty chip may hash right bytes wrongly, and
-#: that must not taint a good checkpoint.
-_TRIES = 3
 #: In place of the digest of a file that is not there.
 _MISSING = "missing"
 #: The folder, beside a checkpoint that is always written under one name, for the one before it.
@@ -83,13 +78,11 @@ def run_of(world: World) -> str:
 
 def has_manifest(world: World, path: Path) -> bool:
     """Whether this run audited the checkpoint. Rank 0 looks, so that all ranks act alike."""
-    mine = b""
-    if world.rank == 0 and (sidecar_folder(path) / checkpoint.MANIFEST).exists():
-        mine = b"y"
+    audited = world.rank == 0 and (sidecar_folder(path) / checkpoint.MANIFEST).exists()
+    if audited:
         with contextlib.suppress(ValueError):  # If it is damaged, all ranks will say so.
-            run = checkpoint.read_manifest(sidecar_folder(path)).get("run")
-            mine *= run == run_of(world)
-    return bool(world.side_channel.all_reduce(mine))
+            audited = checkpoint.read_manifest(sidecar_folder(path)).get("run") == run_of(world)
+    return bool(world.side_channel.all_reduce(b"yes" if audited else b""))
 
 
 def earlier_grade(world: World, path: Path | None) -> Grade:
@@ -106,10 +99,13 @@ def earlier_grade(world: World, path: Path | None) -> Grade:
 
 
 def expect(contents: Mapping[str, Any], rank: int) -> list[Expected]:
-    """Fingerprints each value in `Framework.contents()`, to be compared with the files later."""
+    """Fingerprints each value in `Framework.contents()`, to be compared with the files later.
+
+    Of an object that is not a tensor or a plain value, only the presence is checked.
+    """
     leaves = dict(leaves_of("", contents))
     tensors = {key: leaf for key, leaf in leaves.items() if isinstance(leaf, Tensor)}
-    expected = [Expected(k, _value_fingerprint(v)) for k, v in leaves.items() if k not in tensors]
+    expected = [Expected(k, fingerprint_of(v)) for k, v in leaves.items() if k not in tensors]
     fingerprints = resolved([fingerprint(each) for each in tensors.values()])
     for (key, chunk), each in zip(
         copies.chunks_of(tensors, rank).items(), fingerprints, strict=True
@@ -132,14 +128,14 @@ def unsaved(
     frozen = {f"model.{n}" for n, p in state.parameters.items() if id(p) not in state.trained}
     for (name, tensor), voted in zip(tensors.items(), state_fingerprints, strict=True):
         # `expected` can be trusted only if the state has not changed since it was verified.
-        if all(resolved([fingerprint(tensor)]) != [voted] for _ in range(_TRIES)):
+        if all(resolved([fingerprint(tensor)]) != [voted] for _ in range(TRIES)):
             return f"{name} changed after it was verified"
         if not (voted in listed or derived(name) or name in frozen) and local(tensor).numel():
             return f"the framework does not save {name}"
     for name, buffer in state.buffers().items():
         was = buffers.get(name, buffer)
         if all(
-            len(set(resolved([fingerprint(buffer), fingerprint(was)]))) > 1 for _ in range(_TRIES)
+            len(set(resolved([fingerprint(buffer), fingerprint(was)]))) > 1 for _ in range(TRIES)
         ):
             return f"the buffer {name} changed after it was verified"
     return ""
@@ -150,9 +146,8 @@ def certify(world: World, pending: Pending, read: Reader, device: torch.device) 
     world, path = replace(world, lineage=pending.lineage), pending.path
     key = f"expected/{world.lineage.attempt}/{world.lineage.step}"
     world.side_channel.post(key, json.dumps(pending.expected).encode())
-    names = json.loads(
-        world.side_channel.all_reduce(json.dumps(_names(path)).encode() * (world.rank == 0))
-    )
+    listed = json.dumps(_names(path)).encode() if world.rank == 0 else b""
+    names = json.loads(world.side_channel.all_reduce(listed))
     other = world.roster.audited_by(world.rank, 0)
     theirs = [Expected(*each) for each in json.loads(world.side_channel.fetch(other, key))]
     problem = pending.problem or mismatch(path, world.rank, pending.expected, read, device)
@@ -192,7 +187,7 @@ def mismatch(
         with unwatched():
             found = dict(leaves_of("", read(path, rank)))
             for each in expected:
-                takes = (_fingerprint_as(each, found[each.key], device) for _ in range(_TRIES))
+                takes = (_fingerprint_as(each, found[each.key], device) for _ in range(TRIES))
                 if each.fingerprint not in takes:
                     return f"its {each.key} is not that of rank {rank}"
     except Exception as error:  # A damaged file can make a framework's reader raise anything.
@@ -207,7 +202,7 @@ def misloaded_setting(world: World, path: Path, contents: Mapping[str, Any], rea
     numbers. A user may change one on purpose, but then on every rank.
     """
     numbers = {
-        key: _value_fingerprint(value)
+        key: fingerprint_of(value)
         for key, value in leaves_of("", contents)
         if isinstance(value, float)
         or (isinstance(value, list | tuple) and float in map(type, value))
@@ -215,7 +210,7 @@ def misloaded_setting(world: World, path: Path, contents: Mapping[str, Any], rea
     }
     with unwatched():
         saved = dict(leaves_of("", read(path, world.rank))) if numbers else {}
-    mine = {(key, _value_fingerprint(saved.get(key)) == each) for key, each in numbers.items()}
+    mine = {(key, fingerprint_of(saved.get(key)) == each) for key, each in numbers.items()}
     everyones = json.loads(world.side_channel.all_reduce(json.dumps(list(mine)).encode(), _union))
     kept, changed = ({key for key, same in everyones if same is each} for each in (True, False))
     return min(kept & changed, default="")
@@ -275,19 +270,10 @@ def find_damage(world: World, path: Path) -> str:
     return damage and str(checkpoint.unusable(path, damage))
 
 
-def _value_fingerprint(value: Any) -> int:
-    """For an object that is not a plain value it is 0, so only its presence is checked."""
-    if isinstance(value, np.ndarray | np.generic):
-        return draw(value.tobytes())
-    if isinstance(value, list | tuple):
-        return draw(repr(list(value)))
-    return draw(repr(value)) if isinstance(value, int | float | str | bytes) else 0
-
-
 def _fingerprint_as(expected: Expected, found: Any, device: torch.device) -> int | None:
     """Fingerprints the part of `found` that `expected` describes. None if it has another type."""
     if not expected.dtype:
-        return _value_fingerprint(found)
+        return fingerprint_of(found)
     if callable(found):
         found = found(expected.offsets, expected.sizes)
     elif list(found.shape) != expected.sizes:  # The file has all of a sharded tensor.

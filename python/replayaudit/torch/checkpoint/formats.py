@@ -12,11 +12,18 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import torch
 from torch import Tensor
 
-from replayaudit.torch.checkpoint.saving import NUMPY_GLOBALS
-
+#: What must be allowed to unpickle NumPy's numbers and arrays, which schedulers often hold.
+_NUMPY_GLOBALS: list[Any] = [
+    np.dtype,
+    np.ndarray,
+    np.float64().__reduce__()[0],
+    np.zeros(0).__reduce__()[0],
+]
+_NUMPY_GLOBALS += [type(np.dtype(code)) for code in "?bBhHiIlLefd"]
 _METADATA_CLASSES = {
     "pathlib": {"PosixPath"},
     "pathlib._local": {"PosixPath"},
@@ -44,13 +51,15 @@ _METADATA_CLASSES = {
 }
 
 
-def read_torch(path: Path, classes: Sequence[Any] = ()) -> Any:
-    """Loads a file that `torch.save` wrote.
+def load(file: Path | io.BytesIO, classes: Sequence[Any] = (), **options: Any) -> Any:
+    """`torch.load`, which allows only tensors, plain values and `classes`."""
+    with torch.serialization.safe_globals([*_NUMPY_GLOBALS, *classes]):
+        return torch.load(file, weights_only=True, **options)
 
-    Besides tensors and plain values, it allows `classes`.
-    """
-    with torch.serialization.safe_globals([*NUMPY_GLOBALS, *classes]):
-        return torch.load(path, "cpu", weights_only=True, mmap=True)
+
+def read_torch(path: Path, classes: Sequence[Any] = ()) -> Any:
+    """Loads a file that `torch.save` wrote."""
+    return load(path, classes, map_location="cpu", mmap=True)
 
 
 def read_metadata(path: Path) -> Any:
@@ -68,13 +77,12 @@ def read_distributed(path: Path, classes: Sequence[Any] = ()) -> dict[str, Any]:
     metadata = read_metadata(path)
     places = {(i.fqn, tuple(i.offset or ())): each for i, each in metadata.storage_data.items()}
 
-    def load(key: str, offsets: Sequence[int]) -> Any:
+    def entry_at(key: str, offsets: Sequence[int]) -> Any:
         place = places[key, tuple(offsets)]
         with open(path / Path(place.relative_path).name, "rb") as file:
             file.seek(place.offset)
             data = io.BytesIO(file.read(place.length))
-        with torch.serialization.safe_globals([*NUMPY_GLOBALS, *classes]):
-            return torch.load(data, "cpu", weights_only=True)
+        return load(data, classes, map_location="cpu")
 
     def part(key: str, offsets: list[int], sizes: list[int]) -> Tensor:
         entry, filled = metadata.state_dict_metadata[key], 0
@@ -83,7 +91,7 @@ def read_distributed(path: Path, classes: Sequence[Any] = ()) -> dict[str, Any]:
             spans = zip(offsets, sizes, chunk.offsets, chunk.sizes, strict=True)
             shared = [(max(a, b), min(a + m, b + n)) for a, m, b, n in spans]
             if all(start < stop for start, stop in shared):
-                piece = load(key, chunk.offsets)[_within(shared, chunk.offsets)]
+                piece = entry_at(key, chunk.offsets)[_within(shared, chunk.offsets)]
                 values[_within(shared, offsets)] = piece
                 filled += piece.numel()
         if filled != values.numel():
@@ -93,7 +101,7 @@ def read_distributed(path: Path, classes: Sequence[Any] = ()) -> dict[str, Any]:
     found: dict[str, Any] = {}
     for key, entry in metadata.state_dict_metadata.items():
         with contextlib.suppress(pickle.UnpicklingError):
-            found[key] = partial(part, key) if hasattr(entry, "chunks") else load(key, ())
+            found[key] = partial(part, key) if hasattr(entry, "chunks") else entry_at(key, ())
     return found
 
 

@@ -13,11 +13,10 @@ from typing import Any
 
 import torch
 from torch import Tensor, nn
-from torch.distributed._functional_collectives import AsyncCollectiveTensor
 from torch.distributed.tensor import DTensor
-from torch.distributed.tensor._dtensor_spec import DTensorSpec, TensorMeta
 
 from replayaudit.torch.check.fingerprint import is_wrapper, local
+from replayaudit.torch.internals import AsyncCollectiveTensor, sharded, without_subclasses
 
 _KIND = "a tensor of kind"
 _PLAIN = (Tensor, nn.Parameter)
@@ -88,8 +87,7 @@ def make(description: dict[str, Any], weight: Tensor, present: Any = None) -> Te
         home = present if isinstance(present, DTensor) else weight
         if not isinstance(home, DTensor):
             raise ValueError("it has a sharded tensor for a weight that is not sharded")
-        spec = _spec(home, description["placed"], shape, strides, part.dtype)
-        return DTensor(part, spec, requires_grad=False)
+        return sharded(part, home, description["placed"], shape, strides)
     fits = fits and _class_name(type(present)) == kind
     parts = {
         name: make(each, weight, getattr(present, name, None) if fits else None)
@@ -126,14 +124,13 @@ def _parts(name: str, tensor: Tensor) -> Iterator[tuple[str, Tensor]]:
         for inner_name, part in _parts(name, local(tensor)):
             # Only a part with the shard's shape is known to be sharded like the whole.
             if type(part) in _PLAIN and part.shape == local(tensor).shape:
-                spec = _spec(tensor, tensor.placements, tensor.shape, tensor.stride(), part.dtype)
-                part = DTensor(part, spec, requires_grad=part.requires_grad)
+                part = sharded(part, tensor, tensor.placements, tensor.shape, tensor.stride())
             yield inner_name, part
     elif is_wrapper(type(tensor)):
         for attribute, inner in _unwrap(name, tensor)[0].items():
             yield from _parts(f"{name}.{attribute}", inner)
     else:  # a subclass with memory of its own
-        with torch._C.DisableTorchFunctionSubclass():
+        with without_subclasses():
             plain = Tensor.as_subclass(tensor, Tensor).detach()
         yield name, plain
 
@@ -148,11 +145,6 @@ def _unwrap(name: str, tensor: Any) -> tuple[dict[str, Tensor], Any]:
     names, context = tensor.__tensor_flatten__()
     inner = {each: getattr(tensor, each) for each in names}
     return {each: part for each, part in inner.items() if isinstance(part, Tensor)}, context
-
-
-def _spec(on: DTensor, placements: Any, shape: Any, strides: Any, dtype: Any) -> DTensorSpec:
-    meta = TensorMeta(torch.Size(shape), tuple(strides), dtype)
-    return DTensorSpec(on.device_mesh, tuple(placements), meta)
 
 
 def _class_name(kind: type) -> str:

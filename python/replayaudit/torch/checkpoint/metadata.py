@@ -16,7 +16,7 @@ from typing import Any, NamedTuple
 
 import torch
 import xxhash
-from torch.distributed.checkpoint.filesystem import CURRENT_DCP_VERSION, _StorageInfo
+from torch.distributed.checkpoint.filesystem import CURRENT_DCP_VERSION
 from torch.distributed.checkpoint.metadata import (
     ChunkStorageMetadata,
     Metadata,
@@ -27,6 +27,7 @@ from torch.distributed.checkpoint.metadata import (
 
 from replayaudit.record.checkpoint import DamageError
 from replayaudit.torch.checkpoint.shards import Record, file_name
+from replayaudit.torch.internals import StorageInfo
 
 NAME = ".metadata"
 #: Slots are whole pages, so that no two hosts write to the same page of a shared file.
@@ -36,7 +37,7 @@ _CLASSES = [
     torch.Size,
     ChunkStorageMetadata,
     MetadataIndex,
-    _StorageInfo,
+    StorageInfo,
     TensorProperties,
     TensorStorageMetadata,
     Metadata,
@@ -62,7 +63,7 @@ class Slots(NamedTuple):
 
         The last rank's slot ends the pickle.
         """
-        end = POP + STOP * (rank == self.ranks - 1)
+        end = POP + STOP if rank == self.ranks - 1 else POP
         room = self.start(rank + 1) - self.start(rank) - len(entries + BINBYTES + end) - 4
         return entries + BINBYTES + room.to_bytes(4, "little") + bytes(room) + end
 
@@ -85,7 +86,7 @@ def entries(rank: int, shared: dict[str, tuple[str, list[int]]], records: list[R
         else:
             name, chunks = _value(record.key), EMPTY_LIST + chunk + APPEND
             code.append(_set(_TENSORS, name, _tensor(record.dtype, record.sizes, chunks)))
-        place = _new(_StorageInfo, _get(_FILE), _value(record.start), _value(record.length))
+        place = _new(StorageInfo, _get(_FILE), _value(record.start), _value(record.length))
         code.append(_set(_PLACES, _new(MetadataIndex, name, offsets), place))
     return b"".join(code)
 

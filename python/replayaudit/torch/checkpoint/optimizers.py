@@ -20,6 +20,7 @@ from torch import Tensor, nn
 from torch.optim import Optimizer
 
 from replayaudit.torch.checkpoint import layouts
+from replayaudit.torch.internals import takes_step_hooks
 
 #: In a layout, `(_REFERENCE, name)` stands for a weight or a master that is a key or a value.
 _REFERENCE = "the tensor called"
@@ -45,7 +46,7 @@ class Optimizers:
             raise ValueError("give the audit a torch.optim.Optimizer, or an object that holds one")
         # PyTorch's own classes keep only caches in their attributes.
         self._custom = [not type(each).__module__.startswith("torch.") for each in self.all]
-        self._first_numbers = {name: _numbers(each) for name, each in self._helpers().items()}
+        self._first_numbers = {name: _numbers(vars(each)) for name, each in self._helpers().items()}
 
     def trained(self) -> list[Tensor]:
         """The tensors in all `param_groups`."""
@@ -96,10 +97,7 @@ class Optimizers:
 
     def numbers(self) -> list[dict[str, Any]]:
         """The attributes that are numbers, such as a wrapper's count of steps."""
-        return [
-            {key: value for key, value in each.items() if type(value) in _NUMBERS}
-            for each in self._attributes()
-        ]
+        return list(map(_numbers, self._attributes()))
 
     def helper_states(self, constants: bool = False) -> dict[str, Any]:
         """Each helper's `state_dict`.
@@ -113,7 +111,7 @@ class Optimizers:
                 states[name] = helper.state_dict()
                 continue
             first = {} if constants else self._first_numbers.get(name, {})
-            changed = {k: v for k, v in _numbers(helper).items() if first.get(k) != v}
+            changed = {k: v for k, v in _numbers(vars(helper)).items() if first.get(k) != v}
             tensors = {k: v for k, v in vars(helper).items() if type(v) is Tensor}
             states[name] = changed | {k: v for k, v in tensors.items() if v.numel() == 1}
         return states
@@ -160,7 +158,7 @@ class Optimizers:
             for found in self._add(each, outer | {id(optimizer)})
         ]
         self.all.append(optimizer)
-        return [optimizer] if "_optimizer_step_post_hooks" in attributes else inner
+        return [optimizer] if takes_step_hooks(optimizer) else inner
 
     def _states(self) -> dict[int, dict[Any, Any]]:
         """By the optimizer's index. A wrapper that shares the state of another is left out."""
@@ -196,8 +194,8 @@ def _saves_itself(helper: Any) -> bool:
     return hasattr(type(helper), "state_dict") and hasattr(type(helper), "load_state_dict")
 
 
-def _numbers(helper: Any) -> dict[str, Any]:
-    return {key: value for key, value in vars(helper).items() if type(value) in _NUMBERS}
+def _numbers(attributes: dict[str, Any]) -> dict[str, Any]:
+    return {key: value for key, value in attributes.items() if type(value) in _NUMBERS}
 
 
 def _groups(optimizer: Any) -> list[dict[str, Any]]:

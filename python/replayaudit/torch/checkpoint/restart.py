@@ -87,7 +87,8 @@ def _ask(settings: TorchSettings, grades: tuple[str, ...]) -> tuple[str, str]:
     if not settings.has_service:
         return "", f"the run in {settings.folder} has checkpoints, but no service is set. {HOW}"
     command = [find_command(), "resume", str(settings.folder), "--timeout", "30s"]
-    command += ["--service", settings.service] * bool(settings.service)
+    if settings.service:
+        command += "--service", settings.service
     for grade in grades:
         try:
             asked = subprocess.run([*command, "--accept", grade], capture_output=True, text=True)
@@ -123,7 +124,7 @@ class DataPosition:
         began_again = (
             expected is None and batch == self._read("start") and len(gradient.fingerprints) > 1
         )
-        mine = json.dumps([[world.chip.host] * differs, differs, began_again]).encode()
+        mine = json.dumps([[world.chip.host] if differs else [], differs, began_again]).encode()
         hosts, ranks, again = json.loads(world.side_channel.all_reduce(mine, _add))
         # One faulty host may have recorded wrong fingerprints. That must not block every restart.
         wrong = len(hosts) > 1 or ranks == world.group.size
@@ -144,16 +145,14 @@ class DataPosition:
 
     def record(self, gradient: Gradient, last_checkpoint: str) -> None:
         """Notes the step's batch if it is the first of the run, or the first after a checkpoint."""
-        names = [last_checkpoint] * last_checkpoint.endswith(f"-step-{gradient.step - 1}")
-        names += ["start"] * (gradient.step == 1)
+        names = ["start"] if gradient.step == 1 else []
+        if last_checkpoint.endswith(f"-step-{gradient.step - 1}"):
+            names.append(last_checkpoint)
         for name in names if not self._settings.verify else ():
             with contextlib.suppress(OSError):
                 self._path(name).parent.mkdir(parents=True, exist_ok=True)
-                batch = b"%d %d" % (
-                    self._world.group.size,
-                    combine(resolved(gradient.fingerprints)),
-                )
-                write_file(self._path(name), batch, sync=False)
+                ranks, batch = self._world.group.size, combine(resolved(gradient.fingerprints))
+                write_file(self._path(name), b"%d %d" % (ranks, batch), sync=False)
 
     def _read(self, name: str) -> int | None:
         """A recorded batch's fingerprint. None if there is none for this number of ranks."""

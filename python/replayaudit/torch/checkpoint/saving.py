@@ -16,7 +16,6 @@ from pathlib import Path
 from statistics import mode
 from typing import Any
 
-import numpy as np
 import torch
 import xxhash
 from torch import Tensor
@@ -26,11 +25,11 @@ from replayaudit.evidence_pb2 import Checkpoint, File, Lineage
 from replayaudit.group.world import World
 from replayaudit.record import checkpoint, reporting
 from replayaudit.record.files import sync_folder, write_file
-from replayaudit.torch.check.fingerprint import Fingerprint, combine, fingerprint, local
-from replayaudit.torch.checkpoint import copies, metadata, shards
+from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local
+from replayaudit.torch.checkpoint import copies, formats, metadata, shards
 from replayaudit.torch.checkpoint.metadata import Slots
 from replayaudit.torch.checkpoint.shards import Record
-from replayaudit.torch.checkpoint.state import SmallState, State, fingerprints_of, resolved
+from replayaudit.torch.checkpoint.state import TRIES, SmallState, State, resolved
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import refuse
 
@@ -39,25 +38,9 @@ MAX_WRONG_FILES = 8
 
 #: What reading a wrong file, or one of another job, can raise.
 _UNREADABLE = (OSError, RuntimeError, ValueError, LookupError, EOFError, pickle.UnpicklingError)
-#: How often to take a fingerprint that differs. A faulty chip may hash right bytes wrongly, and
-#: that must not taint a good checkpoint.
-_TRIES = 3
 _MOST_GPUS = 128
-#: What must be allowed to unpickle NumPy's numbers and arrays, which schedulers often hold.
-NUMPY_GLOBALS: list[Any] = [
-    np.dtype,
-    np.ndarray,
-    np.float64().__reduce__()[0],
-    np.zeros(0).__reduce__()[0],
-]
-NUMPY_GLOBALS += [type(np.dtype(code)) for code in "?bBhHiIlLefd"]
 
 log = logging.getLogger("replayaudit")
-
-
-def small_state_fingerprint(small_state: SmallState) -> int:
-    """The fingerprint of a `State.small_state()`."""
-    return combine(resolved(fingerprints_of(small_state)))
 
 
 def save(
@@ -191,7 +174,7 @@ def _own_record(key: str, tensor: Tensor, verified: int | None = None) -> Record
 
 def _steady_fingerprint(tensor: Tensor) -> int:
     """The most common of several fingerprints, in case this chip gets one wrong."""
-    return int(mode(resolved([fingerprint(tensor) for _ in range(_TRIES)])))
+    return int(mode(resolved([fingerprint(tensor) for _ in range(TRIES)])))
 
 
 def _pack(
@@ -205,7 +188,7 @@ def _pack(
     try:
         torch.save([dict(small_state), json.dumps(sources), state.layout()], blob)
         again = _unpack(blob.getvalue(), state.device)[0]
-        faithful = any(state.is_true_copy(again, of=small_state) for _ in range(_TRIES))
+        faithful = any(state.is_true_copy(again, of=small_state) for _ in range(TRIES))
     except (*_UNREADABLE, pickle.PicklingError, TypeError, AttributeError) as error:
         problem = (
             "a restart could not load the optimizer's settings or `extra`; keep to tensors, arrays "
@@ -218,8 +201,7 @@ def _pack(
 def _unpack(blob: bytes, device: torch.device) -> Any:
     """Unpickles onto `device`, since the rank that wrote it may have had another GPU index."""
     here = {f"cuda:{index}": str(device) for index in range(_MOST_GPUS)}
-    with torch.serialization.safe_globals(NUMPY_GLOBALS):
-        return torch.load(io.BytesIO(blob), here, weights_only=True)
+    return formats.load(io.BytesIO(blob), map_location=here)
 
 
 def _write(
@@ -290,7 +272,8 @@ def _read_back(
     small &= facts["size_bytes"] + len(manifest) <= checkpoint.MAX_HASHED_BYTES
     files = [shard, *wrong] if small or not shard.matches else wrong
     if writer == 0:
-        files += [_hashed(path / metadata.NAME)] * small
+        if small:
+            files.append(_hashed(path / metadata.NAME))
         files.append(_hashed(path / checkpoint.MANIFEST))
         files[-1].matches = complete and files[-1].digest == xxhash.xxh3_128_hexdigest(manifest)
     for each in files:
@@ -306,7 +289,7 @@ def _holds_verified_state(file: Any, records: list[Record], device: torch.device
         with unwatched():
             return fingerprint(shards.read(file, record).to("cpu" if record.on_cpu else device))
 
-    for _ in range(_TRIES):
+    for _ in range(TRIES):
         found = resolved([take(record) for record in records])
         records = [r for r, each in zip(records, found, strict=True) if each != r.fingerprint]
     return not records

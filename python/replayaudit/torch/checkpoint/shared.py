@@ -24,8 +24,7 @@ from replayaudit.evidence_pb2 import CaseFile, Chip, Grade, Point, Work
 from replayaudit.group.world import World
 from replayaudit.replay.inquest import MAX_SUSPECTS, Finding
 from replayaudit.replay.witnesses import RELAYS
-from replayaudit.torch.check.fingerprint import combine
-from replayaudit.torch.checkpoint.state import State, fingerprints_of, leaves_of, resolved
+from replayaudit.torch.checkpoint.state import State, fingerprint_of, leaves_of
 
 #: In place of a value's fingerprint, if the ranks do not all have the same.
 _DIFFERS = -1
@@ -91,7 +90,7 @@ class SharedValues:
             return "", []
         values = self._candidates(small_state, framework or {})
         keys = {f"{self._stage} {name}": name for name in values}
-        mine = {key: _fingerprint(values[name]) for key, name in keys.items()}
+        mine = {key: fingerprint_of(values[name]) for key, name in keys.items()}
         agreed = json.loads(self._world.side_channel.all_reduce(json.dumps(mine).encode(), _agree))
         for key, name in keys.items():
             if agreed[key] != _DIFFERS and self._first.setdefault(name, mine[key]) != mine[key]:
@@ -170,12 +169,8 @@ def _is_shard(value: Any) -> bool:
     return isinstance(value, DTensor) and not all(p.is_replicate() for p in value.placements)
 
 
-def _fingerprint(value: Any) -> int:
-    return combine(resolved(fingerprints_of(value)))
-
-
 def _steady_fingerprint(value: Any) -> int:
-    return mode(_fingerprint(value) for _ in range(_TRIES if isinstance(value, Tensor) else 1))
+    return mode(fingerprint_of(value) for _ in range(_TRIES if isinstance(value, Tensor) else 1))
 
 
 def _agree(items: list[bytes]) -> bytes:

@@ -8,7 +8,7 @@ import copy
 import random
 import sys
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -18,12 +18,23 @@ from torch import Tensor, nn
 from torch.amp.grad_scaler import GradScaler
 from torch.distributed.tensor import DTensor
 from torch.nn.parallel import DistributedDataParallel
-from torch.utils._pytree import tree_leaves
 
 from replayaudit.digest import draw
-from replayaudit.torch.check.fingerprint import Fingerprint, fingerprint, local, resolve, tensors_in
+from replayaudit.torch.check.fingerprint import (
+    Fingerprint,
+    combine,
+    fingerprint,
+    local,
+    resolve,
+    tensors_in,
+)
 from replayaudit.torch.checkpoint import layouts
 from replayaudit.torch.checkpoint.optimizers import Optimizers
+from replayaudit.torch.internals import WRAPPED, buffers_of, parameters_of, tree_leaves
+
+#: How often to take a fingerprint that differs. A faulty chip may hash right bytes wrongly, and
+#: that must not taint a good checkpoint.
+TRIES = 3
 
 
 class SmallState(dict[str, Any]):
@@ -55,7 +66,7 @@ class State:
         self._modules = _named_modules(models)
         self.modules = list({id(each): each for _, each in self._modules}.values())
         #: The weights as the job has them, so they may be subclasses.
-        self.parameters: dict[str, Tensor] = self._named("_parameters")
+        self.parameters: dict[str, Tensor] = self._named(parameters_of)
         if not self.parameters:
             raise ValueError("give the audit a model that has parameters")
         if any(map(nn.parameter.is_lazy, self.parameters.values())):
@@ -119,7 +130,7 @@ class State:
         return layouts.plain_parts(tensors)
 
     def buffers(self) -> dict[str, Tensor]:
-        return layouts.plain_parts(self._named("_buffers"))
+        return layouts.plain_parts(self._named(buffers_of))
 
     def persistent_buffers(self) -> dict[str, Tensor]:
         """Those of `buffers` that a `state_dict` has."""
@@ -214,10 +225,8 @@ class State:
         The checks watch the job's own tensors, and would not see a copy go wrong. The second
         comparison is for a chip that got the fingerprints wrong, and not the values.
         """
-        found = resolved(fingerprints_of(values))
-        return found == resolved(of.originals) or found == resolved(
-            fingerprints_of(self._live_small_state())
-        )
+        found, original = fingerprint_of(values), combine(resolved(of.originals))
+        return found == original or found == fingerprint_of(self._live_small_state())
 
     def _live_small_state(self) -> dict[str, Any]:
         return {
@@ -281,11 +290,11 @@ class State:
                 raise ValueError(f"its {name} is another kind of tensor")
         self._optimizers.set_layout(layout["optimizers"])
 
-    def _named(self, kind: str) -> dict[str, Tensor]:
-        """The `_parameters` or `_buffers` of all modules. A tied tensor has its first name."""
+    def _named(self, held_by: Callable[[nn.Module], dict[str, Any]]) -> dict[str, Tensor]:
+        """The parameters or the buffers of all modules. A tied tensor has its first name."""
         named: dict[int, tuple[str, Tensor]] = {}
         for prefix, module in self._modules:
-            for name, tensor in getattr(module, kind).items():
+            for name, tensor in held_by(module).items():
                 if tensor is not None:
                     named.setdefault(id(tensor), (prefix + name, tensor))
         return dict(named.values())
@@ -307,7 +316,7 @@ class State:
             if not (name in saved and name in live and _fits(saved[name], local(live[name]))):
                 key = name.rpartition(".")[2]
                 owner = modules[name.removesuffix(key)]
-                owner._buffers[key] = saved[name].clone() if name in saved else None
+                buffers_of(owner)[key] = saved[name].clone() if name in saved else None
 
 
 class Variables:
@@ -379,10 +388,15 @@ def fingerprints_of(value: Any) -> list[Fingerprint]:
     return [draw(repr(value))] if isinstance(value, int | float | str | bytes) else []
 
 
+def fingerprint_of(value: Any) -> int:
+    """One number for all of `fingerprints_of`. It waits for the device."""
+    return combine(resolved(fingerprints_of(value)))
+
+
 def first_difference(one: Mapping[str, Any], other: Mapping[str, Any]) -> str:
     """The name of a value that differs between two nested mappings, or ""."""
     ones, others = (
-        {(name, *resolved(fingerprints_of(leaf))) for name, leaf in leaves_of("", each)}
+        {(name, fingerprint_of(leaf)) for name, leaf in leaves_of("", each)}
         for each in (one, other)
     )
     return min((str(name) for name, *_ in ones ^ others), default="")
@@ -403,12 +417,12 @@ def _named_modules(models: Sequence[nn.Module]) -> list[tuple[str, nn.Module]]:
     def walk(prefix: str, module: nn.Module) -> Iterator[tuple[str, nn.Module]]:
         yield prefix, module
         for name, child in module.named_children():
-            wrapped = name in ("_orig_mod", "_checkpoint_wrapped_module")
-            wrapped |= isinstance(module, DistributedDataParallel)
+            wrapped = name in WRAPPED or isinstance(module, DistributedDataParallel)
             yield from walk(prefix if wrapped else f"{prefix}{name}.", child)
 
     modules = [each for model in models for each in walk("", model)]
-    held = {(p + n, id(t)) for p, m in modules for n, t in (m._parameters | m._buffers).items()}
+    tensors = [(prefix, parameters_of(each) | buffers_of(each)) for prefix, each in modules]
+    held = {(prefix + name, id(t)) for prefix, named in tensors for name, t in named.items()}
     if len(dict(held)) == len(held):
         return modules
     return [each for index, model in enumerate(models) for each in walk(f"{index}.", model)]

@@ -18,6 +18,7 @@ import numpy as np
 import torch
 from torch import Tensor
 
+from replayaudit.torch import internals
 from replayaudit.torch.check.products import native
 
 #: In the order in which `matmul` of checksums.c numbers them.
@@ -46,7 +47,7 @@ def _packed(x: Tensor) -> Tensor:
 @functools.cache
 def _api() -> tuple[Any, ctypes.c_void_p] | None:
     """oneDNN's functions, and a CPU engine."""
-    if not torch.ops.mkldnn._is_mkldnn_bf16_supported():
+    if not internals.onednn_has_bfloat16():
         return None
     path = Path(torch.__file__).parent / "lib/libtorch_cpu.so"
     names = [f"dnnl_{name}" for name in _FUNCTIONS.split()]
