@@ -101,7 +101,7 @@ lock:
 	$(PYTHON) -m venv --clear build/lock
 	build/lock/bin/pip install -q '.[dev]' hatchling editables
 	build/lock/bin/pip freeze --exclude replayaudit > requirements.lock
-	build/lock/bin/pip install -q '.[torch,llama,trainer]' sdcguard torchao
+	build/lock/bin/pip install -q '.[trainer]' sdcguard torchao
 	build/lock/bin/pip freeze --exclude replayaudit | grep -viE '^(nvidia|cuda|triton)' \
 		| grep -vxFf requirements.lock > requirements-torch.lock
 
@@ -230,7 +230,7 @@ scale: all
 	done
 
 # The one command for a machine with a GPU; see docs/limits.md. Without one it rehearses on the CPU.
-# To use your own PyTorch, pip install this package beside it: make gpu-check WITH=python3
+# To use your own PyTorch, run `pip install -e .` beside it: make gpu-check WITH=python3
 .PHONY: gpu-check
 gpu-check: $(if $(WITH),,torch)
 	$(or $(WITH),.venv/bin/python) bench/gpu_check.py $(ARGS)

@@ -45,7 +45,7 @@ func trainersFor(s *scenario.Scenario, binary string) ([]trainer, error) {
 		if r.UsesTorch() {
 			const probe = "import importlib.util as u, sys; sys.exit(not (u.find_spec('torch') and u.find_spec('transformers')))"
 			if exec.Command(python, "-c", probe).Run() != nil {
-				return nil, fmt.Errorf("run %q needs PyTorch; in the repository run 'make torch', or pip install '.[llama]'", r.ID)
+				return nil, fmt.Errorf("run %q needs PyTorch; run it from a checkout, after 'make torch'", r.ID)
 			}
 		}
 		trainers = append(trainers, standin{python})

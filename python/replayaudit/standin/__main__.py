@@ -72,6 +72,8 @@ def run(args: argparse.Namespace) -> int:
     config = Config.load(args.job)
     if "TORCHELASTIC_RUN_ID" in os.environ:
         fill_in_from_torchrun(args, config)
+    if config.uses_torch and not Path(__file__).with_name("gloo.py").exists():
+        raise ValueError("a Llama or the torch exchange needs a checkout, and `make torch`")
     host = host_of(args, config)
     printing = threading.Lock()
 
