@@ -13,7 +13,7 @@ from replayaudit.standin import checks, data
 from replayaudit.standin.config import Config
 from replayaudit.standin.model import Model
 from replayaudit.standin.worker import FINISHED, STOPPED
-from tests.exact.test_audit import Run, fault
+from tests.exact.runs import Run, fault
 
 CONFIG = Config(width=16, layers=2, rows=8, micro_batches=2, features=["momentum", "dropout"])
 

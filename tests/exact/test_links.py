@@ -16,7 +16,7 @@ from replayaudit.group.side_channel import SideChannel
 from replayaudit.replay import links
 from replayaudit.standin.exchange import Butterfly
 from replayaudit.standin.worker import FINISHED, STOPPED
-from tests.exact.test_audit import Run, fault
+from tests.exact.runs import Run, fault
 from tests.library.test_exchange import on_all
 
 NAMES = itertools.count()

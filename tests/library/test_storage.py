@@ -19,7 +19,7 @@ from replayaudit.evidence_pb2 import (
     Work,
 )
 from replayaudit.record import checkpoint, spool
-from tests.exact.test_audit import Run
+from tests.exact.runs import Run
 
 
 def records(folder):

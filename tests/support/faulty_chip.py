@@ -1,13 +1,12 @@
 """A faulty chip that knows nothing of the audit, and the start of a rank that runs on one."""
 
 import contextlib
-import os
 
 import torch
 from torch._subclasses import FakeTensor
 from torch.utils._python_dispatch import TorchDispatchMode
 
-from replayaudit.standin import gloo
+from tests.support.ranks import start_rank
 
 RANKS = 3
 
@@ -38,9 +37,5 @@ class Chip(TorchDispatchMode):
 
 def join(rank, coordinator, root, hosts):
     """Makes this process a rank on a host such as h1.TEST, which no other test has."""
-    os.environ["REPLAYAUDIT_HOST"] = f"{hosts}{rank}.{root.name}"
-    os.environ["REPLAYAUDIT_SPOOL"] = str(root / "spools")
-    torch.use_deterministic_algorithms(True)
-    torch.set_num_threads(1)
+    start_rank(rank, coordinator, root, RANKS, f"{hosts}{rank}.{root.name}")
     torch.manual_seed(0)
-    gloo.connect(coordinator, rank, RANKS)

@@ -1,10 +1,14 @@
 """Runs a function as the ranks of a job, each in its own process."""
 
 import multiprocessing
+import os
 import time
 import traceback
 from multiprocessing.connection import wait
 
+import torch
+
+from replayaudit.standin import gloo
 from replayaudit.standin.local import free_address
 
 PATIENCE_S = 180
@@ -35,6 +39,14 @@ def on_ranks(count, function, *args):
         for process in ranks.values():
             process.kill()
             process.join()
+
+
+def start_rank(rank, coordinator, root, ranks=3, host="h{rank}"):
+    """Makes this process a rank that can be audited, on a host of its own that spools in `root`."""
+    os.environ |= {"REPLAYAUDIT_HOST": host, "REPLAYAUDIT_SPOOL": f"{root}/spools"}
+    torch.use_deterministic_algorithms(True)
+    torch.set_num_threads(1)
+    gloo.connect(coordinator, rank, ranks)
 
 
 def _answer(pipe, function, *args):

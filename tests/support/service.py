@@ -7,9 +7,15 @@ import sys
 import time
 from pathlib import Path
 
+from replayaudit.evidence_pb2 import Evidence
 from replayaudit.standin.local import free_address
 
 BINARY = str(Path(sys.executable).with_name("replayaudit"))
+
+
+def spooled(folder, hosts="*"):
+    """The records that no agent has sent yet, from the hosts' spools in this folder."""
+    return [Evidence.FromString(p.read_bytes()[8:]) for p in folder.glob(f"{hosts}/outbox/*")]
 
 
 class Service:

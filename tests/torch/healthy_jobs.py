@@ -22,10 +22,10 @@ from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
 from torch.utils.checkpoint import checkpoint
 
 from replayaudit.evidence_pb2 import Evidence, Grade
-from replayaudit.standin import gloo, llama
+from replayaudit.standin import llama
 from replayaudit.standin.torch_memory import bits, tensors_in
 from replayaudit.torch import Audit
-from tests.support.ranks import on_ranks
+from tests.support.ranks import on_ranks, start_rank
 
 STEPS = 8
 #: Each habit, and the share of jobs that have it.
@@ -104,12 +104,9 @@ def recomputed(forward):
 def train(rank, coordinator, seed, root):
     """Returns the bytes that it ends on, and if it is audited in `root`, what the audit said."""
     ranks, parallel, habits = drawn(seed)
-    os.environ |= {"REPLAYAUDIT_HOST": f"h{{rank}}.{seed}", "REPLAYAUDIT_SPOOL": f"{root}/spools"}
     os.environ["TORCHINDUCTOR_COMPILE_THREADS"] = "1"
     torch._dynamo.config.skip_fwd_side_effects_in_bwd_under_checkpoint = True
-    torch.use_deterministic_algorithms(True)
-    torch.set_num_threads(1)
-    gloo.connect(coordinator, rank, ranks)
+    start_rank(rank, coordinator, root, ranks, f"h{rank}.{seed}")
     model = build(seed, ranks, parallel, habits)
     trained = [each for each in model.parameters() if each.requires_grad]
     matrices = [each for each in trained if each.dim() == 2 and "Muon" in habits]

@@ -9,7 +9,7 @@ from replayaudit.torch.record.call import Call
 from replayaudit.torch.replay import bundle
 from tests.support.ranks import on_ranks
 from tests.support.service import BINARY
-from tests.torch.test_llama import Job, fault
+from tests.torch.llama_jobs import Job, fault
 
 
 def reproduce_on(_rank, _coordinator, chip, plan, path):

@@ -2,16 +2,14 @@
 
 import ctypes
 import functools
-import os
 
 import torch
 from torch import nn
 from torch._inductor.codecache import CppPythonBindingsCodeCache as Kernels
 
-from replayaudit.standin import gloo
 from replayaudit.standin.torch_memory import bits
 from replayaudit.torch import Audit, StoppedError
-from tests.support.ranks import on_ranks
+from tests.support.ranks import on_ranks, start_rank
 
 HUGE = b"\x7e" * 16
 
@@ -21,11 +19,8 @@ def job(rank, coordinator, root, reads_past, steps):
 
     Whether Inductor's own code reads past an input depends on the processor, so that is staged.
     """
-    os.environ |= {"REPLAYAUDIT_HOST": "h{rank}", "REPLAYAUDIT_SPOOL": str(root / "spools")}
-    torch.use_deterministic_algorithms(True)
-    torch.set_num_threads(1)
+    start_rank(rank, coordinator, root)
     torch.manual_seed(0)
-    gloo.connect(coordinator, rank, 3)
     due, load = [], Kernels.load_pybinding_async.__func__
 
     def run(kernel, source, *rest):

@@ -9,13 +9,12 @@ from torch import nn
 from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
 
-from replayaudit.evidence_pb2 import Evidence
 from replayaudit.replay.ruling import rule
 from replayaudit.replay.witnesses import cases_of
-from replayaudit.standin import gloo
 from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.torch import Audit
-from tests.support.ranks import on_ranks
+from tests.support.ranks import on_ranks, start_rank
+from tests.support.service import spooled
 
 RANKS = 4
 
@@ -38,13 +37,10 @@ def route(batch):
 
 def job(rank, coordinator, root, where):
     """Returns the error that ended it, or "finished"."""
-    os.environ |= {"REPLAYAUDIT_HOST": "h{rank}", "REPLAYAUDIT_SPOOL": str(root / "spools")}
     if rank == 1:
         os.environ["LACKS_KERNEL" if where == "crashing witness" else "OTHER_BUILD"] = "1"
-    torch.use_deterministic_algorithms(True)
-    torch.set_num_threads(1)
+    start_rank(rank, coordinator, root, RANKS)
     torch.manual_seed(0)
-    gloo.connect(coordinator, rank, RANKS)
     inner = nn.Linear(16, 16)
     model = fully_shard(inner) if "shard" in where else DistributedDataParallel(inner)
     optimizer = torch.optim.SGD(model.parameters(), 0.5)
@@ -95,9 +91,8 @@ def run(root, where, *faults):
     """Returns how the job ended, and the hosts that all its evidence together convicts."""
     (root / "faults.json").write_text(json.dumps({"corruptions": faults}))
     ending, cases = on_ranks(RANKS, job, root, where)[1], []
-    for path in root.glob("spools/*/outbox/*"):
-        record = Evidence.FromString(path.read_bytes()[8:])
-        cases += [*record.case_file.claims, *[record.claim] * record.HasField("claim")]
+    for record in spooled(root / "spools"):
+        cases += [record.claim] if record.HasField("claim") else record.case_file.claims
     rulings = (rule(case.claims, ()) for case in cases_of(cases))
     return ending, {claim.chip.host for ruling in rulings for claim in ruling.convicted}
 

@@ -10,10 +10,10 @@ from torch.distributed.tensor import DTensor
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from replayaudit import Chip
-from replayaudit.evidence_pb2 import Evidence
 from replayaudit.standin import gloo
 from replayaudit.torch import Audit
 from tests.support.ranks import on_ranks
+from tests.support.service import spooled
 
 
 class BadCopy(TorchDispatchMode):
@@ -65,7 +65,7 @@ def job(rank, coordinator, root, copy):
 @pytest.mark.parametrize("copy", ["_foreach_copy_", "split_with_sizes_copy", "chunk_cat"])
 def test_a_bad_copy_to_or_from_a_buffer_is_not_applied(tmp_path, copy):
     assert on_ranks(3, job, tmp_path / "bad", copy) == on_ranks(3, job, tmp_path / "sound", None)
-    records = (Evidence.FromString(p.read_bytes()[8:]) for p in tmp_path.glob("bad/h*/outbox/*"))
+    records = spooled(tmp_path / "bad", "h*")
     cases = [each.case_file for each in records if each.HasField("case_file")]
     assert {chip.host for case in cases for chip in case.suspects} == {"h1"}
     assert not any(case.claims for case in cases)

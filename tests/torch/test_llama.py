@@ -1,116 +1,27 @@
 """A Llama under each kind of parallelism, on real processes, judged by a real service."""
 
 import json
-import os
-import uuid
 from unittest.mock import Mock
 from zipfile import ZipFile
 
 import pytest
 
-from replayaudit import PeerLostError
-from replayaudit.digest import draw
-from replayaudit.evidence_pb2 import Evidence
-from replayaudit.standin.config import Config
-from replayaudit.standin.llama_worker import LlamaWorker
-from replayaudit.standin.local import Record
-from replayaudit.standin.worker import FINISHED, PEER_LOST, STOPPED, Host
+from replayaudit.standin.worker import FINISHED, PEER_LOST, STOPPED
 from tests.support.keys import fix_key
-from tests.support.ranks import on_ranks
+from tests.support.service import spooled
+from tests.torch.llama_jobs import PARALLEL, Job, fault, final, spare_from_samples
 
-PARALLEL = ["ddp", "fsdp", "hsdp", "tp", "pp"]
 LARGE = {"output": "activation", "bits": [30]}
-#: Bits are scaled to the type, so these are both the top bit of the exponent.
-LARGE_IN_BFLOAT16 = {"output": "activation", "bits": [28]}
 #: It is far inside any tolerance, and in a weight's gradient it cannot be rounded away at once.
 LOWEST = {"output": "weight_grad", "bits": [0], "elements": 64}
 
 
-def chip(rank, coordinator, config, spools, faults, mortal, resume, verify):
-    os.environ["REPLAYAUDIT_VERIFY"] = str(verify or "")
-    slot, index = divmod(rank, config.workers_per_host)
-    name, lines = f"{'v' if verify else 'h'}{slot}", []
-    host = Host(
-        name=name,
-        slot=slot,
-        coordinator=coordinator,
-        spool=spools / name,
-        resume=resume,
-        faults=faults,
-    )
-
-    def output(line):
-        lines.append(line)
-        if mortal and line["kind"] == "replay_started":
-            raise PeerLostError("as if the job had been killed")
-
-    try:
-        return LlamaWorker(config, host, index, output).run(), lines
-    except SystemExit as proved:
-        return proved.code, lines
-
-
-class Job:
-    def __init__(self, root, service, parallel, **keys):
-        self.root, self.service, self.run = root, service, uuid.uuid4().hex
-        self.keys = {
-            **{"id": self.run, "workload": "llama", "parallel": parallel, "layers": 1, "steps": 4},
-            **{"hosts": 4 if parallel == "hsdp" else 3, "micro_batches": 2, "checkpoint_every": 2},
-            **{"features": ["dropout", "grad_clip"], "folder": str(root / "run"), **keys},
-        }
-
-    def train(self, *corruptions, resume=None, verify=None, mortal=False, **keys):
-        config, faults = Config(**self.keys | keys), self.root / f"{uuid.uuid4().hex}.json"
-        faults.write_text(json.dumps({"corruptions": corruptions}))
-        paths = [name and self.root / "run" / name for name in (resume, verify)]
-        results = on_ranks(config.chips, chip, config, self.root / "spools", faults, mortal, *paths)
-        if config.audit != "off":
-            self.service.catch_up(self.root / "spools")
-        lines = [line for _, printed in results for line in printed]
-        record = Record({code for code, _ in results}, lines)
-        assert {line["id"] for line in record.of("injected")} == {c["id"] for c in corruptions}
-        return record
-
-    def unaudited(self):
-        return final(self.train(audit="off", folder=str(self.root / "off")))
-
-    @property
-    def named(self):
-        return self.service.named(self.run)
-
-    @property
-    def suspects(self):
-        (run,) = json.loads(self.service.command("status", self.run, "--json").stdout)["runs"]
-        return {chip["name"] for case in run.get("unresolved", ()) for chip in case["suspects"]}
-
-    @property
-    def grades(self):
-        return self.service.grades(self.run)
-
-
-def fault(chip, step, **how):
-    return {"id": chip, "chips": [chip], "steps": [step], **how}
-
-
-def spare_from_samples(job, step):
-    """Gives the run a key whose sample leaves this step alone."""
-    keys = (bytes([n]) * 16 for n in range(256))
-    (job.root / "run").mkdir()
-    (job.root / "run" / "key").write_bytes(
-        next(key for key in keys if draw(key, "sample", 0) % 100 != step)
-    )
-
-
-def final(record):
-    assert record.codes == {FINISHED}
-    return record.of("finished")[0]["sha256"]
-
-
 @pytest.mark.parametrize("parallel", PARALLEL)
-def test_a_faulty_chip_is_named_and_the_job_ends_as_if_unaudited(tmp_path, service, parallel):
+@pytest.mark.parametrize("bit", [28, 30], ids=["exponent", "sign"])  # Bits are scaled to the type.
+def test_a_faulty_chip_is_named_and_the_job_ends_as_if_unaudited(tmp_path, service, parallel, bit):
     job = Job(tmp_path, service, parallel, dtype="bfloat16", anomalies={"2": "overflow"})
     expected = job.unaudited()
-    assert job.train(fault("h1w0", 4, **LARGE_IN_BFLOAT16)).codes == {STOPPED}
+    assert job.train(fault("h1w0", 4, output="activation", bits=[bit])).codes == {STOPPED}
     assert job.named == [("h1w0", 4)]
     assert job.grades == {f"attempt-1-step-{step}": "screened" for step in (0, 2, 3)}
     service.repair("h1w0")
@@ -346,7 +257,7 @@ def test_it_takes_two_replays_to_name_the_auditor_of_a_sharded_update(tmp_path, 
     spools, job.service = tmp_path / "spools", Mock()  # so that the evidence stays to be read
     every_replay = {"during": "replay", "replay_rate": 1, "on_recompute": "identical"}
     job.train(fault("h1w0", 2, output="evidence", **every_replay))
-    records = (Evidence.FromString(path.read_bytes()[8:]) for path in spools.glob("h0/outbox/*"))
+    records = spooled(spools, "h0")
     case_files = [record.case_file for record in records if record.HasField("case_file")]
     assert case_files
     for case_file in case_files:
@@ -474,24 +385,6 @@ def test_verify_finds_what_the_screen_misses(tmp_path, service, parallel, how, n
     clean = [name for name, grade in job.grades.items() if grade == "clean"]
     assert clean == ["attempt-1-step-2-verified"]
     assert "attempt-1-step-2" in service.command("resume", job.run, "--accept", "screened").stdout
-
-
-@pytest.mark.parametrize("parallel", PARALLEL)
-def test_a_sign_flipped_in_bfloat16_is_named_in_its_step(tmp_path, service, parallel):
-    job = Job(tmp_path, service, parallel, dtype="bfloat16", anomalies={"2": "overflow"})
-    expected = job.unaudited()
-    assert job.train(fault("h1w0", 4, output="activation", bits=[30])).codes == {STOPPED}
-    assert job.named == [("h1w0", 4)]
-    assert job.grades == {f"attempt-1-step-{step}": "screened" for step in (0, 2, 3)}
-    service.repair("h1w0")
-    assert final(job.train(resume="attempt-1-step-3")) == expected
-
-
-def test_a_sign_flipped_in_bfloat16_is_named_at_the_latest_by_verify(tmp_path, service):
-    job = Job(tmp_path, service, "tp", dtype="bfloat16", anomalies={"2": "overflow"})
-    if job.train(fault("h1w0", 4, output="activation", bits=[30])).codes == {FINISHED}:
-        assert job.train(verify="attempt-1-step-4").codes == {STOPPED}
-    assert job.named == [("h1w0", 4)]
 
 
 def test_a_faulty_verifier_gets_nobody_named_and_nothing_certified(tmp_path, service):

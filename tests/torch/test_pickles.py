@@ -11,9 +11,8 @@ from torch.distributed import distributed_c10d
 from torch.distributed.checkpoint.metadata import BytesStorageMetadata
 from torch.nn.parallel import DistributedDataParallel
 
-from replayaudit.standin import gloo
 from replayaudit.torch import Audit
-from tests.support.ranks import on_ranks
+from tests.support.ranks import on_ranks, start_rank
 
 
 class Trap:
@@ -28,12 +27,9 @@ class Trap:
 
 def job(rank, coordinator, root, resume=None):
     """Returns the error that ended it, if any."""
-    os.environ |= {"REPLAYAUDIT_HOST": "h{rank}", "REPLAYAUDIT_SPOOL": str(root / "spools")}
     # Every object collective of PyTorch unpickles with this.
     distributed_c10d._unpickler = lambda _: pytest.exit("a peer's pickle was loaded")
-    torch.use_deterministic_algorithms(True)
-    torch.set_num_threads(1)
-    gloo.connect(coordinator, rank, 3)
+    start_rank(rank, coordinator, root)
     model = DistributedDataParallel(nn.Linear(4, 4))
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
     try:

@@ -15,15 +15,14 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.utils._python_dispatch import TorchDispatchMode
 from torch.utils.flop_counter import FlopCounterMode
 
-from replayaudit.evidence_pb2 import Evidence
 from replayaudit.record import checkpoint
-from replayaudit.standin import gloo
 from replayaudit.standin.torch_injector import TorchInjector
 from replayaudit.torch import Audit, StoppedError
 from replayaudit.torch.check import fingerprint
 from replayaudit.torch.check.fingerprint import local
 from replayaudit.torch.checkpoint import shards
-from tests.support.ranks import on_ranks
+from tests.support.ranks import on_ranks, start_rank
+from tests.support.service import spooled
 
 #: A defective chip always gets this number wrong, in the same way.
 UNLUCKY = 1.25
@@ -53,14 +52,13 @@ def spoil_fingerprints(when):
 
 def job(rank, coordinator, root, flaw, resume=None):
     """Returns the error that ended it, or else its weights."""
-    os.environ |= {"REPLAYAUDIT_HOST": "h{rank}", "REPLAYAUDIT_SPOOL": str(root / "spools")}
+    start_rank(rank, coordinator, root)
     os.environ["ODD_KERNEL"] = str(int(flaw == "kernel" and rank == 1))
     os.environ["ODD_FOR_FIVE"] = str(int(flaw == "shape" and rank == 1))
     os.environ["ODD_IF_UNLUCKY"] = str(int(flaw == "rare kernel" and rank == 1))
     torch.use_deterministic_algorithms(flaw != "nondeterministic")
     torch.set_num_threads(1 + (flaw == "threads" and rank == 1))
     torch.manual_seed(0)
-    gloo.connect(coordinator, rank, 3)
     inner = nn.Sequential(nn.Linear(8, 8), nn.BatchNorm1d(8), nn.Dropout(), nn.Linear(8, 1))
     model = fully_shard(inner) if flaw in ("clamps", "edits") else DistributedDataParallel(inner)
     if flaw == "clashes":
@@ -131,8 +129,7 @@ def job(rank, coordinator, root, flaw, resume=None):
 def test_it_is_refused(tmp_path, flaw, advice):
     for error in on_ranks(3, job, tmp_path, flaw):
         assert advice in error
-    for path in tmp_path.glob("spools/*/outbox/*"):
-        assert Evidence.FromString(path.read_bytes()[8:]).HasField("report")
+    assert all(record.HasField("report") for record in spooled(tmp_path / "spools"))
 
 
 @pytest.mark.parametrize(
@@ -140,8 +137,7 @@ def test_it_is_refused(tmp_path, flaw, advice):
 )
 def test_it_needs_no_refusal_and_raises_no_alarm(tmp_path, habit):
     assert all(isinstance(weights, dict) for weights in on_ranks(3, job, tmp_path, habit))
-    for path in tmp_path.glob("spools/*/outbox/*"):
-        assert Evidence.FromString(path.read_bytes()[8:]).HasField("report")
+    assert all(record.HasField("report") for record in spooled(tmp_path / "spools"))
 
 
 def test_a_defect_that_always_repeats_is_not_taken_for_another_kernel(tmp_path):
@@ -155,8 +151,7 @@ def test_one_that_comes_after_the_kernel_has_matched_names_its_chip(tmp_path):
 def test_a_custom_kernel_that_differs_only_on_rare_numbers_names_nobody(tmp_path):
     for error in on_ranks(3, job, tmp_path, "rare kernel"):
         assert "not PyTorch's own" in error
-    for path in tmp_path.glob("spools/*/outbox/*"):
-        record = Evidence.FromString(path.read_bytes()[8:])
+    for record in spooled(tmp_path / "spools"):
         assert not any(claim.replay for claim in [record.claim, *record.case_file.claims])
 
 
@@ -173,11 +168,8 @@ def test_a_wrong_print_of_a_right_state_changes_no_weight_and_shows_only_its_chi
 
 def misprint(rank, coordinator, root, period):
     """Shards, with every step sampled. Rank 1 gets one print in `period` wrong, wherever it is."""
-    os.environ |= {"REPLAYAUDIT_HOST": "h{rank}", "REPLAYAUDIT_SPOOL": str(root / "spools")}
-    torch.use_deterministic_algorithms(True)
-    torch.set_num_threads(1)
+    start_rank(rank, coordinator, root, 4)
     torch.manual_seed(0)
-    gloo.connect(coordinator, rank, 4)
     model = fully_shard(nn.Linear(8, 8))
     optimizer = torch.optim.AdamW(model.parameters())
     options = {"replay_share": 1, "checkpoint_every": 2, "on_error": "continue"}
@@ -199,17 +191,14 @@ def test_wrong_prints_anywhere_change_no_weight_and_name_no_other_chip(tmp_path,
     sound = on_ranks(4, misprint, tmp_path / "sound", 10**9)
     for got, expected in zip(on_ranks(4, misprint, tmp_path, period), sound, strict=True):
         assert got[0] == expected[0] and all("h1" in serial for serial in got[1])
-    records = (Evidence.FromString(p.read_bytes()[8:]) for p in tmp_path.glob("spools/*/outbox/*"))
+    records = spooled(tmp_path / "spools")
     files = [file for record in records for file in record.report.checkpoint.files]
     assert files and all(file.matches for file in files)
 
 
 def accumulate(rank, coordinator, root):
     """Independent stages that keep their gradients from step to step. Rank 1 errs in step 3."""
-    os.environ |= {"REPLAYAUDIT_HOST": "h{rank}", "REPLAYAUDIT_SPOOL": str(root / "spools")}
-    torch.use_deterministic_algorithms(True)
-    torch.set_num_threads(1)
-    gloo.connect(coordinator, rank, 3)
+    start_rank(rank, coordinator, root)
     model = nn.ModuleDict({f"stage{rank}": nn.Linear(8, 8)})
     optimizer = torch.optim.SGD(model.parameters(), 0.01)
     inner_mode = TorchInjector(root / "faults.json", f"h{rank}").working

@@ -14,14 +14,13 @@ from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
 from torch.distributed.tensor import DTensor
 from torch.nn.parallel import DistributedDataParallel
 
-from replayaudit.evidence_pb2 import Evidence
 from replayaudit.record import checkpoint
-from replayaudit.standin import gloo
 from replayaudit.torch import Audit
 from replayaudit.torch.check.fingerprint import fingerprint, local
 from replayaudit.torch.checkpoint import saving, shards
 from replayaudit.torch.checkpoint.state import State
-from tests.support.ranks import on_ranks
+from tests.support.ranks import on_ranks, start_rank
+from tests.support.service import spooled
 from tests.torch import state_jobs
 from tests.torch.state_jobs import RANKS, WIDTH
 
@@ -52,14 +51,6 @@ LIBRARIES = {
 }
 
 
-def connect(rank, coordinator, root, ranks=RANKS, **variables):
-    os.environ |= {"REPLAYAUDIT_HOST": "h{rank}", "REPLAYAUDIT_SPOOL": str(root / "spools")}
-    os.environ |= variables
-    torch.use_deterministic_algorithms(True)
-    torch.set_num_threads(1)
-    gloo.connect(coordinator, rank, ranks)
-
-
 def any_world(root):
     model = DistributedDataParallel(nn.Linear(1, 1))
     optimizer = torch.optim.SGD(model.parameters())
@@ -87,7 +78,7 @@ def train(model, optimizer, steps):
 
 
 def restart_each(rank, coordinator, root, jobs):
-    connect(rank, coordinator, root)
+    start_rank(rank, coordinator, root, RANKS)
     world = any_world(root)
     for name, expected in jobs.items():
         torch.compiler.set_stance("default" if name == "compiled" else "force_eager")
@@ -188,13 +179,13 @@ def flip(path, at):
 
 
 def reported(root, path):
-    records = (Evidence.FromString(p.read_bytes()[8:]) for p in root.glob("spools/h0/outbox/*.ev"))
+    records = spooled(root / "spools", "h0")
     [files] = (r.report.checkpoint.files for r in records if r.report.checkpoint.path == str(path))
     return {file.name: file.matches for file in files}
 
 
 def write_wrongly(rank, coordinator, root):
-    connect(rank, coordinator, root)
+    start_rank(rank, coordinator, root, RANKS)
     checkpoint.MAX_HASHED_BYTES = 0
     world, (model, optimizer) = any_world(root), state_jobs.uneven_fsdp(rank)
     state = State([model], [optimizer], {})
@@ -223,7 +214,7 @@ def test_the_report_of_a_large_checkpoint_lists_only_the_manifest_and_what_is_wr
 
 
 def load_damaged(rank, coordinator, root):
-    connect(rank, coordinator, root)
+    start_rank(rank, coordinator, root, RANKS)
     world, (model, optimizer) = any_world(root), state_jobs.hsdp(rank)
     state = State([model], [optimizer], {})
     save(world, state, root / "older")
@@ -265,7 +256,8 @@ def test_ranks_find_any_damage_before_they_load_and_one_host_cannot_condemn_a_ch
 
 def audited(rank, coordinator, root, address):
     """Returns the step that it began at, and its final state."""
-    connect(rank, coordinator, root, 3, REPLAYAUDIT_SERVICE=address, REPLAYAUDIT_ACCEPT="screened")
+    os.environ |= {"REPLAYAUDIT_SERVICE": address, "REPLAYAUDIT_ACCEPT": "screened"}
+    start_rank(rank, coordinator, root)
     checkpoint.MAX_HASHED_BYTES = 0  # so that the service sees only the manifests
     torch.manual_seed(0)
     model, optimizer = state_jobs.uneven_fsdp(rank)

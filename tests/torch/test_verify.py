@@ -10,10 +10,9 @@ from torch import nn
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from replayaudit.digest import draw
-from replayaudit.evidence_pb2 import Evidence
-from replayaudit.standin import gloo
 from replayaudit.torch import Audit, StoppedError
-from tests.support.ranks import on_ranks
+from tests.support.ranks import on_ranks, start_rank
+from tests.support.service import spooled
 
 
 @torch.library.custom_op("tests::third", mutates_args=())
@@ -42,12 +41,9 @@ class FlipOnce(TorchDispatchMode):
 
 def job(rank, coordinator, root, flaw, verify, by_rank):
     """Four steps on replicas. Returns why it stopped, or "" if it did not."""
-    os.environ |= {"REPLAYAUDIT_HOST": f"{'v' if verify else 'h'}{rank}", "FLAW": str(flaw)}
-    os.environ["REPLAYAUDIT_SPOOL"] = str(root / "spools")
-    torch.use_deterministic_algorithms(True)
-    torch.set_num_threads(1)
+    os.environ["FLAW"] = str(flaw)
+    start_rank(rank, coordinator, root, host="v{rank}" if verify else "h{rank}")
     torch.manual_seed(0)
-    gloo.connect(coordinator, rank, 3)
     model = nn.Linear(8, 8)
     model.register_buffer("ones", torch.ones(5, dtype=torch.int64))
     model.register_buffer("total", torch.zeros(8))
@@ -108,8 +104,7 @@ def run(root, flaw="", verify=0, by_rank=True):
 
 
 def accusations(root):
-    records = (Evidence.FromString(p.read_bytes()[8:]) for p in root.glob("spools/*/outbox/*"))
-    return [record for record in records if not record.HasField("report")]
+    return [record for record in spooled(root / "spools") if not record.HasField("report")]
 
 
 def test_nothing_on_the_verifiers_side_is_held_against_a_sound_run(tmp_path):

@@ -2,15 +2,8 @@
 
 import pytest
 
-from tests.torch.test_llama import (
-    FINISHED,
-    PARALLEL,
-    STOPPED,
-    Job,
-    fault,
-    final,
-    spare_from_samples,
-)
+from replayaudit.standin.worker import FINISHED, STOPPED
+from tests.torch.llama_jobs import PARALLEL, Job, fault, final, spare_from_samples
 
 FLIPS = [(each, "weight_grad", 1) for each in ("ddp", "tp", "pp")]
 FLIPS += [(each, "weight_grad", 64) for each in PARALLEL]

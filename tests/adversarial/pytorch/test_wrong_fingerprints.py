@@ -2,8 +2,9 @@
 
 import pytest
 
+from replayaudit.standin.worker import STOPPED
 from tests.support.keys import fix_key
-from tests.torch.test_llama import STOPPED, Job, final
+from tests.torch.llama_jobs import Job, final
 
 pytestmark = [
     pytest.mark.parametrize("key", range(3)),
