@@ -8,13 +8,15 @@ import argparse
 import os
 import re
 import subprocess
+import sys
 import tempfile
 import time
 from contextlib import ExitStack
 from pathlib import Path
 
-from tls import BINARY, free_addresses
+from replayaudit.standin.local import free_address
 
+BINARY = Path(sys.executable).with_name("replayaudit")
 SCENARIO = Path(__file__).parents[1] / "scenarios/capacity.toml"
 NODES = ["n0", "n1", "n2", "n3", "n4"]
 CHIPS_PER_HOST = 8
@@ -44,7 +46,7 @@ def measure(binary: Path, hosts: int, tls: bool, folder: Path, stack: ExitStack)
         for first in range(0, hosts, NAMES_PER_CALL):
             names = (f"h{host}" for host in range(first, min(first + NAMES_PER_CALL, hosts)))
             start(f"credentials secrets --host {','.join(names)}").wait()
-    addresses = free_addresses(2 * len(NODES))
+    addresses = ["{}:{}".format(*free_address()) for _ in range(2 * len(NODES))]
     listens, peers = addresses[: len(NODES)], addresses[len(NODES) :]
     cluster = ",".join(f"{name}={peer}" for name, peer in zip(NODES, peers, strict=True))
     nodes = []

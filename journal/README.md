@@ -2,6 +2,7 @@
 
 One file for each key decision: the problem, what was tried and what it gave, and what we got wrong.
 An entry's figures are those of its time. [The results](../docs/results.md) have today's.
+A script that answered one entry's question, and is no longer in `bench/`, is in commit 1145d7c with its runs.
 
 ## Current
 
