@@ -68,7 +68,7 @@ def read_metadata(path: Path) -> Any:
         return _MetadataUnpickler(file).load()
 
 
-def read_distributed(path: Path, classes: Sequence[Any] = ()) -> dict[str, Any]:
+def read_distributed(path: Path) -> dict[str, Any]:
     """Loads a folder that `torch.distributed.checkpoint` wrote, as a flat dict.
 
     Each tensor is given as a function that takes offsets and sizes, and reads that part. Entries
@@ -82,7 +82,7 @@ def read_distributed(path: Path, classes: Sequence[Any] = ()) -> dict[str, Any]:
         with open(path / Path(place.relative_path).name, "rb") as file:
             file.seek(place.offset)
             data = io.BytesIO(file.read(place.length))
-        return load(data, classes, map_location="cpu")
+        return load(data, map_location="cpu")
 
     def part(key: str, offsets: list[int], sizes: list[int]) -> Tensor:
         entry, filled = metadata.state_dict_metadata[key], 0

@@ -15,6 +15,7 @@ from torch import Tensor
 
 from replayaudit.exact.kernels import INSTRUCTION_SETS, instruction_set
 from replayaudit.torch import internals
+from replayaudit.torch.check.fingerprint import address_of
 from replayaudit.torch.check.products.terms import Terms
 
 UNIT = 2.0**-24
@@ -37,8 +38,6 @@ _JOB, _Job, _RESULT = struct.Struct("54q4d"), ctypes.c_uint64 * 58, 6
 _KINDS = {torch.float32: 0, torch.bfloat16: 1, torch.float16: 2}
 _FLOAT8, _CHUNK = 3, 64
 
-# Asking for a writable pointer would mark the memory as exposed; see ../held.py.
-_address = getattr(Tensor, "const_data_ptr", Tensor.data_ptr)
 _buffers = threading.local()
 
 
@@ -55,7 +54,7 @@ class Checksums:
         shape, inner = sums.shape, a.shape[-1]
         width, size, limit = _sizes(shape, inner, a.dtype, sums.dtype)
         scratch = buffer("checksums", (size,))
-        rest = width, _address(scratch), alpha, beta, ROUNDING[sums.dtype], limit
+        rest = width, address_of(scratch), alpha, beta, ROUNDING[sums.dtype], limit
         work = job((result, sums, a, b, bias, row_scales, column_scales), shape, inner, *rest)
         kernels = _WORK[isa or sound_isa()]
         fold = None if first_row and size <= MOST_KEPT else kernels["fold"]
@@ -125,7 +124,7 @@ def buffer(name: str, shape: tuple[int, ...]) -> Tensor:
                 views.clear()
                 views["all"] = empty((values,), torch.float32)
                 if hasattr(mmap, "MADV_HUGEPAGE"):  # A kernel writes to many rows at once.
-                    page = ctypes.c_void_p(_address(views["all"]) & -mmap.PAGESIZE)
+                    page = ctypes.c_void_p(address_of(views["all"]) & -mmap.PAGESIZE)
                     ctypes.CDLL(None).madvise(page, ctypes.c_size_t(4 * values), mmap.MADV_HUGEPAGE)
             views[shape] = views["all"][:values].view(shape)
     return views[shape]
@@ -142,7 +141,7 @@ def job(matrices: tuple[Tensor | None, ...], shape: tuple[int, ...], *rest: floa
     work = _Job.from_buffer_copy(_blank_job(shape, rest, *layouts))
     for i, each in enumerate(matrices):
         if each is not None:
-            work[_RESULT + 6 * i] = _address(each)
+            work[_RESULT + 6 * i] = address_of(each)
     return work
 
 
@@ -161,7 +160,7 @@ def _layout(dtype: torch.dtype, shape: tuple[int, ...], strides: tuple[int, ...]
     """A side of length 1 gets a stride of 0, so that a bias or a scale is broadcast along it."""
     steps = [step * dtype.itemsize if n > 1 else 0 for n, step in zip(shape, strides, strict=True)]
     kind = _KINDS.get(dtype, _FLOAT8)
-    return [_address(_table(dtype)) if kind in (2, _FLOAT8) else 0, kind, *[0, 0, 0, *steps][-3:]]
+    return [address_of(_table(dtype)) if kind in (2, _FLOAT8) else 0, kind, *[0, 0, 0, *steps][-3:]]
 
 
 @functools.cache
