@@ -1,12 +1,12 @@
-"""`make plot`: draws the pictures in docs from the figures in bench/results."""
+"""`make plot`: draws the picture in docs from the figures in bench/results."""
 
 from collections import defaultdict
 from pathlib import Path
-from statistics import mean, median
+from statistics import median
 
 import matplotlib.pyplot as plt
 from drills import read_lines
-from overhead import exchange_share, margin, overheads
+from overhead import overheads
 
 RESULTS = Path(__file__).parent / "results"
 DOCS = RESULTS.parents[1] / "docs"
@@ -59,30 +59,6 @@ def draw_widths() -> None:
     figure.savefig(DOCS / "overhead.svg", metadata={"Date": None})
 
 
-def draw_machines() -> None:
-    figure, axes = plt.subplots(figsize=(7, 3.6), layout="constrained")
-    labels = []
-    for place, (hosts, results) in enumerate(by("hosts", "machines").items()):
-        percents = overheads(results)["shipped"]
-        middle = mean(percents)
-        axes.plot([place - 0.08] * len(percents), percents, "o", color="#1565c0", alpha=0.35)
-        reach = margin(percents) if len(percents) > 1 else None
-        axes.errorbar(place, middle, reach, fmt="s", color="#1565c0", capsize=4)
-        axes.annotate(f"{middle:.1f}%", (place + 0.05, middle), va="center")
-        labels.append(f"{hosts} machines\nexchange: {exchange_share(results):.0%} of a step")
-    axes.axhline(5, color="black", linestyle=":", linewidth=1, label="The 5% limit")
-    axes.axhline(0, color="gray", linewidth=0.5)
-    axes.set_xticks(range(len(labels)), labels)
-    axes.set_xlim(-0.5, len(labels) - 0.5)
-    axes.set_xlabel("Dots are rounds. Squares are means, with 95% intervals.")
-    axes.set_ylabel("Added training time")
-    axes.yaxis.set_major_formatter("{x:g}%")
-    axes.spines[["top", "right"]].set_visible(False)
-    axes.legend(frameon=False, loc="upper left")
-    figure.savefig(DOCS / "overhead-on-machines.svg", metadata={"Date": None})
-
-
 if __name__ == "__main__":
     plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "", "font.size": 10})
     draw_widths()
-    draw_machines()

@@ -71,7 +71,7 @@ numbers in `test_product_scales.py`, and we had excused those. Such products now
 
 With bfloat16 instructions a core multiplies five times as fast as the Xeon did, so the check had grown from 1.3% of a product to 5 to 19%.
 Once checksums are most of an audit's cost, that matters. These are shares of a layer's products, from `bench/products.py cost`, on a busy machine.
-[The runs](../bench/results/products.jsonl) are kept; a first one of the old code at each width gave 5.3 and 20.9%.
+The runs are in commit 1145d7c, as `bench/results/products.jsonl`; a first one of the old code at each width gave 5.3 and 20.9%.
 
 | on the sums; on the rounded result | d312d28 | now |
 |---|---|---|
