@@ -56,18 +56,6 @@ class Work:
 #: Is told of a piece of work before it runs. It returns what to call with the buffers written.
 Listener = Callable[[Work], Callable[[list[Tensor]], None]]
 _listener: Listener | None = None
-_label: str | None = None
-
-
-@contextmanager
-def labelled(output: str) -> Iterator[None]:
-    """Gives all operators within it this `output` name, where their own would not show it."""
-    global _label
-    _label = output
-    try:
-        yield
-    finally:
-        _label = None
 
 
 @contextmanager
@@ -121,7 +109,7 @@ class _Operators(LocalMode):
         if not reads and torch.Tag.nondeterministic_seeded in func.tags:
             with torch._C._DisableTorchDispatch():
                 settings.append(xxhash.xxh3_64_intdigest(torch.get_rng_state().numpy().data))
-        output = _label or _output(about.name, args)
+        output = _output(about.name, args)
         done = _listener(Work(about.name, reads, settings, output))
         result = func(*args, **kwargs)
         written = tensors_in([given.get(name) for name in about.written] or result)

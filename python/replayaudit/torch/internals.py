@@ -211,6 +211,11 @@ def buffers_of(module: nn.Module) -> dict[str, Any]:
     return module._buffers
 
 
+def non_persistent(module: nn.Module) -> set[str]:
+    """The names of its buffers that `state_dict` leaves out."""
+    return module._non_persistent_buffers_set
+
+
 def parameters_of(module: nn.Module) -> dict[str, Any]:
     return module._parameters
 

@@ -30,7 +30,13 @@ from replayaudit.torch.check.fingerprint import (
 )
 from replayaudit.torch.checkpoint import layouts
 from replayaudit.torch.checkpoint.optimizers import Optimizers
-from replayaudit.torch.internals import WRAPPED, buffers_of, parameters_of, tree_leaves
+from replayaudit.torch.internals import (
+    WRAPPED,
+    buffers_of,
+    non_persistent,
+    parameters_of,
+    tree_leaves,
+)
 
 #: How often to take a fingerprint that differs. A faulty chip may hash right bytes wrongly, and
 #: that must not taint a good checkpoint.
@@ -134,7 +140,7 @@ class State:
 
     def persistent_buffers(self) -> dict[str, Tensor]:
         """Those of `buffers` that a `state_dict` has."""
-        others = {p + name for p, m in self._modules for name in m._non_persistent_buffers_set}
+        others = {p + name for p, m in self._modules for name in non_persistent(m)}
         return {name: each for name, each in self.buffers().items() if name not in others}
 
     def gradients(self) -> list[Tensor]:
