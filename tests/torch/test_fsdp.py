@@ -4,6 +4,7 @@ import contextlib
 
 import pytest
 import torch
+import torch.distributed as dist
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
 from torch.distributed.tensor import DTensor
@@ -11,7 +12,9 @@ from torch.utils._python_dispatch import TorchDispatchMode
 
 from replayaudit import Chip
 from replayaudit.standin import gloo
-from replayaudit.torch import Audit
+from replayaudit.torch import Audit, internals
+from replayaudit.torch.check.exchange import Exchange
+from replayaudit.torch.check.held import Held
 from tests.support.ranks import on_ranks
 from tests.support.service import spooled
 
@@ -69,3 +72,23 @@ def test_a_bad_copy_to_or_from_a_buffer_is_not_applied(tmp_path, copy):
     cases = [each.case_file for each in records if each.HasField("case_file")]
     assert {chip.host for case in cases for chip in case.suspects} == {"h1"}
     assert not any(case.claims for case in cases)
+
+
+def gather_a_held_slice(rank, coordinator):
+    gloo.connect(coordinator, rank, 1)
+    gather, flat, flags = torch.ops.c10d._allgather_base_.default, torch.ones(64), []
+
+    def launch(*args):
+        flags.append(internals.is_copy_on_write(flat))
+        return gather(*args)
+
+    Held().hold([flat])
+    flags.append(internals.is_copy_on_write(flat))
+    args = torch.empty(8), flat[:8], dist.group.WORLD.boxed()
+    dist.Work.unbox(Exchange(flat.device).on_call(gather, launch, args, {})[1]).wait()
+    return flags
+
+
+def test_a_held_buffers_flag_is_cleared_before_gloos_threads_get_it():
+    """ZeRO 3 gathers several slices of one buffer at once. Their race to clear it would crash."""
+    assert on_ranks(1, gather_a_held_slice) == [[True, False]]

@@ -60,6 +60,11 @@ class Exchange:
 
         with self._lock, internals.unwatched():
             self._leaving(call)
+        # Gloo's threads take a pointer to what is sent, which clears a held buffer's copy-on-write
+        # flag (see held.py). Two that clear one flag at once crash, so this thread clears it first.
+        for each in call.sent if call.pattern in ("gather", "broadcast") else ():
+            if each.is_cpu:
+                each.untyped_storage().data_ptr()
         call.sent = []  # or the job could not free them
         result, handle = WatchedWork.put_in(launch(), arrived)
         self._handles = [each for each in (*self._handles, handle) if not each.has_arrived]
