@@ -262,10 +262,18 @@ def audit(trials, count):
 
 
 def sdcguard(trials, count):
-    """At its own defaults, but in every step."""
+    """At its own defaults, but in every step. Level "full" adds two checks that it has on trial."""
     from sdcguard import SDCGuard
 
-    guard = SDCGuard(every=1)
+    def on_a_sound_chip(check, *args, **kwargs):
+        """Or most faults would strike the checks' own operators, and not count."""
+        with torch._C._DisableTorchDispatch():
+            return check(*args, **kwargs)
+
+    full = trials.options.level == "full"
+    guard = SDCGuard(every=1, attention=full, recompute=full).watch(trials.model)
+    for name in "_queue", "_attention_op", "_flush":
+        setattr(guard, name, partial(on_a_sound_chip, getattr(guard, name)))
 
     @contextmanager
     def watching(step):
