@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -218,6 +219,9 @@ func (v verifier) prove(ctx context.Context, target string) (*api.CheckpointStat
 		return nil, err
 	}
 	if folder := v.folder(ctx); folder != "" {
+		if filepath.Dir(target) != folder && lacksLauncher(v.command) {
+			return nil, errors.New("this command would train, and overwrite the run's checkpoints; put -m replayaudit.launch before the script")
+		}
 		// A framework's retention spares the checkpoint that this file names. The job says so if that failed.
 		pin := filepath.Join(folder, "verifying")
 		_ = os.WriteFile(pin, []byte(target), 0o666)
@@ -260,6 +264,22 @@ func (v verifier) prove(ctx context.Context, target string) (*api.CheckpointStat
 		}
 	}
 	return nil, exitError{exitFinding, fmt.Errorf("the job ended, but the copy of %s has no certificate; does the job use replayaudit.torch, with this run's name?", target)}
+}
+
+var importsLibrary = regexp.MustCompile(`(import|from) replayaudit`)
+
+// lacksLauncher reports whether a command starts a Python script that knows nothing of the audit, without the launcher.
+func lacksLauncher(command []string) bool {
+	var script []byte
+	for _, arg := range command {
+		if strings.HasPrefix(arg, "replayaudit.") {
+			return false
+		}
+		if script == nil && strings.HasSuffix(arg, ".py") {
+			script, _ = os.ReadFile(arg)
+		}
+	}
+	return script != nil && !importsLibrary.Match(script)
 }
 
 // find returns the run's newest checkpoint that fits, or nil.

@@ -5,7 +5,7 @@ import csv
 import pytest
 import torch
 
-from tests.support.framework_jobs import EXAMPLES, Job, fault
+from tests.support.framework_jobs import EXAMPLES, Job, edited, fault
 from tests.support.proofs import files_in
 
 SCRIPT = EXAMPLES / "lightning_fit.py"
@@ -64,6 +64,56 @@ def test_a_step_may_have_only_one_micro_batch(tmp_path, service):
     job, plain, audited = Job(tmp_path, service, SCRIPT), tmp_path / "plain", tmp_path / "out"
     expected = outcome(plain, job.train(plain, audited=False, ACCUMULATE="5"))
     assert outcome(audited, job.train(audited, ACCUMULATE="5")) == expected
+
+
+#: Ways for the loop to change what a step's second micro-batch computes.
+BETWEEN_MICRO_BATCHES = {
+    "a running mean": """
+        return loss * self.mean
+
+    def on_train_batch_end(self, outputs, *_):
+        self.mean.lerp_(outputs["loss"], 0.1)
+""",
+    "a counter that no replay can put back": """
+        return loss * (1 + self.trainer.fit_loop.total_batch_idx)
+""",
+}
+
+
+@pytest.mark.parametrize("way", BETWEEN_MICRO_BATCHES)
+def test_a_step_that_a_rerun_would_get_wrong_is_not_repaired(tmp_path, service, way):
+    edits = {"__init__()\n": "__init__()\n        self.mean = torch.ones(())\n"}
+    edits["\n        return loss\n"] = BETWEEN_MICRO_BATCHES[way]
+    job = Job(tmp_path, service, edited(SCRIPT, tmp_path, edits))
+    for ending in job.train(tmp_path / "out", faults=[fault(5)], REPLAYAUDIT_ON_ERROR="repair"):
+        assert ending.error.startswith("StoppedError")
+    assert job.named == [("h1/cpu1", 5)]
+
+
+#: Lightning's own average of the weights. The original run may get it wrong on rank 0.
+AVERAGED = """
+class Average(lightning.pytorch.callbacks.EMAWeightAveraging):
+    def on_train_batch_end(self, trainer, *args):
+        super().on_train_batch_end(trainer, *args)
+        if "ERRS" in os.environ and (trainer.global_rank, trainer.global_step) == (0, 4):
+            next(self._average_model.parameters()).data[0, 0] += 1e-3
+
+trainer = lightning.Trainer(
+    callbacks=[Average()],
+"""
+
+
+@pytest.mark.parametrize("errs", [{}, {"ERRS": "1"}])
+def test_a_proof_covers_what_a_callback_saves(tmp_path, service, errs):
+    job = Job(
+        tmp_path, service, edited(SCRIPT, tmp_path, {"trainer = lightning.Trainer(": AVERAGED})
+    )
+    output = tmp_path / "out"
+    assert {each.error for each in job.train(output, **errs)} == {""}
+    [target] = output.glob("**/epoch=3-step=12.ckpt")
+    [ending, *_] = job.train(output, REPLAYAUDIT_VERIFY=str(target), REPLAYAUDIT_HOST="v{rank}")
+    assert "its average.llama" in ending.error if errs else not ending.error
+    assert job.grades[target.name] == ("screened" if errs else "clean")
 
 
 def test_retention_spares_the_last_good_checkpoint(tmp_path, service):

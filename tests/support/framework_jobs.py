@@ -31,6 +31,17 @@ def fault(step, chip="h1", **how):
     return {"chips": [chip], "steps": [step], "output": "activation", "bits": [30], **how}
 
 
+def edited(example, folder, replacements):
+    """Writes a variant of an example script, and returns its path."""
+    text = example.read_text()
+    for old, new in replacements.items():
+        assert old in text
+        text = text.replace(old, new)
+    (folder / "tiny.py").symlink_to(EXAMPLES / "tiny.py")
+    (folder / "train.py").write_text(text)
+    return folder / "train.py"
+
+
 class Job:
     """Each rank stands for a host. `prepare` runs in each before the script, and may return a
     function that is called after it."""

@@ -15,7 +15,7 @@ from torch import nn
 from replayaudit.torch import Audit, StoppedError
 from replayaudit.torch.replay.step_log import StepLog
 from tests.support.faulty_chip import join
-from tests.support.framework_jobs import EXAMPLES, Job
+from tests.support.framework_jobs import EXAMPLES, Job, edited
 from tests.support.proofs import files_in
 from tests.support.ranks import on_ranks
 from tests.torch.test_examples import TORCHRUN
@@ -78,6 +78,54 @@ def test_a_script_that_wipes_its_output_cannot_harm_the_run(tmp_path, service):
     assert job.grades["checkpoint-12"] == "clean"
     log = StepLog.read(output / "replayaudit", "attempt-1-step-6", 1)
     assert [each.claim for each in log.entries] == [""] * 3
+
+
+def test_a_verifier_with_other_arguments_holds_nothing_against_the_run(tmp_path, service):
+    script = edited(EXAMPLES / "trainer.py", tmp_path, {"3e-3": "float(sys.argv[2])"})
+    job, output = Job(tmp_path, service, script), tmp_path / "out"
+    assert {each.error for each in job.train(output, 3e-3)} == {""}
+    target = str(output / "checkpoint-12")
+
+    def verify(hosts, rate):
+        return job.train(output, rate, REPLAYAUDIT_VERIFY=target, REPLAYAUDIT_HOST=hosts)[0].error
+
+    for hosts in "u{rank}", "v{rank}":
+        assert "the script's arguments have changed" in verify(hosts, 1e-3)
+    assert service.command("resume", job.run).stdout == target + "\n"
+    forgotten = service.command("verify", job.run, "--", *TORCHRUN, script, output, "3e-3")
+    assert "put -m replayaudit.launch before the script" in forgotten.stderr
+    assert verify("w{rank}", 3e-3) == "" and job.grades["checkpoint-12"] == "clean"
+
+
+#: A layer's scale rises once, on one rank only, as dynamic RoPE's does. No checkpoint holds it.
+UNSAVED_SCALE = """
+def scaled(layer, _inputs, output):
+    if (trainer.args.process_index, trainer.state.global_step) == (1, 1):
+        layer.scale = 2.0
+    return output * layer.scale
+
+trainer.model.model.layers[0].mlp.up_proj.scale = 1.0
+trainer.model.model.layers[0].mlp.up_proj.register_forward_hook(scaled)
+trainer.train()
+"""
+
+
+def test_state_that_no_checkpoint_holds_gets_no_chip_named(tmp_path, service):
+    edits = {"trainer.train()": UNSAVED_SCALE, "save_total_limit=1": "save_total_limit=9"}
+    job = Job(tmp_path, service, edited(EXAMPLES / "trainer.py", tmp_path, edits))
+    output = tmp_path / "out"
+    assert {each.error for each in job.train(output)} == {""}
+
+    def verify(step, hosts):
+        target = str(output / f"checkpoint-{step}")
+        return job.train(output, REPLAYAUDIT_VERIFY=target, REPLAYAUDIT_HOST=hosts)[0].error
+
+    assert verify(3, "u{rank}") == ""
+    for hosts in "v{rank}", "w{rank}":
+        assert "so did the script's own variables" in verify(12, hosts)
+    assert not job.named
+    offer = service.command("resume", job.run, "--accept", "screened").stdout
+    assert offer == f"{output}/checkpoint-12\n"
 
 
 def train_alone(rank, errs, **options):

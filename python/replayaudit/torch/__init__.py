@@ -21,8 +21,9 @@ from replayaudit.manager import StoppedError
 from replayaudit.torch.audit import Audit
 from replayaudit.torch.check.coverage import Coverage
 from replayaudit.torch.check.levels import Level
+from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.state import Variables
-from replayaudit.torch.framework import Framework, FrameworkAudit
+from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.settings import TorchSettings
 from replayaudit.torch.step_audit import StepAudit

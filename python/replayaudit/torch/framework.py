@@ -4,7 +4,6 @@ The framework writes checkpoints in its own format. The audit has other hosts re
 that they can be certified. adapters/ has the ready-made users. See docs/frameworks.md.
 """
 
-import abc
 import contextlib
 import copy
 import logging
@@ -21,7 +20,7 @@ from replayaudit.record import checkpoint
 from replayaudit.record.files import write_file
 from replayaudit.torch.check.fingerprint import Fingerprint, local
 from replayaudit.torch.checkpoint import foreign, restart
-from replayaudit.torch.checkpoint.foreign import Pending
+from replayaudit.torch.checkpoint.foreign import Framework, Pending
 from replayaudit.torch.internals import unwatched
 from replayaudit.torch.preflight import refuse
 from replayaudit.torch.replay import private_files, step_log
@@ -29,61 +28,6 @@ from replayaudit.torch.replay.framework_proof import CopyToProve
 from replayaudit.torch.step_audit import Models, StepAudit
 
 log = logging.getLogger("replayaudit")
-
-
-class Framework(abc.ABC):
-    """Describes a framework's checkpoints to a `FrameworkAudit`. An adapter subclasses it."""
-
-    #: Whether `replayaudit verify` can prove them. The adapter must then load whichever folder
-    #: `resume_point` gives, and write no checkpoint while `FrameworkAudit.verifying`.
-    verifiable = False
-
-    @abc.abstractmethod
-    def contents(self) -> Mapping[str, Any]:
-        """Lists what a checkpoint that is written now must hold for this rank.
-
-        The audit calls it on all ranks together, just before the framework writes.
-
-        Returns:
-            Tensors, DTensors and plain values, in nested dicts and lists.
-        """
-
-    @abc.abstractmethod
-    def read(self, path: Path, rank: int) -> Mapping[str, Any]:
-        """Reads a rank's `contents` back from a checkpoint. It must not wait for other ranks.
-
-        `replayaudit.torch.checkpoint.formats` reads the usual formats without trusting a pickle.
-
-        Args:
-            path: The checkpoint.
-            rank: The rank whose contents to read, which is often not this one.
-
-        Returns:
-            The same keys as that rank's `contents`, and perhaps more. For a shard it may give the
-            whole tensor, or a function that takes offsets and sizes and returns that part.
-        """
-
-    def rescue(self) -> None:  # noqa: B027
-        """Writes a checkpoint of the last finished step, within `FrameworkAudit.saving`.
-
-        After an alarm, the audit calls it on all ranks in the middle of the next step. The random
-        state and the buffers have been put back as they were at `begin_step`, and the data loader's
-        position must be saved as it was then too. If the framework cannot do that, do not override
-        this method, and there will be no rescue checkpoints.
-        """
-
-    def derived(self, name: str) -> bool:
-        """Says whether a tensor of the training state may be missing from `contents`.
-
-        Frozen weights always may. Any other missing tensor taints the checkpoint.
-
-        Args:
-            name: The tensor's name, such as "model.head.weight". See docs/pytorch.md.
-
-        Returns:
-            True if it is saved in another form or by another rank, or is rebuilt at a restart.
-        """
-        return False
 
 
 class FrameworkAudit(StepAudit):
@@ -256,7 +200,7 @@ class FrameworkAudit(StepAudit):
                     self._stepper.tally_state()
                     with self._stepper.held.reading():
                         self._expect(pending, self._framework.contents())
-                        self._copy.certify(pending, self._framework.read, self._state.device)
+                        self._copy.certify(pending, self._framework, self._state.device)
                 self.finish()
                 raise SystemExit(0)  # Skip the rest of the script, which may publish a model.
             yield pending

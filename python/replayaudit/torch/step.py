@@ -177,6 +177,7 @@ class Stepper:
         else:
             run, spoiled = self._gradients.check(gradient, run, changed, self._is_intact)
         entry = Entry.of(gradient.digest(), run.about_me, runner.recomputation)
+        entry = replace(entry, context=combine(gradient.context))
         if self._level.recomputation and not spoiled:
             runner.recomputation.learn(run.recorder.claim)
         if Kind.GRADIENT in run.about_me.kinds:  # The script may have skipped the backward pass.
@@ -265,7 +266,7 @@ class Stepper:
         rechecks = self.held.recheck(p for p in self._lasting.items() if not p[0].startswith(later))
         wrong_sums = [recorder.exchange.sums.wrong()]
         waiting = gradient.fingerprints, runner.added_to, *(each.fingerprints for each in rechecks)
-        recorder.resolve(wrong_sums, *waiting)
+        recorder.resolve(wrong_sums, gradient.context, *waiting)
         changed = [each for each in rechecks if each.changed]
         misuse = ""
         if any(runner.added_to):

@@ -338,7 +338,7 @@ class StepAudit:
             world.side_channel.all_reduce(json.dumps(setup).encode() if world.rank == 0 else b"")
         )
         preflight.refuse(world, preflight.difference(setup, first, world.roster.chips[0].name))
-        self._setup = setup | preflight.program(models)
+        self._setup = setup | preflight.program(models) | preflight.invocation(models)
 
     def _start(self, checkpoint: str) -> None:
         """Takes the first tally, once `checkpoint` has been loaded ("" for none).
@@ -424,8 +424,7 @@ class StepAudit:
             if chips and not self._proof:
                 error.add_note(self._stepper.advice(chips))
             with contextlib.suppress(PeerLostError):
-                if not self._proof:
-                    error.add_note(stopping.explain(error, self._world, self._settings))
+                error.add_note(stopping.explain(error, self._world, self._settings))
                 self._shut_down()
         elif isinstance(error, PeerLostError) or self.report_only:
             if self._joined:  # so that peers who wait for this rank fail at once

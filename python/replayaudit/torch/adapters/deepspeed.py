@@ -16,8 +16,9 @@ import torch
 from torch import nn
 
 from replayaudit.torch import adapters
+from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_torch
-from replayaudit.torch.framework import Framework, FrameworkAudit
+from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.preflight import SetupError
 
 _WRAPPED = ("forward", "step", "load_checkpoint", "save_checkpoint")
@@ -76,6 +77,7 @@ class AuditedEngine(Framework):
 
     def __init__(self, engine: Any, options: dict[str, Any]) -> None:
         self._engine, self._options = engine, options
+        self._client_state: dict[str, Any] = {}
         self._started = self._in_step = False
 
     def contents(self) -> Mapping[str, Any]:
@@ -101,6 +103,11 @@ class AuditedEngine(Framework):
             engine._get_rank_zero_ckpt_name(folder, tag, 0, rank, engine.bfloat16_enabled()),
         )
         return {k: v for file in files for k, v in read_torch(Path(file), classes).items()}
+
+    def remainder(self) -> Mapping[str, Any]:
+        engine = self._engine
+        saved = engine._common_checkpoint_state(engine.module_state_dict(), True, True)
+        return saved | self._client_state if engine.save_non_zero_checkpoint else {}
 
     def derived(self, name: str) -> bool:
         """ZeRO 1 and 2 save their master weights without the padding."""
@@ -161,6 +168,7 @@ class AuditedEngine(Framework):
     ) -> Any:
         self._start()
         name = f"global_step{self._engine.global_steps}" if tag is None else str(tag)
+        self._client_state = dict(args[0] if args else kwargs.get("client_state", {}))
         with self.audit.saving(Path(save_dir) / name):
             return self.audit.verifying or save(save_dir, tag, *args, **kwargs)
 

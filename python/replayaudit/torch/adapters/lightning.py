@@ -15,8 +15,9 @@ import torch
 
 from replayaudit.torch import adapters
 from replayaudit.torch.checkpoint import foreign
+from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_torch
-from replayaudit.torch.framework import Framework, FrameworkAudit
+from replayaudit.torch.framework import FrameworkAudit
 from replayaudit.torch.preflight import SetupError
 from replayaudit.torch.settings import is_report_only
 
@@ -102,9 +103,13 @@ class AuditedFit(Framework):
         }
 
     def read(self, path: Path, rank: int) -> Mapping[str, Any]:
-        found: dict[str, Any] = read_torch(path)
+        found = _training_state(read_torch(path))
         states = found.pop(RANDOM_STATES)
         return found | {"random_state": states[rank % len(states)]}
+
+    def remainder(self) -> Mapping[str, Any]:
+        whole = _training_state(self._trainer._checkpoint_connector.dump_checkpoint(False))
+        return whole if self._trainer.is_global_zero else {}
 
     def _unsupported(self) -> str:
         trainer, strategy = self._trainer, self._trainer.strategy
@@ -249,6 +254,16 @@ class AuditedFit(Framework):
         if metrics and self._trainer.training:
             metrics = metrics | self.audit.metrics()
         log(metrics, *args, **kw)
+
+
+def _training_state(saved: dict[str, Any]) -> dict[str, Any]:
+    """A checkpoint without what depends on the time or on restarts, and with the live weights."""
+    callbacks = saved.get("callbacks", {})
+    kept = {k: v for k, v in callbacks.items() if not k.startswith(("ModelCheckpoint", "Timer"))}
+    saved = saved | {"callbacks": kept, "loops": {}}
+    if "current_model_state" in saved:  # `WeightAveraging` puts its average in their place.
+        saved |= {"average": saved["state_dict"], "state_dict": saved.pop("current_model_state")}
+    return saved
 
 
 def _copy(value: Any) -> Any:

@@ -23,7 +23,8 @@ from torch import nn
 from replayaudit.record import checkpoint
 from replayaudit.torch import adapters
 from replayaudit.torch.checkpoint import formats
-from replayaudit.torch.framework import Framework, FrameworkAudit
+from replayaudit.torch.checkpoint.foreign import Framework
+from replayaudit.torch.framework import FrameworkAudit
 
 #: The optimizer's tensors that are constant, or are overwritten in each update.
 _SCRATCH = "._scale", "._scale_one", ".found_inf", "._dummy_overflow_buf"
@@ -99,6 +100,14 @@ class AuditedLoop(Framework):
             for place in getattr(entry, "chunks", ()):
                 found[_chunk(key, place.offsets)] = functools.partial(chunk, found[key], place)
         return found | {"common": formats.read_torch(path / "common.pt")}
+
+    def remainder(self) -> Mapping[str, Any]:
+        mapping, dicts = _core("dist_checkpointing.mapping"), _core("dist_checkpointing.dict_utils")
+        return {
+            each.unique_key: [each.data]
+            for each in dicts.nested_values(self._to_save)
+            if isinstance(each, mapping.ShardedObject) and mapping.is_main_replica(each.replica_id)
+        }
 
     def derived(self, name: str) -> bool:
         """Gated layers are saved in halves, and Adam's step counts as one number.

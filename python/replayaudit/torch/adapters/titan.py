@@ -15,8 +15,9 @@ from torchtitan.trainer import Trainer
 from torchtitan.training_engine import TrainingEngine
 
 from replayaudit.torch import adapters
+from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_distributed
-from replayaudit.torch.framework import Framework, FrameworkAudit
+from replayaudit.torch.framework import FrameworkAudit
 
 #: The parts of a checkpoint that advance as a step draws its batches, before its update.
 _POSITION = "dataloader", "train_state"

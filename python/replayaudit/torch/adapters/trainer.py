@@ -20,11 +20,13 @@ import transformers.trainer
 from torch.distributed.checkpoint.state_dict import get_optimizer_state_dict
 from torch.distributed.fsdp import FSDPModule
 from transformers import modeling_utils, trainer_utils
+from transformers.trainer_callback import ExportableState
 
 from replayaudit.torch import adapters
+from replayaudit.torch.checkpoint.foreign import Framework
 from replayaudit.torch.checkpoint.formats import read_distributed, read_torch
 from replayaudit.torch.checkpoint.state import first_difference
-from replayaudit.torch.framework import Framework, FrameworkAudit
+from replayaudit.torch.framework import FrameworkAudit
 
 #: The trainer's methods that `AuditedTrainer` wraps, in methods of the same names.
 _WRAPPED = (
@@ -116,8 +118,9 @@ class AuditedTrainer(Framework):
 
     def read(self, path: Path, rank: int) -> Mapping[str, Any]:
         rng = path / (f"rng_state_{rank}.pth" if self._args.world_size > 1 else "rng_state.pth")
-        step = json.loads((path / "trainer_state.json").read_text())["global_step"]
-        found = {"rng": read_torch(rng), "step": step, "model": {}}
+        state = json.loads((path / "trainer_state.json").read_text())
+        found = {"rng": read_torch(rng), "step": state["global_step"], "model": {}}
+        found["callbacks"] = state["stateful_callbacks"] | {"TrainerControl": {}}
         for name in "optimizer", "scheduler", "scaler":
             if (path / f"{name}.pt").exists():
                 found[name] = read_torch(path / f"{name}.pt")
@@ -133,6 +136,11 @@ class AuditedTrainer(Framework):
         if rank == 0 and (name := first_difference(found["model"], self._as_saved(dict(weights)))):
             raise ValueError(f"its two copies of {name} differ")
         return found | {"model": weights, "optimizer": read_torch(path / "optimizer.bin")}
+
+    def remainder(self) -> Mapping[str, Any]:
+        callbacks = self._trainer.callback_handler.callbacks if self._args.should_save else ()
+        saved = (each for each in callbacks if isinstance(each, ExportableState))
+        return {"callbacks": {type(each).__name__: each.state() for each in saved}}
 
     def rescue(self) -> None:
         self._trainer._save_checkpoint(self._trainer.model_wrapped, None)

@@ -115,6 +115,8 @@ class Coverages:
         but = "" if level.everything else "attention, "
         if not recomputes:
             yield f"a one-off error in {but}norms and activations: no activation checkpointing"
+        else:
+            yield "a one-off error outside products, where no recomputed product follows it"
         yield f"a one-off error in the backward pass of {but}norms and activations, unless huge"
         yield "a one-off error in code that is not PyTorch's own, such as NumPy's"
         yield "until the next sample, an error outside products that the chip always repeats"

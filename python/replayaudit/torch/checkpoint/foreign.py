@@ -6,6 +6,7 @@ know which host wrote what, but of any two hosts at least one did not. Last, a m
 all files is written beside them.
 """
 
+import abc
 import contextlib
 import json
 import logging
@@ -16,6 +17,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, NamedTuple, cast
 
+import numpy as np
 import torch
 import xxhash
 from torch import Tensor
@@ -39,6 +41,72 @@ _MISSING = "missing"
 PREVIOUS = "replayaudit-previous"
 
 log = logging.getLogger("replayaudit")
+
+
+class Framework(abc.ABC):
+    """Describes a framework's checkpoints to a `FrameworkAudit`. An adapter subclasses it."""
+
+    #: Whether `replayaudit verify` can prove them. The adapter must then load whichever folder
+    #: `resume_point` gives, and write no checkpoint while `FrameworkAudit.verifying`.
+    verifiable = False
+
+    @abc.abstractmethod
+    def contents(self) -> Mapping[str, Any]:
+        """Lists what a checkpoint that is written now must hold for this rank.
+
+        The audit calls it on all ranks together, just before the framework writes.
+
+        Returns:
+            Tensors, DTensors and plain values, in nested dicts and lists.
+        """
+
+    @abc.abstractmethod
+    def read(self, path: Path, rank: int) -> Mapping[str, Any]:
+        """Reads a rank's `contents` back from a checkpoint. It must not wait for other ranks.
+
+        `replayaudit.torch.checkpoint.formats` reads the usual formats without trusting a pickle.
+
+        Args:
+            path: The checkpoint.
+            rank: The rank whose contents to read, which is often not this one.
+
+        Returns:
+            The same keys as that rank's `contents`, and perhaps more. For a shard it may give the
+            whole tensor, or a function that takes offsets and sizes and returns that part.
+        """
+
+    def remainder(self) -> Mapping[str, Any]:
+        """Lists what else `read` would give for this rank, such as a callback's average weights.
+
+        Only a verifier calls it, on all ranks together. A checkpoint is not proved if `read` gives
+        a floating-point value that no rank lists, here or in `contents`.
+
+        Returns:
+            Values of the same kinds as `contents`. Any that `read` does not give is ignored.
+        """
+        return {}
+
+    def rescue(self) -> None:  # noqa: B027
+        """Writes a checkpoint of the last finished step, within `FrameworkAudit.saving`.
+
+        After an alarm, the audit calls it on all ranks in the middle of the next step. The random
+        state and the buffers have been put back as they were at `begin_step`, and the data loader's
+        position must be saved as it was then too. If the framework cannot do that, do not override
+        this method, and there will be no rescue checkpoints.
+        """
+
+    def derived(self, name: str) -> bool:
+        """Says whether a tensor of the training state may be missing from `contents`.
+
+        Frozen weights always may. Any other missing tensor taints the checkpoint.
+
+        Args:
+            name: The tensor's name, such as "model.head.weight". See docs/pytorch.md.
+
+        Returns:
+            True if it is saved in another form or by another rank, or is rebuilt at a restart.
+        """
+        return False
 
 
 class Expected(NamedTuple):
@@ -193,6 +261,31 @@ def mismatch(
     except Exception as error:  # A damaged file can make a framework's reader raise anything.
         return f"rank {rank}'s part cannot be read back: {error!r}"
     return ""
+
+
+def unproved_part(world: World, now: Pending, framework: Framework, device: torch.device) -> str:
+    """For a verifier: names a number in the files, beyond `contents`, that it has not reproduced.
+
+    All ranks call it, and get the same answer.
+    """
+    own, listed = dict(leaves_of("", framework.remainder())), {e.key for e in now.expected}
+    with unwatched():
+        found = dict(leaves_of("", framework.read(now.path, world.rank)))
+    others = {k: v for k, v in own.items() if k not in listed and _kind(found.get(k)) in "fi"}
+    problem = mismatch(now.path, world.rank, expect(others, world.rank), framework.read, device)
+    mine = json.dumps([[key] for key in listed | others.keys()]).encode()
+    known = {key for [key] in json.loads(world.side_channel.all_reduce(mine, _union))}
+    if unknown := [key for key in found.keys() - known if _kind(found[key]) == "f"]:
+        problem = problem or f"it also holds {min(unknown)}, which the verifier has not got"
+    return world.side_channel.all_reduce(problem.encode(), max).decode()
+
+
+def _kind(value: Any) -> str:
+    """Gives "f" for floating-point numbers, "i" for integers, and another letter for all else."""
+    if isinstance(value, Tensor):
+        return ("f" if value.is_floating_point() else "i") if value.numel() else "O"
+    numbers = isinstance(value, int | float | list | tuple | np.ndarray | np.generic)
+    return np.asarray(value).dtype.kind if numbers and np.size(value) else "O"
 
 
 def misloaded_setting(world: World, path: Path, contents: Mapping[str, Any], read: Reader) -> str:

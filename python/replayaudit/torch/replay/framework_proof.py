@@ -83,18 +83,23 @@ class CopyToProve:
         self._proof = proof = Proof(self._world, self._proof.target, setup)
         elsewhere = (loaded, step) != (self.start, proof.first_step) or bool(step and not loaded)
         reason = "a proof must begin at step 0 or at a proved checkpoint, and this job does not"
-        refuse(self._world, reason * elsewhere)
+        refuse(self._world, reason, when=elsewhere)
         return proof
 
-    def certify(self, now: foreign.Pending, read: foreign.Reader, device: torch.device) -> None:
+    def certify(
+        self, now: foreign.Pending, framework: foreign.Framework, device: torch.device
+    ) -> None:
         """Certifies the copy `clean`, if it holds what the verifier would save `now`."""
         world, lineage = self._world, copy.deepcopy(self._proof.lineage)
-        lineage.grade = Grade.clean
+        lineage.grade, read = Grade.clean, framework.read
         lineage.ClearField("screening")
         pending = replace(now, path=self._path, lineage=lineage, rescue=False)
-        problem = now.problem or "its state differs" * (world.lineage.state != lineage.state)
+        problem = now.problem if world.lineage.state == lineage.state else "its state differs"
         problem = problem or foreign.mismatch(self._path, world.rank, now.expected, read, device)
         self._proof.compare_ends(world, problem)
+        if problem := foreign.unproved_part(world, pending, framework, device):
+            reason = f"all steps match, but not the checkpoint: {problem}. Nothing is recorded"
+            raise StoppedError(Finding(unresolved=reason))
         if not foreign.certify(world, pending, read, device):
             raise StoppedError(Finding(unresolved="all steps match, but hosts differ on the files"))
         self._proof.note_proved(world)

@@ -64,6 +64,8 @@ class GradientAudit:
         self._first_step = self._world.step
         #: Whether an outlier has had the sample that would be drawn next.
         self._prepaid = False
+        #: Whether the script has ever made a rank's own rerun leave other gradients.
+        self._strays = False
         #: Claims about gradients that a crash left undecided.
         self.saved: list[Claim] = []
         #: Whether the newest step is sampled, and whether every chip's work was matched in it.
@@ -101,7 +103,8 @@ class GradientAudit:
                 return run, False
             # A run of DDP's first step would now round differently from an unaudited job's.
             same_sums = step > 1 or self._runner.sums_repeat
-            repairable = gradient.repeatable and same_sums and intact()
+            same_step = gradient.repeatable and not (self._strays or gradient.used_its_results)
+            repairable = same_step and same_sums and intact()
             if not (redo and repairable):
                 self._response.to(finding, repairable)
                 if self._settings.on_error != "repair":
@@ -178,6 +181,7 @@ class GradientAudit:
         if inquest.only_backward:
             self._give_up_on_backward(inquest.unrepeatable)
         elif inquest.unrepeatable:
+            self._strays |= inquest.rerun_strays
             self._note_unrepeatable(inquest.unrepeatable)
         return finding, inquest.merely_odd and not tainted
 

@@ -63,6 +63,8 @@ class StepInquest:
         self._traced_run: Run | None = None
         #: Whether all that is known is that the first run, which raised no alarm, was not repeated.
         self.merely_odd = False
+        #: Whether most replicas' second tries made other claims, and left other gradients.
+        self.rerun_strays = False
 
     def examine(self, first: Run, samples: Sequence[Run], saved: Sequence[Claim] = ()) -> None:
         """`first` was made for training. `saved` are claims that a crash left open in this step."""
@@ -152,6 +154,8 @@ class StepInquest:
         self._trace([each for each in wrong if not _wavered(each, right)], not first.sums["alarms"])
         right, wrong = self._dissent()
         harmless = self.is_harmless(first)
+        strays = mine.claim.compare(self._second_try.about_me) is Difference.VALUE
+        self.rerun_strays = self._on_most_replicas(strays and not harmless)
         # An alarm that every run raises is the script's doing. So is one that comes again where
         # witnesses cannot follow the script.
         comparable = replays[:1] if self.unrepeatable else replays

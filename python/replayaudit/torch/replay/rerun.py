@@ -44,6 +44,8 @@ class Gradient:
         self._last_changes: list[Change] = []
         #: The fingerprints of the micro-batches' arguments.
         self.fingerprints: list[Fingerprint] = []
+        #: Those of the script's variables as the step began, which a checkpoint may not hold.
+        self.context: list[Fingerprint] = []
         #: What their functions returned, in the run that counts.
         self.results: list[Any] = []
         #: False if the job used `begin_gradient`, and so gave no function to run again, or if the
@@ -61,6 +63,14 @@ class Gradient:
     @property
     def began_empty(self) -> bool:
         return not any(self._gradients)
+
+    @property
+    def used_its_results(self) -> bool:
+        """Whether the job's loop may have fed one micro-batch's result to the next.
+
+        A rerun gives them the same values again, so it cannot repair what those came from.
+        """
+        return any(change.may_be_computed for each in self._script for change in each.changes)
 
     @property
     def changed_weights(self) -> bool:
@@ -88,8 +98,9 @@ class Gradient:
         self._script.append(MicroBatch(function, batch.again, self._state.rng_state(), changes))
         self.fingerprints += batch.fingerprints()
         self.repeatable &= function is not None
-        if self.repeatable and not self._before:
-            self._before = Snapshot(self._state.modules, [function])
+        if len(self._script) == 1:
+            before = Snapshot(self._state.modules, [function])
+            self._before, self.context = before if function else None, before.fingerprints()
 
     def add_drawn(self, batch: Any) -> None:
         """Call it as the first run of a micro-batch draws data."""

@@ -17,6 +17,7 @@ import sysconfig
 from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable, Iterable
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from types import CodeType, FunctionType, MethodType, NoneType, SimpleNamespace
 from typing import Any, NamedTuple, Self
@@ -28,7 +29,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 from replayaudit.digest import draw
 from replayaudit.torch import internals
-from replayaudit.torch.check.fingerprint import local
+from replayaudit.torch.check.fingerprint import Fingerprint, fingerprints, local
 
 #: Larger tensors and containers, such as a data set, are taken to be constant. Buffers never are.
 MAX_BYTES, MAX_ITEMS, MAX_OBJECTS = 1 << 20, 4096, 100
@@ -36,7 +37,6 @@ NUMBERS = NoneType, bool, int, float, str
 #: What a variable is bound to again. Functions and other objects may be a library's own business.
 _DATA = (*NUMBERS, Tensor, np.generic, tuple, list, dict)
 _CONTAINERS = list, dict, set, deque, defaultdict, OrderedDict, Counter
-_LIBRARIES = (*map(sysconfig.get_path, ("stdlib", "purelib")), str(Path(__file__).parents[2]))
 _OF_EVERY_MODULE = frozenset(vars(nn.Module())) - {"training"}
 
 
@@ -46,10 +46,21 @@ class Change(NamedTuple):
     space: Any
     key: str | None
     value: Any
+    in_place: bool = False
+
+    @property
+    def may_be_computed(self) -> bool:
+        """Whether it may follow from a micro-batch's result, unlike a counter or a flag."""
+        items = self.value.values() if isinstance(self.value, dict) else self.value
+        values = items if type(self.value) in (tuple, *_CONTAINERS) else [self.value]
+        return any(isinstance(each, float | Tensor | np.floating) for each in values)
 
     def redo(self) -> None:
         if self.key is None:
             _refill(self.space, self.value)
+        elif self.in_place:
+            with internals.unwatched():
+                put_back(self.space[self.key], self.space[self.key], self.value)
         else:
             self.space[self.key] = self.value
 
@@ -63,6 +74,8 @@ class Snapshot:
         """It covers all that an `earlier` one does, so that it can undo that one's `restore`."""
         self._undo: list[Callable[[], object]] = []
         self._containers: list[Any] = []
+        #: A copy of each tensor by its `id`, and the values of closures' variables.
+        self._tensors, self._enclosed = dict[int, Tensor](), list[Any]()
         # The environment is not put back, but only watched for changes during each run.
         environment = dict(os.environ)
         self._spaces: list[tuple[Any, dict[str, Any]]] = [(os.environ, environment)]
@@ -93,6 +106,12 @@ class Snapshot:
         """Returns a function that lists what the job has changed from now on."""
         spaces = [(s, {key: s.get(key) for key in values}) for s, values in self._spaces[1:]]
         containers = [(each, each.copy()) for each in self._containers]
+        tensors = [
+            (space, key, value, internals.version_of(value))
+            for space, was in spaces
+            for key, value in was.items()
+            if id(value) in self._tensors
+        ]
 
         def since() -> list[Change]:
             rebound = [
@@ -101,10 +120,22 @@ class Snapshot:
                 for key in was
                 if space.get(key, was[key]) is not was[key] and isinstance(space[key], _DATA)
             ]
+            with internals.unwatched():
+                written = [
+                    Change(space, key, tensor.clone(), in_place=True)
+                    for space, key, tensor, version in tensors
+                    if space.get(key) is tensor and internals.version_of(tensor) != version
+                ]
             refilled = (each for each, was in containers if not _same_items(each, was))
-            return rebound + [Change(each, None, each.copy()) for each in refilled]
+            return rebound + written + [Change(each, None, each.copy()) for each in refilled]
 
         return since
+
+    def fingerprints(self) -> list[Fingerprint]:
+        """Those of its numbers and tensors."""
+        values = chain(self._enclosed, *(values.values() for _, values in self._spaces[1:]))
+        numbers = [each for each in values if isinstance(each, int | float | np.number)]
+        return [draw(repr(numbers)), *fingerprints(list(self._tensors.values()))]
 
     def changes(self) -> int:
         """A hash of which plain values have been replaced since."""
@@ -130,6 +161,7 @@ class Snapshot:
             with contextlib.suppress(ValueError):  # It is empty.
                 if isinstance(value := cell.cell_contents, _DATA):
                     self._undo.append(partial(setattr, cell, "cell_contents", value))
+                    self._enclosed.append(value)
                 self._keep_contents(value, any_size=False)
 
     def _keep(self, space: dict[str, Any], names: Any, any_size: bool = False) -> None:
@@ -147,7 +179,8 @@ class Snapshot:
         if isinstance(value, Tensor):
             if is_variable(part := local(value)) and (any_size or part.nbytes <= MAX_BYTES):
                 with internals.unwatched():
-                    undo(partial(put_back, part, alias := part.detach(), alias.clone()))
+                    self._tensors[id(part)] = (alias := part.detach()).clone()
+                undo(partial(put_back, part, alias, self._tensors[id(part)]))
         elif isinstance(value, torch.Generator):
             undo(partial(value.set_state, value.get_state()))
         elif type(value) is random.Random:
@@ -162,16 +195,14 @@ class Snapshot:
             undo(partial(_refill, value, value.copy()))
             self._containers.append(value)
         elif isinstance(value, FunctionType | MethodType):
-            if _is_the_scripts(value.__module__) and self._is_new(
-                getattr(value, "__func__", value)
-            ):
+            if is_the_scripts(value.__module__) and self._is_new(getattr(value, "__func__", value)):
                 self._keep_named_by(value)
         elif not isinstance(value, nn.Module) and _is_plain_object(value) and self._is_new(value):
             self._keep_object(value)
 
     def _keep_object(self, value: Any) -> None:
         self._keep(vars(value), None)
-        for kind in (each for each in type(value).__mro__ if _is_the_scripts(each.__module__)):
+        for kind in (each for each in type(value).__mro__ if is_the_scripts(each.__module__)):
             for name in sorted(vars(kind).keys() & self._names):
                 self._keep_contents(vars(kind)[name], any_size=False)
 
@@ -210,14 +241,14 @@ class Attributes:
         """Those of the changes that travel."""
         return [
             (self._places[id(space)], key, value)
-            for space, key, value in changes
+            for space, key, value, _ in changes
             if key and id(space) in self._places and (is_variable(value) or type(value) in NUMBERS)
         ]
 
     def in_place_of(self, own: list[Change], theirs: list[tuple[int, str, Any]]) -> list[Change]:
         """Replaces those that travel with another rank's."""
         staying = [each for each in own if not self.among([each])]
-        return staying + [Change(self._spaces[place], *rest) for place, *rest in theirs]
+        return staying + [Change(self._spaces[place], key, value) for place, key, value in theirs]
 
     def put(self, taken: list[tuple[int, str, Any]]) -> None:
         """Makes them another rank's, until a `Snapshot` is restored."""
@@ -279,14 +310,21 @@ def _same_items(*both: Any) -> bool:
 
 def _is_plain_object(value: Any) -> bool:
     """Not a library's, whose attributes its own threads may be using."""
-    own = type(value) is SimpleNamespace or _is_the_scripts(type(value).__module__)
+    own = type(value) is SimpleNamespace or is_the_scripts(type(value).__module__)
     return own and hasattr(value, "__dict__") and not isinstance(value, type)
 
 
 @functools.cache
-def _is_the_scripts(module: str | None) -> bool:
+def is_the_scripts(module: str | None) -> bool:
     path = getattr(sys.modules.get(module or ""), "__file__", None)
-    return bool(path) and not str(path).startswith(_LIBRARIES)
+    return bool(path) and not str(path).startswith(_libraries())
+
+
+@functools.cache
+def _libraries() -> tuple[str, ...]:
+    """Python's own folder, this package's, and every one that packages are installed in."""
+    installed = (each for each in sys.path if each and any(Path(each).glob("*.dist-info")))
+    return sysconfig.get_path("stdlib"), str(Path(__file__).parents[2]), *installed
 
 
 @functools.lru_cache(64)

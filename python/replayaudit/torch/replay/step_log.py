@@ -48,6 +48,8 @@ class Entry:
     attempt: int = 0
     #: The fingerprint of the state after the update.
     reached: int = 0
+    #: That of the script's variables before the step. A restart may lose them.
+    context: int = 0
 
     @classmethod
     def of(cls, batch: int, claim: StepClaim, recomputation: Recomputation) -> "Entry":

@@ -16,7 +16,9 @@ from replayaudit.record import reporting
 from replayaudit.record.files import write_file
 from replayaudit.replay.inquest import Finding
 from replayaudit.torch import preflight
+from replayaudit.torch.check.fingerprint import combine
 from replayaudit.torch.check.recomputation import Recomputation
+from replayaudit.torch.preflight import ARGUMENTS, MODULES
 from replayaudit.torch.record.claim import Difference, StepClaim
 from replayaudit.torch.record.claim import Entry as Kind
 from replayaudit.torch.replay.disputes import CallInquest
@@ -35,12 +37,19 @@ from replayaudit.torch.replay.step_log import (
 )
 from replayaudit.torch.replay.witness import Witness
 
+OTHER_VARIABLES = (
+    "so did the script's own variables before it. Some are in no checkpoint, and the two runs "
+    "began or restarted at other steps"
+)
+
 
 class Proof:
     """The logged steps from the last proved checkpoint, or from step 0, to the `target`."""
 
     def __init__(self, world: World, target: Path, setup: dict[str, str]) -> None:
         self.target, problem, self.step_logs = target, "", []
+        self._invocation = {k: v for k, v in setup.items() if k in (ARGUMENTS, MODULES)}
+        setup = {key: value for key, value in setup.items() if key not in self._invocation}
         try:
             if target.parent != world.folder.path:
                 raise ValueError(f"{target} is not in this job's folder, {world.folder.path}")
@@ -66,6 +75,22 @@ class Proof:
         for name in self._by_name:
             drop_claims(self.target.parent, name, world.rank)
 
+    def stop_if_job_differs(self, world: World, what: str, step: int, lost: bool = False) -> None:
+        """After a difference in a step: raises StoppedError if the job itself may be another.
+
+        `lost` says whether this rank's variables were not the original's as the step began.
+        """
+        theirs = self.at(step)[0].setup
+        changed = [key for key, mine in self._invocation.items() if theirs.get(key) != mine]
+        why = f"{changed[0]} have changed" if changed else OTHER_VARIABLES if lost else ""
+        if why := world.side_channel.all_reduce(why.encode(), max).decode():
+            raise StoppedError(Finding(unresolved=f"{what}, but {why}. Nothing is recorded"))
+
+    def follows_restart(self, step: int) -> bool:
+        """Whether the verifier or the original may have begun with this step."""
+        first = step == self.first_step + 1
+        return first or self.at(step)[1].attempt != self.at(step - 1)[1].attempt
+
     def dissent(self, world: World, reason: str, step: int = 0) -> None:
         """Has checkpoints withdrawn from `step` on, or all the proof's. Raises StoppedError."""
         step = step or self.first_step + 1
@@ -79,6 +104,7 @@ class Proof:
         if ranks := world.tally.take(differs=bool(differs))["differs"]:
             differs = world.side_channel.all_reduce(differs.encode(), max).decode()
             reason = f"all steps match, but not the checkpoint: {differs}"
+            self.stop_if_job_differs(world, reason, self.lineage.step)
             if ranks < world.group.size:  # or it is likelier the script's doing, such as a clock
                 self.dissent(world, reason)
             raise StoppedError(Finding(unresolved=reason))
@@ -186,19 +212,21 @@ class Verifier:
             return
         world.lineage.attempt, calls = entry.attempt, CallInquest(self._witness, "")
         what = f"step {world.step} differs from the original run"
+        lost = combine(self._gradient.context) != entry.context
+        self._proof.stop_if_job_differs(world, what, world.step, lost)
         earlier = self._earlier_verifier(reached)
         settled = not calls.anyone(not earlier)
-        other_data = {c.host for c in calls.gather("batch" * (self._batch != entry.batch))}
+        other_data = {chip.host for chip in calls.gather(self._batch != entry.batch)}
         right = self._witnesses
         # Without witnesses, only an earlier step shows that this rank runs the code that it did.
-        tried = world.step > self._proof.first_step + 1
+        tried = not self._proof.follows_restart(world.step)
         if earlier and settled and tried and not (other_data or self._gradient.repeatable):
             right = [Statement(chip, self._claim, False) for chip in (earlier, world.chip)]
         if right:
             self._accuse(calls, right)
         if settled and len(other_data) < 2 and not (calls.convicted or calls.note):
             reason = "two verifiers agree on another result, unless its data or code has changed"
-            calls.suspect(reason * (reached != entry.reached), [step_log.chip])
+            calls.suspect(reason, [step_log.chip], when=reached != entry.reached)
         if calls.convicted or calls.note:
             finding = calls.close()
             finding.unresolved = f"{what}: {calls.note}"
@@ -209,6 +237,8 @@ class Verifier:
         if not (self._may_be_wrong or alarms or misplaced):
             self._proof.dissent(world, f"{what}: {why}", world.step)
         advice = "" if settled else ". To settle it, verify again on yet other hosts"
+        if misplaced and world.step > self._proof.first_step + 1:
+            advice = ". The job restarted here, so first verify the checkpoint that it resumed from"
         raise StoppedError(Finding(unresolved=f"{what}: {why}. Nothing is recorded{advice}"))
 
     def _accuse(self, calls: CallInquest, right: list[Statement]) -> None:
@@ -220,13 +250,12 @@ class Verifier:
             return
         wrong = logged.compare(claim) is Difference.VALUE
         wrong = wrong and claim.kinds[place] != Kind.INPUT
-        hosts = {chip.host for chip in calls.gather("wrong" * wrong, [step_log.chip])}
-        if len(hosts) == 1 and self._runner.pairing.count > 1:
+        if calls.on_one_host(wrong, [step_log.chip]) and self._runner.pairing.count > 1:
             inquest = StepInquest(calls, self._runner, self._gradient, {})
             original = inquest.claim_for(Statement(step_log.chip, logged, False, replay=False))
             inquest.accuse([original] if wrong and not _data_enters_at(claim, place) else [], right)
             reason = "other hosts get another result for its micro-batch, unless its data changed"
-            calls.suspect(reason * (wrong and not calls.convicted), [step_log.chip])
+            calls.suspect(reason, [step_log.chip], when=wrong and not calls.convicted)
 
     def _earlier_verifier(self, reached: int) -> Chip | None:
         """Notes this rank's result in the run's folder.
