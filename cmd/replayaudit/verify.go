@@ -266,20 +266,20 @@ func (v verifier) prove(ctx context.Context, target string) (*api.CheckpointStat
 	return nil, exitError{exitFinding, fmt.Errorf("the job ended, but the copy of %s has no certificate; does the job use replayaudit.torch, with this run's name?", target)}
 }
 
-var importsLibrary = regexp.MustCompile(`(import|from) replayaudit`)
+var (
+	torchrunScript = regexp.MustCompile(`(?:torchrun|torch\.distributed\.run) (?:\S+ )*?(\S+\.py)`)
+	usesLibrary    = regexp.MustCompile(`(-m|import|from) ?replayaudit`)
+)
 
-// lacksLauncher reports whether a command starts a Python script that knows nothing of the audit, without the launcher.
+// lacksLauncher reports whether a command has torchrun start a script that knows nothing of the audit, without the launcher.
 func lacksLauncher(command []string) bool {
-	var script []byte
-	for _, arg := range command {
-		if strings.HasPrefix(arg, "replayaudit.") {
-			return false
-		}
-		if script == nil && strings.HasSuffix(arg, ".py") {
-			script, _ = os.ReadFile(arg)
-		}
+	line := strings.Join(command, " ")
+	found := torchrunScript.FindStringSubmatch(line)
+	if found == nil || usesLibrary.MatchString(line) {
+		return false
 	}
-	return script != nil && !importsLibrary.Match(script)
+	script, err := os.ReadFile(found[1])
+	return err == nil && !usesLibrary.Match(script)
 }
 
 // find returns the run's newest checkpoint that fits, or nil.

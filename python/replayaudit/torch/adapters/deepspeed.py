@@ -102,7 +102,8 @@ class AuditedEngine(Framework):
             engine._get_ckpt_name(folder, tag, pp_placeholder=rank),
             engine._get_rank_zero_ckpt_name(folder, tag, 0, rank, engine.bfloat16_enabled()),
         )
-        return {k: v for file in files for k, v in read_torch(Path(file), classes).items()}
+        found = {k: v for file in files for k, v in read_torch(Path(file), classes).items()}
+        return found | {"universal_checkpoint_info": {}}  # It is only about the format.
 
     def remainder(self) -> Mapping[str, Any]:
         engine = self._engine

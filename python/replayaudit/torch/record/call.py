@@ -6,7 +6,7 @@ so any chip can run it again, without the model, the data or the script.
 
 import json
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from types import NoneType
 from typing import Any
 
@@ -33,6 +33,12 @@ _KNOWN = (
 )
 
 
+def _autocasts() -> list[Any]:
+    return [
+        [d, torch.get_autocast_dtype(d)] for d in ("cpu", "cuda") if torch.is_autocast_enabled(d)
+    ]
+
+
 @dataclass(slots=True)
 class Call:
     """Constructing one reads no tensor's values."""
@@ -48,6 +54,8 @@ class Call:
     random_state: Tensor | None = None
     #: `kernel_switches` as the call was made, in a copy that is kept for later.
     switches: str = ""
+    #: Each type of device on which autocast was on, and its type. It reaches a kernel's own calls.
+    autocasts: list[Any] = field(default_factory=_autocasts)
     _tensors: list[Tensor] | None = None
 
     def tensors(self) -> list[Tensor]:
@@ -109,9 +117,7 @@ class Call:
         args, values = _replaced([self.args, list(self.kwargs.values())], iter(tensors))
         kwargs = dict(zip(self.kwargs, values, strict=True))
         switches = self.switches or _switches(tensors)
-        return Call(
-            self.operator, args, kwargs, self.checksum, self.random_state, switches, tensors
-        )
+        return replace(self, args=args, kwargs=kwargs, switches=switches, _tensors=tensors)
 
     def copy(self, only_written: bool = False, surround: int | None = None) -> "Call":
         """The same call on copies of its tensors. See `parcel.copy_tensors` for `surround`."""
@@ -140,6 +146,7 @@ class Call:
             "args": args,
             "kwargs": list(zip(self.kwargs, values, strict=True)),
             "checksum": self.checksum,
+            "autocasts": self.autocasts,
             "draws": self.random_state is not None,
         }
         extra = [] if self.random_state is None else [self.random_state]
@@ -152,7 +159,8 @@ class Call:
         args, kwargs = parcel.decode([header["args"], header["kwargs"]], tensors)
         operator = _operator_named(header["operator"], header["source"])
         state = tensors[-1] if header["draws"] else None
-        return cls(operator, args, dict(kwargs), header["checksum"], state)
+        autocasts = parcel.decode(header.get("autocasts", []), tensors)
+        return cls(operator, args, dict(kwargs), header["checksum"], state, "", autocasts)
 
     def replay(self) -> tuple[int, list[Tensor]]:
         """Runs it apart from the job. Returns a fingerprint of its outputs, and those.
@@ -164,7 +172,8 @@ class Call:
         try:
             if self.random_state is not None:
                 generator.set_state(self.random_state[0].clone())
-            with torch.no_grad(), torch.autocast(generator.device.type, enabled=False):
+            dtype = dict(self.autocasts).get(device := generator.device.type)
+            with torch.no_grad(), torch.autocast(device, dtype, enabled=bool(dtype)):
                 result, made = self.run()
             states = self.random_state
             if states is not None and not torch.equal(states[1], generator.get_state()):

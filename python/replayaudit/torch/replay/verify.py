@@ -38,8 +38,12 @@ from replayaudit.torch.replay.step_log import (
 from replayaudit.torch.replay.witness import Witness
 
 OTHER_VARIABLES = (
-    "so did the script's own variables before it. Some are in no checkpoint, and the two runs "
-    "began or restarted at other steps"
+    "so did the script's own variables before it: its code is not what it was, or a restart has "
+    "lost some that no checkpoint holds"
+)
+ON_ALL_REPLICAS = (
+    "every replica's gradient does, which no one chip explains: the job's data, hidden state or "
+    "code is not what it was"
 )
 
 
@@ -75,14 +79,14 @@ class Proof:
         for name in self._by_name:
             drop_claims(self.target.parent, name, world.rank)
 
-    def stop_if_job_differs(self, world: World, what: str, step: int, lost: bool = False) -> None:
+    def stop_if_job_differs(self, world: World, what: str, step: int, why: str = "") -> None:
         """After a difference in a step: raises StoppedError if the job itself may be another.
 
-        `lost` says whether this rank's variables were not the original's as the step began.
+        `why` is this rank's own reason to think so, if it has one.
         """
         theirs = self.at(step)[0].setup
         changed = [key for key, mine in self._invocation.items() if theirs.get(key) != mine]
-        why = f"{changed[0]} have changed" if changed else OTHER_VARIABLES if lost else ""
+        why = f"{changed[0]} have changed" if changed else why
         if why := world.side_channel.all_reduce(why.encode(), max).decode():
             raise StoppedError(Finding(unresolved=f"{what}, but {why}. Nothing is recorded"))
 
@@ -167,6 +171,8 @@ class Verifier:
         self._witnesses: list[Statement] = []
         #: Whether this step gave a sign that a difference would be this verifier's own doing.
         self._may_be_wrong = self._sample_failed = False
+        #: A sign that it would be the script's doing, in words.
+        self._other_job = ""
 
     def recomputation(self) -> Recomputation:
         """What the original run had learned by this step, so that the same kernels run."""
@@ -180,7 +186,12 @@ class Verifier:
         differs = bool(entry.claim) and own.values != entry.values()
         self._gradient, self._claim, self._batch = gradient, own, gradient.digest()
         sums = self._world.tally.take(differs=differs, batch=self._batch != entry.batch)
-        self._witnesses = []
+        self._witnesses, self._other_job = [], ""
+        everywhere = sums["differs"] == self._world.group.size and self._runner.pairing.count > 1
+        if combine(gradient.context) != entry.context:
+            self._other_job = OTHER_VARIABLES
+        elif everywhere and not sums["batch"]:
+            self._other_job = ON_ALL_REPLICAS
         # If not even step 1 repeats, the job may just not be deterministic.
         unsure = bool(sums["differs"]) and gradient.step == 1
         if sums["differs"] and not sums["batch"] and gradient.repeatable:
@@ -212,8 +223,7 @@ class Verifier:
             return
         world.lineage.attempt, calls = entry.attempt, CallInquest(self._witness, "")
         what = f"step {world.step} differs from the original run"
-        lost = combine(self._gradient.context) != entry.context
-        self._proof.stop_if_job_differs(world, what, world.step, lost)
+        self._proof.stop_if_job_differs(world, what, world.step, self._other_job)
         earlier = self._earlier_verifier(reached)
         settled = not calls.anyone(not earlier)
         other_data = {chip.host for chip in calls.gather(self._batch != entry.batch)}

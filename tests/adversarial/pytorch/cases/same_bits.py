@@ -170,3 +170,13 @@ class AverageAndGeneratorInExtra(Same):
         super().update()
         for mean, each in zip(self.average.parameters(), self.model.parameters(), strict=True):
             mean.data.lerp_(each.data, 0.1)
+
+
+class Float8UnderAutocast(Same):
+    """Autocast reaches into the CPU's float8 kernel, so a witness must have it on too."""
+
+    def gradient(self, batch):
+        one, rows = torch.ones(()), torch.randn(32, 32).to(torch.float8_e4m3fn)
+        with torch.autocast("cpu"):
+            torch._scaled_mm(rows, rows.t(), one, one, out_dtype=torch.float32)
+        super().gradient(batch)

@@ -101,7 +101,8 @@ def multiply(
 
 def _settings() -> tuple[object, ...]:
     """What a kernel's arithmetic depends on, besides its arguments."""
-    return torch.get_num_threads(), torch.backends.mkldnn.enabled, internals.precisions(True)[0]
+    threads, precision = torch.get_num_threads(), internals.precisions(True)[0]
+    return threads, torch.backends.mkldnn.enabled, torch.is_autocast_enabled("cpu"), precision
 
 
 def _choose(
@@ -109,6 +110,9 @@ def _choose(
 ) -> Method:
     # A single column has no layout that the kernels can tell, and is cheaper to do again.
     if not arithmetic(func, args) or terms.shape[-1] == 1:
+        return "again"
+    # The CPU's float8 kernel calls `matmul`, which autocast then makes less precise.
+    if terms.row_scales is not None and terms.a.is_cpu and torch.is_autocast_enabled("cpu"):
         return "again"
     out = kwargs.get("out")
     if out is not None and (out.shape, out.dtype, out.stride(-1)) != (terms.shape, terms.dtype, 1):
