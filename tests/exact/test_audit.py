@@ -8,6 +8,7 @@ import pytest
 from replayaudit import PeerLostError
 from replayaudit.evidence_pb2 import Claim
 from replayaudit.exact import saving
+from replayaudit.exact.stepping import Stepper
 from replayaudit.record import checkpoint
 from replayaudit.replay import witnesses
 from replayaudit.replay.ruling import rule
@@ -252,6 +253,23 @@ def test_a_damaged_copy_of_the_old_state_is_never_trusted(
     assert run.grades[5] == "clean"
     rescue = tmp_path / "r" / "attempt-1-step-5"
     assert (run if policy == "repair" else Run(tmp_path, resume=rescue)).sha256 == fault_free
+
+
+@pytest.mark.parametrize("chip", ["h0w0", "h1w0", "h2w1", "h3w1"])
+@pytest.mark.parametrize("name", ["weights", "momentum"])
+def test_a_next_state_that_rots_at_the_tally(tmp_path, monkeypatch, fault_free, name, chip):
+    """The old weights are worked out from it, so that chip loses both states."""
+    set_aside = Stepper._set_aside
+
+    def after_rotting(stepper):
+        if stepper.world.chip.name == chip:
+            stepper.world.job.proposed()[name].reshape(-1)[3] ^= 1 << 18
+        return set_aside(stepper)
+
+    monkeypatch.setattr(Stepper, "_set_aside", after_rotting)
+    run = Run(tmp_path, fault("activation"), on_named="replace_and_resume")
+    assert (run.convicted, run.grades[5]) == ({"h2w1", chip}, "clean")
+    assert Run(tmp_path, resume=tmp_path / "r" / "attempt-1-step-5").sha256 == fault_free
 
 
 def test_a_rescue_does_not_accept_a_damaged_copy_of_the_old_state(tmp_path, monkeypatch):
