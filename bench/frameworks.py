@@ -1,23 +1,29 @@
-"""What the audit costs each framework: make framework-overhead ARGS=--help
+"""What the audit costs each framework, and a plain loop on the same model: make framework-overhead
 
-It trains one Llama-like layer on 3 ranks, without the launcher and with it, in turns, and compares
-the processor time of a step, which a busy machine disturbs less than it does the clock. The first
-two steps are skipped, and no checkpoint is written.
+Four jobs train one Llama-like layer on 3 ranks each: the framework's and the plain loop's, with the
+audit and without. They take turns, a step at a time, and are timed by the clock. No timed step has
+a sample or a checkpoint. Linux only.
 """
 
 import argparse
 import json
 import os
-import statistics
+import signal
+import socket
 import subprocess
 import sys
 import tempfile
 import time
+from contextlib import ExitStack, suppress
 from dataclasses import replace
+from multiprocessing.connection import Connection, Pipe
 from pathlib import Path
+from statistics import mean
 
 ROOT = Path(__file__).resolve().parents[1]
 RANKS, WORDS, HEAD_WIDTH = 3, 2048, 128
+PATIENCE_S = 600
+WARM_STEPS = 3  # The first is sampled, and DDP settles on its buckets in the second.
 MICRO_BATCHES, SEQUENCES, LENGTH = 2, 2, 512  # 2,048 tokens for each rank in each step
 
 
@@ -100,20 +106,21 @@ def deepspeed(width, steps, output):
     }
     engine = initialize(model=model, model_parameters=model.parameters(), config=config)[0]
     engine.load_checkpoint(output)
-    data = texts(steps * MICRO_BATCHES * SEQUENCES, seed=engine.global_rank)
-    for tokens in data.split(SEQUENCES):
+    for tokens in own_texts(steps):
         engine.backward(engine(tokens, labels=tokens).loss)
         engine.step()
 
 
-def titan(width, steps, output):
+def titan(width, steps, output, train=None):
     """FSDP2 in bfloat16: the tests' recipe, with a wider model."""
     import titan_on_cpu
 
     titan_on_cpu.patch()
     from torchtitan.models.llama3 import flavors
     from torchtitan.train import main
+    from torchtitan.trainer import Trainer
 
+    Trainer.train = train or Trainer.train
     file = output / f"texts-{os.environ['RANK']}.jsonl"
     documents = ("".join(chr(32 + n % 95) for n in row) for row in texts(512, LENGTH - 1).tolist())
     file.write_text("\n".join(json.dumps({"text": each}) for each in documents))
@@ -143,7 +150,7 @@ def titan(width, steps, output):
     main()
 
 
-def megatron(width, steps, output):
+def megatron(width, steps, output, train=None):
     """Its DDP and distributed optimizer in bfloat16: the example, with a wider model."""
     import megatron_on_cpu
 
@@ -160,73 +167,248 @@ def megatron(width, steps, output):
         "activation_func": torch.nn.functional.silu,
         "add_bias_linear": False,
     }
-    configure = example.TransformerConfig
-    example.TransformerConfig = lambda **given: configure(**given | layer)
+    megatron_on_cpu.vary(vars(example), {"TransformerConfig": layer})
+    example.DistributedDataParallel = train or example.DistributedDataParallel
     example.STEPS, example.LENGTH, example.WORDS = steps, LENGTH, WORDS
     example.SEQUENCES, example.SAVE_EVERY = SEQUENCES, steps + 1
     example.main(output)
 
 
-FRAMEWORKS = {each.__name__: each for each in (trainer, titan, lightning, deepspeed, megatron)}
+def plain_loop(model, micro_batch, data, steps, output):
+    """A loop of one's own, under `Audit` if the job is audited."""
+    import torch
+
+    from replayaudit.torch import Audit
+
+    def gradient(batches):
+        for batch in batches:
+            model.require_backward_grad_sync = batch is batches[-1]
+            micro_batch(batch)
+
+    optimizer, numbers = torch.optim.AdamW(model.parameters(), lr=1e-4), range(steps)
+    if "REPLAYAUDIT_FOLDER" in os.environ:
+        torch.use_deterministic_algorithms(True)
+        audit = Audit(model, optimizer, run="plain", folder=output / "audit")
+        gradient, numbers = audit.gradient(gradient), audit.steps(steps)
+    for _ in numbers:
+        gradient([next(data) for _ in range(MICRO_BATCHES)])
+        torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0)
+        optimizer.step()
+        optimizer.zero_grad()
 
 
-def time_this_rank(framework, width, steps, output):
-    """Every framework here ends in PyTorch's Adam, so a step lasts from one update to the next."""
+def own_texts(steps, length=LENGTH):
+    data = texts(steps * MICRO_BATCHES * SEQUENCES, length, int(os.environ["RANK"]))
+    return iter(data.split(SEQUENCES))
+
+
+def llama_loop(model, steps, output):
+    def micro_batch(tokens):
+        model(tokens, labels=tokens).loss.backward()
+
+    plain_loop(model, micro_batch, own_texts(steps), steps, output)
+
+
+def plain_ddp(width, steps, output):
+    """DDP in float32."""
+    import torch
+
+    torch.distributed.init_process_group("gloo")
+    llama_loop(torch.nn.parallel.DistributedDataParallel(llama(width)), steps, output)
+
+
+def plain_fsdp(width, steps, output):
+    """FSDP2 in bfloat16 with float32 shards, which is PyTorch's nearest to ZeRO."""
+    import torch
+    from torch.distributed.fsdp import MixedPrecisionPolicy, fully_shard
+
+    torch.distributed.init_process_group("gloo")
+    mesh = torch.distributed.init_device_mesh("cpu", (RANKS,))
+    policy = MixedPrecisionPolicy(torch.bfloat16)
+    llama_loop(fully_shard(llama(width), mesh=mesh, mp_policy=policy), steps, output)
+
+
+def plain_titan(width, steps, output):
+    """The model, sharded and compiled, and the data, as TorchTitan has prepared them."""
+
+    def train(trainer):
+        import torch
+
+        engine, data = trainer.engine, trainer.microbatch_generator(trainer.dataloader)
+        tokens = torch.tensor(RANKS * MICRO_BATCHES * SEQUENCES * LENGTH)
+
+        def prepare(batch):
+            counts = batch.routing_token_counts
+            return engine._preprocess_microbatch_group([batch], global_routing_token_counts=counts)
+
+        def micro_batch(batch):
+            inputs, labels, model_kwargs, loss_kwargs = batch
+            loss_kwargs = loss_kwargs | {"global_loss_token_counts": tokens}
+            engine._non_pp_forward_backward_microbatch(
+                inputs=inputs, labels=labels, model_kwargs=model_kwargs, loss_kwargs=loss_kwargs
+            )
+
+        plain_loop(engine.model_parts[0], micro_batch, map(prepare, data), steps, output)
+
+    titan(width, steps, output, train)
+
+
+def plain_megatron(width, steps, output):
+    """Megatron's model in bfloat16, under PyTorch's DDP."""
+
+    def train(_config, _sums, half):
+        import megatron_gpt as example
+        import torch
+
+        def micro_batch(tokens):
+            example.forward_step(iter([tokens]), model)[0].mean().backward()
+
+        model = torch.nn.parallel.DistributedDataParallel(half)
+        plain_loop(model, micro_batch, own_texts(steps, LENGTH + 1), steps, output)
+        sys.exit()
+
+    megatron(width, steps, output, train)
+
+
+#: Each plain loop, and the frameworks that train the same model.
+GROUPS = {
+    "plain_ddp": ["trainer", "lightning"],
+    "plain_fsdp": ["deepspeed"],
+    "plain_titan": ["titan"],
+    "plain_megatron": ["megatron"],
+}
+
+
+def train_by_turns(name, width, steps, output, pipe):
+    """Every job here ends in PyTorch's Adam, so a step lasts from one update to the next."""
     from torch.optim import Adam
     from torch.optim.optimizer import register_optimizer_step_post_hook
 
-    ends = []
+    updates = []
 
-    def note(optimizer, *_):
-        if isinstance(optimizer, Adam):
-            ends.append(time.process_time())
+    def wait_for_turn(optimizer, *_):
+        updates.extend([optimizer] * isinstance(optimizer, Adam))
+        if isinstance(optimizer, Adam) and len(updates) >= WARM_STEPS:
+            pipe.send("stepped")
+            pipe.recv()
 
-    register_optimizer_step_post_hook(note)
-    FRAMEWORKS[framework](width, steps, output)
-    assert len(ends) == steps, f"{len(ends)} updates in {steps} steps"
-    (output / f"seconds-{os.environ['RANK']}").write_text(str((ends[-1] - ends[1]) / (steps - 2)))
+    register_optimizer_step_post_hook(wait_for_turn)
+    sys.path += [str(ROOT / "examples"), str(ROOT / "tests/frameworks")]
+    globals()[name](width, steps, output)
 
 
-def measure(framework, options, audited):
-    """The mean processor time of a step, over all ranks."""
-    with tempfile.TemporaryDirectory() as folder:
-        output = Path(folder)
-        command = [sys.executable, "-m", "torch.distributed.run", "--standalone"]
-        command += [f"--nproc-per-node={RANKS}", "--local-addr=127.0.0.1"]
-        command += ["-m", "replayaudit.launch"] if audited else []
-        command += [__file__, framework, f"--width={options.width}", f"--steps={options.steps}"]
-        env = os.environ | {
-            "OMP_NUM_THREADS": "1",
-            "GLOO_SOCKET_IFNAME": "lo",
-            "REPLAYAUDIT_HOST": "h{rank}",
-            "REPLAYAUDIT_FOLDER": str(output / "audit"),
+class Job:
+    def __init__(self, stack, name, audited, options):
+        self.name, self.audited, self.steps_s, self._pipes, self._ranks = name, audited, [], [], []
+        folder = tempfile.TemporaryDirectory(ignore_cleanup_errors=True)
+        self._output = output = Path(stack.enter_context(folder))
+        command = [sys.executable, *["-m", "replayaudit.launch"] * (audited and name not in GROUPS)]
+        steps = WARM_STEPS + options.rounds * options.steps
+        command += [__file__, name, f"--width={options.width}", f"--steps={steps}"]
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            host, port = free.getsockname()
+        env = {"MASTER_ADDR": host, "MASTER_PORT": port, "GLOO_SOCKET_IFNAME": "lo"}
+        env |= {"WORLD_SIZE": RANKS, "LOCAL_WORLD_SIZE": RANKS, "OMP_NUM_THREADS": 1}
+        # DeepSpeed compiles an extension, which other checkouts must not rebuild meanwhile.
+        env["TORCH_EXTENSIONS_DIR"] = ROOT / ".venv/torch-extensions"
+        if audited:
+            env |= {"REPLAYAUDIT_HOST": "h{rank}", "REPLAYAUDIT_FOLDER": output / "audit"}
+        log = stack.enter_context((output / "log").open("w"))
+        for rank in range(RANKS):
+            mine, theirs = Pipe()
+            place = env | {"RANK": rank, "LOCAL_RANK": rank}
+            process = subprocess.Popen(
+                [*command, f"--output={output}", f"--pipe={theirs.fileno()}"],
+                env=os.environ | {key: str(value) for key, value in place.items()},
+                stdout=log,
+                stderr=log,
+                pass_fds=[theirs.fileno()],
+                process_group=0,
+            )
+            theirs.close()
+            stack.callback(kill, process)
+            self._pipes.append(mine)
+            self._ranks.append(process)
+
+    def wait(self):
+        try:
+            for pipe in self._pipes:
+                pipe.recv() if pipe.poll(PATIENCE_S) else self._fail()
+        except EOFError:
+            self._fail()
+
+    def go(self):
+        for pipe in self._pipes:
+            pipe.send("go")
+
+    def step(self):
+        start_s = time.perf_counter()
+        self.go()
+        self.wait()
+        self.steps_s.append(round(time.perf_counter() - start_s, 4))
+
+    def check_ending(self):
+        failed = [each for each in self._ranks if each.wait(PATIENCE_S)]
+        if failed or (self._output / "audit").exists() != self.audited:
+            self._fail()
+
+    def _fail(self):
+        sys.exit(f"{self.name} failed:\n{(self._output / 'log').read_text()[-6000:]}")
+
+
+def kill(process):
+    with suppress(ProcessLookupError):
+        os.killpg(process.pid, signal.SIGKILL)
+    process.wait()
+
+
+def measure(plain, frameworks, options):
+    from job import record
+
+    with ExitStack() as stack:
+        names = [plain, *frameworks]
+        jobs = [Job(stack, name, audited, options) for name in names for audited in (False, True)]
+        for job in jobs:
+            job.wait()
+        for turn in range(options.rounds * options.steps):
+            for job in jobs[:: -1 if turn % 2 else 1]:
+                job.step()
+        for action in Job.go, Job.check_ending:
+            for job in jobs:
+                action(job)
+    means = {}
+    for base, audited in zip(jobs[::2], jobs[1::2], strict=True):
+        rounds = [slice(n * options.steps, (n + 1) * options.steps) for n in range(options.rounds)]
+        added = [100 * (sum(audited.steps_s[r]) / sum(base.steps_s[r]) - 1) for r in rounds]
+        means[base.name] = mean(added)
+        results = {
+            "baseline": f"{mean(base.steps_s):.2f} s",
+            "added": f"{1000 * (mean(audited.steps_s) - mean(base.steps_s)):.0f} ms",
+            "time added": f"{mean(added):+.1f}% ({' '.join(f'{each:+.1f}%' for each in added)})",
+            "above the plain loop": f"{mean(added) - means[plain]:+.1f} points",
         }
-        done = subprocess.run(
-            [*command, f"--output={output}"], env=env, capture_output=True, text=True
-        )
-        if done.returncode:
-            sys.exit(done.stdout + done.stderr)
-        assert (output / "audit").exists() == audited
-        return statistics.mean(float((output / f"seconds-{n}").read_text()) for n in range(RANKS))
+        print(f"{base.name}:", "; ".join(f"{k} {v}" for k, v in results.items()), flush=True)
+        steps = {"unaudited_s": base.steps_s, "audited_s": audited.steps_s}
+        record(options, job=base.name, load=round(os.getloadavg()[0]), **results, **steps)
 
 
 if __name__ == "__main__":
+    every = [name for names in GROUPS.values() for name in names]
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("frameworks", nargs="*", default=FRAMEWORKS, help=", ".join(FRAMEWORKS))
+    parser.add_argument("frameworks", nargs="*", default=every, help=", ".join(every))
     parser.add_argument("--width", type=int, default=1024)
-    parser.add_argument("--steps", type=int, default=6)
     parser.add_argument("--rounds", type=int, default=3)
-    parser.add_argument("--output", type=Path, help=argparse.SUPPRESS)
+    parser.add_argument("--steps", type=int, default=3, help="of each job, in a round")
+    parser.add_argument("--out", type=Path, help="also append the results to this file, as JSON")
+    parser.add_argument("--output", type=Path, default=argparse.SUPPRESS, help=argparse.SUPPRESS)
+    parser.add_argument("--pipe", type=int, default=argparse.SUPPRESS, help=argparse.SUPPRESS)
     options = parser.parse_args()
-    if options.output:
-        sys.path += [str(ROOT / "examples"), str(ROOT / "tests/frameworks")]
-        time_this_rank(*options.frameworks, options.width, options.steps, options.output)
+    if "pipe" in options:
+        how = options.width, options.steps, options.output, Connection(options.pipe)
+        train_by_turns(*options.frameworks, *how)
     else:
-        for _ in range(options.rounds):
-            for name in options.frameworks:
-                plain, audited = (measure(name, options, each) for each in (False, True))
-                print(
-                    f"{name}: {plain:.2f} s a step, and {audited:.2f} s audited: "
-                    f"{audited / plain - 1:.0%} more, at a load of {os.getloadavg()[0]:.0f}",
-                    flush=True,
-                )
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))
+        sys.path.insert(0, str(ROOT / "bench/screen"))
+        for plain, names in GROUPS.items():
+            if chosen := [name for name in names if name in options.frameworks]:
+                measure(plain, chosen, options)
