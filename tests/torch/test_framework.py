@@ -13,6 +13,8 @@ from pathlib import Path
 import pytest
 import torch
 
+from replayaudit.torch import adapters
+from replayaudit.torch.replay.witness import Witness
 from tests.support.framework_jobs import EXAMPLES, Job, fault
 
 SCRIPT = Path(__file__).with_name("own_framework.py")
@@ -76,6 +78,22 @@ def test_in_report_only_mode_an_audit_that_breaks_on_one_rank_stops_no_training(
     train(job, 6, "broken-audit", REPLAYAUDIT_REPORT_ONLY="1")
     assert job.grades.keys() <= {"step-2"}
     assert (job.root / "out" / "step-6" / ".metadata").exists()
+
+
+def note_sampled_steps(share):
+    adapters.install(replay_share=share)
+    check, steps = Witness.cross_check, []
+    Witness.cross_check = lambda self, *args: steps.append(self.world.step) or check(self, *args)
+    return steps.copy
+
+
+@pytest.mark.parametrize(("share", "sampled"), [(0, [1]), (1, [1, 2, 3])])
+def test_updates_are_sampled_at_the_usual_rate_if_a_step_cannot_be_run_again(job, share, sampled):
+    (folder := job.root / "out/replayaudit").mkdir(parents=True)
+    (folder / "key").write_bytes(bytes(16))
+    job.prepare = partial(note_sampled_steps, share)
+    endings = job.train(job.root / "out", 3, "no-function")
+    assert [each.seen for each in endings] == [sampled] * 3
 
 
 def keep_output():

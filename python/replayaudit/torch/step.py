@@ -41,7 +41,7 @@ from replayaudit.torch.preflight import refuse
 from replayaudit.torch.record.claim import Entry as Kind
 from replayaudit.torch.record.evidence import Sampler
 from replayaudit.torch.replay.disputes import CallInquest
-from replayaudit.torch.replay.gradients import GradientAudit
+from replayaudit.torch.replay.gradients import DEFAULT_SHARE, GradientAudit
 from replayaudit.torch.replay.replicas import Replicas
 from replayaudit.torch.replay.rerun import Gradient
 from replayaudit.torch.replay.response import Response
@@ -119,7 +119,7 @@ class Stepper:
         self._update: Update | None = None
         #: Is open while a gradient or an update is being watched.
         self._watching = contextlib.ExitStack()
-        self._has_updated, self._sampled_bytes = False, 0
+        self._has_updated, self._sampled_bytes, self._key = False, 0, world.folder.key()
 
     def begin_micro_batch(self, function: Callable[..., Any] | None, call: Any) -> None:
         """The caller then runs `function` with the arguments in `call`."""
@@ -133,7 +133,7 @@ class Stepper:
         elif self._world.step == self._first_step:
             self._begin_attempt()
         step = self._world.step
-        self.current = Gradient(self._state, step, self._gradients.is_due(step))
+        self.current = Gradient(self._state, step, bool(function) and self._gradients.is_due(step))
         self.current.add(function, call)
         learned = self._verifier and self._verifier.recomputation()
         self._runner.recomputation = learned or self._runner.recomputation
@@ -296,10 +296,17 @@ class Stepper:
         again.sums = first.sums | again.sums
         return again
 
+    def _samples_update(self, step: int) -> bool:
+        """A gradient that cannot be run again stays due for a sample, step after step. Sampling
+        all of its updates would double the job's time, so they are drawn at the usual rate."""
+        period = round(1 / (self._settings.replay_share or DEFAULT_SHARE))
+        drawn = step == self._first_step or draw(self._key, "update", step) % period == 0
+        return self._gradients.sampled and bool(self.current.repeatable or self._verifier or drawn)
+
     def _begin_update(self, entry: Entry, grade: Grade) -> None:
         state, sampler, step = self._state, None, self._world.step
-        if self._gradients.sampled:
-            seed = draw(self._world.folder.key(), "calls", step)
+        if self._samples_update(step):
+            seed = draw(self._key, "calls", step)
             sampler = Sampler(self._settings.max_sample_bytes, self._sampled_bytes, seed)
         twice, limit = self._level.update or bool(sampler), self._settings.max_spare_bytes
         gradients = {name: local(each) for name, each in state.named_gradients().items()}
