@@ -111,7 +111,7 @@ class Proof:
             self.stop_if_job_differs(world, reason, self.lineage.step)
             if ranks < world.group.size:  # or it is likelier the script's doing, such as a clock
                 self.dissent(world, reason)
-            raise StoppedError(Finding(unresolved=reason))
+            raise StoppedError(Finding(unresolved=f"{reason}. Nothing is recorded"))
 
     def at(self, step: int) -> tuple[StepLog, Entry]:
         """The original run's record of a step."""
