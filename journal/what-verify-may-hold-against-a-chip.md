@@ -55,3 +55,8 @@ A last review found these; each is a case in `review/torch_cases`.
 | `TableInExtraChangedBeforeProof` | Only tensors in a `state_dict` of `extra`, and a scaler's, count as known | |
 | `TableClampedAndChangedBeforeProof` | An operator's write no longer excuses a read of older bytes | A step that reads a scratch tensor's old bytes names nobody in `verify` |
 | `ExtraEditedInStep` | The tensors that `extra` saves are among what a chip is given | A `state_dict()` and a pass over them in each step; not timed. Restoring them would take a copy too |
+
+## An error that the update rounds away
+
+A proof once let any step pass that reached the logged state. On a Xeon, a test's lowest-bit errors all vanished in the update, so the proof
+succeeded, rightly, and the faulty chip went unnamed. AMD's kernels had hidden this. Now the witnesses' word names the chip in such a step too, by the same rule.

@@ -268,14 +268,14 @@ func (v verifier) prove(ctx context.Context, target string) (*api.CheckpointStat
 
 var (
 	torchrunScript = regexp.MustCompile(`(?:torchrun|torch\.distributed\.run) (?:\S+ )*?(\S+\.py)`)
-	usesLibrary    = regexp.MustCompile(`(-m|import|from) ?replayaudit`)
+	usesLibrary    = regexp.MustCompile(`(?m)^\s*(import|from) replayaudit`)
 )
 
 // lacksLauncher reports whether a command has torchrun start a script that knows nothing of the audit, without the launcher.
 func lacksLauncher(command []string) bool {
 	line := strings.Join(command, " ")
 	found := torchrunScript.FindStringSubmatch(line)
-	if found == nil || usesLibrary.MatchString(line) {
+	if found == nil || strings.Contains(line, "replayaudit.") {
 		return false
 	}
 	script, err := os.ReadFile(found[1])

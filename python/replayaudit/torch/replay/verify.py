@@ -79,15 +79,16 @@ class Proof:
         for name in self._by_name:
             drop_claims(self.target.parent, name, world.rank)
 
-    def stop_if_job_differs(self, world: World, what: str, step: int, why: str = "") -> None:
-        """After a difference in a step: raises StoppedError if the job itself may be another.
-
-        `why` is this rank's own reason to think so, if it has one.
-        """
+    def other_job(self, world: World, step: int, why: str = "") -> str:
+        """Any rank's reason to think that this job is not the original. `why` is this one's."""
         theirs = self.at(step)[0].setup
         changed = [key for key, mine in self._invocation.items() if theirs.get(key) != mine]
         why = f"{changed[0]} have changed" if changed else why
-        if why := world.side_channel.all_reduce(why.encode(), max).decode():
+        return world.side_channel.all_reduce(why.encode(), max).decode()
+
+    def stop_if_job_differs(self, world: World, what: str, step: int, why: str = "") -> None:
+        """After a difference in a step: raises StoppedError if the job itself may be another."""
+        if why := self.other_job(world, step, why):
             raise StoppedError(Finding(unresolved=f"{what}, but {why}. Nothing is recorded"))
 
     def follows_restart(self, step: int) -> bool:
@@ -149,11 +150,10 @@ class Proof:
 class Verifier:
     """Compares each step with the step log. All ranks make the same calls.
 
-    A proof needs only the same state after each step, so neither the verifier's own alarms nor a
-    claim that differs harmlessly stop it. If the state differs, the original chip answers for its
-    claim only if it had the same batch, replays on other hosts all agree against it, and every
-    other host's claim matched. So neither a verifier's fault nor a changed script can count against
-    it.
+    A proof needs only the same state after each step, so the verifier's own alarms do not stop it.
+    The original chip answers for its claim, even if the update rounded the error away, but only if
+    it had the same batch, replays on other hosts all agree against it, and every other host's claim
+    matched. So neither a verifier's fault nor a changed script can count against it.
 
     Where witnesses cannot settle a difference, the verifier dissents: what follows that step is
     withdrawn, until a second verifier on yet other hosts settles it. If that one gets the logged
@@ -217,6 +217,8 @@ class Verifier:
         """
         world, (step_log, entry) = self._world, self._proof.at(self._world.step)
         if not world.tally.take(differs=reached != entry.reached)["differs"]:
+            if self._witnesses and not self._proof.other_job(world, world.step, self._other_job):
+                self._stop_if_original_erred()
             if self._sample_failed or "disputes" in alarms:
                 what = "all steps match, but these chips fail a sample, and may share a defect with"
                 self._proof.dissent(world, f"{what} the original's")
@@ -250,6 +252,15 @@ class Verifier:
         if misplaced and world.step > self._proof.first_step + 1:
             advice = ". The job restarted here, so first verify the checkpoint that it resumed from"
         raise StoppedError(Finding(unresolved=f"{what}: {why}. Nothing is recorded{advice}"))
+
+    def _stop_if_original_erred(self) -> None:
+        """In a step that reached the logged state all the same, so a mere suspect is let off."""
+        lineage, calls = self._world.lineage, CallInquest(self._witness, "")
+        own, lineage.attempt = lineage.attempt, self._proof.at(self._world.step)[1].attempt
+        self._accuse(calls, self._witnesses)
+        if calls.convicted.difference(self._world.named):
+            raise StoppedError(calls.close())
+        lineage.attempt = own
 
     def _accuse(self, calls: CallInquest, right: list[Statement]) -> None:
         """Names or suspects the original chip, if its host is the only one whose claim is wrong."""
