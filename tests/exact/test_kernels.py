@@ -173,7 +173,7 @@ def test_a_large_result_is_streamed_with_the_same_bits(isa, operand):
     assert results[0] == results[1]
 
 
-@pytest.mark.parametrize("shape", SHAPES, ids=str)
+@pytest.mark.parametrize("shape", [*SHAPES, (65, 4096)], ids=str)
 @pytest.mark.parametrize(
     ("cap", "up", "down", "decay"),
     [(2**29, 0, 7, 3), (2**18, 6, 0, 0), (2**13, 0, 0, 3), (2**29, 0, 28, 3), (1, 24, 0, 3)],

@@ -32,7 +32,7 @@ def test_a_faulty_chip_is_named_and_a_restart_ends_on_the_fault_free_state(
     assert job.grades == {"global_step3": "screened"}
     assert outcome(output, job.train(output, stage, REPLAYAUDIT_HOST="new{rank}")) == unaudited
     assert job.grades["global_step12"] == "screened"
-    for name in ("global_step6", "global_step12") if stage == 3 else ():
+    for name in "global_step6", "global_step12":
         verifier = {"REPLAYAUDIT_VERIFY": str(output / name), "REPLAYAUDIT_HOST": "v{rank}"}
         assert {each.error for each in job.train(output, stage, **verifier)} == {""}
         assert job.grades[name] == "clean"

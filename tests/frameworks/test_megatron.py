@@ -118,7 +118,7 @@ def test_verify_has_other_pipelines_replay_what_the_alarms_missed(tmp_path, serv
     }
     plain, job = (Megatron(tmp_path / n, service, 6, (1, 2, 2), **changes) for n in "ab")
     good, bad = job.output / "iter_4", job.output / "iter_8"
-    prove_refuse_and_resume(job, job.errors, good, bad, flip_step=6)
+    prove_refuse_and_resume(job, job.errors, good, bad, flip_step=6, late=True)
     assert plain.errors(audited=False) == {""}
     assert job.outcome()[0] == plain.outcome()[0]
 

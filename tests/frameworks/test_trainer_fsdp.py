@@ -78,7 +78,7 @@ def test_verify_refuses_what_the_alarms_missed_and_the_run_goes_on_from_clean(
     """Its checkpoints are gathered, which is the default."""
     job = Sharded(tmp_path, service)
     good, bad = job.output / "checkpoint-9", job.output / "checkpoint-12"
-    prove_refuse_and_resume(job, job.errors, good, bad, flip_step=11)
+    prove_refuse_and_resume(job, job.errors, good, bad, flip_step=11, late=True)
     assert job.outcome == unaudited
 
 

@@ -47,8 +47,11 @@ def files_in(folder):
     return {p: p.read_bytes() for p in paths if "replayaudit" not in p.relative_to(folder).parts}
 
 
-def prove_refuse_and_resume(job, errors, good, bad, flip_step, verifiers=("w",)):
-    """`errors` starts the job. It ends with a fault after `good` and before `bad`."""
+def prove_refuse_and_resume(job, errors, good, bad, flip_step, verifiers=("w",), late=False):
+    """`errors` starts the job. It ends with a fault after `good` and before `bad`.
+
+    A verifier that is `late` has not proved `good` yet, and so begins at step 0.
+    """
     folder = Path(job.env.get("REPLAYAUDIT_FOLDER", job.output / "replayaudit"))
     folder.mkdir(parents=True)
     (folder / "key").write_bytes(bytes(16))  # so that the same steps are sampled in every run
@@ -59,13 +62,16 @@ def prove_refuse_and_resume(job, errors, good, bad, flip_step, verifiers=("w",))
     def offer():
         return job.service.command("resume", job.run, "--accept", "screened").stdout.strip()
 
+    if not late:
+        assert errors(REPLAYAUDIT_VERIFY=str(good), REPLAYAUDIT_HOST="v{rank}") == {""}
     with following(job, errors) as verify:
         for hosts in verifiers[:-1]:
             [error] = verify(bad, hosts)
-            assert "are withdrawn" in error and (offer(), job.named) == (str(good), [])
+            assert "are withdrawn" in error and offer().endswith(f"/{good.name}") and not job.named
         assert verify(bad, verifiers[-1]) == NAMED
         assert job.named == [("h1/cpu1", flip_step)]
-        assert verify(good, "v") == {""}
+        if late:
+            assert verify(good, "v") == {""}
     assert files_in(job.output) == before
     assert offer().endswith(f"-verified/{good.name}") and job.grades[good.name] == "clean"
 

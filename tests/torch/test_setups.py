@@ -88,7 +88,7 @@ def job(rank, coordinator, root, flaw, resume=None):
     try:
         options = {"checkpoint_every": 4, "extra": {"scaler": scaler}, "resume": resume}
         options["on_error"] = "continue" if flaw == "misprints" else "stop"
-        options["replay_share"] = int(flaw in ("shape", "later defect", "misprints"))
+        options["replay_share"] = int(flaw in ("shape", "later defect"))
         if "defect" in flaw:  # so that only a sample can find it
             options["screen"] = None
         if "defect" in flaw and rank == 1:
@@ -161,9 +161,7 @@ def test_a_kernel_that_differs_only_for_a_later_shape_names_nobody(tmp_path):
 
 
 def test_a_wrong_print_of_a_right_state_changes_no_weight_and_shows_only_its_chip(tmp_path):
-    endings = on_ranks(3, job, tmp_path / "a", "misprints")
-    stopped = all(str(each).startswith("h1/cpu1: ") for each in endings)
-    assert stopped or endings == on_ranks(3, job, tmp_path / "b", "")
+    assert on_ranks(3, job, tmp_path / "a", "misprints") == on_ranks(3, job, tmp_path / "b", "")
 
 
 def misprint(rank, coordinator, root, period):

@@ -36,9 +36,8 @@ def test_nothing_after_a_lowest_bit_is_clean(tmp_path, service, parallel, output
     assert "clean" not in job.grades.values()
     if output != "weight_grad" or parallel in ("tp", "pp"):  # No replica can be a witness to it.
         assert job.named == []
-        return
-    # It is only a suspect if its first wrong value is where other labels would show too.
-    assert job.named == [("h2w0", 3)] or (job.named, job.suspects) == ([], {"h2w0"})
+    else:  # It is only a suspect if its first wrong value is where other labels would show too.
+        assert job.named == [("h2w0", 3)] or (job.named, job.suspects) == ([], {"h2w0"})
     assert "attempt-1-step-2" in service.command("resume", job.run, "--accept", "screened").stdout
 
 

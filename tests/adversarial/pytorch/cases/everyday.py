@@ -60,10 +60,6 @@ class CloneLentToNumpy(NamedOnlyBySamples, HiddenFlipAfterRestart):
     def lent(self, logits):
         return logits.clone()
 
-    def check_offer(self, run):
-        if "attempt-2-step-6" in run.offered():
-            yield "a later checkpoint is still offered"
-
 
 class LogitsLentToNumpy(CloneLentToNumpy):
     """NumPy may have written to them, but only after the call whose result was wrong."""

@@ -51,12 +51,6 @@ class HiddenFlipAfterRestart(Job):
             yield "a later checkpoint is still offered"
 
 
-def still_offered(run, checkpoint):
-    """Whether it is, once a second verifier has tried to prove it too."""
-    run.verify(checkpoint, "w")
-    return checkpoint in run.offered()
-
-
 class NamedOnlyBySamples:
     """For a `HiddenFlipAfterRestart` that `verify` sees, but cannot tell from a changed script."""
 
@@ -79,13 +73,9 @@ class NamedOnlyBySamples:
             run.missed_its_aim = True  # a sample saw it first, so nothing is left for verify
         elif run.verify("attempt-2-step-6")[0] == "proved" or "clean" in run.grades().values():
             yield "a corruption was proved"
-        else:
-            yield from self.check_offer(run)
+        elif "attempt-2-step-6" in run.offered():
+            yield "a later checkpoint is still offered"
         yield from innocents(run, "r2")
-
-    def check_offer(self, run):
-        if still_offered(run, "attempt-2-step-6"):
-            yield "a later checkpoint is still offered after two proofs failed"
 
 
 class RepeatedFlipBelowTheTolerance(HiddenFlipAfterRestart):

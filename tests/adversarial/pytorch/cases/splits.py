@@ -8,7 +8,6 @@ from torch.distributed.fsdp import fully_shard
 from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
 
 from .around import ByHand
-from .faulty_chips import still_offered
 from .job import Flip, Job, innocents
 from .restarts import Resumed
 from .same_bits import Same
@@ -71,8 +70,8 @@ class HiddenFlipInSplitUpdate(SplitBeganEarlier):
                 run.missed_its_aim = True  # a sample saw it first
             elif run.verify("attempt-1-step-6")[0] == "proved":
                 yield "a corruption was proved"
-            elif still_offered(run, "attempt-1-step-6"):
-                yield "a later checkpoint is still offered after two proofs failed"
+            elif "attempt-1-step-6" in run.offered():
+                yield "a later checkpoint is still offered"
             yield from innocents(run, "h2")
         self.options = self.options | {"replay_share": 1}
         if not run.train()[0].startswith("StoppedError") or "step-6" in run.offered():

@@ -131,10 +131,7 @@ class ReductionChangedBeforeProof(Job):
         run.train()
         run.verify("attempt-1-step-6")
         yield from innocents(run)
-        if set(run.grades().values()) != {"screened"}:
-            yield "a grade changed"
-        run.verify("attempt-1-step-6", "w")  # These hosts run the original's code.
-        if "attempt-1-step-6-verified" not in run.offered():
+        if "attempt-1-step-6" not in run.offered():
             yield "a sound checkpoint is no longer offered"
 
 
